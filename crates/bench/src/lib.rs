@@ -1,0 +1,1 @@
+//! Synthetic tenants, open-loop load and faults for real clusters.

@@ -1,0 +1,1 @@
+//! The compiler and the cell hosts that run guests.

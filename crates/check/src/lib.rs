@@ -1,0 +1,1 @@
+//! Promise checkers over client histories.

@@ -1,0 +1,3 @@
+//! The torpor command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Torpor's protocols, as state machines with no I/O.

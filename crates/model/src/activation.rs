@@ -1,0 +1,69 @@
+//! What passes between a node and its cell hosts. Both read the same machine's clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Request, Response};
+use crate::{Digest, Generation, Instant, Limits, Problem, ServiceId};
+
+/// A cell host's place in its node's fixed set. A replacement takes the same place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostId(pub u16);
+
+/// Names one use of one cell, and is never used again within a boot of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ActivationId(pub u64);
+
+/// The right to run one call on one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivationLease {
+    pub id: ActivationId,
+    pub generation: Generation,
+    /// The guest may not start at or after this: its route may be stale, or its caller gone.
+    pub start_by: Instant,
+    pub deadline: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activation {
+    pub lease: ActivationLease,
+    pub service: ServiceId,
+    pub component: Digest,
+    pub limits: Limits,
+    pub variables: BTreeMap<String, String>,
+    pub response_bytes_max: usize,
+    pub request: Request,
+}
+
+/// Sent exactly once per activation, after the guest has really stopped and its cell is free.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finished {
+    pub id: ActivationId,
+    pub ending: Ending,
+    /// The time that loading the code took, if it was not loaded already.
+    pub wake: Option<Duration>,
+    pub run: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Answered(Response),
+    /// A trap or a limit; or a refusal, where the host could not give the guest a start.
+    Failed(Problem),
+    /// The guest did not run, because `start_by` had passed.
+    TooLate,
+    /// The guest did not run, because its native code is missing or damaged on this node.
+    CodeUnusable,
+    /// Stopped on the node's request, before or after it started.
+    Cancelled,
+}
+
+/// What the compiler learned about a component, kept with the record of its upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComponentFacts {
+    pub size_bytes: u64,
+    /// The initial sizes of its memories together, which a service's limit must cover.
+    pub memory_bytes_min: u64,
+}

@@ -1,0 +1,211 @@
+//! The JSON bodies of the control API. `S` stands for `/v1/tenants/{tenant}/services/{service}`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Capabilities, Code, Digest, Generation, Invalid, Limits, Name, OutcomeKind, Revision, Route,
+    Schedule,
+};
+
+/// The body of `POST S/generations`: a revision, a `rollout` or a `rollback_to`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeBody {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub component: Option<Digest>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub routes: Option<Vec<Route>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limits: Option<Limits>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub variables: Option<BTreeMap<String, String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub capabilities: Option<Capabilities>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub schedules: Option<Vec<Schedule>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub canary: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollback_to: Option<Generation>,
+}
+
+/// A valid request for a new generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Gives `percent` of the calls to a new revision: 100 replaces whatever was there.
+    Deploy {
+        revision: Revision,
+        percent: u8,
+    },
+    /// Gives `percent` of the calls to the canary: 100 promotes it and 0 drops it.
+    Rollout {
+        percent: u8,
+    },
+    Rollback {
+        to: Generation,
+    },
+    Delete,
+}
+
+impl TryFrom<ChangeBody> for Change {
+    type Error = Invalid;
+
+    fn try_from(body: ChangeBody) -> Result<Change, Invalid> {
+        let invalid = |rule: &str| Err(Invalid(rule.into()));
+        let configures = body.limits.is_some()
+            || body.variables.is_some()
+            || body.capabilities.is_some()
+            || body.schedules.is_some()
+            || body.canary.is_some();
+        let routes = match (body.component, body.routes, body.rollout, body.rollback_to) {
+            (Some(component), None, None, None) => Revision::of(component).routes,
+            (None, Some(routes), None, None) => routes,
+            (None, None, ..) if configures => {
+                return invalid("settings and \"canary\" need a \"component\" or \"routes\"");
+            }
+            (None, None, Some(percent @ 0..=100), None) => return Ok(Change::Rollout { percent }),
+            (None, None, Some(_), None) => return invalid("\"rollout\" must be from 0 to 100"),
+            (None, None, None, Some(to)) => return Ok(Change::Rollback { to }),
+            _ => {
+                return invalid(
+                    "give exactly one of \"component\", \"routes\", \"rollout\" and \"rollback_to\"",
+                );
+            }
+        };
+        let percent @ 1..=100 = body.canary.unwrap_or(100) else {
+            return invalid("\"canary\" must be from 1 to 100");
+        };
+        let revision = Revision {
+            routes,
+            limits: body.limits.unwrap_or_default(),
+            variables: body.variables.unwrap_or_default(),
+            capabilities: body.capabilities.unwrap_or_default(),
+            schedules: body.schedules.unwrap_or_default(),
+        };
+        revision.validate()?;
+        Ok(Change::Deploy { revision, percent })
+    }
+}
+
+/// The answer to `POST S/generations` and `DELETE S`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgment {
+    pub generation: Generation,
+}
+
+/// One page of a list. Requests take `?limit=` and `?after=`, whose value is the last `next`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    pub next: Option<String>,
+}
+
+/// An item of `GET /v1/tenants/{tenant}/services`, which is ordered by name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceSummary {
+    pub name: Name,
+    pub generation: Generation,
+    pub created_unix_ms: u64,
+}
+
+/// The answer to `GET S/calls/{key}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedOutcome {
+    pub outcome: OutcomeKind,
+    pub generation: Option<Generation>,
+    pub status: u16,
+    /// For a failure or a refusal.
+    pub code: Option<Code>,
+    pub detail: Option<String>,
+    /// For a success. Values that are not UTF-8 are converted lossily.
+    pub headers: Vec<(String, String)>,
+    pub body_base64: Option<String>,
+}
+
+/// The answer to `GET /v1/node`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: Name,
+    /// Whether this node serves and votes in all its groups.
+    pub ready: bool,
+    pub cells: CellCounts,
+    pub queued_calls: u64,
+    /// Components that this node should have, and is fetching from its peers.
+    pub wanted_components: u64,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellCounts {
+    pub total: u64,
+    pub busy: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// 0 is the root; every other group is a shard.
+    pub group: u32,
+    pub leads: bool,
+    pub votes: bool,
+    pub holds_route_lease: bool,
+    pub term: u64,
+    pub applied: u64,
+}
+
+/// The answer to `GET /v1/cluster`: the cluster as the node that was asked sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub map_epoch: u64,
+    pub members: Vec<MemberStatus>,
+    pub groups: Vec<GroupStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub name: Name,
+    pub zone: String,
+    pub peer: String,
+    pub alive: bool,
+    pub ready: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// 0 is the root; every other group is a shard.
+    pub group: u32,
+    pub leader: Option<Name>,
+    pub replicas: Vec<Name>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn change(json: &str) -> Result<Change, Invalid> {
+        let json = json.replace("DIGEST", &Digest::of(b"x").to_string());
+        serde_json::from_str::<ChangeBody>(&json).unwrap().try_into()
+    }
+
+    #[test]
+    fn a_body_names_exactly_one_change() {
+        let revision = Revision::of(Digest::of(b"x"));
+        assert_eq!(
+            change(r#"{"component":"DIGEST"}"#),
+            Ok(Change::Deploy { revision, percent: 100 })
+        );
+        assert_eq!(change(r#"{"rollout":0}"#), Ok(Change::Rollout { percent: 0 }));
+        for bad in [
+            "{}",
+            r#"{"component":"DIGEST","rollback_to":1}"#,
+            r#"{"component":"DIGEST","canary":0}"#,
+            r#"{"rollback_to":1,"limits":{}}"#,
+            r#"{"rollout":101}"#,
+        ] {
+            assert!(change(bad).is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! A call and its reply. Bodies are whole buffers, because bytes already sent cannot be fenced.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId};
+
+/// The names of the headers that Torpor reads and sets.
+pub mod header {
+    pub const TIMEOUT_MS: &str = "torpor-timeout-ms";
+    pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+    pub const OUTCOME: &str = "torpor-outcome";
+    pub const GENERATION: &str = "torpor-generation";
+    pub const REPLAYED: &str = "torpor-replayed";
+    pub const SERVER_TIMING: &str = "server-timing";
+}
+
+/// Lower-case names and raw values, in order.
+pub type Headers = Vec<(String, Bytes)>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub service: ServiceId,
+    pub key: Option<CallKey>,
+    /// What the client asked for. The service's own timeout caps it.
+    pub timeout: Option<Duration>,
+    pub request: Request,
+}
+
+/// What the guest is given: no `Host`, hop-by-hop or `Torpor-*` header is left in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub method: String,
+    pub authority: String,
+    /// The path and the query.
+    pub target: String,
+    pub headers: Headers,
+    pub body: Bytes,
+}
+
+/// What the guest gave. The edge removes the headers that a guest may not set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    pub status: u16,
+    pub headers: Headers,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub outcome: Outcome,
+    pub generation: Option<Generation>,
+    pub standing: Standing,
+    pub timing: Timing,
+}
+
+/// How a reply relates to the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The call had no key.
+    Unkeyed,
+    /// This request's outcome, now recorded under its key.
+    Recorded,
+    /// The recorded outcome of an earlier request with the same key.
+    Replayed,
+    /// The call had a key, and this reply is not recorded under it.
+    Undecided,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    /// Every wait between the call's arrival and its start on a cell.
+    pub queue: Duration,
+    /// Only when code had to be loaded.
+    pub wake: Option<Duration>,
+    pub run: Duration,
+}
+
+impl Reply {
+    /// A problem that no ledger has recorded, which for a call with a key decides nothing.
+    pub fn unrecorded(problem: Problem, keyed: bool) -> Reply {
+        let problem = match problem.code.kind() {
+            OutcomeKind::Failure if keyed => Code::OutcomeUnavailable.because(problem.detail),
+            _ => problem,
+        };
+        let standing = if keyed { Standing::Undecided } else { Standing::Unkeyed };
+        Reply { outcome: problem.into(), generation: None, standing, timing: Timing::default() }
+    }
+
+    pub fn kind(&self) -> OutcomeKind {
+        match self.standing {
+            Standing::Undecided => OutcomeKind::Undecided,
+            _ => self.outcome.kind(),
+        }
+    }
+
+    /// Whether sending the very same request again can help.
+    pub fn invites_retry(&self) -> bool {
+        matches!(self.standing, Standing::Unkeyed | Standing::Undecided)
+            && matches!(&self.outcome, Outcome::Problem(problem) if problem.code.is_transient())
+    }
+}

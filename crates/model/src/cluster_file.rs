@@ -1,0 +1,29 @@
+//! `cluster.json`: how clients and tools find the nodes of a local cluster.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// Where `torpor up` keeps a cluster unless told otherwise, relative to the working directory.
+pub const DEFAULT_DIR: &str = ".torpor";
+pub const FILE_NAME: &str = "cluster.json";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// The operator's token.
+    pub token: String,
+    pub nodes: Vec<ClusterFileNode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFileNode {
+    pub name: String,
+    /// `host:port` of the call listener.
+    pub calls: String,
+    /// `host:port` of the control listener.
+    pub control: String,
+    pub pid: u32,
+    pub data: PathBuf,
+    /// Starts this node again, on the same ports.
+    pub command: Vec<String>,
+}

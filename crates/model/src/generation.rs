@@ -1,0 +1,195 @@
+//! What a service is at one moment. A generation never changes once it has its number.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::ROUTES_MAX;
+use crate::text::{Invalid, quote};
+use crate::{Digest, Limits, Name};
+
+/// Starts at 1 and only rises, also across rollback and delete. Zero stands for "none yet".
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Generation(pub u64);
+
+impl Generation {
+    pub fn next(self) -> Generation {
+        Generation(self.0 + 1)
+    }
+}
+
+impl fmt::Display for Generation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationRecord {
+    pub generation: Generation,
+    pub cause: Cause,
+    /// By the wall clock of the node that took the request. For people only: nothing depends on it.
+    pub created_unix_ms: u64,
+    /// None once the service is deleted.
+    pub release: Option<Release>,
+}
+
+/// The kind of change that made a generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Deploy,
+    Rollout,
+    RollbackTo(Generation),
+    Delete,
+}
+
+/// The weighted revisions that answer a service's calls.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub stable: Revision,
+    pub canary: Option<Canary>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canary {
+    /// From 1 to 99.
+    pub percent: u8,
+    pub revision: Revision,
+}
+
+impl Release {
+    /// The revision for a call that drew `lot`, a uniformly random number.
+    pub fn revision(&self, lot: u64) -> &Revision {
+        match &self.canary {
+            Some(canary) if lot % 100 < u64::from(canary.percent) => &canary.revision,
+            _ => &self.stable,
+        }
+    }
+}
+
+/// Code and configuration, which switch together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    pub routes: Vec<Route>,
+    pub limits: Limits,
+    pub variables: BTreeMap<String, String>,
+    pub capabilities: Capabilities,
+    pub schedules: Vec<Schedule>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Route {
+    /// Matches whole path segments: `/api` takes `/api` and `/api/x`, but not `/apix`.
+    pub prefix: String,
+    pub component: Digest,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Capabilities {
+    pub allowed_outbound_hosts: Vec<String>,
+    pub allowed_services: Vec<Name>,
+    pub key_value_stores: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    pub cron: String,
+    pub path: String,
+}
+
+impl Revision {
+    /// One component for every path, with the default limits and nothing granted.
+    pub fn of(component: Digest) -> Self {
+        Revision {
+            routes: vec![Route { prefix: "/".into(), component }],
+            limits: Limits::default(),
+            variables: BTreeMap::new(),
+            capabilities: Capabilities::default(),
+            schedules: Vec::new(),
+        }
+    }
+
+    /// The component under the longest prefix of `target`, a path with an optional query.
+    pub fn component(&self, target: &str) -> Option<Digest> {
+        let matches = |route: &&Route| {
+            let rest = target.strip_prefix(route.prefix.trim_end_matches('/'));
+            rest.is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '?']))
+        };
+        let longest = self.routes.iter().filter(matches).max_by_key(|route| route.prefix.len());
+        longest.map(|route| route.component)
+    }
+
+    pub fn validate(&self) -> Result<(), Invalid> {
+        self.limits.validate()?;
+        self.validate_routes()?;
+        for (key, value) in &self.variables {
+            if key.is_empty() || key.contains(['=', '\0']) || value.contains('\0') {
+                return Err(Invalid(format!(
+                    "the variable {} needs a name without \"=\", and may hold no NUL",
+                    quote(key)
+                )));
+            }
+        }
+        // Accepting these would promise something that no node does.
+        if self.capabilities != Capabilities::default() {
+            return Err(Invalid("this version of Torpor cannot grant capabilities".into()));
+        }
+        if !self.schedules.is_empty() {
+            return Err(Invalid("this version of Torpor cannot run schedules".into()));
+        }
+        Ok(())
+    }
+
+    fn validate_routes(&self) -> Result<(), Invalid> {
+        let count = self.routes.len();
+        if !(1..=ROUTES_MAX).contains(&count) {
+            return Err(Invalid(format!("a service has 1 to {ROUTES_MAX} routes, not {count}")));
+        }
+        let mut seen = BTreeSet::new();
+        for Route { prefix, .. } in &self.routes {
+            let plain = |byte: u8| byte.is_ascii_graphic() && !b"?#".contains(&byte);
+            if !prefix.starts_with('/') || !prefix.bytes().all(plain) {
+                return Err(Invalid(format!(
+                    "the prefix {} is not a URL path, such as \"/api\"",
+                    quote(prefix)
+                )));
+            }
+            if !seen.insert(prefix.trim_end_matches('/')) {
+                return Err(Invalid(format!("two routes have the prefix {}", quote(prefix))));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_prefix_of_whole_segments_wins() {
+        let (site, api) = (Digest::of(b"site"), Digest::of(b"api"));
+        let mut revision = Revision::of(site);
+        revision.routes.push(Route { prefix: "/api/".into(), component: api });
+        for (target, expected) in [("/", site), ("/apix", site), ("/api", api), ("/api?x", api)] {
+            assert_eq!(revision.component(target), Some(expected), "{target}");
+        }
+        revision.routes.remove(0);
+        assert_eq!(revision.component("/other"), None);
+    }
+
+    #[test]
+    fn a_canary_takes_exactly_its_share_of_lots() {
+        let new = Revision::of(Digest::of(b"new"));
+        let canary = Some(Canary { percent: 7, revision: new.clone() });
+        let release = Release { stable: Revision::of(Digest::of(b"old")), canary };
+        assert_eq!((0..1000).filter(|lot| *release.revision(*lot) == new).count(), 70);
+    }
+}

@@ -1,0 +1,26 @@
+//! The nouns that every part of Torpor shares. Nothing here does I/O or knows a protocol.
+//!
+//! Most of these types are stored and sent in a positional encoding, so a change to their fields,
+//! or to the order of their variants, is a change of the disk and wire formats.
+
+pub mod activation;
+pub mod api;
+pub mod call;
+pub mod cluster_file;
+mod digest;
+mod generation;
+pub mod limits;
+mod name;
+mod outcome;
+mod text;
+mod time;
+
+pub use digest::Digest;
+pub use generation::{
+    Canary, Capabilities, Cause, Generation, GenerationRecord, Release, Revision, Route, Schedule,
+};
+pub use limits::{Limits, Size, Span};
+pub use name::{CallKey, Name, ServiceId};
+pub use outcome::{Code, Executed, Outcome, OutcomeKind, Problem};
+pub use text::Invalid;
+pub use time::Instant;

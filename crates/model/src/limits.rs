@@ -1,0 +1,133 @@
+//! The limits that a service chooses, and the ones that Torpor sets for everybody.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::text::{Invalid, quote, serde_as_text};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+pub const COMPONENT_BYTES_MAX: usize = 128 * MIB;
+pub const BODY_BYTES_MAX: usize = 16 * MIB;
+/// A keyed response is replicated and kept, so it is smaller than others.
+pub const KEYED_BODY_BYTES_MAX: usize = MIB;
+pub const HEADER_BYTES_MAX: usize = 64 * KIB;
+pub const KEY_BYTES_MAX: usize = 255;
+/// The JSON of one change, which bounds a revision.
+pub const CHANGE_BYTES_MAX: usize = 64 * KIB;
+pub const ROUTES_MAX: usize = 32;
+pub const PAGE_ITEMS_MAX: usize = 1000;
+
+pub const MEMORY_MAX: Size = Size(1024 * MIB as u64);
+pub const TIMEOUT_MAX: Span = Span(Duration::from_secs(15 * 60));
+pub const KEY_RETENTION_MAX: Span = Span(Duration::from_secs(30 * 24 * 3600));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// All linear memories of one call together.
+    pub memory: Size,
+    pub timeout: Span,
+    pub cpu: Span,
+    pub key_retention: Span,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Limits {
+            memory: Size(128 * MIB as u64),
+            timeout: Span(Duration::from_secs(30)),
+            cpu: Span(Duration::from_secs(5)),
+            key_retention: Span(Duration::from_secs(3600)),
+        }
+    }
+}
+
+impl Limits {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        fn within<T: Ord + fmt::Display>(key: &str, it: T, min: T, max: T) -> Result<(), Invalid> {
+            if min <= it && it <= max {
+                return Ok(());
+            }
+            Err(Invalid(format!("limits.{key} is {it}, but must be from {min} to {max}")))
+        }
+        let millisecond = Span(Duration::from_millis(1));
+        within("memory", self.memory, Size(64 * KIB as u64), MEMORY_MAX)?;
+        within("timeout", self.timeout, millisecond, TIMEOUT_MAX)?;
+        within("cpu", self.cpu, millisecond, TIMEOUT_MAX)?;
+        within("key_retention", self.key_retention, Span(Duration::from_secs(1)), KEY_RETENTION_MAX)
+    }
+}
+
+/// A number of bytes, written like `128MiB`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Size(pub u64);
+serde_as_text!(Size);
+
+impl FromStr for Size {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let invalid = |_| Invalid(format!("{} is not a size, such as \"128MiB\"", quote(text)));
+        text.parse::<bytesize::ByteSize>().map(|size| Size(size.0)).map_err(invalid)
+    }
+}
+
+/// Exact, so that what is printed parses to the same size.
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (shift, unit) = [(30, "GiB"), (20, "MiB"), (10, "KiB")]
+            .into_iter()
+            .find(|(shift, _)| self.0 > 0 && self.0.trailing_zeros() >= *shift)
+            .unwrap_or((0, "B"));
+        write!(f, "{}{unit}", self.0 >> shift)
+    }
+}
+
+/// A duration, written like `30s` or `250ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Span(pub Duration);
+serde_as_text!(Span);
+
+impl FromStr for Span {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let invalid = |_| Invalid(format!("{} is not a duration, such as \"30s\"", quote(text)));
+        humantime::parse_duration(text).map(Span).map_err(invalid)
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        humantime::format_duration(self.0).fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_are_text_in_json_and_survive_both_encodings() {
+        let limits: Limits =
+            serde_json::from_str(r#"{"memory":"1000001","cpu":"1s 5ms"}"#).unwrap();
+        let json = serde_json::to_string(&limits).unwrap();
+        assert_eq!(
+            json,
+            r#"{"memory":"1000001B","timeout":"30s","cpu":"1s 5ms","key_retention":"1h"}"#
+        );
+        assert_eq!(serde_json::from_str::<Limits>(&json).unwrap(), limits);
+        let binary = postcard::to_stdvec(&limits).unwrap();
+        assert_eq!(postcard::from_bytes::<Limits>(&binary).unwrap(), limits);
+    }
+
+    #[test]
+    fn a_limit_out_of_range_is_named() {
+        let limits = Limits { memory: "2GiB".parse().unwrap(), ..Limits::default() };
+        let error = limits.validate().unwrap_err().0;
+        assert_eq!(error, "limits.memory is 2GiB, but must be from 64KiB to 1GiB");
+    }
+}

@@ -1,0 +1,153 @@
+//! Names that users choose: tenants, services and call keys.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::KEY_BYTES_MAX;
+use crate::text::{Invalid, quote, serde_as_text};
+
+/// A DNS label, in lower case.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(Arc<str>);
+serde_as_text!(Name);
+
+impl Name {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Name {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let rule = if !text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
+            "may hold only letters, digits and hyphens"
+        } else if !(1..=63).contains(&text.len()) {
+            "must be 1 to 63 characters long"
+        } else if text.starts_with('-') || text.ends_with('-') {
+            "may not start or end with a hyphen"
+        } else {
+            return Ok(Name(text.to_ascii_lowercase().into()));
+        };
+        Err(Invalid(format!("the name {} {rule}", quote(text))))
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServiceId {
+    pub tenant: Name,
+    pub service: Name,
+}
+
+impl ServiceId {
+    /// Reads `<service>.<tenant>.<domain>` from a host without its port.
+    pub fn from_host(host: &str, domain: &str) -> Result<Self, Invalid> {
+        let mut labels = host.strip_suffix('.').unwrap_or(host).splitn(3, '.');
+        match (labels.next(), labels.next(), labels.next()) {
+            (Some(service), Some(tenant), Some(rest)) if rest.eq_ignore_ascii_case(domain) => {
+                Ok(ServiceId { tenant: tenant.parse()?, service: service.parse()? })
+            }
+            _ => Err(Invalid(format!(
+                "the host {} is not of the form <service>.<tenant>.{domain}",
+                quote(host)
+            ))),
+        }
+    }
+}
+
+impl fmt::Display for ServiceId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.tenant, self.service)
+    }
+}
+
+/// A client's ID for a call or a change: printable ASCII, compared exactly.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallKey(Arc<str>);
+serde_as_text!(CallKey);
+
+impl CallKey {
+    /// Reads an `Idempotency-Key` value, which is either bare or a quoted string.
+    pub fn from_header(value: &str) -> Result<Self, Invalid> {
+        let Some(quoted) = value.strip_prefix('"') else { return value.parse() };
+        let mut key = String::new();
+        let mut chars = quoted.chars();
+        loop {
+            match chars.next() {
+                Some('"') if chars.as_str().is_empty() => return key.parse(),
+                Some('\\') if chars.as_str().starts_with(['"', '\\']) => key.extend(chars.next()),
+                Some('"' | '\\') | None => {
+                    return Err(Invalid(format!("the key {} is badly quoted", quote(value))));
+                }
+                Some(other) => key.push(other),
+            }
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for CallKey {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        if !(1..=KEY_BYTES_MAX).contains(&text.len()) {
+            let length = text.len();
+            return Err(Invalid(format!("a key is 1 to {KEY_BYTES_MAX} bytes long, not {length}")));
+        }
+        if !text.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+            return Err(Invalid(format!("the key {} is not printable ASCII", quote(text))));
+        }
+        Ok(CallKey(text.into()))
+    }
+}
+
+impl fmt::Display for CallKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_ignores_case_and_a_final_dot() {
+        let id = ServiceId::from_host("Hello.ACME.Apps.Example.", "apps.example").unwrap();
+        assert_eq!(id.to_string(), "acme/hello");
+    }
+
+    #[test]
+    fn a_host_needs_exactly_a_service_a_tenant_and_the_domain() {
+        for host in ["localhost", "a.localhost", "a.b.c.localhost", "a..localhost", "a.b.other"] {
+            assert!(ServiceId::from_host(host, "localhost").is_err(), "{host}");
+        }
+    }
+
+    #[test]
+    fn a_bad_name_is_told_its_rule() {
+        let error = |text: &str| text.parse::<Name>().unwrap_err().0;
+        assert!(error("my_service").contains("only letters, digits and hyphens"));
+        assert!(error(&"a".repeat(64)).contains("1 to 63"));
+        assert!(error("-a").contains("start or end"));
+    }
+
+    #[test]
+    fn a_key_is_the_same_quoted_or_bare() {
+        assert_eq!(CallKey::from_header(r#""a\"b""#), CallKey::from_header(r#"a"b"#));
+        for bad in ["", "\"\"", "\"open", "\"a\"b\"", "\"a\\b\"", "é", &"k".repeat(256)] {
+            assert!(CallKey::from_header(bad).is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Sockets, disks, clocks and HTTP around the core.

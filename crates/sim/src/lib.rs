@@ -1,0 +1,1 @@
+//! A deterministic world that drives real nodes through faults.

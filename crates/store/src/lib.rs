@@ -1,0 +1,1 @@
+//! A node's durable state, on a real or a simulated disk.
