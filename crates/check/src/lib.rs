@@ -1,1 +1,78 @@
-//! Promise checkers over client histories.
+//! Judges whether a history of requests and answers kept Torpor's promises.
+//!
+//! The checkers know what clients saw and which faults were injected, and nothing of the
+//! protocols, so the same ones judge the simulator and real clusters. They report only what no
+//! correct cluster could have done, and one history always gives the same verdict.
+
+mod answers;
+mod catalog;
+mod changes;
+mod deadlines;
+mod faults;
+#[cfg(test)]
+mod fixtures;
+mod freshness;
+pub mod history;
+mod outcomes;
+mod runs;
+mod service;
+mod stale_results;
+mod verdict;
+
+use std::time::Duration;
+
+use catalog::Catalog;
+use faults::Faults;
+use history::Record;
+pub use verdict::{Rule, Verdict, Violation};
+
+/// What the observer knows about the cluster, and about its own precision.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    /// The longest that a route lease can last on the observer's clock, drift included.
+    pub lease: Duration,
+    /// The shortest that an outcome is kept on the observer's clock, drift included.
+    pub key_retention: Duration,
+    /// The most that the way to a healthy entry and back can add to what the observer measures.
+    pub allowance: Duration,
+    /// Whether the history names every kill and freeze. If not, lateness proves nothing.
+    pub faults_recorded: bool,
+    /// How long after its caller's answer a guest may still start.
+    pub abandoned_after: Duration,
+}
+
+impl Default for Rules {
+    /// For a cluster with the default settings, seen with no delay.
+    fn default() -> Self {
+        Rules {
+            lease: Duration::from_millis(2100),
+            key_retention: Duration::from_secs(3500),
+            allowance: Duration::ZERO,
+            faults_recorded: true,
+            abandoned_after: Duration::from_millis(2100),
+        }
+    }
+}
+
+/// Runs every checker. The records may come in any order.
+pub fn check(history: &[Record], rules: &Rules) -> Verdict {
+    let mut verdict = Verdict::default();
+    let faults = Faults::new(history);
+    let runs_recorded = history.iter().any(|record| matches!(record, Record::Run(_)));
+    for (id, service) in service::split(history) {
+        let findings = &mut verdict.about(id);
+        let catalog = Catalog::new(&service);
+        answers::check(&service, findings);
+        changes::check(&service, &catalog, findings);
+        freshness::check(&service, &catalog, findings);
+        outcomes::check(&service, rules, findings);
+        stale_results::check(&service, &faults, rules, findings);
+        if runs_recorded {
+            runs::check(&service, &catalog, rules, findings);
+        }
+        if rules.faults_recorded {
+            deadlines::check(&service, &faults, rules, findings);
+        }
+    }
+    verdict
+}

@@ -1,0 +1,144 @@
+//! What clients can know about one service's generations.
+//!
+//! One event comes before another only if it ended strictly before the other started.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torpor_model::{Generation, Instant};
+
+use crate::history::{Action, Call, Change, ChangeResult};
+use crate::service::Service;
+
+/// A change that took effect or may have: not all of its attempts were rejected.
+pub struct Intent {
+    pub action: Action,
+    /// The start of the first attempt that was not rejected.
+    pub start: Instant,
+    /// What its attempts were told. Empty while the result is unknown.
+    pub generations: BTreeSet<Generation>,
+}
+
+/// A sign that a generation exists.
+pub struct Sighting<'a> {
+    pub call: Option<&'a Call>,
+    pub end: Instant,
+    pub generation: Generation,
+    pub version: Option<u64>,
+}
+
+pub struct Catalog<'a> {
+    pub intents: Vec<Intent>,
+    pub sightings: Vec<Sighting<'a>>,
+    /// The versions that a generation may run, where acknowledgments settle that. None are left
+    /// after a delete.
+    pub versions: BTreeMap<Generation, BTreeSet<u64>>,
+    pub acknowledged: Highest,
+    pub sighted: Highest,
+}
+
+impl<'a> Catalog<'a> {
+    pub fn new(service: &Service<'a>) -> Self {
+        let intents = intents(&service.changes);
+        let sightings = sightings(service);
+        let changes = service.changes.iter().filter_map(|change| match change.result {
+            ChangeResult::Acknowledged(generation) => Some((change.end, generation)),
+            _ => None,
+        });
+        let current = service.reads.iter().filter(|read| read.asked.is_none());
+        let reads = current.filter_map(|read| Some((read.end, read.generation?)));
+        let sighted = sightings.iter().map(|it| (it.end, it.generation)).chain(changes.clone());
+        Catalog {
+            acknowledged: Highest::new(changes.chain(reads)),
+            sighted: Highest::new(sighted),
+            versions: versions(&intents),
+            intents,
+            sightings,
+        }
+    }
+
+    /// Whether a delete no older than `floor` can have taken effect by `time`.
+    pub fn may_be_deleted(&self, floor: Generation, time: Instant) -> bool {
+        self.intents.iter().any(|intent| {
+            intent.action == Action::Delete
+                && intent.start <= time
+                && intent.generations.last().is_none_or(|generation| *generation >= floor)
+        })
+    }
+}
+
+/// The highest generation so far, as a function of time.
+pub struct Highest(Vec<(Instant, Generation)>);
+
+impl Highest {
+    fn new(events: impl Iterator<Item = (Instant, Generation)>) -> Self {
+        let mut earliest = BTreeMap::new();
+        for (time, generation) in events {
+            let first = earliest.entry(generation).or_insert(time);
+            *first = time.min(*first);
+        }
+        let mut steps: Vec<_> = earliest.into_iter().map(|(it, time)| (time, it)).collect();
+        steps.sort_unstable();
+        steps.dedup_by(|later, kept| later.1 <= kept.1);
+        Highest(steps)
+    }
+
+    /// Zero if there was none.
+    pub fn before(&self, time: Instant) -> Generation {
+        let passed = self.0.partition_point(|step| step.0 < time);
+        self.0[..passed].last().map_or(Generation(0), |step| step.1)
+    }
+}
+
+fn intents(changes: &[&Change]) -> Vec<Intent> {
+    let mut intents = Vec::new();
+    let mut by_key = BTreeMap::new();
+    for Change { key, action, start, result, .. } in changes {
+        if matches!(result, ChangeResult::Rejected(_)) {
+            continue;
+        }
+        let next = intents.len();
+        let index = key.as_ref().map_or(next, |key| *by_key.entry(key).or_insert(next));
+        if index == next {
+            intents.push(Intent { action: *action, start: *start, generations: BTreeSet::new() });
+        }
+        let intent = &mut intents[index];
+        intent.start = intent.start.min(*start);
+        if let ChangeResult::Acknowledged(generation) = result {
+            intent.generations.insert(*generation);
+        }
+    }
+    intents
+}
+
+fn sightings<'a>(service: &Service<'a>) -> Vec<Sighting<'a>> {
+    let answers = service.answers().filter_map(|seen| {
+        let version = seen.answer.guest.as_ref().map(|guest| guest.version);
+        let generation = seen.answer.generation?;
+        Some(Sighting { call: seen.call, end: seen.end, generation, version })
+    });
+    let reads = service.reads.iter().filter_map(|read| {
+        let generation = read.generation?;
+        Some(Sighting { call: None, end: read.end, generation, version: read.version })
+    });
+    answers.chain(reads).collect()
+}
+
+fn versions(intents: &[Intent]) -> BTreeMap<Generation, BTreeSet<u64>> {
+    let actions: BTreeMap<_, _> = intents
+        .iter()
+        .flat_map(|intent| intent.generations.iter().map(|generation| (*generation, intent.action)))
+        .collect();
+    let mut known = BTreeMap::<_, BTreeSet<_>>::new();
+    for (generation, action) in actions {
+        let previous = known.get(&Generation(generation.0.saturating_sub(1)));
+        let versions = match action {
+            Action::Deploy { version } => Some([version].into()),
+            Action::Canary { version } => previous.map(|old| old | &[version].into()),
+            Action::Rollout => previous.cloned(),
+            Action::Rollback { to } => known.get(&to).cloned(),
+            Action::Delete => Some(BTreeSet::new()),
+        };
+        known.extend(versions.map(|versions| (generation, versions)));
+    }
+    known
+}

@@ -1,0 +1,41 @@
+//! The injected faults, by node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use crate::history::{Fault, Node, Record};
+
+pub struct Faults(BTreeMap<Node, Vec<Fault>>);
+
+impl Faults {
+    pub fn new(history: &[Record]) -> Self {
+        let mut by_node = BTreeMap::<_, Vec<_>>::new();
+        for record in history {
+            if let Record::Fault(fault) = record {
+                by_node.entry(fault.node).or_default().push(*fault);
+            }
+        }
+        Faults(by_node)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Fault> {
+        self.0.values().flatten()
+    }
+
+    pub fn of(&self, node: Node) -> impl Iterator<Item = &Fault> {
+        self.0.get(&node).into_iter().flatten()
+    }
+}
+
+impl Fault {
+    /// How much of the time from `start` to `end` this fault covers.
+    pub(crate) fn overlap(&self, start: Instant, end: Instant) -> Duration {
+        end.min(self.end) - start.max(self.start)
+    }
+
+    pub(crate) fn touches(&self, start: Instant, end: Instant) -> bool {
+        self.start <= end && start <= self.end
+    }
+}

@@ -1,0 +1,109 @@
+//! Promise 1, for calls and reads: whatever starts after an acknowledgment sees that generation
+//! or a newer one. A delete is a generation too, and `GET S` is an acknowledgment.
+
+use torpor_model::{Code, Generation, Instant, OutcomeKind};
+
+use crate::catalog::Catalog;
+use crate::history::Call;
+use crate::service::Service;
+use crate::verdict::{At, Findings, Rule};
+
+pub fn check(service: &Service, catalog: &Catalog, findings: &mut Findings) {
+    for seen in service.answers() {
+        let ran = matches!(seen.answer.outcome, OutcomeKind::Success | OutcomeKind::Failure);
+        if seen.answer.code == Some(Code::ServiceNotFound) {
+            judge(seen.call, (seen.start, seen.end), None, catalog, findings);
+        } else if ran && seen.answer.generation.is_some() {
+            // A replay shows what ran for an earlier request, perhaps the key's first.
+            let earlier = seen.key.filter(|_| !seen.is_first_hand());
+            let start = earlier.map_or(seen.start, |key| service.keys[key].start());
+            judge(seen.call, (start, seen.end), seen.answer.generation, catalog, findings);
+        }
+    }
+    for read in service.reads.iter().filter(|read| read.asked.is_none()) {
+        judge(None, (read.start, read.end), read.generation, catalog, findings);
+    }
+}
+
+fn judge(
+    call: Option<&Call>,
+    (start, end): (Instant, Instant),
+    saw: Option<Generation>,
+    catalog: &Catalog,
+    findings: &mut Findings,
+) {
+    let floor = catalog.acknowledged.before(start);
+    let stale = match saw {
+        Some(generation) => generation < floor,
+        None => floor > Generation(0) && !catalog.may_be_deleted(floor, end),
+    };
+    if stale {
+        let saw = saw.map_or("no service".into(), |it| format!("generation {it}"));
+        let detail = format_args!("saw {saw}, though {floor} was acknowledged by {}", At(start));
+        findings.blame(Rule::StaleGeneration, call, detail);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::*;
+    use crate::history::{Action, Change};
+
+    const STALE: [Rule; 1] = [Rule::StaleGeneration];
+
+    fn first() -> Change {
+        deploy(1, 0, 1).acknowledged(1)
+    }
+
+    fn second() -> Change {
+        deploy(2, 10, 20).acknowledged(2)
+    }
+
+    #[test]
+    fn only_a_call_started_after_the_acknowledgment_must_be_fresh() {
+        assert_eq!(broken![first(), second(), call(1, 20, 90).success(1, 1)], []);
+        assert_eq!(broken![first(), second(), call(1, 21, 22).success(1, 1)], STALE);
+    }
+
+    #[test]
+    fn a_call_is_no_acknowledgment_but_a_read_is() {
+        let old = || call(2, 15, 16).success(1, 1);
+        assert_eq!(broken![first(), second(), call(1, 11, 12).success(2, 2), old()], []);
+        assert_eq!(broken![first(), second(), read(11, 12, Some(2)), old()], STALE);
+    }
+
+    #[test]
+    fn a_read_is_never_stale() {
+        assert_eq!(broken![first(), second(), read(21, 22, Some(1))], STALE);
+        assert_eq!(broken![first(), read(2, 3, None)], STALE);
+    }
+
+    #[test]
+    fn a_service_goes_missing_only_by_a_later_delete() {
+        let missing = || call(1, 30, 31).problem(Code::ServiceNotFound);
+        let delete = |start| change(Action::Delete, start, start + 1);
+        assert_eq!(broken![missing()], []);
+        assert_eq!(broken![first(), missing()], STALE);
+        assert_eq!(broken![first(), delete(2), second(), missing()], []);
+        assert_eq!(broken![first(), delete(2).rejected(), missing()], STALE);
+        assert_eq!(broken![first(), delete(32), missing()], STALE);
+        let redeploy = deploy(2, 10, 20).acknowledged(3);
+        assert_eq!(broken![first(), delete(2).acknowledged(2), redeploy, missing()], STALE);
+    }
+
+    #[test]
+    fn nothing_answers_after_an_acknowledged_delete() {
+        let delete = change(Action::Delete, 2, 3).acknowledged(2);
+        assert_eq!(broken![first(), delete, call(1, 4, 5).success(1, 1)], STALE);
+    }
+
+    #[test]
+    fn a_replay_is_as_old_as_its_first_request() {
+        let original = |start| call(1, start, 25).key("k").problem(Code::OutcomeUnavailable);
+        let old = || call(2, 30, 31).key("k").success(1, 1);
+        assert_eq!(broken![first(), second(), original(5), old().replayed()], []);
+        assert_eq!(broken![first(), second(), original(21), old().replayed()], STALE);
+        assert_eq!(broken![first(), second(), original(5), old()], STALE);
+    }
+}

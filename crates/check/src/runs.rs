@@ -1,0 +1,121 @@
+//! Promises 1 and 2, for an observer who sees guests start: nothing runs twice, refused,
+//! abandoned or on an old generation, even where its result reaches nobody.
+
+use std::collections::BTreeMap;
+
+use torpor_model::{Executed, OutcomeKind};
+
+use crate::Rules;
+use crate::catalog::Catalog;
+use crate::history::{Call, Run};
+use crate::service::Service;
+use crate::verdict::{At, Findings, Rule};
+
+pub fn check(service: &Service, catalog: &Catalog, rules: &Rules, findings: &mut Findings) {
+    let calls: BTreeMap<u64, &Call> = service.calls.iter().map(|call| (call.id, *call)).collect();
+    let mut runs = service.runs.clone();
+    runs.sort_by_key(|run| run.start);
+    let mut by_nonce = BTreeMap::new();
+    let (mut by_call, mut by_key) = (BTreeMap::new(), BTreeMap::<_, &Call>::new());
+    for run in runs {
+        let Some(&call) = calls.get(&run.call) else {
+            findings.add(Rule::RunUnexplained, format_args!("no call explains {run:?}"));
+            continue;
+        };
+        by_nonce.insert(run.nonce, call);
+        let same_key = call.key.as_ref().and_then(|key| by_key.insert(key, call));
+        let floor = catalog.acknowledged.before(call.start);
+        let ran_before = by_call.insert(call.id, run).is_some()
+            || same_key.is_some_and(|earlier| run.start < earlier.start + rules.key_retention);
+        let abandoned = call.answer().is_some() && call.end + rules.abandoned_after < run.start;
+        for (broken, rule, how) in [
+            (ran_before, Rule::RanTwice, "again"),
+            (was_refused(call, run, service, rules), Rule::RunUnexplained, "though refused"),
+            (abandoned, Rule::RanAbandoned, "long after its answer"),
+            (run.generation < floor, Rule::StaleGeneration, "behind an acknowledgment"),
+        ] {
+            if broken {
+                let (Run { holder, generation, .. }, start) = (run, At(run.start));
+                let detail =
+                    format_args!("ran {how}: generation {generation} on node {holder} at {start}");
+                findings.blame(rule, Some(call), detail);
+            }
+        }
+    }
+    check_results(service, &by_nonce, findings);
+}
+
+fn was_refused(call: &Call, run: &Run, service: &Service, rules: &Rules) -> bool {
+    let told_so = call.answer().is_some_and(|answer| {
+        answer.outcome == OutcomeKind::Refusal || answer.executed == Some(Executed::No)
+    });
+    let recorded = call.key.as_ref().is_some_and(|key| {
+        let key = &service.keys[key];
+        let expiry = key.start() + rules.key_retention;
+        let mut kept = key.outcomes.iter().filter(|seen| seen.end.max(run.start) < expiry);
+        kept.any(|seen| seen.answer.outcome == OutcomeKind::Refusal)
+    });
+    told_so || recorded
+}
+
+/// Each result comes from a run of its own call.
+fn check_results(service: &Service, by_nonce: &BTreeMap<u64, &Call>, findings: &mut Findings) {
+    for seen in service.answers() {
+        let Some(guest) = &seen.answer.guest else { continue };
+        let own = |source: &&Call| match seen.key {
+            Some(key) => source.key.as_ref() == Some(key),
+            None => seen.call.is_some_and(|call| call.id == source.id),
+        };
+        if !by_nonce.get(&guest.nonce).is_some_and(own) {
+            let detail = format_args!("got the nonce {}, which no run of it made", guest.nonce);
+            findings.blame(Rule::RunUnexplained, seen.call, detail);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::Code;
+
+    use super::*;
+    use crate::fixtures::*;
+
+    fn lost(id: u64) -> Call {
+        call(id, 10, 20).problem(Code::LeaseLost)
+    }
+
+    #[test]
+    fn neither_a_call_nor_a_key_runs_twice() {
+        assert_eq!(broken![lost(1), lost(2), run(1, 11, 12), run(2, 13, 14)], []);
+        assert_eq!(broken![lost(1), run(1, 11, 12), run(1, 13, 14)], [Rule::RanTwice]);
+        let (first, second) = (lost(1).key("k"), lost(2).key("k").replayed());
+        assert_eq!(broken![first, second, run(1, 11, 12), run(2, 13, 14)], [Rule::RanTwice]);
+    }
+
+    #[test]
+    fn a_refused_call_or_key_does_not_run() {
+        let refused = || call(1, 10, 20).problem(Code::Overloaded);
+        assert_eq!(broken![refused(), run(1, 11, 12)], [Rule::RunUnexplained]);
+        let duplicate = call(2, 10, 20).key("k").problem(Code::OutcomeUnavailable);
+        assert_eq!(broken![refused().key("k"), duplicate, run(2, 11, 12)], [Rule::RunUnexplained]);
+    }
+
+    #[test]
+    fn runs_and_results_need_each_other() {
+        assert_eq!(broken![run(1, 11, 12)], [Rule::RunUnexplained]);
+        let (deployed, result) = (deploy(1, 0, 1).acknowledged(1), call(2, 5, 6).success(1, 1));
+        assert_eq!(broken![deployed, lost(1), run(1, 11, 12), result], [Rule::RunUnexplained]);
+    }
+
+    #[test]
+    fn an_abandoned_call_does_not_start() {
+        assert_eq!(broken![lost(1), run(1, 1000, 1001)], []);
+        assert_eq!(broken![lost(1), run(1, 15_000, 15_001)], [Rule::RanAbandoned]);
+    }
+
+    #[test]
+    fn an_old_generation_does_not_start_even_unseen() {
+        let rollout = deploy(2, 0, 1).acknowledged(2);
+        assert_eq!(broken![rollout, lost(1), run(1, 11, 12)], [Rule::StaleGeneration]);
+    }
+}
