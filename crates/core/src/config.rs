@@ -1,0 +1,103 @@
+//! What a node is told when it starts, and the timing that all nodes must share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::{ClusterMap, NodeId};
+use crate::planted::Planted;
+
+/// Heartbeats, elections, renewals and resends all run on this one beat.
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// How long a route lease or a claim lasts, and how long a silent peer is waited for.
+pub const LEASE: Duration = Duration::from_secs(2);
+
+/// The one timing assumption: every clock runs within this many parts per million of true time.
+pub const DRIFT_PPM_MAX: u64 = 10_000;
+
+/// How long a restarted replica waits for missing peers before it trusts its own disk.
+pub const ROLL_CALL_WAIT: Duration = Duration::from_secs(10);
+
+/// How long a control request may take, apart from sending code.
+pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long sending code to a quorum may take.
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Two clocks differ in rate by at most one part in this many, with room to spare.
+const RATE_PARTS: u32 = 32;
+const _: () = assert!(1_000_000 / RATE_PARTS as u64 > 3 * DRIFT_PPM_MAX);
+
+/// The least that any other clock counts while this one counts `span`.
+pub(crate) fn shrink(span: Duration) -> Duration {
+    span - span / RATE_PARTS
+}
+
+/// The most that any other clock counts while this one counts `span`.
+pub(crate) fn stretch(span: Duration) -> Duration {
+    span + span / RATE_PARTS
+}
+
+/// One run of a node's process. The driver draws it at random, so that no disk can repeat it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Boot(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: NodeId,
+    pub boot: Boot,
+    pub map: Arc<ClusterMap>,
+    pub bounds: Bounds,
+    pub planted: Planted,
+}
+
+/// The size of everything that could otherwise grow. Nodes of one cluster may differ in these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub hosts: u16,
+    pub cells_per_host: u32,
+    /// Calls in each stage of a node: at its entry, awaiting a route, and with a key.
+    /// Beyond it: `overloaded`.
+    pub calls: usize,
+    /// Calls waiting for a cell. Beyond it: `overloaded`.
+    pub queue_calls: usize,
+    /// How long a call waits for a cell, or for a holder. Then it is refused.
+    pub queue_wait: Duration,
+    /// Beyond it, routes that were not used lately are read from disk again.
+    pub route_cache_bytes: usize,
+    /// Control requests in flight. Beyond it: `overloaded`.
+    pub control_requests: usize,
+    /// Requests that the leader of one group works on. Beyond it: `overloaded`.
+    pub leader_requests: usize,
+    /// The log that one replica keeps. A follower further behind gets a snapshot.
+    pub log_entries: usize,
+    pub log_bytes: usize,
+    /// The rows in one message of a snapshot.
+    pub chunk_bytes: usize,
+    /// Generations kept per service. Older ones are forgotten.
+    pub history_generations: u32,
+    /// Recorded outcomes of one service in one shard. Beyond it, new keys get `quota_exceeded`.
+    pub ledger_bytes: u64,
+}
+
+impl Bounds {
+    pub fn new(hosts: u16, cells_per_host: u32) -> Bounds {
+        Bounds {
+            hosts,
+            cells_per_host,
+            calls: 65_536,
+            queue_calls: 16_384,
+            queue_wait: Duration::from_millis(100),
+            route_cache_bytes: 32 << 20,
+            control_requests: 1024,
+            leader_requests: 16_384,
+            log_entries: 16_384,
+            log_bytes: 32 << 20,
+            chunk_bytes: 1 << 20,
+            history_generations: 100,
+            ledger_bytes: 1 << 30,
+        }
+    }
+}

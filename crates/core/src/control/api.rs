@@ -1,0 +1,55 @@
+//! The control requests that a node takes, once its driver has parsed and authorised them.
+
+use torpor_model::activation::ComponentFacts;
+use torpor_model::api::{Change, ClusterStatus, NodeStatus, Page, ServiceSummary};
+use torpor_model::call::Reply;
+use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
+
+/// Each variant names the [`ControlReply`] that it gets when it succeeds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ControlRequest {
+    /// `Stored`. The driver has checked the digest and compiled the component, and holds its code
+    /// for `Effect::PushCode` until the reply.
+    Upload { service: ServiceId, component: Digest, facts: ComponentFacts },
+    /// `Acknowledged`. An `if_generation` of zero asks that the service does not exist.
+    Change {
+        service: ServiceId,
+        change: Change,
+        key: Option<CallKey>,
+        if_generation: Option<Generation>,
+        unix_ms: u64,
+    },
+    /// `Generation`: the current one.
+    Service { service: ServiceId },
+    /// `Generation`.
+    Generation { service: ServiceId, generation: Generation },
+    /// `History`: newest first, from the one before `after`. `limit` is at least 1.
+    History { service: ServiceId, after: Option<Generation>, limit: usize },
+    /// `Services`. `limit` is at least 1.
+    List { tenant: Name, after: Option<Name>, limit: usize },
+    /// `Outcome`.
+    Outcome { service: ServiceId, key: CallKey },
+    /// `Stored`.
+    PutTenant { tenant: Name },
+    /// `Stored`. `token` is the digest of the token.
+    AddToken { tenant: Name, token: Digest },
+    /// `Authorized`.
+    CheckToken { tenant: Name, token: Digest },
+    /// `Node`.
+    Node,
+    /// `Cluster`.
+    Cluster,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ControlReply {
+    Stored { created: bool },
+    Acknowledged(Generation),
+    Generation(GenerationRecord),
+    History(Page<GenerationRecord>),
+    Services(Page<ServiceSummary>),
+    Outcome(Reply),
+    Authorized,
+    Node(NodeStatus),
+    Cluster(ClusterStatus),
+}

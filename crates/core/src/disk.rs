@@ -1,0 +1,163 @@
+//! What a node asks of its store. The store owns the layout of logs and votes; the rows of a
+//! group's state belong to [`crate::state`], which the store runs inside its transactions.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_model::Digest;
+
+use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::state::{self, Applied, Command, Found, Query, Row};
+
+/// Ordered as Raft orders logs: by term, then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub position: LogPosition,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub term: u64,
+    pub candidate: Option<NodeId>,
+}
+
+/// What a store found when it opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// A group that the map gives this node, but that is absent here, counts as lost.
+    pub groups: BTreeMap<GroupId, RecoveredGroup>,
+    pub wanted_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecoveredGroup {
+    /// The disk is known to have forgotten something: it was emptied, damaged or put back in time.
+    /// Stays set across restarts until a write says `whole`.
+    pub lost: bool,
+    pub vote: Vote,
+    /// The entry before the first of `log`.
+    pub compacted: LogPosition,
+    pub log: Vec<LogEntry>,
+    pub applied: LogPosition,
+}
+
+/// One atomic commit for all of a node's groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Write {
+    pub groups: BTreeMap<GroupId, GroupWrite>,
+    /// Components that are no longer wanted, because their code is here now.
+    pub obtained: Vec<Digest>,
+}
+
+/// Carried out in the order of its fields. A group that the store does not know starts out lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupWrite {
+    /// Rows of an incoming snapshot, kept apart from the group's state.
+    pub stage: Option<Stage>,
+    /// The staged rows become the state, applied and compacted up to here, and the log is emptied.
+    pub install: Option<LogPosition>,
+    /// Replaces every entry from the index of the first one on.
+    pub append: Vec<LogEntry>,
+    pub vote: Option<Vote>,
+    /// Committed entries, each to be given to [`state::apply`].
+    pub apply: Vec<LogEntry>,
+    /// Drops the log up to and including this applied entry.
+    pub compact: Option<LogPosition>,
+    /// Clears `lost`.
+    pub whole: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stage {
+    /// Drops whatever was staged before.
+    pub first: bool,
+    pub rows: Vec<Row>,
+}
+
+impl GroupWrite {
+    /// Applying and compacting need no sync, because the log can repeat them.
+    pub fn must_sync(&self) -> bool {
+        self.stage.is_some()
+            || self.install.is_some()
+            || !self.append.is_empty()
+            || self.vote.is_some()
+            || self.whole
+    }
+}
+
+impl Write {
+    /// Whether the commit, and all before it, must be durable before it is reported.
+    pub fn must_sync(&self) -> bool {
+        self.groups.values().any(GroupWrite::must_sync)
+    }
+
+    /// The first write to a founding member's store. Nothing else ever starts a group.
+    pub fn founding(map: &ClusterMap, node: NodeId) -> Write {
+        let found = |group| {
+            let command = if group == GroupId::ROOT {
+                Command::PublishMap(map.clone())
+            } else {
+                Command::Mark
+            };
+            let position = LogPosition { term: 1, index: 1 };
+            let write = GroupWrite {
+                append: vec![LogEntry {
+                    position,
+                    data: state::encode(Default::default(), &command),
+                }],
+                vote: Some(Vote { term: 1, candidate: None }),
+                whole: true,
+                ..GroupWrite::default()
+            };
+            (group, write)
+        };
+        Write { groups: map.groups_of(node).map(found).collect(), obtained: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    /// What [`state::apply`] returned for each entry of each group's `apply`, in order.
+    pub applied: BTreeMap<GroupId, Vec<Applied>>,
+    /// A component is wanted from the moment that a row names it ([`state::code_named_by`]), staged
+    /// rows included, while its code is not on this disk.
+    pub wanted_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ReadId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Read {
+    /// Runs [`state::query`] on the group's rows, of which an unknown group has none.
+    Query { group: GroupId, query: Query },
+    /// The rows after the key `after`, up to `bytes_max` but at least one. Without `after`, it first
+    /// pins the group's present state for this reader, in place of any earlier pin.
+    Snapshot { group: GroupId, reader: NodeId, after: Option<Bytes>, bytes_max: usize },
+    /// Wanted components in the order of their digests, each with a group that names it.
+    Wanted { after: Option<Digest>, limit: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadResult {
+    Query(Found),
+    /// None if nothing is pinned for the reader.
+    Snapshot(Option<Chunk>),
+    Wanted(Vec<(Digest, GroupId)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The last entry applied to the pinned state.
+    pub position: LogPosition,
+    pub rows: Vec<Row>,
+    pub last: bool,
+}

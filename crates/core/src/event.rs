@@ -1,0 +1,154 @@
+//! All that passes between a node and its driver, which is the server or the simulator.
+//!
+//! A driver may be slow to carry out any effect, and may die before it does. Safety never depends
+//! on how soon an effect happens or an event arrives.
+
+use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
+use torpor_model::call::{Call, Reply};
+use torpor_model::{Code, Digest, Instant, Problem};
+
+use crate::control::{ControlReply, ControlRequest};
+use crate::disk::{Read, ReadId, ReadResult, Write, Written};
+use crate::map::{GroupId, NodeId};
+use crate::note::Note;
+use crate::wire::{Envelope, Lane};
+
+/// The driver's name for a call or a control request, never used twice within a boot.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
+pub struct RequestId(pub u64);
+
+#[derive(Debug)]
+pub enum Event {
+    /// Gets exactly one `Effect::Reply`, unless it is hung up first. Its deadline counts from
+    /// `arrived`, when its headers came.
+    Call {
+        id: RequestId,
+        call: Call,
+        arrived: Instant,
+    },
+    /// The client of a call is gone.
+    HungUp {
+        id: RequestId,
+    },
+    /// Gets exactly one `Effect::ControlReply`.
+    Control {
+        id: RequestId,
+        request: ControlRequest,
+    },
+
+    /// `from` is who the link authenticated.
+    Envelope {
+        from: NodeId,
+        envelope: Envelope,
+    },
+    /// Envelopes to or from `peer` may have been lost. Without this, a forwarded call whose
+    /// envelope is lost waits for its deadline.
+    LinkBroke {
+        peer: NodeId,
+    },
+
+    Written(Written),
+    Read {
+        id: ReadId,
+        result: ReadResult,
+    },
+    CodePushed {
+        upload: RequestId,
+        to: NodeId,
+        synced: bool,
+    },
+    CodeFetched {
+        component: Digest,
+        synced: bool,
+    },
+
+    HostUp(HostId),
+    /// Sent by a host's own event loop, once per `TICK`.
+    HostBeat(HostId),
+    /// The host's process is dead, and none of its activations will report.
+    HostDown(HostId),
+    Finished(HostId, Finished),
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Reply {
+        id: RequestId,
+        reply: FencedReply,
+    },
+    ControlReply {
+        id: RequestId,
+        reply: Result<ControlReply, Problem>,
+    },
+
+    /// May be lost, delayed or duplicated.
+    Send {
+        to: NodeId,
+        lane: Lane,
+        envelope: Envelope,
+    },
+
+    /// Gets `Event::Written`, and no other write is issued until then. If it fails, the node must
+    /// stop: nobody knows what the disk holds.
+    Write(Write),
+    /// Gets `Event::Read`. It sees at least every write that was reported before it was issued.
+    Read {
+        id: ReadId,
+        read: Read,
+    },
+    /// Ends what `Read::Snapshot` began for this reader, if anything.
+    ReleaseSnapshot {
+        group: GroupId,
+        reader: NodeId,
+    },
+    /// Sends the code that the driver holds for a `ControlRequest::Upload` to a node, which may be
+    /// this one. Gets one `Event::CodePushed`, with `synced` only if the code is durable there.
+    PushCode {
+        upload: RequestId,
+        to: NodeId,
+    },
+    /// Makes this node's copy of a component whole and durable: from a peer's copy, or, where `from`
+    /// is this node, from whatever of its own is undamaged. Gets one `Event::CodeFetched`, and soon
+    /// if the peer is silent.
+    FetchCode {
+        component: Digest,
+        from: NodeId,
+    },
+
+    /// Gets `Event::Finished`, or `Event::HostDown`.
+    Run {
+        host: HostId,
+        activation: Activation,
+    },
+    Cancel {
+        host: HostId,
+        id: ActivationId,
+    },
+    /// Gets `Event::HostDown`, and `Event::HostUp` for the replacement.
+    KillHost(HostId),
+
+    Note {
+        note: Note,
+        group: Option<GroupId>,
+    },
+}
+
+/// A reply that may go stale on its way to the client.
+#[derive(Debug)]
+pub struct FencedReply {
+    pub(crate) reply: Reply,
+    pub(crate) valid_until: Instant,
+}
+
+impl FencedReply {
+    /// The last check. Read the clock and call this directly before writing to the client.
+    pub fn release(self, now: Instant) -> Reply {
+        if now < self.valid_until {
+            return self.reply;
+        }
+        let problem = Code::LeaseLost.because("the result came after its holder's lease had ended");
+        Reply { outcome: problem.into(), ..self.reply }
+    }
+}

@@ -1,0 +1,66 @@
+//! Rare states that a node reports: the server logs them, and a sweep must reach every one.
+
+macro_rules! notes {
+    ($($note:ident $text:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Note { $(#[doc = $text] $note,)* }
+
+        impl Note {
+            pub const ALL: &[Note] = &[$(Note::$note,)*];
+
+            pub fn text(self) -> &'static str {
+                match self { $(Note::$note => $text,)* }
+            }
+        }
+    };
+}
+
+notes! {
+    Elected "became the leader",
+    Deposed "stopped being the leader",
+    PeerRestarted "a peer restarted",
+    ClearedByRollCall "rejoined after hearing from every replica",
+    ClearedByLeader "rejoined on the word of the leader",
+    ClearedByTimeout "rejoined on its own disk's word, as some replicas stay away",
+    TooManyDisksLost "cannot rejoin, because a quorum of replicas lost their disks",
+    VoteWithheld "refused a vote to a candidate that may lack committed entries",
+    Rebuilt "caught up after losing its disk",
+    LogTruncated "dropped entries that were never committed",
+    SnapshotInstalled "installed a snapshot",
+    SnapshotAbandoned "gave up on a snapshot",
+    LeaseLapsed "the route lease lapsed",
+    HolderOutlived "acknowledged a change after a holder's lease ran out",
+    LookupOvertaken "a route changed while it was being read",
+    ChangeReplayed "answered a repeated change from its receipt",
+    DispatchTooOld "dropped a call that its entry may have given up",
+    HolderLost "gave up on a call's holder",
+    ResultFenced "dropped a result whose lease had ended",
+    ClaimExpired "closed a claim whose holder fell silent",
+    FinishFenced "recorded a late result as lost",
+    LedgerFull "refused a key because the ledger is full",
+    QueueFull "refused a call because the queue is full",
+    QueueExpired "refused a call that waited too long for a cell",
+    CodeRepaired "replaced missing or damaged code",
+    HostLost "a cell host died with calls on it",
+    HostKilled "killed a cell host that stopped answering",
+}
+
+impl Note {
+    /// Whether it can come once per call, and so is worth counting but not logging.
+    pub fn is_per_call(self) -> bool {
+        use Note::*;
+        matches!(
+            self,
+            LookupOvertaken
+                | DispatchTooOld
+                | HolderLost
+                | ResultFenced
+                | ClaimExpired
+                | FinishFenced
+                | LedgerFull
+                | QueueFull
+                | QueueExpired
+                | CodeRepaired
+        )
+    }
+}

@@ -1,0 +1,69 @@
+//! Bugs planted on purpose, to prove that the simulator and its checkers would catch them.
+//!
+//! Without the `planted` feature no bug can be switched on, and the compiler removes them all.
+
+macro_rules! bugs {
+    ($($(#[$doc:meta])* $bug:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug { $($(#[$doc])* $bug,)* }
+
+        impl Bug {
+            pub const ALL: &[Bug] = &[$(Bug::$bug,)*];
+        }
+    };
+}
+
+bugs! {
+    /// A new leader forgets that its predecessor's route leases may still run.
+    NoNewLeaderWait,
+    /// A route change is acknowledged when it commits, whatever the holders know.
+    NoHolderWait,
+    /// A node judges leases by the time of its last step.
+    CachedNow,
+    /// A holder counts its route lease from the grant's arrival.
+    LeaseFromReceipt,
+    /// A holder uses a grant before it has applied the grant's index.
+    GrantBeforeIndex,
+    /// A leader grants leases and answers reads without asking a quorum whether it still leads.
+    NoLeadershipCheck,
+    /// A route change leaves the old route in the cache.
+    StaleRouteCache,
+    /// An entry returns a result however late it arrives.
+    NoReceiverFence,
+    /// A thawed holder runs calls that their entry gave up long ago.
+    RunAbandoned,
+    /// A keyed call is answered before its outcome is recorded.
+    ReplyBeforeFinish,
+    /// An overloaded holder calls its refusal of a keyed call final, without recording it.
+    LocalFinalRefusal,
+    /// A second outcome overwrites the first.
+    FinishOverwrites,
+    /// A retried change makes a second generation.
+    NoReceipts,
+    /// A replica with an empty or old disk votes as if it had forgotten nothing.
+    VoteWithLostDisk,
+    /// Entries count as stored before they are synced.
+    AckBeforeSync,
+    /// Code is recorded once one replica has it.
+    CodeWithoutQuorum,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Planted(#[cfg(feature = "planted")] Option<Bug>);
+
+impl Planted {
+    #[cfg(feature = "planted")]
+    pub fn with(bug: Bug) -> Planted {
+        Planted(Some(bug))
+    }
+
+    #[cfg(feature = "planted")]
+    pub fn has(self, bug: Bug) -> bool {
+        self.0 == Some(bug)
+    }
+
+    #[cfg(not(feature = "planted"))]
+    pub fn has(self, _: Bug) -> bool {
+        false
+    }
+}

@@ -1,0 +1,218 @@
+//! The catalog: each service's generations, the code that they may name, and receipts for changes.
+//!
+//! The newest generation is never dropped, not even a delete, so that numbers only rise.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::activation::ComponentFacts;
+use torpor_model::api::{Change, ServiceSummary};
+use torpor_model::{
+    Canary, Cause, Code, Digest, Generation, GenerationRecord, Name, Problem, Release, Revision,
+    ServiceId, Size,
+};
+
+use super::Found;
+use super::expiry::GroupClock;
+use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredGeneration {
+    pub record: Arc<GenerationRecord>,
+    /// The log entry that made it.
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeCommand {
+    pub service: ServiceId,
+    pub change: Change,
+    pub receipt: Receipt,
+    pub if_generation: Option<Generation>,
+    pub unix_ms: u64,
+    pub history_generations: u32,
+}
+
+/// Under which name, and for how long, a change is remembered so that repeating it does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub name: Digest,
+    pub retention: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredReceipt {
+    change: Digest,
+    generation: Generation,
+    index: u64,
+}
+
+/// Why a change makes no generation.
+enum Stop {
+    Rejected(Problem),
+    Disk(DiskError),
+}
+
+impl From<Problem> for Stop {
+    fn from(problem: Problem) -> Stop {
+        Stop::Rejected(problem)
+    }
+}
+
+impl From<DiskError> for Stop {
+    fn from(error: DiskError) -> Stop {
+        Stop::Disk(error)
+    }
+}
+
+type Changed = (Found, Option<(ServiceId, Arc<GenerationRecord>)>);
+
+pub(super) fn code_key(service: &ServiceId, component: Digest) -> Key {
+    Key::of_service(Space::Code, service).bytes(&component.0)
+}
+
+/// Inverted, so that a service's first row is its current generation.
+fn generation_key(service: &ServiceId, generation: Generation) -> Key {
+    Key::of_service(Space::Generation, service).number(!generation.0)
+}
+
+pub(super) fn generations(
+    rows: &impl Rows,
+    service: &ServiceId,
+    from: Generation,
+    limit: usize,
+) -> Result<Vec<StoredGeneration>, DiskError> {
+    let end = Key::of_service(Space::Generation, service).end();
+    generation_key(service, from).scan(rows, &end, limit)
+}
+
+pub(super) fn services(
+    rows: &impl Rows,
+    tenant: &Name,
+    after: Option<&Name>,
+    limit: usize,
+) -> Result<Vec<(ServiceSummary, u64)>, DiskError> {
+    let all = Key::new(Space::Listing).name(tenant.as_str());
+    let start = after.map_or(all.clone(), |after| all.clone().name(after.as_str()).end());
+    start.scan(rows, &all.end(), limit)
+}
+
+impl ChangeCommand {
+    pub(super) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        index: u64,
+    ) -> Result<Changed, DiskError> {
+        let change = Digest::of(&rows::encode(&self.change));
+        let receipt_key =
+            Key::of_service(Space::Receipt, &self.service).bytes(&self.receipt.name.0);
+        if let Some(StoredReceipt { change: first, generation, index }) = receipt_key.get(rows)? {
+            if first != change {
+                let problem = Code::KeyReused.because("this key was used for a different change");
+                return Ok((Found::Rejected(problem), None));
+            }
+            return Ok((Found::Changed { generation, index, replayed: true }, None));
+        }
+        let record = match self.next_generation(rows) {
+            Ok(record) => Arc::new(record),
+            Err(Stop::Rejected(problem)) => return Ok((Found::Rejected(problem), None)),
+            Err(Stop::Disk(error)) => return Err(error),
+        };
+        let generation = record.generation;
+        self.store(rows, StoredGeneration { record: record.clone(), index })?;
+        let receipt = StoredReceipt { change, generation, index };
+        clock.keep(rows, receipt_key, &receipt, clock.now + self.receipt.retention, None)?;
+        Ok((Found::Changed { generation, index, replayed: false }, Some((self.service, record))))
+    }
+
+    fn next_generation(&self, rows: &impl Rows) -> Result<GenerationRecord, Stop> {
+        let service = &self.service;
+        let current = generations(rows, service, Generation(u64::MAX), 1)?.pop();
+        let number = current.as_ref().map_or(Generation(0), |current| current.record.generation);
+        let live = current.as_ref().and_then(|current| current.record.release.as_ref());
+        if let Some(expected) = self.if_generation
+            && expected != number
+            && (expected != Generation(0) || live.is_some())
+        {
+            let detail = format_args!("{service} is at generation {number}, not {expected}");
+            return Err(Code::GenerationMismatch.because(detail).into());
+        }
+        let live = live.ok_or_else(|| crate::state::not_found(service));
+        let (cause, release) = match &self.change {
+            Change::Deploy { revision, percent } => {
+                self.check_code(rows, revision)?;
+                (Cause::Deploy, Some(weigh(live, revision, *percent)?))
+            }
+            Change::Rollout { percent } => {
+                let live = live?;
+                let no_canary = || Code::Conflict.because(format_args!("{service} has no canary"));
+                let canary = live.canary.as_ref().ok_or_else(no_canary)?;
+                (Cause::Rollout, Some(weigh(Ok(live), &canary.revision, *percent)?))
+            }
+            Change::Rollback { to } if current.is_some() => {
+                (Cause::RollbackTo(*to), Some(self.release_of(rows, *to)?))
+            }
+            Change::Rollback { .. } | Change::Delete => live.map(|_| (Cause::Delete, None))?,
+        };
+        let (generation, created_unix_ms) = (number.next(), self.unix_ms);
+        Ok(GenerationRecord { generation, cause, created_unix_ms, release })
+    }
+
+    fn release_of(&self, rows: &impl Rows, generation: Generation) -> Result<Release, Stop> {
+        let service = &self.service;
+        let stored: Option<StoredGeneration> = generation_key(service, generation).get(rows)?;
+        let stored = stored.ok_or_else(|| crate::state::no_generation(service, generation))?;
+        let detail = format_args!("generation {generation} of {service} is a delete");
+        Ok(stored.record.release.clone().ok_or_else(|| Code::Conflict.because(detail))?)
+    }
+
+    /// A generation may name only code that is durable, and that can start within its limits.
+    fn check_code(&self, rows: &impl Rows, revision: &Revision) -> Result<(), Stop> {
+        for route in &revision.routes {
+            let component = route.component;
+            let Some(facts) = code_key(&self.service, component).get::<ComponentFacts>(rows)?
+            else {
+                let detail = format_args!("{component} was not uploaded to {}", self.service);
+                return Err(Code::ComponentNotFound.because(detail).into());
+            };
+            let (needed, limit) = (Size(facts.memory_bytes_min), revision.limits.memory);
+            if needed > limit {
+                let detail = format_args!(
+                    "{component} needs {needed} to start, but limits.memory is {limit}"
+                );
+                return Err(Code::InvalidComponent.because(detail).into());
+            }
+        }
+        Ok(())
+    }
+
+    fn store(&self, rows: &mut impl RowsMut, stored: StoredGeneration) -> Result<(), DiskError> {
+        let GenerationRecord { generation, created_unix_ms, .. } = *stored.record;
+        generation_key(&self.service, generation).put(rows, &stored)?;
+
+        // Two at a time, so that the history also shrinks to a bound that was lowered.
+        let kept = u64::from(self.history_generations.max(1));
+        let newest_dropped = Generation(generation.0.saturating_sub(kept));
+        for dropped in generations(rows, &self.service, newest_dropped, 2)? {
+            rows.delete(&generation_key(&self.service, dropped.record.generation).0)?;
+        }
+
+        let listing = Key::new(Space::Listing).service(&self.service);
+        if stored.record.release.is_none() {
+            return rows.delete(&listing.0);
+        }
+        let name = self.service.service.clone();
+        listing.put(rows, &(ServiceSummary { name, generation, created_unix_ms }, stored.index))
+    }
+}
+
+/// Gives `percent` of the calls to `new`, and the rest to the stable revision of `live`.
+fn weigh(live: Result<&Release, Problem>, new: &Revision, percent: u8) -> Result<Release, Problem> {
+    if percent >= 100 {
+        return Ok(Release { stable: new.clone(), canary: None });
+    }
+    let canary = (percent > 0).then(|| Canary { percent, revision: new.clone() });
+    Ok(Release { stable: live?.stable.clone(), canary })
+}

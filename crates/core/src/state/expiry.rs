@@ -1,0 +1,111 @@
+//! Rows that are kept for a time, and the replicated clock that ages them.
+//!
+//! Each leader carries the clock on from where the log left it, a little slower than its own. So it
+//! may lose time, but never gains any, and no row is forgotten early whatever wall clocks do.
+
+use std::ops::Add;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+
+/// Rows forgotten by one entry, which bounds the time that applying it takes.
+const SWEEP_ROWS_MAX: usize = 8192;
+
+/// Milliseconds during which a group has had a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GroupTime(pub u64);
+
+impl Add<Duration> for GroupTime {
+    type Output = GroupTime;
+
+    fn add(self, span: Duration) -> GroupTime {
+        GroupTime(self.0 + span.as_millis() as u64)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupClock {
+    pub now: GroupTime,
+    /// No row expires before this, and none at all without it.
+    pub due: Option<GroupTime>,
+}
+
+/// The value of an expiry row: what to forget, and whom to refund.
+#[derive(Serialize, Deserialize)]
+struct Expiry {
+    row: Key,
+    account: Option<Key>,
+    bytes: u64,
+}
+
+fn expiry_key(until: GroupTime, row: &Key) -> Key {
+    Key::new(Space::Expiry).number(until.0).bytes(&row.0)
+}
+
+impl GroupClock {
+    pub(super) fn load(rows: &impl Rows) -> Result<GroupClock, DiskError> {
+        Ok(Key::new(Space::Clock).get(rows)?.unwrap_or_default())
+    }
+
+    pub(super) fn store(&self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
+        Key::new(Space::Clock).put(rows, self)
+    }
+
+    /// Stores a row until `until`, and charges its size to `account` for that long.
+    pub(super) fn keep(
+        &mut self,
+        rows: &mut impl RowsMut,
+        row: Key,
+        value: &impl Serialize,
+        until: GroupTime,
+        account: Option<Key>,
+    ) -> Result<(), DiskError> {
+        let value = rows::encode(value);
+        let bytes = (row.0.len() + value.len()) as u64;
+        rows.put(&row.0, &value)?;
+        if let Some(account) = &account {
+            account.put(rows, &(usage(rows, account)? + bytes))?;
+        }
+        self.due = Some(self.due.map_or(until, |due| due.min(until)));
+        expiry_key(until, &row).put(rows, &Expiry { row, account, bytes })
+    }
+
+    pub(super) fn sweep(&mut self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
+        let all = Key::new(Space::Expiry);
+        let not_yet = all.clone().number(self.now.0 + 1);
+        for expired in rows.scan(&all.0, &not_yet.0, SWEEP_ROWS_MAX)? {
+            forget_by(rows, &Key(expired.key.into()))?;
+        }
+        let next = rows.scan(&all.0, &all.end().0, 1)?;
+        let until = next.first().and_then(|row| row.key[1..].first_chunk());
+        self.due = until.map(|until| GroupTime(u64::from_be_bytes(*until)));
+        Ok(())
+    }
+}
+
+/// Forgets a row that was kept until `until`.
+pub(super) fn forget(
+    rows: &mut impl RowsMut,
+    row: &Key,
+    until: GroupTime,
+) -> Result<(), DiskError> {
+    forget_by(rows, &expiry_key(until, row))
+}
+
+fn forget_by(rows: &mut impl RowsMut, key: &Key) -> Result<(), DiskError> {
+    let missing = || DiskError::Damaged("a kept row has no expiry".into());
+    let expiry: Expiry = key.get(rows)?.ok_or_else(missing)?;
+    rows.delete(&key.0)?;
+    rows.delete(&expiry.row.0)?;
+    let Some(account) = expiry.account else { return Ok(()) };
+    match usage(rows, &account)? - expiry.bytes {
+        0 => rows.delete(&account.0),
+        left => account.put(rows, &left),
+    }
+}
+
+pub(super) fn usage(rows: &impl Rows, account: &Key) -> Result<u64, DiskError> {
+    Ok(account.get(rows)?.unwrap_or(0))
+}

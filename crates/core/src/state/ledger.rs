@@ -1,0 +1,141 @@
+//! The ledger: at most one run and exactly one outcome for each call key.
+//!
+//! `Begin` inserts only if the key is absent, and `Finish` closes only the open claim with its
+//! token. Both leave the key's record as their result, whoever wrote it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::call::{Reply, Standing, Timing};
+use torpor_model::{CallKey, Code, Digest, Generation, Outcome, Problem, ServiceId};
+
+use super::Found;
+use super::expiry::{self, GroupClock, GroupTime};
+use super::rows::{DiskError, Key, RowsMut, Space};
+use crate::config::{Boot, LEASE};
+use crate::map::Hash;
+use crate::planted::{Bug, Planted};
+
+/// Covers the time from recording an outcome to the client's reading it.
+const RETENTION_EXTRA: Duration = Duration::from_millis(500);
+
+/// Names one request's attempt to claim a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Token {
+    pub boot: Boot,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallRecord {
+    /// The digest of the method, target and body.
+    pub request: Digest,
+    pub token: Token,
+    pub generation: Generation,
+    pub retention: Duration,
+    pub kept_until: GroupTime,
+    /// None while the claim is open.
+    pub recorded: Option<Recorded>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorded {
+    pub outcome: Outcome,
+    pub timing: Timing,
+}
+
+impl From<Problem> for Recorded {
+    fn from(problem: Problem) -> Recorded {
+        Recorded { outcome: problem.into(), timing: Timing::default() }
+    }
+}
+
+impl CallRecord {
+    /// The recorded outcome, if the claim is closed.
+    pub(crate) fn into_reply(self, standing: Standing) -> Option<Reply> {
+        let Recorded { outcome, timing } = self.recorded?;
+        Some(Reply { outcome, generation: Some(self.generation), standing, timing })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Begin {
+    pub service: ServiceId,
+    pub key: CallKey,
+    pub request: Digest,
+    pub token: Token,
+    pub generation: Generation,
+    pub timeout: Duration,
+    pub retention: Duration,
+    pub quota_bytes: u64,
+    /// Closes the claim at once, so that a refusal costs one commit.
+    pub refusal: Option<Problem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finish {
+    pub service: ServiceId,
+    pub key: CallKey,
+    pub token: Token,
+    pub recorded: Recorded,
+}
+
+pub(super) fn call_key(service: &ServiceId, key: &CallKey) -> Key {
+    let hash = Hash::of_call(service, key);
+    Key::new(Space::Call).number(hash.0).service(service).name(key.as_str())
+}
+
+fn account(service: &ServiceId) -> Key {
+    Key::new(Space::Usage).service(service)
+}
+
+impl Begin {
+    pub(super) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+    ) -> Result<Found, DiskError> {
+        let key = call_key(&self.service, &self.key);
+        if let Some(record) = key.get(rows)? {
+            return Ok(Found::Call(record));
+        }
+        let account = account(&self.service);
+        if expiry::usage(rows, &account)? >= self.quota_bytes {
+            return Ok(Found::Rejected(Code::QuotaExceeded.because(format_args!(
+                "the recorded outcomes of {} fill their quota; new keys fit as old ones expire",
+                self.service
+            ))));
+        }
+        let open_for = if self.refusal.is_some() { Duration::ZERO } else { self.timeout + LEASE };
+        let record = CallRecord {
+            request: self.request,
+            token: self.token,
+            generation: self.generation,
+            retention: self.retention,
+            kept_until: clock.now + open_for + self.retention + RETENTION_EXTRA,
+            recorded: self.refusal.map(Recorded::from),
+        };
+        clock.keep(rows, key, &record, record.kept_until, Some(account))?;
+        Ok(Found::Call(record))
+    }
+}
+
+impl Finish {
+    pub(super) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        planted: Planted,
+    ) -> Result<Found, DiskError> {
+        let key = call_key(&self.service, &self.key);
+        let Some(mut record) = key.get::<CallRecord>(rows)? else { return Ok(Found::Nothing) };
+        let open = record.recorded.is_none() || planted.has(Bug::FinishOverwrites);
+        if open && record.token == self.token {
+            expiry::forget(rows, &key, record.kept_until)?;
+            record.recorded = Some(self.recorded);
+            record.kept_until = clock.now + record.retention + RETENTION_EXTRA;
+            clock.keep(rows, key, &record, record.kept_until, Some(account(&self.service)))?;
+        }
+        Ok(Found::Call(record))
+    }
+}

@@ -1,0 +1,197 @@
+//! A group's replicated state, as pure functions over its rows.
+//!
+//! Every replica applies the same entries to the same rows and gets the same result. So a command
+//! carries everything that it depends on, bounds and the time included. Commands and rows are
+//! stored by position: add variants at the end, and migrate for any other change.
+
+mod catalog;
+mod expiry;
+mod ledger;
+mod rows;
+mod tenants;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_model::activation::ComponentFacts;
+use torpor_model::api::ServiceSummary;
+use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
+
+pub use self::catalog::{ChangeCommand, Receipt, StoredGeneration};
+pub use self::expiry::{GroupClock, GroupTime};
+pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
+pub(crate) use self::rows::encode as encode_value;
+pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
+use self::rows::{Key, Space};
+use crate::disk::LogEntry;
+use crate::map::ClusterMap;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Changes nothing. That it commits is what matters.
+    Mark,
+    /// Forgets records whose time is up.
+    Sweep,
+    PublishMap(ClusterMap),
+    RecordCode {
+        service: ServiceId,
+        component: Digest,
+        facts: ComponentFacts,
+    },
+    Change(ChangeCommand),
+    Begin(Begin),
+    Finish(Finish),
+    PutTenant {
+        tenant: Name,
+    },
+    AddToken {
+        tenant: Name,
+        token: Digest,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    Map,
+    /// Newest first, from `from` down.
+    Generations {
+        service: ServiceId,
+        from: Generation,
+        limit: usize,
+    },
+    Services {
+        tenant: Name,
+        after: Option<Name>,
+        limit: usize,
+    },
+    Call {
+        service: ServiceId,
+        key: CallKey,
+    },
+    Token {
+        tenant: Name,
+        token: Digest,
+    },
+}
+
+/// What a query found, or what a command left behind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    Nothing,
+    Rejected(Problem),
+    Stored {
+        created: bool,
+    },
+    Map(ClusterMap),
+    /// `index` is the entry that made the generation, which is an earlier one if `replayed`.
+    Changed {
+        generation: Generation,
+        index: u64,
+        replayed: bool,
+    },
+    Generations(Vec<StoredGeneration>),
+    Services(Vec<(ServiceSummary, u64)>),
+    Call(CallRecord),
+}
+
+impl Found {
+    /// The newest route change that this reveals. Telling a client of a change acknowledges it.
+    pub(crate) fn route_index(&self) -> Option<u64> {
+        match self {
+            Found::Changed { index, .. } => Some(*index),
+            Found::Generations(stored) => stored.iter().map(|stored| stored.index).max(),
+            Found::Services(listed) => listed.iter().map(|(_, index)| *index).max(),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    pub(crate) found: Found,
+    /// The service whose route this entry changed, and its new generation.
+    pub(crate) route: Option<(ServiceId, Arc<GenerationRecord>)>,
+    pub(crate) clock: GroupClock,
+}
+
+/// The data of a log entry.
+pub(crate) fn encode(time: GroupTime, command: &Command) -> Bytes {
+    rows::encode(&(time, command)).into()
+}
+
+/// Applies one committed entry. `planted` is the default outside tests of the simulator.
+pub fn apply(
+    rows: &mut impl RowsMut,
+    entry: &LogEntry,
+    planted: crate::planted::Planted,
+) -> Result<Applied, DiskError> {
+    // Raft itself writes an empty entry for each new leader.
+    let (time, command) = match entry.data.is_empty() {
+        true => (GroupTime::default(), Command::Mark),
+        false => rows::decode(&entry.data)?,
+    };
+    let mut clock = GroupClock::load(rows)?;
+    clock.now = clock.now.max(time);
+    let mut route = None;
+    let found = match command {
+        Command::Mark => Found::Nothing,
+        Command::Sweep => clock.sweep(rows).map(|()| Found::Nothing)?,
+        Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
+        Command::RecordCode { service, component, facts } => {
+            put_new(rows, catalog::code_key(&service, component), &facts)?
+        }
+        Command::Change(change) => {
+            let found;
+            (found, route) = change.apply(rows, &mut clock, entry.position.index)?;
+            found
+        }
+        Command::Begin(begin) => begin.apply(rows, &mut clock)?,
+        Command::Finish(finish) => finish.apply(rows, &mut clock, planted)?,
+        Command::PutTenant { tenant } => put_new(rows, tenants::tenant_key(&tenant), &())?,
+        Command::AddToken { tenant, token } => {
+            put_new(rows, tenants::token_key(&tenant, token), &())?
+        }
+    };
+    clock.store(rows)?;
+    Ok(Applied { found, route, clock })
+}
+
+pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
+    Ok(match query {
+        Query::Map => Key::new(Space::Map).get(rows)?.map_or(Found::Nothing, Found::Map),
+        Query::Generations { service, from, limit } => {
+            Found::Generations(catalog::generations(rows, service, *from, *limit)?)
+        }
+        Query::Services { tenant, after, limit } => {
+            Found::Services(catalog::services(rows, tenant, after.as_ref(), *limit)?)
+        }
+        Query::Call { service, key } => {
+            ledger::call_key(service, key).get(rows)?.map_or(Found::Nothing, Found::Call)
+        }
+        Query::Token { tenant, token } => match tenants::token_key(tenant, *token).get(rows)? {
+            Some(()) => Found::Stored { created: false },
+            None => Found::Nothing,
+        },
+    })
+}
+
+/// Stores a row unless it is there already.
+fn put_new(rows: &mut impl RowsMut, key: Key, value: &impl Serialize) -> Result<Found, DiskError> {
+    let created = rows.get(&key.0)?.is_none();
+    if created {
+        key.put(rows, value)?;
+    }
+    Ok(Found::Stored { created })
+}
+
+pub(crate) fn not_found(service: &ServiceId) -> Problem {
+    Code::ServiceNotFound.because(format_args!("there is no service {service}"))
+}
+
+pub(crate) fn no_generation(service: &ServiceId, generation: Generation) -> Problem {
+    let detail = format_args!("the history of {service} has no generation {generation}");
+    Code::GenerationNotFound.because(detail)
+}

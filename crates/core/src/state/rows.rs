@@ -1,0 +1,121 @@
+//! The ordered rows that hold one group's state, and the layout of their keys.
+//!
+//! A key is a space, then for most spaces a hash, then names that each end in a zero byte. With the
+//! hash first, any range of hashes is a range of rows.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use torpor_model::{Digest, ServiceId};
+
+use crate::map::Hash;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("the disk failed: {0}")]
+    Failed(String),
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+}
+
+pub trait Rows {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+    /// The first `limit` rows from `start` on and before `end`.
+    fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError>;
+}
+
+pub trait RowsMut: Rows {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError>;
+    fn delete(&mut self, key: &[u8]) -> Result<(), DiskError>;
+}
+
+/// The first byte of a key.
+#[derive(Clone, Copy)]
+pub(super) enum Space {
+    Clock = 1,
+    Map = 2,
+    Generation = 3,
+    Listing = 4,
+    Code = 5,
+    Receipt = 6,
+    Call = 7,
+    Usage = 8,
+    Expiry = 9,
+    Tenant = 10,
+    Token = 11,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Key(pub Vec<u8>);
+
+impl Key {
+    pub fn new(space: Space) -> Key {
+        Key(vec![space as u8])
+    }
+
+    pub fn of_service(space: Space, id: &ServiceId) -> Key {
+        Key::new(space).number(Hash::of_service(id).0).service(id)
+    }
+
+    pub fn service(self, id: &ServiceId) -> Key {
+        self.name(id.tenant.as_str()).name(id.service.as_str())
+    }
+
+    pub fn name(self, name: &str) -> Key {
+        self.bytes(name.as_bytes()).bytes(&[0])
+    }
+
+    pub fn number(self, number: u64) -> Key {
+        self.bytes(&number.to_be_bytes())
+    }
+
+    pub fn bytes(mut self, bytes: &[u8]) -> Key {
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    /// The first key after all that start with this one, which ends in a name or is a bare space.
+    pub fn end(&self) -> Key {
+        let mut end = self.clone();
+        *end.0.last_mut().expect("a key has a space") += 1;
+        end
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, rows: &impl Rows) -> Result<Option<T>, DiskError> {
+        rows.get(&self.0)?.map(|value| decode(&value)).transpose()
+    }
+
+    pub fn put(&self, rows: &mut impl RowsMut, value: &impl Serialize) -> Result<(), DiskError> {
+        rows.put(&self.0, &encode(value))
+    }
+
+    /// The values of the first `limit` rows from this key on and before `end`.
+    pub fn scan<T: DeserializeOwned>(
+        &self,
+        rows: &impl Rows,
+        end: &Key,
+        limit: usize,
+    ) -> Result<Vec<T>, DiskError> {
+        rows.scan(&self.0, &end.0, limit)?.iter().map(|row| decode(&row.value)).collect()
+    }
+}
+
+/// The component whose code must be on the disk of any node that stores the row with this key.
+pub fn code_named_by(key: &[u8]) -> Option<Digest> {
+    let is_code = key.first() == Some(&(Space::Code as u8));
+    key.last_chunk().filter(|_| is_code).map(|digest| Digest(*digest))
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types encode")
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {
+    postcard::from_bytes(bytes).map_err(|error| DiskError::Damaged(error.to_string()))
+}

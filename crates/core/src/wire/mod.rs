@@ -1,0 +1,213 @@
+//! What nodes say to each other, and its encoding.
+
+mod raft;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_model::call::{Call, Reply};
+use torpor_model::{Instant, limits};
+
+pub use self::raft::RaftMessage;
+use crate::config::Boot;
+use crate::disk::{Chunk, LogPosition};
+use crate::event::RequestId;
+use crate::map::{GroupId, NodeId};
+use crate::state::{Command, Found, Query, Token};
+
+/// The first byte of every encoded envelope.
+pub const VERSION: u8 = 1;
+
+/// An envelope is closed once it holds this much.
+pub(crate) const ENVELOPE_BYTES_FULL: usize = 1 << 20;
+
+/// No encoded envelope is longer: one that is almost full, and then the largest message.
+pub const ENVELOPE_BYTES_MAX: usize = 2 * limits::BODY_BYTES_MAX;
+
+/// Each lane is a connection of its own, so that bulk never delays a heartbeat or a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Heartbeats, votes and leases: small, and never to be starved.
+    Control,
+    Calls,
+    /// Log entries, requests to leaders, and snapshots.
+    Log,
+}
+
+impl Lane {
+    pub const ALL: [Lane; 3] = [Lane::Control, Lane::Calls, Lane::Log];
+}
+
+/// A reading of one boot's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub boot: Boot,
+    pub at: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub sent: Stamp,
+    /// The latest stamp that the sender has had from the receiver.
+    pub echo: Option<Stamp>,
+    /// The boot of the receiver for which the messages are meant.
+    pub to: Option<Boot>,
+    /// Rises with each envelope from one boot to one peer.
+    pub sequence: u64,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Advert(Advert),
+    Group(GroupId, GroupMessage),
+    Answer {
+        ask: AskId,
+        term: u64,
+        found: Found,
+    },
+    /// `accept_by` is on the receiver's clock, and `waited` is the call's age.
+    Dispatch {
+        id: RequestId,
+        call: Call,
+        waited: Duration,
+        accept_by: Instant,
+    },
+    /// `valid_until` is on the receiver's clock.
+    Result {
+        id: RequestId,
+        reply: Reply,
+        valid_until: Instant,
+    },
+    Abandon {
+        id: RequestId,
+    },
+    /// `asked` is the holder's own stamp, returned.
+    Grant {
+        group: GroupId,
+        asked: Instant,
+        index: u64,
+    },
+}
+
+/// A message for one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Raft(RaftMessage),
+    RollCall,
+    Present(Present),
+    /// The leader has committed this entry without the receiver.
+    Vouch(LogPosition),
+    Pull {
+        after: Option<Bytes>,
+    },
+    Chunk {
+        after: Option<Bytes>,
+        chunk: Chunk,
+    },
+    Lead(LeaderMessage),
+}
+
+/// A message that only a leader heeds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaderMessage {
+    Ask(Box<Ask>),
+    /// Also confirms `applied`.
+    RenewLease {
+        asked: Instant,
+        applied: u64,
+    },
+    /// The sender will start no generation that an entry up to `applied` replaced.
+    Confirm {
+        applied: u64,
+    },
+    RenewClaims(Vec<Token>),
+}
+
+/// What a node can do for others. Sent on every tick and on every change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advert {
+    /// The groups that it leads, with their terms.
+    pub leads: Vec<(GroupId, u64)>,
+    /// The shards whose calls it takes.
+    pub serves: Vec<GroupId>,
+    pub ready: bool,
+}
+
+/// A replica's answer to a roll call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Present {
+    pub term: u64,
+    pub log: LogPosition,
+    pub lost: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AskId(pub u64);
+
+/// A request to the leader of one term. Its instants are on that leader's clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    pub id: AskId,
+    pub term: u64,
+    /// The asker has given up by then.
+    pub expires: Instant,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    Query(Query),
+    Command(Command, Guard),
+}
+
+/// What the leader checks before it proposes a command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Guard {
+    None,
+    /// The boots that synced some code must still be a quorum of the replicas.
+    Synced(Vec<(NodeId, Boot)>),
+    /// A result counts only until its holder's lease ends.
+    Fence(Instant),
+}
+
+impl Message {
+    pub(crate) fn lane(&self) -> Lane {
+        use GroupMessage::{Chunk, Lead, Raft};
+        match self {
+            Message::Dispatch { .. } | Message::Result { .. } | Message::Abandon { .. } => {
+                Lane::Calls
+            }
+            Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
+            Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,
+            Message::Answer { .. } => Lane::Log,
+            _ => Lane::Control,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    #[error("the peer speaks wire format {0}, and this node speaks {VERSION}")]
+    Version(u8),
+    #[error("a malformed envelope: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+pub fn encode(envelope: &Envelope) -> Vec<u8> {
+    postcard::to_extend(envelope, vec![VERSION]).expect("our types encode")
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Envelope, WireError> {
+    match postcard::take_from_bytes(bytes)? {
+        (VERSION, rest) => Ok(postcard::from_bytes(rest)?),
+        (other, _) => Err(WireError::Version(other)),
+    }
+}
+
+/// The length of a value's encoding, found without copying it.
+pub(crate) fn size_of(value: &impl Serialize) -> usize {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, counter).expect("our types encode")
+}

@@ -1,0 +1,126 @@
+//! The `raft` crate's messages in our own encoding, so that no peer's bytes reach its protobuf.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{LogEntry, LogPosition};
+use crate::map::NodeId;
+
+macro_rules! kinds {
+    ($($kind:ident,)*) => {
+        /// The only kinds that cross the wire. The others are local, or belong to unused features.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[expect(clippy::enum_variant_names, reason = "they are the crate's own names")]
+        enum Kind { $($kind,)* }
+
+        impl Kind {
+            fn of(kind: MessageType) -> Kind {
+                match kind {
+                    $(MessageType::$kind => Kind::$kind,)*
+                    other => unreachable!("nothing here makes Raft send {other:?}"),
+                }
+            }
+
+            fn to_raft(self) -> MessageType {
+                match self { $(Kind::$kind => MessageType::$kind,)* }
+            }
+        }
+    };
+}
+
+kinds! {
+    MsgAppend,
+    MsgAppendResponse,
+    MsgRequestVote,
+    MsgRequestVoteResponse,
+    MsgRequestPreVote,
+    MsgRequestPreVoteResponse,
+    MsgHeartbeat,
+    MsgHeartbeatResponse,
+    MsgSnapshot,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    kind: Kind,
+    term: u64,
+    log: LogPosition,
+    commit: LogPosition,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+    entries: Vec<LogEntry>,
+    /// Only an offer: the rows of a snapshot are pulled in chunks.
+    snapshot: Option<LogPosition>,
+}
+
+impl RaftMessage {
+    pub(crate) fn is_append(&self) -> bool {
+        self.kind == Kind::MsgAppend
+    }
+
+    pub(crate) fn from_raft(message: eraftpb::Message) -> RaftMessage {
+        RaftMessage {
+            kind: Kind::of(message.msg_type),
+            term: message.term,
+            log: LogPosition { term: message.log_term, index: message.index },
+            commit: LogPosition { term: message.commit_term, index: message.commit },
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            snapshot: message.snapshot.as_ref().map(LogPosition::from),
+            context: message.context,
+            entries: message.entries.iter().map(LogEntry::from).collect(),
+        }
+    }
+
+    pub(crate) fn into_raft(self, from: NodeId, to: NodeId, voters: &[NodeId]) -> eraftpb::Message {
+        eraftpb::Message {
+            msg_type: self.kind.to_raft(),
+            from: from.0.into(),
+            to: to.0.into(),
+            term: self.term,
+            log_term: self.log.term,
+            index: self.log.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            entries: self.entries.iter().map(eraftpb::Entry::from).collect(),
+            snapshot: self.snapshot.map(|position| position.to_snapshot(voters)).into(),
+            ..Default::default()
+        }
+    }
+}
+
+impl From<&eraftpb::Entry> for LogEntry {
+    fn from(entry: &eraftpb::Entry) -> LogEntry {
+        let position = LogPosition { term: entry.term, index: entry.index };
+        LogEntry { position, data: entry.data.clone() }
+    }
+}
+
+impl From<&LogEntry> for eraftpb::Entry {
+    fn from(entry: &LogEntry) -> eraftpb::Entry {
+        let LogPosition { term, index } = entry.position;
+        eraftpb::Entry { term, index, data: entry.data.clone(), ..Default::default() }
+    }
+}
+
+impl From<&eraftpb::Snapshot> for LogPosition {
+    fn from(snapshot: &eraftpb::Snapshot) -> LogPosition {
+        let metadata = snapshot.get_metadata();
+        LogPosition { term: metadata.term, index: metadata.index }
+    }
+}
+
+impl LogPosition {
+    pub(crate) fn to_snapshot(self, voters: &[NodeId]) -> eraftpb::Snapshot {
+        let mut snapshot = eraftpb::Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (self.term, self.index);
+        metadata.mut_conf_state().voters = voters.iter().map(|node| node.0.into()).collect();
+        snapshot
+    }
+}
