@@ -1,1 +1,26 @@
-//! The compiler and the cell hosts that run guests.
+//! Where guests are compiled and run. It knows nothing of tenants, routes or admission.
+//!
+//! A node holds a [`Compiler`] and [`Hosts`], each a fixed set of child processes. The compiler
+//! turns a component into an [`artifact`], the node stores it, and a host loads it and gives each
+//! call a fresh instance in one of its cells. The simulator uses a [`DeterministicRunner`] instead.
+
+#![allow(unsafe_code, reason = "choosing CPU features and loading native code are unsafe")]
+
+pub mod artifact;
+mod child;
+mod clock;
+mod compiler;
+mod detail;
+mod deterministic;
+mod engine;
+mod guest;
+mod host;
+mod wire;
+
+pub use artifact::{artifact_path, component_path};
+pub use child::ChildCommand;
+pub use clock::now;
+pub use compiler::{Compiled, Compiler, CompilerConfig, compiler_main};
+pub use deterministic::DeterministicRunner;
+pub use engine::CELLS_MAX;
+pub use host::{BEAT_INTERVAL, HostEvent, Hosts, HostsConfig, Link, cell_host_main};

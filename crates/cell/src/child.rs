@@ -1,0 +1,193 @@
+//! Starting child processes, seen from both sides.
+//!
+//! A child gets an empty environment, and a socket as its standard input. The kernel kills it when
+//! the *thread* that started it ends, so each set of children has a thread that outlives them all.
+
+use std::ffi::OsString;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rustix::process::{Resource, Rlimit, Signal};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::artifact;
+use crate::wire::Wire;
+
+/// Covers every message on a child's socket. The executable may be replaced while a node runs.
+const PROTOCOL_VERSION: u32 = 1;
+const START_TIME_MAX: Duration = Duration::from_secs(60);
+const BACKOFF_MIN: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
+/// How many tasks a child runs before it looks at its socket and timers again.
+const TASKS_PER_TURN: u32 = 16;
+
+/// A command line that leads to [`crate::cell_host_main`] or [`crate::compiler_main`].
+#[derive(Clone, Debug)]
+pub struct ChildCommand {
+    pub program: PathBuf,
+    pub args: Vec<OsString>,
+}
+
+impl ChildCommand {
+    pub fn new(
+        program: impl Into<PathBuf>,
+        args: impl IntoIterator<Item = impl Into<OsString>>,
+    ) -> ChildCommand {
+        ChildCommand { program: program.into(), args: args.into_iter().map(Into::into).collect() }
+    }
+}
+
+pub(crate) struct Child {
+    pub wire: Wire,
+    pub process: tokio::process::Child,
+}
+
+impl Child {
+    /// Kills and reaps the process. One that had ended by itself keeps its own status.
+    pub async fn end(&mut self) -> ExitStatus {
+        self.process.start_kill().expect("a parent may kill its child");
+        self.process.wait().await.expect("nothing else reaps this child")
+    }
+}
+
+/// One place in a fixed set of children, which holds one process after another.
+pub(crate) struct Place {
+    command: ChildCommand,
+    closed: watch::Receiver<()>,
+    backoff: Duration,
+    started: Option<Instant>,
+}
+
+impl Place {
+    /// Starts processes until one has taken `settings` and is ready, or the set is closed.
+    pub async fn fill(&mut self, settings: &impl Serialize) -> Option<Child> {
+        loop {
+            let pause = self.pause();
+            self.unless_closed(tokio::time::sleep(pause)).await?;
+            self.started = Some(Instant::now());
+            match self.start(settings).await {
+                Ok(child) => return child,
+                Err(error) => tracing::error!("cannot start {:?}: {error:#}", self.command),
+            }
+        }
+    }
+
+    pub async fn unless_closed<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.closed.changed() => None,
+            output = work => Some(output),
+        }
+    }
+
+    fn pause(&mut self) -> Duration {
+        self.backoff = match self.started {
+            Some(started) if started.elapsed() < BACKOFF_MAX => {
+                (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX)
+            }
+            _ => Duration::ZERO,
+        };
+        self.backoff
+    }
+
+    async fn start(&mut self, settings: &impl Serialize) -> anyhow::Result<Option<Child>> {
+        let (ours, theirs) = UnixStream::pair()?;
+        let wire = Wire::new(ours)?;
+        let process = tokio::process::Command::new(&self.command.program)
+            .args(&self.command.args)
+            .env_clear()
+            .stdin(OwnedFd::from(theirs))
+            .stdout(Stdio::null())
+            .spawn()?;
+        let mut child = Child { wire, process };
+        child.wire.queue(&(PROTOCOL_VERSION, artifact::fingerprint()));
+        child.wire.queue(settings);
+        let ready = tokio::time::timeout(START_TIME_MAX, child.wire.next::<()>());
+        let ready = self.unless_closed(ready).await;
+        if let Some(Ok(Ok(()))) = ready {
+            return Ok(Some(child));
+        }
+        let status = child.end().await;
+        ensure!(ready.is_none(), "it ended before it was ready, with {status}");
+        Ok(None)
+    }
+}
+
+/// The thread that starts and watches a set of children. Dropping it waits until all are reaped.
+pub(crate) struct Supervisor {
+    open: Option<watch::Sender<()>>,
+    thread: Option<std::thread::JoinHandle<()>>,
+}
+
+impl Supervisor {
+    /// `keep` makes the task that looks after one place.
+    pub fn start<Task: Future<Output = ()> + Send + 'static>(
+        name: &str,
+        command: &ChildCommand,
+        places: usize,
+        keep: impl Fn(usize, Place) -> Task,
+    ) -> io::Result<Supervisor> {
+        let (open, closed) = watch::channel(());
+        let place = || Place {
+            command: command.clone(),
+            closed: closed.clone(),
+            backoff: Duration::ZERO,
+            started: None,
+        };
+        let tasks: Vec<Task> = (0..places).map(|index| keep(index, place())).collect();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            runtime.block_on(async { JoinSet::from_iter(tasks).join_all().await });
+        })?;
+        Ok(Supervisor { open: Some(open), thread: Some(thread) })
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.open = None;
+        if let Some(Err(_panic)) = self.thread.take().map(|thread| thread.join()) {
+            std::process::abort();
+        }
+    }
+}
+
+/// A child's `main`. `serve` queues `()` once it is ready, and runs until the parent hangs up.
+pub(crate) fn run<Settings: DeserializeOwned>(
+    serve: impl AsyncFnOnce(Wire, Settings) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    // If the parent is gone already, the socket says so.
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // A dump would hold tenants' data, and writing it would delay the replacement.
+    rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    socket.local_addr().context("this command is only for a node to start")?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .event_interval(TASKS_PER_TURN)
+        .enable_all()
+        .build()?;
+    let served = runtime.block_on(async {
+        let mut wire = Wire::new(socket)?;
+        ensure!(
+            wire.next::<(u32, u64)>().await? == (PROTOCOL_VERSION, artifact::fingerprint()),
+            "the executable has changed since the node started: restart the node"
+        );
+        let settings = wire.next().await?;
+        serve(wire, settings).await
+    });
+    served.or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+        Some(ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe | ErrorKind::ConnectionReset) => {
+            Ok(())
+        }
+        _ => Err(error),
+    })
+}

@@ -1,0 +1,151 @@
+//! Decides whether some bytes are a component that a cell can run, and compiles them.
+//!
+//! The cheap checks come first, and each refusal names its cause.
+
+use std::collections::BTreeSet;
+
+use torpor_model::activation::ComponentFacts;
+use torpor_model::limits::{COMPONENT_BYTES_MAX, MEMORY_MAX};
+use torpor_model::{Code, Problem, Size};
+use wasmtime::component::Component;
+use wasmtime::error::Context;
+use wasmtime::{Engine, Result, bail, ensure};
+use wasmtime_environ::component::{
+    ComponentTypesBuilder, GlobalInitializer, InstantiateModule, Translator,
+};
+use wasmtime_environ::wasmparser::{BinaryReader, Parser, Validator};
+use wasmtime_environ::{Module, ScopeVec, Tunables};
+
+use crate::detail::plain;
+use crate::engine::{
+    COMPONENT_INSTANCES_PER_CELL, CORE_INSTANCES_PER_CELL, MEMORIES_PER_CELL, TABLE_ELEMENTS_MAX,
+    TABLES_PER_CELL,
+};
+use crate::guest::{Handler, Linker};
+
+const MAGIC: &[u8] = b"\0asm";
+const PREAMBLE_BYTES: usize = 8;
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+pub(crate) struct Built {
+    pub component: Component,
+    pub handler: Handler,
+    pub facts: ComponentFacts,
+}
+
+pub(crate) fn build(linker: &Linker, bytes: &[u8]) -> Result<Built, Problem> {
+    check_envelope(bytes)?;
+    let build = || {
+        ensure!(sections_are_whole(bytes), "the file is truncated: it ends inside a section");
+        let needs = Needs::of(linker.engine(), bytes)?;
+        needs.check_fit().context("the component does not fit a cell")?;
+        let component = Component::from_binary(linker.engine(), bytes)
+            .context("the component cannot be compiled")?;
+        let facts =
+            ComponentFacts { size_bytes: bytes.len() as u64, memory_bytes_min: needs.memory_bytes };
+        Ok(Built { handler: linker.link(&component)?, component, facts })
+    };
+    build().map_err(invalid)
+}
+
+pub(super) fn invalid(error: wasmtime::Error) -> Problem {
+    Code::InvalidComponent.because(plain(&error))
+}
+
+/// Reads only the size and the start, so a node can do it without a compiler.
+pub(super) fn check_envelope(bytes: &[u8]) -> Result<(), Problem> {
+    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_start();
+    let cause = if bytes.len() > COMPONENT_BYTES_MAX {
+        &format!("the component is over the limit of {}", Size(COMPONENT_BYTES_MAX as u64))
+    } else if Parser::is_component(bytes) {
+        return Ok(());
+    } else if Parser::is_core_wasm(bytes) {
+        "the file is a core module, not a component: build it for wasm32-wasip2, \
+         or wrap it with `wasm-tools component new`"
+    } else if bytes.is_empty() {
+        "the file is empty"
+    } else if bytes.len() < PREAMBLE_BYTES && bytes.iter().zip(MAGIC).all(|(a, b)| a == b) {
+        "the file is truncated: it ends inside its header"
+    } else if bytes.starts_with(MAGIC) {
+        "the file is in an unknown version of the WebAssembly binary format"
+    } else if text.starts_with(b"(") || text.starts_with(b";;") {
+        "the file is in the WebAssembly text format: convert it with `wasm-tools parse`"
+    } else {
+        "the file is not WebAssembly"
+    };
+    Err(Code::InvalidComponent.because(cause))
+}
+
+fn sections_are_whole(bytes: &[u8]) -> bool {
+    let mut reader = BinaryReader::new(&bytes[PREAMBLE_BYTES..], PREAMBLE_BYTES);
+    while !reader.eof() {
+        if reader.read_u8().and_then(|_id| reader.read_reader()).is_err() {
+            return false;
+        }
+    }
+    true
+}
+
+/// What instantiating a component takes, counting each module as often as it is instantiated.
+#[derive(Default)]
+struct Needs {
+    component_instances: u64,
+    core_instances: u64,
+    memories: u64,
+    memory_bytes: u64,
+    tables: u64,
+    table_elements: u64,
+}
+
+impl Needs {
+    /// Wasmtime's own summary gives the largest memory, not their sum, and only after compiling.
+    fn of(engine: &Engine, bytes: &[u8]) -> Result<Needs> {
+        let (tunables, scope) = (Tunables::default_u64(), ScopeVec::new());
+        let mut validator = Validator::new_with_features(engine.get_wasm_features());
+        let mut types = ComponentTypesBuilder::new(&validator);
+        let (translation, modules) = Translator::new(&tunables, &mut validator, &mut types, &scope)
+            .translate(bytes)
+            .context("the component is not valid")?;
+
+        let mut needs = Needs::default();
+        let mut owners = BTreeSet::new();
+        for initializer in &translation.component.initializers {
+            if let GlobalInitializer::InstantiateModule(module, owner) = initializer {
+                let InstantiateModule::Static(index, _) = module else {
+                    bail!("the component imports a core module, which Torpor does not provide");
+                };
+                needs.add(&modules[*index].module);
+                owners.extend(*owner);
+            }
+        }
+        Ok(Needs { component_instances: owners.len() as u64, ..needs })
+    }
+
+    fn add(&mut self, module: &Module) {
+        self.core_instances += 1;
+        for memory in module.memories.values().skip(module.num_imported_memories) {
+            self.memories += 1;
+            let bytes = memory.minimum_byte_size().unwrap_or(u64::MAX);
+            self.memory_bytes = self.memory_bytes.saturating_add(bytes);
+        }
+        for table in module.tables.values().skip(module.num_imported_tables) {
+            self.tables += 1;
+            self.table_elements = self.table_elements.max(table.limits.min);
+        }
+    }
+
+    fn check_fit(&self) -> Result<()> {
+        let rooms = [
+            ("memories", self.memories, MEMORIES_PER_CELL.into()),
+            ("bytes of initial memory", self.memory_bytes, MEMORY_MAX.0),
+            ("tables", self.tables, TABLES_PER_CELL.into()),
+            ("elements in one table", self.table_elements, TABLE_ELEMENTS_MAX as u64),
+            ("core instances", self.core_instances, CORE_INSTANCES_PER_CELL.into()),
+            ("composed components", self.component_instances, COMPONENT_INSTANCES_PER_CELL.into()),
+        ];
+        for (what, needed, room) in rooms {
+            ensure!(needed <= room, "it has {needed} {what}, and the limit is {room}");
+        }
+        Ok(())
+    }
+}

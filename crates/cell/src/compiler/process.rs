@@ -1,0 +1,64 @@
+//! A compiler process: it caps itself, then turns components into artifacts one at a time.
+
+use bytes::Bytes;
+use rustix::process::{Resource, Rlimit};
+use serde::{Deserialize, Serialize};
+use torpor_model::{Code, Digest, Size};
+
+use super::{Compiled, Verdict, build};
+use crate::guest::Linker;
+use crate::wire::Wire;
+use crate::{artifact, child, engine};
+
+/// Calls and heartbeats get about nine tenths of a contested core.
+const NICENESS: i32 = 10;
+/// Uploads smaller than this are many, and fill the processes better than they would the threads.
+const PARALLEL_BYTES_MIN: usize = 512 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Settings {
+    pub threads: usize,
+    pub memory_bytes_max: u64,
+}
+
+/// Serves the node that started this process, until it hangs up. Call it from `main`.
+pub fn compiler_main() -> anyhow::Result<()> {
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("the compiler {}", panic.to_string().escape_debug());
+        std::process::abort();
+    }));
+    child::run(serve)
+}
+
+async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
+    // Threads inherit the priority, so it is lowered before they start.
+    rustix::process::nice(NICENESS)?;
+    let memory = Some(settings.memory_bytes_max);
+    rustix::process::setrlimit(Resource::Data, Rlimit { current: memory, maximum: memory })?;
+    rayon::ThreadPoolBuilder::new().num_threads(settings.threads).build_global()?;
+    let (serial, parallel) = (linker(false)?, linker(true)?);
+    wire.queue(&());
+    loop {
+        let component: Bytes = wire.next().await?;
+        let linker = if component.len() < PARALLEL_BYTES_MIN { &serial } else { &parallel };
+        wire.queue(&compile(linker, &component));
+    }
+}
+
+/// The pool of one cell makes Wasmtime apply the same checks as a host's pool will.
+fn linker(parallel: bool) -> wasmtime::Result<Linker> {
+    let mut config = engine::native_config();
+    config.parallel_compilation(parallel);
+    Linker::new(&engine::pooled(config, 1)?)
+}
+
+fn compile(linker: &Linker, bytes: &[u8]) -> Verdict {
+    let built = build::build(linker, bytes)?;
+    let code = built.component.serialize().map_err(build::invalid)?;
+    if artifact::HEADER_BYTES + code.len() > artifact::BYTES_MAX {
+        let limit = Size(artifact::BYTES_MAX as u64);
+        let detail = format!("the component's native code is over the limit of {limit}");
+        return Err(Code::InvalidComponent.because(detail));
+    }
+    Ok(Compiled { artifact: artifact::seal(&code, Digest::of(bytes)).into(), facts: built.facts })
+}

@@ -1,0 +1,83 @@
+//! Wasmtime's settings, and the shape of a cell.
+//!
+//! A pool holds the whole shape for each of its cells, and the compiler accepts only components
+//! that fit the shape. So a host that runs at most `cells` calls never runs out of slots.
+
+use torpor_model::limits::MEMORY_MAX;
+use wasmtime::{Config, Enabled, Engine, PoolingAllocationConfig};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// At this many, a host reserves 16 TiB of addresses and, at worst, about 30,000 mappings.
+pub const CELLS_MAX: u32 = 1024;
+
+pub(crate) const MEMORIES_PER_CELL: u32 = 4;
+pub(crate) const TABLES_PER_CELL: u32 = 16;
+pub(crate) const TABLE_ELEMENTS_MAX: usize = 128 * KIB;
+pub(crate) const CORE_INSTANCES_PER_CELL: u32 = 128;
+/// Component instances that hold core code. Each can be blocked on a stack of its own.
+pub(crate) const COMPONENT_INSTANCES_PER_CELL: u32 = 4;
+/// The spares are for Wasmtime's own work, such as instantiating and lowering values.
+const STACKS_PER_CELL: u32 = COMPONENT_INSTANCES_PER_CELL + 2;
+/// Wasmtime's bookkeeping for all the instances of one call.
+const INSTANCE_BYTES_MAX: usize = 8 * MIB;
+
+/// Dirty pages are reset in place, which saves faulting them in again. The cells share this much.
+const RESIDENT_BYTES_PER_HOST: usize = 256 * MIB;
+const RESIDENT_BYTES_PER_MEMORY_MAX: usize = 4 * MIB;
+const RESIDENT_BYTES_PER_TABLE: usize = 64 * KIB;
+
+/// The WebAssembly that guests may use, however they are metered.
+pub(crate) fn language_config() -> Config {
+    let mut config = Config::new();
+    config.wasm_component_model_async(true);
+    // Either of these would let one component instance take any number of stacks.
+    config.wasm_component_model_async_stackful(false).wasm_component_model_threading(false);
+    config.wasm_memory64(false);
+    // Nothing reads backtraces, and their tables are a fifth of the native code.
+    config.wasm_backtrace_max_frames(None).generate_address_map(false);
+    config.native_unwind_info(false).debug_symbols(false);
+    config.parallel_compilation(false);
+    config
+}
+
+/// Everything that artifacts depend on.
+pub(crate) fn native_config() -> Config {
+    let mut config = language_config();
+    config.epoch_interruption(true);
+    // Naming a target turns off the detection of this CPU's features: artifacts travel.
+    let target = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
+    config.target(&target).expect("Cranelift supports this architecture");
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: Wasmtime refuses to load code that needs a feature which the CPU lacks.
+    unsafe {
+        config.cranelift_flag_enable("x86-64-v2");
+    }
+    config
+}
+
+pub(crate) fn pooled(mut config: Config, cells: u32) -> wasmtime::Result<Engine> {
+    assert!((1..=CELLS_MAX).contains(&cells));
+    let resident_bytes = RESIDENT_BYTES_PER_HOST / cells as usize;
+    let mut pool = PoolingAllocationConfig::new();
+    pool.total_component_instances(cells)
+        .max_component_instance_size(INSTANCE_BYTES_MAX)
+        .total_core_instances(cells * CORE_INSTANCES_PER_CELL)
+        .max_core_instances_per_component(CORE_INSTANCES_PER_CELL)
+        .max_core_instance_size(INSTANCE_BYTES_MAX)
+        .total_memories(cells * MEMORIES_PER_CELL)
+        .max_memories_per_component(MEMORIES_PER_CELL)
+        .max_memories_per_module(MEMORIES_PER_CELL)
+        .max_memory_size(MEMORY_MAX.0 as usize)
+        .total_tables(cells * TABLES_PER_CELL)
+        .max_tables_per_component(TABLES_PER_CELL)
+        .max_tables_per_module(TABLES_PER_CELL)
+        .table_elements(TABLE_ELEMENTS_MAX)
+        .total_stacks(cells * STACKS_PER_CELL)
+        .max_unused_warm_slots(cells)
+        .linear_memory_keep_resident(resident_bytes.min(RESIDENT_BYTES_PER_MEMORY_MAX))
+        .table_keep_resident(RESIDENT_BYTES_PER_TABLE)
+        .pagemap_scan(Enabled::Auto);
+    Engine::new(config.allocation_strategy(pool))
+}

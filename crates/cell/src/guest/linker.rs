@@ -1,0 +1,59 @@
+//! What guests may import and must export. An import is not a grant: see `state`.
+
+use wasmtime::component::Component;
+use wasmtime::error::Context;
+use wasmtime::{Engine, Result, bail};
+use wasmtime_wasi_http::p2::bindings::ProxyPre;
+use wasmtime_wasi_http::p3::bindings::ServicePre;
+
+use super::{State, clocks};
+
+pub(crate) struct Linker(wasmtime::component::Linker<State>);
+
+/// A linked component, ready to be instantiated any number of times.
+#[derive(Clone)]
+pub(crate) enum Handler {
+    P2(ProxyPre<State>),
+    P3(ServicePre<State>),
+}
+
+impl Linker {
+    pub fn new(engine: &Engine) -> Result<Linker> {
+        let mut linker = wasmtime::component::Linker::new(engine);
+        wasmtime_wasi::p2::add_to_linker_async(&mut linker)?;
+        wasmtime_wasi::p3::add_to_linker(&mut linker)?;
+        wasmtime_wasi_http::p2::add_only_http_to_linker_async(&mut linker)?;
+        wasmtime_wasi_http::p3::add_to_linker(&mut linker)?;
+        clocks::link(&mut linker)?;
+        Ok(Linker(linker))
+    }
+
+    pub fn engine(&self) -> &Engine {
+        self.0.engine()
+    }
+
+    /// Imports and exports match by semver, so any 0.2.x and any 0.3.x will do.
+    pub fn link(&self, component: &Component) -> Result<Handler> {
+        let linked = self.0.instantiate_pre(component);
+        let linked = linked.context("the component has an import that Torpor does not provide")?;
+        if let Ok(proxy) = ProxyPre::new(linked.clone()) {
+            return Ok(Handler::P2(proxy));
+        }
+        if let Ok(service) = ServicePre::new(linked) {
+            return Ok(Handler::P3(service));
+        }
+        bail!(
+            "the component has no HTTP handler: it must export wasi:http/incoming-handler@0.2 \
+             or wasi:http/handler@0.3"
+        )
+    }
+}
+
+impl Handler {
+    pub fn engine(&self) -> &Engine {
+        match self {
+            Handler::P2(proxy) => proxy.engine(),
+            Handler::P3(service) => service.engine(),
+        }
+    }
+}

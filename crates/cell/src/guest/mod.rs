@@ -1,0 +1,84 @@
+//! One call on one fresh instance, under its limits.
+//!
+//! Cell hosts and the deterministic runner share all of this, and differ only in their [`Machine`].
+
+mod clocks;
+mod exchange;
+mod linker;
+mod meter;
+mod state;
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use torpor_model::activation::{Activation, Ending};
+use torpor_model::{Code, Instant, Problem};
+use wasmtime::Store;
+use wasmtime_wasi_http::FieldMapError;
+
+use self::exchange::Exchange;
+pub(crate) use self::linker::{Handler, Linker};
+pub(crate) use self::state::State;
+use crate::detail::plain;
+
+pub(crate) type Wait<'a> = Pin<Box<dyn Future<Output = ()> + Send + 'a>>;
+
+/// The clocks, the randomness and the metering that a guest runs on.
+pub(crate) trait Machine: Send + Sync {
+    fn now(&self) -> Instant;
+
+    fn unix_time(&self) -> Duration;
+
+    fn sleep_until(&self, at: Instant) -> Wait<'_>;
+
+    fn random(&self) -> StdRng;
+
+    /// Makes the store's guest yield at short intervals, whatever its code does.
+    fn arm(&self, store: &mut Store<State>);
+
+    /// Runs a guest up to its next yield, and says how much CPU time that took.
+    fn charge(&self, step: &mut dyn FnMut()) -> Duration;
+
+    /// Lets everything else run before a guest that has had its time slice.
+    fn give_way(&self) -> Wait<'_>;
+}
+
+/// When this returns or is dropped, the guest has stopped and its slots are free.
+pub(crate) async fn run(
+    machine: Arc<dyn Machine>,
+    handler: &Handler,
+    activation: Activation,
+) -> Ending {
+    let Activation { lease, limits, variables, response_bytes_max, request, .. } = activation;
+    let exchange = match Exchange::new(request, response_bytes_max) {
+        Ok(exchange) => exchange,
+        Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
+    };
+    let mut store = State::store(handler.engine(), machine.clone(), limits.memory, &variables);
+    let guest = async {
+        if machine.now() >= lease.start_by {
+            return Ending::TooLate;
+        }
+        match exchange.run(&mut store, handler).await {
+            Ok(response) => Ending::Answered(response),
+            Err(error) => Ending::Failed(failure(error, store.data())),
+        }
+    };
+    meter::run(&*machine, guest, limits.cpu, lease.deadline).await.unwrap_or_else(Ending::Failed)
+}
+
+fn failure(error: wasmtime::Error, state: &State) -> Problem {
+    if let Some(problem) = error.downcast_ref::<Problem>() {
+        return problem.clone();
+    }
+    if error.is::<FieldMapError>() {
+        return exchange::headers_too_large();
+    }
+    match state.memory_limit_hit() {
+        Some(limit) => Code::MemoryExceeded
+            .because(format!("the guest needed more than its memory limit of {limit}")),
+        None => Code::GuestTrapped.because(plain(&error)),
+    }
+}

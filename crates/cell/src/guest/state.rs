@@ -1,0 +1,165 @@
+//! What one call's store holds: a WASI context that grants nothing, and the caps on what the guest
+//! can make the host allocate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http_body_util::combinators::UnsyncBoxBody;
+use rand::RngExt;
+use torpor_model::Size;
+use torpor_model::limits::HEADER_BYTES_MAX;
+use wasmtime::component::ResourceTable;
+use wasmtime::{Engine, ResourceLimiter, Store};
+use wasmtime_wasi::{WasiCtx, WasiCtxView, WasiView};
+use wasmtime_wasi_http::{
+    Error, RequestOptions, WasiHttpCtx, WasiHttpCtxView, WasiHttpHooks, WasiHttpView,
+};
+
+use super::Machine;
+use super::clocks::Clocks;
+use crate::engine::TABLE_ELEMENTS_MAX;
+
+/// Host resources (streams, fields, pollables) that a guest may hold at once.
+const RESOURCES_MAX: usize = 256;
+/// Handles of all kinds, and Wasmtime's records of tasks, futures and streams.
+const HANDLES_MAX: usize = 4096;
+/// What one host call may copy out of the guest, or be asked to make up.
+const HOST_CALL_BYTES_MAX: usize = 1 << 20;
+const BODY_CHUNK_BYTES: usize = 64 << 10;
+/// Wasmtime adds its own overhead to each field, so the exact limit is checked on the response.
+const FIELDS_BYTES_MAX: usize = 2 * HEADER_BYTES_MAX;
+
+pub(crate) struct State {
+    pub(super) clocks: Clocks,
+    pub(super) table: ResourceTable,
+    wasi: WasiCtx,
+    http: WasiHttpCtx,
+    hooks: NoOutbound,
+    memory: MemoryBudget,
+}
+
+impl State {
+    pub(super) fn store(
+        engine: &Engine,
+        machine: Arc<dyn Machine>,
+        memory_max: Size,
+        variables: &BTreeMap<String, String>,
+    ) -> Store<State> {
+        let clocks = Clocks::new(machine.clone());
+        let mut state = State {
+            wasi: wasi(&*machine, clocks.clone(), variables),
+            clocks,
+            table: ResourceTable::new(),
+            http: WasiHttpCtx::new(),
+            hooks: NoOutbound,
+            memory: MemoryBudget { limit: memory_max, used_bytes: 0, hit: false },
+        };
+        state.table.set_max_capacity(RESOURCES_MAX);
+        state.http.set_field_size_limit(FIELDS_BYTES_MAX);
+
+        let mut store = Store::new(engine, state);
+        store.limiter(|state| &mut state.memory);
+        store.set_hostcall_fuel(HOST_CALL_BYTES_MAX);
+        store.set_max_component_handles(HANDLES_MAX);
+        let tasks = store.concurrent_resource_table().expect("the engine supports concurrency");
+        tasks.set_max_capacity(HANDLES_MAX);
+        machine.arm(&mut store);
+        store
+    }
+
+    /// The memory limit, if the guest was ever denied memory for it.
+    pub(super) fn memory_limit_hit(&self) -> Option<Size> {
+        self.memory.hit.then_some(self.memory.limit)
+    }
+}
+
+/// No folder is opened, standard input is closed, and output is discarded as it is written.
+fn wasi(machine: &dyn Machine, clocks: Clocks, variables: &BTreeMap<String, String>) -> WasiCtx {
+    let mut builder = WasiCtx::builder();
+    for (key, value) in variables {
+        builder.env(key, value);
+    }
+    let mut insecure = machine.random();
+    builder
+        .allow_tcp(false)
+        .allow_udp(false)
+        .allow_ip_name_lookup(false)
+        .wall_clock(clocks)
+        .secure_random(machine.random())
+        .insecure_random_seed(insecure.random())
+        .insecure_random(insecure)
+        .max_random_size(HOST_CALL_BYTES_MAX as u64)
+        .build()
+}
+
+impl WasiView for State {
+    fn ctx(&mut self) -> WasiCtxView<'_> {
+        WasiCtxView { ctx: &mut self.wasi, table: &mut self.table }
+    }
+}
+
+impl WasiHttpView for State {
+    fn http(&mut self) -> WasiHttpCtxView<'_> {
+        WasiHttpCtxView { ctx: &mut self.http, table: &mut self.table, hooks: &mut self.hooks }
+    }
+}
+
+struct NoOutbound;
+
+pub(super) type Body = UnsyncBoxBody<Bytes, Error>;
+type Attempt<T> = Box<dyn Future<Output = Result<T, Error>> + Send>;
+
+impl WasiHttpHooks for NoOutbound {
+    fn send_request(
+        &mut self,
+        _request: http::Request<Body>,
+        _options: Option<RequestOptions>,
+        _delivery: Attempt<()>,
+    ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
+        Box::new(async { Err(Error::HttpRequestDenied) })
+    }
+
+    fn p2_outgoing_body_chunk_size(&mut self) -> usize {
+        BODY_CHUNK_BYTES
+    }
+
+    fn p3_outgoing_body_chunk_size(&mut self) -> usize {
+        BODY_CHUNK_BYTES
+    }
+}
+
+/// One limit over all the memories of a call. A denied `memory.grow` returns -1, so a guest may
+/// recover from it.
+struct MemoryBudget {
+    limit: Size,
+    used_bytes: u64,
+    hit: bool,
+}
+
+impl ResourceLimiter for MemoryBudget {
+    fn memory_growing(
+        &mut self,
+        current: usize,
+        desired: usize,
+        maximum: Option<usize>,
+    ) -> wasmtime::Result<bool> {
+        let used_bytes = self.used_bytes.saturating_add((desired - current) as u64);
+        let over_limit = used_bytes > self.limit.0;
+        self.hit |= over_limit;
+        let granted = !over_limit && maximum.is_none_or(|maximum| desired <= maximum);
+        if granted {
+            self.used_bytes = used_bytes;
+        }
+        Ok(granted)
+    }
+
+    fn table_growing(
+        &mut self,
+        _current: usize,
+        desired: usize,
+        _maximum: Option<usize>,
+    ) -> wasmtime::Result<bool> {
+        Ok(desired <= TABLE_ELEMENTS_MAX)
+    }
+}

@@ -1,0 +1,91 @@
+//! Real clocks, the system's randomness, and preemption by epochs.
+//!
+//! The ticker is a host's only other thread, and it is parked unless a guest is on the CPU.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rustix::time::ClockId;
+use torpor_model::Instant;
+use wasmtime::{Engine, Store};
+
+use crate::clock::{self, now};
+use crate::guest::{Machine, State, Wait};
+
+const TICK: Duration = Duration::from_millis(1);
+
+pub(super) struct RealMachine {
+    guest_running: Arc<AtomicBool>,
+    ticker: Thread,
+    /// A fair queue of the guests that have had their time slice.
+    busy_guests: tokio::sync::Mutex<()>,
+}
+
+impl RealMachine {
+    pub fn start(engine: Engine) -> io::Result<Arc<RealMachine>> {
+        let guest_running = Arc::new(AtomicBool::new(false));
+        let running = guest_running.clone();
+        let ticker = thread::Builder::new().name("epoch-ticker".into()).spawn(move || {
+            loop {
+                if !running.load(Ordering::Acquire) {
+                    thread::park();
+                }
+                thread::sleep(TICK);
+                engine.increment_epoch();
+            }
+        })?;
+        let ticker = ticker.thread().clone();
+        Ok(Arc::new(RealMachine { guest_running, ticker, busy_guests: Default::default() }))
+    }
+}
+
+impl Machine for RealMachine {
+    fn now(&self) -> Instant {
+        now()
+    }
+
+    fn unix_time(&self) -> Duration {
+        clock::read(ClockId::Realtime)
+    }
+
+    fn sleep_until(&self, at: Instant) -> Wait<'_> {
+        Box::pin(async move {
+            while now() < at {
+                tokio::time::sleep(at - now()).await;
+            }
+        })
+    }
+
+    fn random(&self) -> StdRng {
+        StdRng::from_rng(&mut rand::rng())
+    }
+
+    fn arm(&self, store: &mut Store<State>) {
+        store.set_epoch_deadline(1);
+        store.epoch_deadline_async_yield_and_update(1);
+    }
+
+    /// Uses the thread's CPU clock, so a busy or paused machine costs the guest nothing.
+    fn charge(&self, step: &mut dyn FnMut()) -> Duration {
+        self.guest_running.store(true, Ordering::Release);
+        self.ticker.unpark();
+        let before = clock::read(ClockId::ThreadCPUTime);
+        step();
+        self.guest_running.store(false, Ordering::Release);
+        clock::read(ClockId::ThreadCPUTime) - before
+    }
+
+    /// One busy guest runs per turn of the event loop, after all other work. So a short call waits
+    /// for one time slice, however many guests are spinning.
+    fn give_way(&self) -> Wait<'_> {
+        Box::pin(async {
+            let _first_in_line = self.busy_guests.lock().await;
+            tokio::task::yield_now().await;
+        })
+    }
+}
