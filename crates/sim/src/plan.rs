@@ -1,0 +1,99 @@
+//! What to simulate. A plan, and the code, decide every byte of a run.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use torpor_core::planted::Planted;
+use torpor_model::Invalid;
+
+/// Every pair of nodes talks on every tick, so the work of a run grows with the square of this.
+pub const NODES_MAX: u16 = 1000;
+
+macro_rules! scenarios {
+    ($($scenario:ident $name:literal $nodes_min:literal $about:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Scenario { $(#[doc = $about] $scenario,)* }
+
+        impl Scenario {
+            pub const ALL: &[Scenario] = &[$(Scenario::$scenario,)*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(Scenario::$scenario => $name,)* }
+            }
+
+            pub fn about(self) -> &'static str {
+                match self { $(Scenario::$scenario => $about,)* }
+            }
+
+            fn sizes(self) -> RangeInclusive<u16> {
+                match self { $(Scenario::$scenario => $nodes_min..=NODES_MAX,)* }
+            }
+        }
+    };
+}
+
+scenarios! {
+    Random          "random"            1 "The seed picks the cluster, its bounds, the workload and the faults",
+    PausedHolder    "paused-holder"     3 "A node or a cell host is frozen for 15 s while a rollout moves on",
+    WakeStorm       "wake-storm"        1 "Every node restarts, and then all services are called within a second",
+    CatalogGrowth   "catalog-growth"    1 "Dormant services are added, and an idle cluster does no more work",
+    RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
+    RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",
+    KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",
+    FreezeUnderLoad "freeze-under-load" 10 "One node freezes under load, and gets no new calls after 300 ms",
+}
+
+impl Default for Scenario {
+    fn default() -> Scenario {
+        Scenario::ALL[0]
+    }
+}
+
+impl FromStr for Scenario {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Scenario, Invalid> {
+        Scenario::ALL.iter().copied().find(|scenario| scenario.name() == text).ok_or_else(|| {
+            let names: Vec<_> = Scenario::ALL.iter().map(|scenario| scenario.name()).collect();
+            Invalid(format!("there is no scenario {text:?}; choose from {}", names.join(", ")))
+        })
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Plan {
+    pub seed: u64,
+    pub scenario: Scenario,
+    /// In place of the size that the seed or the scenario would pick.
+    pub nodes: Option<u16>,
+    pub planted: Planted,
+}
+
+impl Plan {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        let (scenario, sizes) = (self.scenario, self.scenario.sizes());
+        match self.nodes {
+            Some(nodes) if !sizes.contains(&nodes) => Err(Invalid(format!(
+                "the scenario {scenario} needs {} to {} nodes, not {nodes}",
+                sizes.start(),
+                sizes.end()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// What to give `torpor` to run this plan.
+    pub(crate) fn arguments(&self) -> Vec<String> {
+        let Plan { seed, scenario, .. } = self;
+        let nodes = self.nodes.map(|nodes| format!("--nodes {nodes}")).unwrap_or_default();
+        let line = format!("sim run --seed {seed} --scenario {scenario} {nodes}");
+        line.split_whitespace().map(String::from).collect()
+    }
+}
