@@ -25,6 +25,8 @@ build_small() {
   build_rust examples/hello examples/hello/hello.wasm
   build_rust examples/hello-p3 examples/hello-p3/hello.wasm
   build_rust guests/probe guests/probe.wasm
+  build_rust guests/probe-p3 guests/probe_p3.wasm
+  build_rust crates/bench/guest crates/bench/guest/template.wasm
 }
 
 build_large() {

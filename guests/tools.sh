@@ -2,7 +2,7 @@
 # Installs the guests' toolchains under guests/target. Sourced by build.sh and lint.sh.
 tools=${root:?}/guests/target
 # shellcheck disable=SC2034
-rust_guests=(examples/hello examples/hello-p3 guests/probe)
+rust_guests=(examples/hello examples/hello-p3 guests/probe guests/probe-p3 crates/bench/guest)
 
 # wasm_cargo RUSTFLAGS SUBCOMMAND ARGUMENTS...
 wasm_cargo() {
@@ -28,7 +28,8 @@ prepare_javascript() (
   cp -r node_modules/@bytecodealliance/jco/lib/wit/builtin/0.2.12 wit/deps
   # The JavaScript engine is built against 0.2.10, and the world must name the same version.
   sed -i 's/@0\.2\.12/@0.2.10/g' wit/deps/*/*.wit
-  echo 'package local:app; world app { export wasi:http/incoming-handler@0.2.10; }' >wit/app.wit
+  echo 'package local:app;
+world app { export wasi:http/incoming-handler@0.2.10; import wasi:cli/environment@0.2.10; }' >wit/app.wit
 )
 
 prepare_python() (

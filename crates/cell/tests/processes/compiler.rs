@@ -1,0 +1,159 @@
+//! The compiler names why it refuses, and survives its caps.
+
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustix::process::Signal;
+use torpor_cell::{Compiler, CompilerConfig, artifact};
+use torpor_model::limits::COMPONENT_BYTES_MAX;
+use torpor_model::{Code, Digest};
+
+use crate::fixture::*;
+
+async fn assert_invalid(compiler: &Compiler, bytes: impl Into<Bytes>, cause: &str) {
+    let problem = compiler.compile(bytes.into()).await.map(drop).expect_err(cause);
+    assert_eq!(problem.code, Code::InvalidComponent, "{problem}");
+    assert!(problem.detail.contains(cause), "{problem}, not {cause:?}");
+}
+
+fn instantiating(module: &str, times: usize) -> Vec<u8> {
+    let instances = "(core instance (instantiate $m))".repeat(times);
+    component_with(&format!("(core module $m {module}) {instances}"))
+}
+
+#[tokio::test]
+async fn an_artifact_is_sealed_for_its_component_and_comes_with_facts() {
+    let component = instantiating("(memory 2) (memory 3)", 2);
+    let compiled = compiled(&component).await;
+    assert_eq!(artifact::verify(&compiled.artifact, Digest::of(&component)), Ok(()));
+    assert_eq!(compiled.facts.size_bytes, component.len() as u64);
+    assert_eq!(compiled.facts.memory_bytes_min, 10 << 16);
+}
+
+#[tokio::test]
+async fn each_refusal_names_its_cause() {
+    let compiler = Compiler::start(compiler_config()).unwrap();
+    let importing =
+        |name| component_with(&format!(r#"(import "{name}" (instance (export "open" (func))))"#));
+    let composed = format!(
+        "(component $c (core module $m) (core instance (instantiate $m))) {}",
+        "(instance (instantiate $c))".repeat(4)
+    );
+    let cases = [
+        (Vec::new(), "empty"),
+        (b"\x7fELF".into(), "not WebAssembly"),
+        ("\u{feff}\r\n(component)".into(), "text format"),
+        (vec![0; COMPONENT_BYTES_MAX + 1], "over the limit of 128MiB"),
+        (HELLO[..6].into(), "truncated"),
+        (HELLO[..HELLO.len() / 2].into(), "truncated"),
+        (HELLO[..HELLO.len() - 1].into(), "truncated"),
+        (wat::parse_str("(module)").unwrap(), "core module"),
+        (wat::parse_str("(component)").unwrap(), "must export wasi:http/incoming-handler"),
+        (importing("fermyon:spin/redis@2.0.0"), "fermyon:spin/redis@2.0.0"),
+        (importing("wasi:cli/environment@0.2.0"), "`open`"),
+        (instantiating("(func i32.add)", 1), "type mismatch"),
+        (instantiating("(memory 1)", 5), "5 memories"),
+        (instantiating("(memory 9000)", 2), "bytes of initial memory"),
+        (instantiating("(table 1 funcref)", 17), "17 tables"),
+        (instantiating("(table 131073 funcref)", 1), "131073 elements"),
+        (instantiating("", 128), "129 core instances"),
+        (component_with(&composed), "5 composed components"),
+    ];
+    for (bytes, cause) in cases {
+        assert_invalid(&compiler, bytes, cause).await;
+    }
+}
+
+#[tokio::test]
+async fn any_patch_version_of_an_interface_will_do() {
+    let compiler = Compiler::start(compiler_config()).unwrap();
+    for version in ["0.2.0", "0.2.99"] {
+        let now = r#"(instance (export "now" (func (result u64))))"#;
+        let import = format!(r#"(import "wasi:clocks/monotonic-clock@{version}" {now})"#);
+        assert_eq!(compiler.compile(component_with(&import).into()).await.map(drop), Ok(()));
+    }
+}
+
+/// A compiler whose process can be told from those of other tests.
+struct Marked {
+    compiler: Compiler,
+    mark: String,
+}
+
+impl Marked {
+    fn start(test: &str, mut config: CompilerConfig) -> Marked {
+        let mark = format!("{test}-{}", std::process::id());
+        config.command.args.push(mark.clone().into());
+        Marked { compiler: Compiler::start(config).unwrap(), mark }
+    }
+
+    fn pid(&self) -> Option<u32> {
+        std::fs::read_dir("/proc").unwrap().find_map(|entry| {
+            let pid: u32 = entry.ok()?.file_name().to_str()?.parse().ok()?;
+            let command = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+            command.split('\0').any(|argument| argument == self.mark).then_some(pid)
+        })
+    }
+
+    async fn assert_works(&self) {
+        assert_eq!(self.compiler.compile(component_with("").into()).await.map(drop), Ok(()));
+    }
+
+    async fn freeze(&self) {
+        self.assert_works().await;
+        let pid = self.pid().unwrap();
+        signal(pid, Signal::STOP);
+        eventually(|| process_state(pid).filter(|state| *state == 'T')).await;
+    }
+}
+
+#[tokio::test]
+async fn a_compiler_has_low_priority_and_is_replaced_when_it_dies() {
+    let marked = Marked::start("dies", compiler_config());
+    marked.assert_works().await;
+    let pid = marked.pid().unwrap();
+    let niceness = rustix::process::getpriority_process(rustix::process::Pid::from_raw(pid as i32));
+    assert!(niceness.unwrap() >= 10);
+    signal(pid, Signal::KILL);
+    eventually(|| marked.pid().filter(|new| *new != pid)).await;
+    marked.assert_works().await;
+}
+
+#[tokio::test]
+async fn a_job_past_the_time_cap_fails_alone() {
+    let time_max = Duration::from_secs(3);
+    let marked = Marked::start("time", CompilerConfig { time_max, ..compiler_config() });
+    marked.freeze().await;
+    assert_invalid(&marked.compiler, HELLO, "longer than the limit of 3s").await;
+    marked.assert_works().await;
+}
+
+#[tokio::test]
+async fn a_job_past_the_memory_cap_fails_alone() {
+    let config = CompilerConfig { memory_bytes_max: 96 << 20, threads: 1, ..compiler_config() };
+    let marked = Marked::start("memory", config);
+    let mut large = HELLO.to_vec();
+    large.resize(COMPONENT_BYTES_MAX, 0);
+    assert_invalid(&marked.compiler, large, "memory limit of 96MiB").await;
+    marked.assert_works().await;
+}
+
+#[tokio::test]
+async fn a_full_queue_refuses_at_once() {
+    let few_jobs = CompilerConfig { queue_jobs_max: 1, ..compiler_config() };
+    let few_bytes = CompilerConfig { queue_bytes_max: 2 * HELLO.len(), ..compiler_config() };
+    for (test, config) in [("jobs", few_jobs), ("bytes", few_bytes)] {
+        let marked = Marked::start(test, config);
+        marked.freeze().await;
+        let job = || marked.compiler.compile(HELLO.into());
+        let refusals = [pin!(job()), pin!(job()), pin!(job())].map(|job| {
+            match job.poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(verdict) => Some(verdict.unwrap_err().code),
+                Poll::Pending => None,
+            }
+        });
+        assert!(refusals[0].is_none() && refusals.contains(&Some(Code::Overloaded)), "{test}");
+    }
+}

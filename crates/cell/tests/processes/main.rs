@@ -1,0 +1,9 @@
+//! Compilers and cell hosts, tested as real child processes, and the deterministic runner.
+
+mod answers;
+mod code;
+mod compiler;
+mod deterministic;
+mod fixture;
+mod lifecycle;
+mod limits;
