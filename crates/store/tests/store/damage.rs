@@ -1,0 +1,120 @@
+//! Bytes that change on the disk, before the store opens and while it runs.
+
+use std::fs;
+use std::sync::Arc;
+
+use torpor_core::disk::GroupWrite;
+use torpor_core::state::DiskError;
+use torpor_store::{Condition, Opened, Options, RealDisk, Store};
+
+use crate::faulty::FaultyDisk;
+use crate::model::*;
+
+const PAGE_BYTES: usize = 4096;
+/// The label's page, and redb's header.
+const HEADERS: [std::ops::Range<usize>; 2] = [0..64, PAGE_BYTES..PAGE_BYTES + 320];
+
+fn filled() -> (FaultyDisk, Content) {
+    let (disk, store) = FaultyDisk::founded();
+    let content = run_script(&store);
+    (disk, content)
+}
+
+/// The offsets of the pages that were ever written, after the two headers.
+fn used_pages(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    let pages = bytes.chunks(PAGE_BYTES).enumerate().skip(2);
+    pages.filter(|(_, page)| page.iter().any(|byte| *byte != 0)).map(|(page, _)| page * PAGE_BYTES)
+}
+
+/// Whether the damage was noticed. If it was not, it must be harmless.
+fn is_lost_or_right(opened: &Opened, right: &Content) -> bool {
+    match opened.condition {
+        Condition::Intact => assert_eq!(content(opened), *right),
+        Condition::Old { .. } => assert!(opened.recovered.groups.values().all(|group| group.lost)),
+        Condition::Fresh | Condition::Damaged(_) => assert!(opened.recovered.groups.is_empty()),
+    }
+    opened.store.write(&vote(9)).unwrap();
+    opened.condition != Condition::Intact
+}
+
+#[test]
+fn any_flipped_bit_of_a_header_gives_the_right_rows_or_a_lost_disk() {
+    let (disk, right) = filled();
+    let mut noticed = 0;
+    for bit in HEADERS.into_iter().flat_map(|bytes| bytes.start * 8..bytes.end * 8) {
+        println!("bit {bit}");
+        let disk = disk.fork();
+        disk.state().database.bytes[bit / 8] ^= 1 << (bit % 8);
+        noticed += usize::from(is_lost_or_right(&disk.reopen(), &right));
+    }
+    assert!(noticed > 64 * 8);
+}
+
+#[test]
+fn a_flipped_bit_in_a_real_file_gives_the_right_rows_or_a_lost_disk() {
+    let (filled, right) = filled();
+    let (database, witnessed) = (filled.copy_database().bytes, filled.state().witness.clone());
+    let folder = tempfile::tempdir().unwrap();
+    let (data, witness) = (folder.path().join("data"), folder.path().join("witness"));
+    let disk = Arc::new(RealDisk::new(&data, &witness, |_| false).unwrap());
+    let mut noticed = 0;
+    for offset in used_pages(&database).flat_map(|page| [0, 2, 9, 70, 1500].map(|at| page + at)) {
+        let mut flipped = database.clone();
+        flipped[offset] ^= 1 << (offset / PAGE_BYTES % 8);
+        fs::write(data.join("store"), &flipped).unwrap();
+        fs::write(&witness, &witnessed.bytes).unwrap();
+        let opened = Store::open(disk.clone(), &options()).unwrap();
+        if is_lost_or_right(&opened, &right) {
+            noticed += 1;
+            assert!(fs::read(data.join("store.damaged")).unwrap().ends_with(&flipped[offset..]));
+            assert_eq!(fs::read_dir(&data).unwrap().count(), 2);
+        }
+    }
+    assert!(noticed > 30, "only {noticed} flips hit data");
+}
+
+#[test]
+fn a_cut_zeroed_or_overwritten_file_is_set_aside() {
+    let (disk, right) = filled();
+    let whole = disk.copy_database().bytes;
+    let overwritten = |from, byte| [&whole[..from], &vec![byte; whole.len() - from]].concat();
+    let cuts = [1, 63, PAGE_BYTES + 1, PAGE_BYTES + 320, 3 * PAGE_BYTES, 5 * PAGE_BYTES + 1];
+    let fills = [0, PAGE_BYTES, PAGE_BYTES + 9, 2 * PAGE_BYTES]
+        .into_iter()
+        .flat_map(|from| [overwritten(from, 0), overwritten(from, 0xff)]);
+    for bytes in cuts.into_iter().map(|len| whole[..len].to_vec()).chain(fills) {
+        let disk = disk.fork();
+        disk.state().database.bytes = bytes;
+        let opened = disk.reopen();
+        assert!(matches!(opened.condition, Condition::Damaged(_)), "{}", opened.condition);
+        assert!(is_lost_or_right(&opened, &right));
+        assert!(disk.state().aside.is_some());
+    }
+}
+
+#[test]
+fn damage_while_running_is_an_error_and_is_never_copied_into_a_commit() {
+    let (disk, right) = filled();
+    let before = disk.copy_database().bytes;
+    let apply =
+        to(SHARD, GroupWrite { apply: entries(4, 43..44), ..vote(9).groups[&SHARD].clone() });
+    let after = expected(&[script(), vec![apply.clone()]].concat()).pop().unwrap();
+    let mut noticed = 0;
+    for offset in used_pages(&before).flat_map(|page| [0, 2, 9, 70].map(|at| page + at)) {
+        let disk = disk.fork();
+        let uncached = Options { cache_bytes: 0, ..options() };
+        let store = Store::open(disk.shared(), &uncached).unwrap().store;
+        disk.state().database.bytes[offset] ^= 1;
+        let used = right.iter().try_for_each(|(group, (_, rows))| {
+            rows_of(&store, *group).map(|read| assert_eq!(read, *rows))
+        });
+        let written = store.write(&apply).map(drop);
+        if let Err(error) = used.as_ref().and(written.as_ref()) {
+            assert!(matches!(error, DiskError::Damaged(_)), "{error}");
+            noticed += 1;
+        }
+        drop(store);
+        is_lost_or_right(&disk.reopen(), if written.is_ok() { &after } else { &right });
+    }
+    assert!(noticed > 30, "only {noticed} flips hit data");
+}

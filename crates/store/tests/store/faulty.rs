@@ -1,0 +1,210 @@
+//! A disk in memory that fails at a chosen call, and loses or tears what was not synced.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use torpor_model::Digest;
+use torpor_store::{BackendError, Disk, Opened, Part, StorageBackend, Store};
+
+use crate::model::{map, options};
+
+/// What a torn write is torn into. Finer than any real sector, so that a label can be torn too.
+const PIECE_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// This call fails, and all after it.
+    Crash,
+    /// This call alone fails, with an error of this kind.
+    Once(io::ErrorKind),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Unsynced {
+    Lost,
+    Kept,
+    /// Each write is lost, kept or torn, by this seed.
+    Mixed(u64),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct File {
+    pub bytes: Vec<u8>,
+    synced_len: usize,
+    /// Each unsynced write's offset, and what it overwrote.
+    undo: Vec<(usize, Vec<u8>)>,
+}
+
+impl File {
+    fn sync(&mut self) {
+        self.undo.clear();
+        self.synced_len = self.bytes.len();
+    }
+
+    fn lose(&mut self, unsynced: Unsynced) {
+        let mut random = ChaCha8Rng::seed_from_u64(match unsynced {
+            Unsynced::Kept => return self.sync(),
+            Unsynced::Lost => 0,
+            Unsynced::Mixed(seed) => seed,
+        });
+        let all = matches!(unsynced, Unsynced::Lost);
+        let len = if all || random.random() { self.synced_len } else { self.bytes.len() };
+        self.bytes.resize(self.bytes.len().max(self.synced_len), 0);
+        for (offset, before) in self.undo.iter().rev() {
+            let odds = if all { 1.0 } else { [0.0, 0.5, 1.0][random.random_range(..3usize)] };
+            let places = self.bytes[*offset..].chunks_mut(PIECE_BYTES);
+            for (place, piece) in places.zip(before.chunks(PIECE_BYTES)) {
+                if random.random_bool(odds) {
+                    place[..piece.len()].copy_from_slice(piece);
+                }
+            }
+        }
+        self.bytes.truncate(len);
+        self.sync();
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub database: File,
+    pub witness: File,
+    pub aside: Option<File>,
+    pub code: BTreeSet<Digest>,
+    pub calls: u64,
+    pub syncs: u64,
+    /// The offset and digest of every write.
+    pub trace: Vec<(u64, Digest)>,
+    fault: Option<(u64, Fault)>,
+}
+
+impl State {
+    fn file(&mut self, part: Part) -> &mut File {
+        match part {
+            Part::Database => &mut self.database,
+            Part::Witness => &mut self.witness,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct FaultyDisk(Arc<Mutex<State>>);
+
+impl FaultyDisk {
+    pub fn founded() -> (FaultyDisk, Store) {
+        let disk = FaultyDisk::default();
+        let store = Store::found(disk.shared(), &options(), &map()).unwrap().store;
+        (disk, store)
+    }
+
+    pub fn shared(&self) -> Arc<dyn Disk> {
+        Arc::new(self.clone())
+    }
+
+    pub fn reopen(&self) -> Opened {
+        Store::open(self.shared(), &options()).unwrap()
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    /// An independent disk with the same content.
+    pub fn fork(&self) -> FaultyDisk {
+        FaultyDisk(Arc::new(Mutex::new(self.state().clone())))
+    }
+
+    pub fn copy_database(&self) -> File {
+        self.state().database.clone()
+    }
+
+    /// Lets `calls` more calls succeed.
+    pub fn fail_after(&self, calls: u64, fault: Fault) {
+        let mut state = self.state();
+        state.fault = Some((state.calls + calls, fault));
+    }
+
+    pub fn has_failed(&self) -> bool {
+        let state = self.state();
+        state.fault.is_some_and(|(at, _)| state.calls > at)
+    }
+
+    pub fn power_cycle(&self, unsynced: Unsynced) {
+        let mut state = self.state();
+        state.fault = None;
+        state.database.lose(unsynced);
+        state.witness.lose(unsynced);
+    }
+
+    fn call(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        state.calls += 1;
+        match state.fault {
+            Some((at, Fault::Crash)) if state.calls > at => Err(io::Error::other("crashed")),
+            Some((at, Fault::Once(kind))) if state.calls == at + 1 => Err(kind.into()),
+            _ => Ok(state),
+        }
+    }
+}
+
+impl Disk for FaultyDisk {
+    fn open(&self, part: Part) -> io::Result<Box<dyn StorageBackend>> {
+        self.call()?.file(part).sync();
+        Ok(Box::new(Handle(self.clone(), part)))
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        let mut state = self.call()?;
+        state.aside = Some(std::mem::take(&mut state.database));
+        Ok(())
+    }
+
+    fn has_code(&self, component: Digest) -> bool {
+        self.state().code.contains(&component)
+    }
+}
+
+#[derive(Debug)]
+struct Handle(FaultyDisk, Part);
+
+impl StorageBackend for Handle {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.call()?.file(self.1).bytes.len() as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        let mut state = self.0.call()?;
+        let found = state.file(self.1).bytes.get(offset as usize..offset as usize + out.len());
+        out.copy_from_slice(found.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?);
+        Ok(())
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        let mut state = self.0.call()?;
+        let file = state.file(self.1);
+        if let Some(cut) = file.bytes.get(len as usize..) {
+            file.undo.push((len as usize, cut.to_vec()));
+        }
+        file.bytes.resize(len as usize, 0);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        let mut state = self.0.call()?;
+        state.syncs += 1;
+        state.file(self.1).sync();
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        let mut state = self.0.call()?;
+        state.trace.push((offset, Digest::of(data)));
+        let file = state.file(self.1);
+        let place = &mut file.bytes[offset as usize..][..data.len()];
+        file.undo.push((offset as usize, place.to_vec()));
+        place.copy_from_slice(data);
+        Ok(())
+    }
+}

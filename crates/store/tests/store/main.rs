@@ -1,0 +1,9 @@
+//! The store through its public interface, on a disk that fails on cue and on real files.
+
+mod contract;
+mod damage;
+mod faults;
+mod faulty;
+mod files;
+mod model;
+mod witness;
