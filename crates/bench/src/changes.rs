@@ -1,0 +1,193 @@
+//! Deploys, rollouts and rollbacks. Those to one service go in order, and each is repeated under
+//! one key until it is acknowledged. Every attempt is recorded.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
+use http::{Method, StatusCode};
+use tokio::sync::Semaphore;
+use torpor_check::history::{Action, Change, ChangeResult, Record};
+use torpor_model::api::{Acknowledgment, ChangeBody};
+use torpor_model::{CallKey, Digest, Executed, Generation, Instant, ServiceId};
+
+use crate::control::{Ask, Attempt, Control};
+use crate::plan::{Plan, Service, Step};
+use crate::{clock, component};
+
+/// Control requests in flight, at most.
+pub const PARALLEL_MAX: usize = 64;
+/// An upload waits for its compile, and for those ahead of it.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const UPLOAD_TIMEOUT_PER_KB: Duration = Duration::from_millis(5);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// One acknowledged change, from its first `POST`.
+pub struct Acknowledged {
+    pub start: Instant,
+    pub end: Instant,
+    /// The nodes that its attempts went to.
+    pub nodes: Vec<usize>,
+}
+
+#[derive(Default)]
+pub struct Log {
+    pub records: Vec<Record>,
+    pub acknowledged: Vec<Acknowledged>,
+    pub versions: HashMap<Digest, u64>,
+    pub generations: HashMap<ServiceId, Vec<Generation>>,
+}
+
+pub struct Changer {
+    control: Arc<Control>,
+    log: Mutex<Log>,
+    serial: AtomicU64,
+    slots: Semaphore,
+}
+
+impl Changer {
+    pub fn new(control: Arc<Control>) -> Changer {
+        let slots = Semaphore::new(4 * PARALLEL_MAX);
+        Changer { control, log: Mutex::default(), serial: 0.into(), slots }
+    }
+
+    pub fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().expect("no holder panics")
+    }
+
+    /// Makes the tenants and deploys the `service` lines. On a cluster that is `used`, deletes
+    /// what an earlier run's `deploy` lines left.
+    pub async fn set_up(&self, plan: &Plan, used: bool) -> Result<()> {
+        let tenants: BTreeSet<_> = plan.services.keys().map(|id| &id.tenant).collect();
+        let make_tenant = async |tenant| {
+            let ask = Ask::new(Method::PUT, format!("/v1/tenants/{tenant}"));
+            self.control.require(&Ask { body: "{}".into(), ..ask }).await
+        };
+        let made = stream::iter(tenants).map(make_tenant).buffer_unordered(PARALLEL_MAX);
+        made.try_collect::<()>().await?;
+
+        let prepare = async |(id, service): (&ServiceId, &Service)| match service.initial {
+            true => self.deploy(id, service, 1, service.size_kb).await.map(drop),
+            false if used => self.delete(id).await,
+            false => Ok(()),
+        };
+        let mut prepared = stream::iter(&plan.services).map(prepare).buffer_unordered(PARALLEL_MAX);
+        let (mut count, mut reported) = (0, clock::now());
+        while prepared.try_next().await?.is_some() {
+            count += 1;
+            if clock::now() - reported > PROGRESS_INTERVAL {
+                reported = clock::now();
+                eprintln!("  {count} of {}", plan.services.len());
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the trace's changes at their times. Returns what went wrong with any.
+    pub async fn play(&self, plan: &Plan, start: Instant) -> Vec<anyhow::Error> {
+        let changed = plan.services.iter().filter(|(_, service)| !service.changes.is_empty());
+        let results = future::join_all(changed.map(|(id, it)| self.play_service(id, it, start)));
+        results.await.into_iter().filter_map(Result::err).collect()
+    }
+
+    async fn play_service(&self, id: &ServiceId, service: &Service, start: Instant) -> Result<()> {
+        // The generations that brought the versions not yet undone, oldest first.
+        let mut live = match service.initial {
+            true => self.log().generations[id].clone(),
+            false => Vec::new(),
+        };
+        let mut version = live.len() as u64;
+        for &(at, step) in &service.changes {
+            clock::sleep_until(start + at).await;
+            let _slot = self.slots.acquire().await?;
+            match step {
+                Step::NewVersion { size_kb } => {
+                    version += 1;
+                    live.push(self.deploy(id, service, version, size_kb).await?);
+                }
+                Step::Rollback => {
+                    live.truncate((live.len() - 1).max(1));
+                    let to = live[live.len() - 1];
+                    let body = ChangeBody { rollback_to: Some(to), ..ChangeBody::default() };
+                    self.change(id, Action::Rollback { to }, &body).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn deploy(
+        &self,
+        id: &ServiceId,
+        service: &Service,
+        version: u64,
+        size_kb: u32,
+    ) -> Result<Generation> {
+        let (owner, kind) = (id.clone(), service.kind);
+        let (digest, bytes) = tokio::task::spawn_blocking(move || {
+            let bytes = component::synthesize(&owner, kind, version, size_kb);
+            (Digest::of(&bytes), bytes)
+        })
+        .await?;
+        self.log().versions.insert(digest, version);
+        let upload = Ask {
+            content_type: "application/wasm",
+            body: bytes.into(),
+            timeout: UPLOAD_TIMEOUT + UPLOAD_TIMEOUT_PER_KB * size_kb,
+            ..Ask::about(Method::PUT, id, &format!("/components/{digest}"))
+        };
+        self.control.require(&upload).await?;
+        let body = ChangeBody { component: Some(digest), ..ChangeBody::default() };
+        self.change(id, Action::Deploy { version }, &body).await
+    }
+
+    async fn change(
+        &self,
+        id: &ServiceId,
+        action: Action,
+        body: &ChangeBody,
+    ) -> Result<Generation> {
+        let ask = Ask::about(Method::POST, id, "/generations");
+        let ask = Ask { key: Some(self.key()), body: serde_json::to_vec(body)?.into(), ..ask };
+        let (start, mut nodes) = (clock::now(), Vec::new());
+        let observe = |attempt: &Attempt| {
+            nodes.push(attempt.node);
+            self.record(id, &ask, action, attempt);
+        };
+        let last = self.control.insist(&ask, observe).await?;
+        let Acknowledgment { generation } =
+            last.json().with_context(|| format!("{action:?} of {id}"))?;
+        let mut log = self.log();
+        log.acknowledged.push(Acknowledged { start, end: last.end, nodes });
+        log.generations.entry(id.clone()).or_default().push(generation);
+        Ok(generation)
+    }
+
+    async fn delete(&self, id: &ServiceId) -> Result<()> {
+        let ask = Ask { key: Some(self.key()), ..Ask::about(Method::DELETE, id, "") };
+        let observe = |attempt: &Attempt| self.record(id, &ask, Action::Delete, attempt);
+        let last = self.control.insist(&ask, observe).await?;
+        if last.status() != Some(StatusCode::NOT_FOUND) {
+            last.json::<Acknowledgment>().with_context(|| format!("deleting {id}"))?;
+        }
+        Ok(())
+    }
+
+    fn key(&self) -> CallKey {
+        let serial = self.serial.fetch_add(1, Ordering::Relaxed);
+        format!("{:x}-{serial}", clock::run_id()).parse().expect("digits and a hyphen are a key")
+    }
+
+    fn record(&self, id: &ServiceId, ask: &Ask, action: Action, attempt: &Attempt) {
+        let result = match (attempt.json(), attempt.problem()) {
+            (Ok(Acknowledgment { generation }), _) => ChangeResult::Acknowledged(generation),
+            (_, Some(it)) if it.executed == Executed::No => ChangeResult::Rejected(it.code),
+            _ => ChangeResult::Unknown,
+        };
+        let (service, key, start, end) = (id.clone(), ask.key.clone(), attempt.start, attempt.end);
+        self.log().records.push(Change { service, key, action, start, end, result }.into());
+    }
+}

@@ -1,0 +1,254 @@
+//! The cluster under test: one that we start and remove, or one that a cluster file describes.
+//!
+//! Dropping a `Cluster` cleans up. Our own is killed. A borrowed one is left running on its own
+//! configuration, with the pids in its file brought up to date.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use tempfile::{NamedTempFile, TempDir};
+use torpor_model::cluster_file::FILE_NAME;
+use xxhash_rust::xxh64::xxh64;
+
+use crate::control::{PATIENCE, POLL_INTERVAL};
+use crate::node::{self, Node};
+use crate::plan::Plan;
+use crate::process::Process;
+use crate::relay::Network;
+use crate::trace::FaultAction;
+use crate::{clock, disk};
+
+/// A cluster file, in which a node on another machine needs only its addresses.
+#[derive(Deserialize)]
+pub struct Description {
+    pub token: String,
+    pub nodes: Vec<DescribedNode>,
+}
+
+#[derive(Deserialize)]
+pub struct DescribedNode {
+    name: String,
+    calls: String,
+    control: String,
+    pid: Option<u32>,
+    data: Option<PathBuf>,
+    command: Option<Vec<String>>,
+}
+
+impl Description {
+    pub fn read(file: &Path) -> Result<Description> {
+        let description: Description = read_json(file)?;
+        ensure!(!description.nodes.is_empty(), "the cluster file {file:?} has no nodes");
+        Ok(description)
+    }
+
+    /// Whether it says how to stop and start every node.
+    pub fn is_local(&self) -> bool {
+        self.nodes.iter().all(|node| node.local().is_some())
+    }
+
+    pub fn entries(&self) -> Result<Arc<Entries>> {
+        let resolve = |address: &String| {
+            let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
+            found.with_context(|| format!("the address {address:?} is no host and port"))
+        };
+        let entry = |node: &DescribedNode| {
+            let (calls, control) = (resolve(&node.calls)?, resolve(&node.control)?);
+            Ok(Entry { calls, control, down: false.into() })
+        };
+        Ok(Arc::new(Entries { nodes: self.nodes.iter().map(entry).collect::<Result<_>>()? }))
+    }
+}
+
+impl DescribedNode {
+    fn local(&self) -> Option<(u32, &Path, &[String])> {
+        let command = self.command.as_deref().filter(|command| !command.is_empty())?;
+        Some((self.pid.filter(|pid| *pid > 0)?, self.data.as_deref()?, command))
+    }
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(file: &Path) -> Result<T> {
+    let parse = |text: String| Ok(serde_json::from_str(text.trim_start_matches('\u{FEFF}'))?);
+    let parsed: Result<T> = std::fs::read_to_string(file).map_err(Into::into).and_then(parse);
+    parsed.with_context(|| format!("the cluster file {file:?}"))
+}
+
+/// Where requests can go.
+pub struct Entries {
+    pub nodes: Vec<Entry>,
+}
+
+pub struct Entry {
+    pub calls: SocketAddr,
+    pub control: SocketAddr,
+    down: AtomicBool,
+}
+
+impl Entries {
+    pub fn set_down(&self, node: usize, down: bool) {
+        self.nodes[node].down.store(down, Ordering::Relaxed);
+    }
+
+    /// A random node that is not killed, or any if all are.
+    pub fn pick(&self, seed: u64) -> usize {
+        let (lot, all) = (xxh64(&seed.to_le_bytes(), 0) as usize, 0..self.nodes.len());
+        let mut up = all.filter(|node| !self.nodes[*node].down.load(Ordering::Relaxed));
+        let turn = lot.checked_rem(up.clone().count());
+        turn.and_then(|turn| up.nth(turn)).unwrap_or(lot % self.nodes.len())
+    }
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    /// Empty if they are not ours to stop and start.
+    pub nodes: Vec<Node>,
+    file: PathBuf,
+    /// `torpor up`, if the cluster is our own.
+    up: Option<Process>,
+    scratch: Option<TempDir>,
+}
+
+impl Cluster {
+    /// Runs `torpor up` in `folder`, or in a temporary one, and waits until it serves.
+    pub async fn start(
+        mut up: Vec<String>,
+        folder: Option<&Path>,
+    ) -> Result<(Cluster, Description)> {
+        let mut cluster = Cluster::default();
+        let folder = match folder {
+            Some(folder) => {
+                std::fs::create_dir(folder)
+                    .with_context(|| format!("making the new {folder:?}"))?;
+                folder.canonicalize()?
+            }
+            None => cluster.scratch.insert(TempDir::with_prefix("torpor-bench-")?).path().into(),
+        };
+        let (data, log) = (folder.join("cluster"), folder.join("up.log"));
+        up.extend(["--data".into(), data.display().to_string()]);
+        cluster.file = data.join(FILE_NAME);
+        let up = cluster.up.insert(Process::spawn(&up, &log)?);
+        let give_up = clock::now() + PATIENCE;
+        while !cluster.file.exists() {
+            if up.has_exited() || clock::now() > give_up {
+                bail!("`torpor up` started no cluster:\n{}", node::tail(&log));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let description = Description::read(&cluster.file)?;
+        cluster.adopt(&description)?;
+        Ok((cluster, description))
+    }
+
+    /// Takes charge of the running nodes of `file`.
+    pub fn borrow(file: &Path, description: &Description) -> Result<Cluster> {
+        let mut cluster = Cluster::default();
+        cluster.file = file.canonicalize()?;
+        cluster.adopt(description).context("pass --no-restart to leave the nodes alone")?;
+        Ok(cluster)
+    }
+
+    fn adopt(&mut self, description: &Description) -> Result<()> {
+        let adopt = |(index, node): (usize, &DescribedNode)| {
+            let (pid, data, command) = node.local().context("a node has no pid or command")?;
+            Ok(Node {
+                index,
+                name: node.name.clone(),
+                data: data.into(),
+                command: command.into(),
+                log: data.with_added_extension("log"),
+                process: Some(Process::adopt(pid, command)?),
+                relayed_config: None,
+                snapshot: None,
+                faults: Vec::new(),
+                cpu_of_killed: Duration::ZERO,
+                crashes: Vec::new(),
+            })
+        };
+        self.nodes = description.nodes.iter().enumerate().map(adopt).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    /// Restarts every node with a cold page cache, and prepares what the plan's faults need.
+    pub async fn restart_cold(&mut self, plan: &Plan, network: &Network) -> Result<()> {
+        if (0..self.nodes.len()).any(|node| plan.has_fault(node, FaultAction::Cut)) {
+            self.relay_links(network).await?;
+        }
+        self.nodes.iter_mut().try_for_each(Node::kill)?;
+        for node in &mut self.nodes {
+            if plan.has_fault(node.index, FaultAction::Stale) {
+                let beside = node.data.parent().context("a data folder has no parent")?;
+                let snapshot = node.snapshot.insert(TempDir::with_prefix_in("stale-", beside)?);
+                disk::mirror(&node.data, snapshot.path())?;
+            }
+            disk::evict(&node.data).with_context(|| format!("evicting {:?}", node.data))?;
+        }
+        self.nodes.iter_mut().try_for_each(Node::start)
+    }
+
+    /// Gives each node a copy of its configuration in which every peer's address is a relay.
+    async fn relay_links(&mut self, network: &Network) -> Result<()> {
+        let names: Vec<_> = self.nodes.iter().map(|node| node.name.clone()).collect();
+        for node in &mut self.nodes {
+            let path = PathBuf::from(&node.command[node.config_argument()?]);
+            let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
+            let peers = config.get_mut("peers").and_then(toml::Value::as_table_mut);
+            let peers = peers.with_context(|| format!("{path:?} has no [peers] to cut"))?;
+            for (other, name) in names.iter().enumerate().filter(|it| it.0 != node.index) {
+                let direct = peers.get(name).and_then(toml::Value::as_str);
+                let direct = direct.with_context(|| format!("{path:?} has no peer {name:?}"))?;
+                let relay = network.relay([node.index, other], direct.into()).await?;
+                peers[name] = relay.to_string().into();
+            }
+            // Beside the original, so that relative paths in it mean the same.
+            let copy = NamedTempFile::with_suffix_in(".toml", path.with_file_name(""))?;
+            std::fs::write(&copy, config.to_string())?;
+            node.relayed_config = Some(copy);
+        }
+        Ok(())
+    }
+
+    pub fn cpu(&self) -> Result<Option<Duration>> {
+        let total = self.nodes.iter().map(Node::cpu).sum::<Result<_>>()?;
+        Ok((!self.nodes.is_empty()).then_some(total))
+    }
+
+    fn remove(&mut self, up: Process) -> Result<()> {
+        let killed: Vec<_> = self.nodes.iter_mut().map(Node::kill).collect();
+        up.kill()?;
+        killed.into_iter().collect()
+    }
+
+    fn hand_back(&mut self) -> Result<()> {
+        let mut file: serde_json::Value = read_json(&self.file)?;
+        for node in &mut self.nodes {
+            if node.relayed_config.take().is_some() || !node.is_running() {
+                node.kill()?;
+                node.start()?;
+            }
+            node.process.iter().try_for_each(Process::thaw)?;
+            file["nodes"][node.index]["pid"] = node.process.as_ref().map(|it| it.pid).into();
+        }
+        let new = NamedTempFile::new_in(self.file.with_file_name(""))?;
+        serde_json::to_writer_pretty(&new, &file)?;
+        new.persist(&self.file)?;
+        Ok(())
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let cleaned = match self.up.take() {
+            Some(up) => self.remove(up),
+            None if self.nodes.is_empty() => Ok(()),
+            None => self.hand_back(),
+        };
+        if let Err(error) = cleaned {
+            eprintln!("error: cleaning up the cluster: {error:#}");
+        }
+    }
+}

@@ -1,1 +1,0 @@
-//! Synthetic tenants, open-loop load and faults for real clusters.

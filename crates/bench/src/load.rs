@@ -1,0 +1,207 @@
+//! Sends a trace's calls, open-loop: each leaves at its time, whatever became of the others.
+//!
+//! One thread reads ahead and deals the calls out in turn. Each sender is a thread with its own
+//! timer and connections, so nothing on a call's path is shared.
+
+use std::cmp::Reverse;
+use std::fs::File;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use rustix::process::{Resource, getrlimit};
+use serde::Serialize;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use torpor_check::history::{Call, Ending, Record};
+use torpor_model::{Instant, Limits, ServiceId};
+
+use crate::call::{Dialect, Order, ServerTiming};
+use crate::clock::{self, PreciseTimer};
+use crate::cluster::Entries;
+use crate::plan::Plan;
+use crate::pool::Pool;
+use crate::trace::{self, Line};
+
+const BATCH_CALLS: usize = 256;
+const BATCHES_AHEAD: usize = 32;
+/// How long a client waits past its deadline: enough to see what a thawed entry still says.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// For control requests, relays and files.
+const DESCRIPTORS_SPARED_SHARE: u64 = 4;
+/// Stays within the ports that one address can dial from.
+const CONNECTIONS_PER_NODE_MAX: u64 = 20_000;
+
+/// What the figures need to know about a call, beyond its record.
+#[derive(Clone, Copy, Serialize)]
+pub struct Sample {
+    pub scheduled: Instant,
+    /// Whether this is its service's first call since the restart.
+    pub wake: bool,
+    pub server_timing_ms: ServerTiming,
+    /// How long after `scheduled` the generator got to it.
+    #[serde(skip)]
+    pub lateness: Duration,
+    #[serde(skip)]
+    pub work: Duration,
+}
+
+pub struct Load {
+    pub trace: File,
+    pub plan: Arc<Plan>,
+    pub entries: Arc<Entries>,
+    pub dialect: Dialect,
+    pub senders: usize,
+    pub start: Instant,
+}
+
+type Batch = Vec<(Order, Sample)>;
+
+impl Load {
+    /// Blocks until every call has ended. Returns them in the trace's order.
+    pub fn run(self) -> Result<(Vec<Record>, Vec<Sample>)> {
+        let load = Arc::new(self);
+        let start_sender = |_| {
+            let (to, from) = mpsc::channel(BATCHES_AHEAD);
+            let load = load.clone();
+            let sender = thread::spawn(move || {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                // As a task, the pacer takes its turn among the calls' tasks.
+                runtime.block_on(runtime.spawn(load.send_all(from)))?
+            });
+            (to, sender)
+        };
+        let (queues, senders): (Vec<_>, Vec<_>) = (0..load.senders).map(start_sender).unzip();
+        let dealt = load.deal(queues);
+        let join = |sender: thread::JoinHandle<_>| sender.join().expect("a sender does not panic");
+        let mut hands = senders.into_iter().map(join).collect::<Result<Vec<_>>>()?;
+        dealt?;
+        hands.iter_mut().for_each(|hand| hand.sort_unstable_by_key(|(call, _)| Reverse(call.id)));
+        let calls = (0..).map_while(|id| hands[id % load.senders].pop());
+        Ok(calls.map(|(call, sample)| (Record::Call(call), sample)).unzip())
+    }
+
+    fn deal(&self, queues: Vec<mpsc::Sender<Batch>>) -> Result<()> {
+        let mut batches = vec![Batch::new(); queues.len()];
+        let flush = |batches: &mut Vec<Batch>| -> Result<()> {
+            for (queue, batch) in queues.iter().zip(batches) {
+                let batch = std::mem::replace(batch, Batch::with_capacity(BATCH_CALLS));
+                queue.blocking_send(batch).map_err(|_| anyhow!("a sender has stopped"))?;
+            }
+            Ok(())
+        };
+        let mut dormant: Vec<_> = self.plan.services.values().map(|it| it.initial).collect();
+        let mut id = 0;
+        trace::read(&self.trace, |line| {
+            let Line::Call(call) = line else { return Ok(()) };
+            let service = ServiceId { tenant: call.tenant, service: call.service };
+            let known = self.plan.services.get_full(&service);
+            let order = Order {
+                id,
+                service: known.map_or(service, |(_, shared, _)| shared.clone()),
+                kind: known.map(|(.., planned)| planned.kind),
+                key: call.call_id,
+                body_bytes: call.body_bytes,
+                work_us: call.work_us,
+                deadline_ms: call.deadline_ms,
+            };
+            let sample = Sample {
+                scheduled: self.start + Duration::from_micros(call.at_us),
+                wake: known.is_some_and(|(index, ..)| std::mem::take(&mut dormant[index])),
+                server_timing_ms: ServerTiming::default(),
+                lateness: Duration::ZERO,
+                work: order.work(),
+            };
+            batches[id as usize % queues.len()].push((order, sample));
+            id += 1;
+            if batches[queues.len() - 1].len() == BATCH_CALLS {
+                flush(&mut batches)
+            } else {
+                Ok(())
+            }
+        })?;
+        flush(&mut batches)
+    }
+
+    async fn send_all(
+        self: Arc<Self>,
+        mut batches: mpsc::Receiver<Batch>,
+    ) -> Result<Vec<(Call, Sample)>> {
+        let timer = PreciseTimer::new()?;
+        let caller =
+            Arc::new(Caller::new(self.entries.clone(), self.dialect.clone(), self.senders));
+        let mut ended = Vec::with_capacity(self.plan.calls as usize / self.senders + 1);
+        let mut in_flight = JoinSet::new();
+        while let Some(batch) = batches.recv().await {
+            for (order, sample) in batch {
+                timer.sleep_until(sample.scheduled).await?;
+                let caller = caller.clone();
+                in_flight.spawn(async move {
+                    let lateness = clock::now() - sample.scheduled;
+                    let (call, server_timing_ms) = caller.call(order).await;
+                    (call, Sample { server_timing_ms, lateness, ..sample })
+                });
+                while let Some(call) = in_flight.try_join_next() {
+                    ended.push(call?);
+                }
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+        ended.extend(in_flight.join_all().await);
+        Ok(ended)
+    }
+}
+
+/// One thread's connections to every node.
+pub struct Caller {
+    entries: Arc<Entries>,
+    dialect: Dialect,
+    /// Each node has its own bound, so that a frozen one cannot take the others' descriptors.
+    nodes: Vec<(Arc<Pool>, Semaphore)>,
+}
+
+impl Caller {
+    pub fn new(entries: Arc<Entries>, dialect: Dialect, callers: usize) -> Caller {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let usable = descriptors - descriptors / DESCRIPTORS_SPARED_SHARE;
+        let per_node = (usable / entries.nodes.len() as u64).min(CONNECTIONS_PER_NODE_MAX);
+        let slots = (per_node as usize).div_ceil(callers);
+        let nodes = entries.nodes.iter().map(|it| (Pool::new(it.calls), Semaphore::new(slots)));
+        Caller { nodes: nodes.collect(), entries, dialect }
+    }
+
+    /// A call that finds every connection in use is not sent, and ends as `HungUp`.
+    pub async fn call(&self, order: Order) -> (Call, ServerTiming) {
+        let entry = self.entries.pick(order.id);
+        let (pool, slots) = &self.nodes[entry];
+        let timeout =
+            Limits::default().timeout.0.min(Duration::from_millis(order.deadline_ms.into()));
+        let (request, hash) = self.dialect.request(&order);
+        let (mut start, mut timing) = (clock::now(), ServerTiming::default());
+        let exchange = async {
+            let Ok(_slot) = slots.try_acquire() else { return Some(Ending::HungUp) };
+            let connection = pool.connect().await.ok()?;
+            start = clock::now();
+            let response = connection.send(request).await.ok()?;
+            timing = ServerTiming::of(response.headers());
+            Some(match self.dialect.answer(&order, &response) {
+                Ok(answer) => Ending::Answered(answer),
+                Err(error) => Ending::Garbled(format!("{error:#}")),
+            })
+        };
+        let ending = tokio::time::timeout(timeout + PATIENCE, exchange).await;
+        let call = Call {
+            id: order.id,
+            service: order.service,
+            key: order.key,
+            request: hash,
+            entry: entry as u32,
+            timeout_ms: timeout.as_millis() as u32,
+            start,
+            end: clock::now(),
+            ending: ending.ok().flatten().unwrap_or(Ending::Unanswered),
+        };
+        (call, timing)
+    }
+}

@@ -1,0 +1,52 @@
+//! `torpor-bench`: makes traces, and replays them against real clusters.
+
+mod audit;
+mod call;
+mod changes;
+mod clock;
+mod cluster;
+mod component;
+mod control;
+mod disk;
+mod figures;
+mod generate;
+mod load;
+#[path = "../guest/src/marks.rs"]
+mod marks;
+mod node;
+mod plan;
+mod pool;
+mod process;
+mod relay;
+mod replay;
+mod report;
+mod trace;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Synthetic tenants, open-loop load and faults for Torpor clusters.
+#[derive(Parser)]
+#[command(name = "torpor-bench", version)]
+enum Command {
+    /// Write a seeded, skewed trace to stdout
+    Generate(generate::Options),
+    /// Replay a trace and check every answer. Exits with 0 only if every promise held
+    Replay(replay::Options),
+}
+
+fn main() -> ExitCode {
+    let held = match Command::parse() {
+        Command::Generate(options) => generate::run(&options).map(|()| true),
+        Command::Replay(options) => replay::run(&options),
+    };
+    match held {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! One node on this machine, and the faults that are done to it.
+//!
+//! A kill or a freeze excuses calls, so its recorded interval covers all of it. A cut only ever
+//! accuses, so its interval lies inside it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use tempfile::{NamedTempFile, TempDir};
+use tokio::task::block_in_place;
+use torpor_check::history::{Fault, FaultKind};
+use torpor_model::Instant;
+
+use crate::cluster::Entries;
+use crate::control::{Control, PATIENCE, POLL_INTERVAL};
+use crate::process::Process;
+use crate::relay::Network;
+use crate::trace::FaultAction;
+use crate::{clock, disk};
+
+const LOG_LINES_SHOWN: usize = 12;
+
+pub struct Node {
+    pub index: usize,
+    pub name: String,
+    pub data: PathBuf,
+    pub command: Vec<String>,
+    pub log: PathBuf,
+    /// None while it is killed.
+    pub process: Option<Process>,
+    /// Replaces the command's configuration while links go through relays.
+    pub relayed_config: Option<NamedTempFile>,
+    /// The data at time 0.
+    pub snapshot: Option<TempDir>,
+    /// Those that go on have no end yet.
+    pub faults: Vec<Fault>,
+    /// What the processes that we killed had used.
+    pub cpu_of_killed: Duration,
+    /// Each time that it exited by itself.
+    pub crashes: Vec<anyhow::Error>,
+}
+
+/// What a fault has to tell or ask.
+pub struct Surroundings<'a> {
+    pub entries: &'a Entries,
+    pub control: &'a Control,
+    pub network: &'a Network,
+}
+
+impl Node {
+    /// Where the command names the configuration file.
+    pub fn config_argument(&self) -> Result<usize> {
+        let flag = self.command.iter().position(|argument| argument == "--config");
+        let path = flag.map(|at| at + 1).filter(|at| *at < self.command.len());
+        path.with_context(|| format!("the command of {} has no --config", self.name))
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        let mut command = self.command.clone();
+        if let Some(config) = &self.relayed_config {
+            command[self.config_argument()?] = config.path().display().to_string();
+        }
+        self.process = Some(Process::spawn(&command, &self.log)?);
+        Ok(())
+    }
+
+    pub fn kill(&mut self) -> Result<()> {
+        let Some(process) = self.process.take() else { return Ok(()) };
+        if process.has_exited() {
+            self.crashes.push(anyhow!("{} exited by itself:\n{}", self.name, tail(&self.log)));
+        }
+        let cpu = process.cpu();
+        process.kill()?;
+        self.cpu_of_killed += cpu?;
+        Ok(())
+    }
+
+    pub fn cpu(&self) -> Result<Duration> {
+        Ok(self.cpu_of_killed + self.process.as_ref().map_or(Ok(Duration::ZERO), Process::cpu)?)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.has_exited())
+    }
+
+    /// Does each action at its time, and at `end` undoes whatever is left.
+    pub async fn play(
+        &mut self,
+        actions: &[(Duration, FaultAction)],
+        (start, end): (Instant, Instant),
+        around: &Surroundings<'_>,
+    ) -> Result<()> {
+        for &(at, action) in actions {
+            self.watch_start(start + at, around).await;
+            clock::sleep_until(start + at).await;
+            block_in_place(|| self.apply(action, around))?;
+        }
+        self.watch_start(end, around).await;
+        clock::sleep_until(end).await;
+        block_in_place(|| {
+            let revival = if self.is_running() { FaultAction::Thaw } else { FaultAction::Restart };
+            self.apply(FaultAction::Heal, around)?;
+            self.apply(revival, around)
+        })?;
+        self.watch_start(clock::now() + PATIENCE, around).await;
+        Ok(())
+    }
+
+    /// Gives a restarted node calls again as soon as it listens.
+    async fn watch_start(&mut self, until: Instant, around: &Surroundings<'_>) {
+        let watch = async {
+            while self.is_running() && self.open(FaultKind::Down).is_some() {
+                if around.control.is_listening(self.index).await {
+                    self.finish(FaultKind::Down);
+                    return around.entries.set_down(self.index, false);
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        // The next action does not wait for a slow start.
+        let _ = tokio::time::timeout(until - clock::now(), watch).await;
+    }
+
+    fn apply(&mut self, action: FaultAction, around: &Surroundings) -> Result<()> {
+        match action {
+            FaultAction::Kill => {
+                around.entries.set_down(self.index, true);
+                self.begin(FaultKind::Down);
+                self.kill()?;
+                self.finish(FaultKind::Frozen);
+            }
+            FaultAction::Restart | FaultAction::Wipe | FaultAction::Stale => {
+                self.apply(FaultAction::Kill, around)?;
+                match (action, &self.snapshot) {
+                    (FaultAction::Wipe, _) => disk::empty(&self.data)?,
+                    (FaultAction::Stale, Some(old)) => disk::mirror(old.path(), &self.data)?,
+                    _ => {}
+                }
+                self.start()?;
+            }
+            FaultAction::Freeze if self.is_running() => {
+                self.begin(FaultKind::Frozen);
+                self.process.iter().try_for_each(Process::freeze)?;
+            }
+            FaultAction::Thaw if self.open(FaultKind::Frozen).is_some() => {
+                self.process.iter().try_for_each(Process::thaw)?;
+                self.finish(FaultKind::Frozen);
+            }
+            FaultAction::Cut if around.entries.nodes.len() > 1 => {
+                around.network.set_cut(self.index, true);
+                self.begin(FaultKind::Cut);
+            }
+            FaultAction::Heal => {
+                self.finish(FaultKind::Cut);
+                around.network.set_cut(self.index, false);
+            }
+            FaultAction::Freeze | FaultAction::Thaw | FaultAction::Cut => {}
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, kind: FaultKind) -> Option<&mut Fault> {
+        self.faults.iter_mut().find(|fault| fault.kind == kind && fault.end == Instant::NEVER)
+    }
+
+    fn begin(&mut self, kind: FaultKind) {
+        if self.open(kind).is_none() {
+            let node = self.index as u32;
+            self.faults.push(Fault { node, kind, start: clock::now(), end: Instant::NEVER });
+        }
+    }
+
+    fn finish(&mut self, kind: FaultKind) {
+        if let Some(fault) = self.open(kind) {
+            fault.end = clock::now();
+        }
+    }
+}
+
+/// The last lines of a log, indented.
+pub fn tail(log: &Path) -> String {
+    let bytes = std::fs::read(log).unwrap_or_default();
+    let text = String::from_utf8_lossy(&bytes);
+    let lines: Vec<_> = text.lines().collect();
+    let last = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+    let indent = |line: &&str| format!("    {}", line.replace(char::is_control, " "));
+    last.iter().map(indent).collect::<Vec<_>>().join("\n")
+}

@@ -1,0 +1,141 @@
+//! A process and its descendants. Signals go through pidfds, so none reaches a reused pid.
+
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use procfs::process::{Stat, all_processes};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+/// A killed process may first have to finish a slow write.
+const EXIT_TIMEOUT_S: i64 = 60;
+
+pub struct Process {
+    pub pid: u32,
+    handle: OwnedFd,
+    /// For reaping, if we started it.
+    child: Option<Child>,
+}
+
+impl Process {
+    /// Starts a command in a group of its own, so that a Ctrl-C reaches only the load tool.
+    pub fn spawn(command: &[String], log: &Path) -> Result<Process> {
+        let (program, arguments) = command.split_first().context("the command is empty")?;
+        let log = File::options().create(true).append(true).open(log)?;
+        let mut command = Command::new(program);
+        command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child =
+            command.process_group(0).spawn().with_context(|| format!("running {program}"))?;
+        let process = Process::open(child.id())?;
+        Ok(Process { child: Some(child), ..process })
+    }
+
+    /// Takes charge of a process, provided that it runs this very command.
+    pub fn adopt(pid: u32, command: &[String]) -> Result<Process> {
+        let process = Process::open(pid).with_context(|| format!("there is no process {pid}"))?;
+        let running = procfs::process::Process::new(pid as i32)?.cmdline()?;
+        ensure!(running == command, "the process {pid} does not run {command:?}");
+        Ok(process)
+    }
+
+    fn open(pid: u32) -> Result<Process> {
+        let raw = i32::try_from(pid).ok().and_then(Pid::from_raw).context("not a pid")?;
+        Ok(Process { pid, handle: pidfd_open(raw, PidfdFlags::empty())?, child: None })
+    }
+
+    pub fn has_exited(&self) -> bool {
+        self.exits_within(0)
+    }
+
+    fn exits_within(&self, tv_sec: i64) -> bool {
+        let mut watched = [PollFd::new(&self.handle, PollFlags::IN)];
+        let timeout = Timespec { tv_sec, tv_nsec: 0 };
+        rustix::io::retry_on_intr(|| poll(&mut watched, Some(&timeout))) == Ok(1)
+    }
+
+    /// This process and then its descendants. Empty once it has exited.
+    fn tree(&self) -> Result<Vec<Stat>> {
+        let all = all_processes()?.filter_map(|process| process.ok()?.stat().ok());
+        let (mut tree, mut rest): (Vec<_>, Vec<_>) = all.partition(|it| it.pid == self.pid as i32);
+        let mut visited = 0;
+        while let Some(parent) = tree.get(visited).map(|stat| stat.pid) {
+            tree.extend(rest.extract_if(.., |stat| stat.ppid == parent));
+            visited += 1;
+        }
+        Ok(if self.has_exited() { Vec::new() } else { tree })
+    }
+
+    /// Stops this process first, so that it can start no child that we would miss.
+    fn signal_tree(&self, signal: Signal) -> Result<Vec<Process>> {
+        // A signal fails only for a process that has exited, which needs none.
+        let _ = pidfd_send_signal(&self.handle, Signal::STOP);
+        let tree = self.tree()?.into_iter().filter_map(|stat| Process::open(stat.pid as u32).ok());
+        let tree: Vec<_> = tree.collect();
+        for process in &tree {
+            let _ = pidfd_send_signal(&process.handle, signal);
+        }
+        Ok(tree)
+    }
+
+    pub fn freeze(&self) -> Result<()> {
+        self.signal_tree(Signal::STOP).map(drop)
+    }
+
+    pub fn thaw(&self) -> Result<()> {
+        self.signal_tree(Signal::CONT).map(drop)
+    }
+
+    /// Returns once the whole tree is gone, and its ports and files are free.
+    pub fn kill(mut self) -> Result<()> {
+        for process in self.signal_tree(Signal::KILL)? {
+            ensure!(
+                process.exits_within(EXIT_TIMEOUT_S),
+                "the process {} will not die",
+                process.pid
+            );
+        }
+        self.child.as_mut().map(Child::wait).transpose()?;
+        Ok(())
+    }
+
+    /// What the tree has used so far, children that it has reaped included.
+    pub fn cpu(&self) -> Result<Duration> {
+        let ticks = |it: &Stat| it.utime + it.stime + (it.cutime + it.cstime) as u64;
+        let ticks: u64 = self.tree()?.iter().map(ticks).sum();
+        Ok(Duration::from_secs(ticks) / procfs::ticks_per_second() as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn wait_for(process: &Process, condition: impl Fn(&[Stat]) -> bool) {
+        let give_up = std::time::Instant::now() + Duration::from_secs(60);
+        while !condition(&process.tree().unwrap()) {
+            assert!(std::time::Instant::now() < give_up);
+            std::thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn signals_reach_the_children_and_only_the_right_command_is_adopted() {
+        let command = ["sh", "-c", "sleep 600 & wait"].map(String::from);
+        let process = Process::spawn(&command, Path::new("/dev/null")).unwrap();
+        wait_for(&process, |tree| tree.len() == 2);
+        assert!(Process::adopt(process.pid, &command).is_ok());
+        assert!(Process::adopt(process.pid, &command[..1]).is_err());
+        process.freeze().unwrap();
+        wait_for(&process, |tree| tree.iter().all(|it| it.state == 'T'));
+        process.thaw().unwrap();
+        wait_for(&process, |tree| tree.iter().all(|it| it.state != 'T'));
+        let child = Process::open(process.tree().unwrap()[1].pid as u32).unwrap();
+        process.kill().unwrap();
+        assert!(child.has_exited());
+    }
+}

@@ -1,0 +1,284 @@
+//! `torpor-bench replay`: sets a cluster up, plays a trace on it, audits it and judges the history.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
+use torpor_check::Rules;
+use torpor_check::history::Record;
+
+use crate::audit::Audit;
+use crate::call::Dialect;
+use crate::changes::Changer;
+use crate::clock;
+use crate::cluster::{Cluster, Description};
+use crate::control::Control;
+use crate::figures::Observed;
+use crate::load::{Caller, Load, Sample};
+use crate::node::Surroundings;
+use crate::plan::Plan;
+use crate::relay::Network;
+use crate::report::Report;
+
+/// Time for the senders to start and read ahead.
+const LEAD_TIME: Duration = Duration::from_millis(200);
+const CALLS_PER_SENDER_PER_S: f64 = 15_000.0;
+const SENDERS_MAX: usize = 16;
+/// For changes, faults and relays.
+const CONTROL_THREADS: usize = 4;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("target").required(true))]
+pub struct Options {
+    /// One JSON line per service, call, change and fault
+    trace: PathBuf,
+    /// Start a local cluster of this many nodes, and remove it afterwards
+    #[arg(long, group = "target", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// Use the running cluster that this file describes
+    #[arg(long, group = "target", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Write one JSON line per call, change, read and fault
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+    /// The binary to run [default: `torpor` beside this one]
+    #[arg(long, value_name = "PATH", conflicts_with = "cluster")]
+    torpor: Option<PathBuf>,
+    /// Cores per node
+    #[arg(long, conflicts_with = "cluster")]
+    cores: Option<u32>,
+    /// Cells per node
+    #[arg(long, conflicts_with = "cluster")]
+    cells: Option<u32>,
+    /// Put the cluster's data and logs in this new folder, and keep them
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    keep: Option<PathBuf>,
+    /// Leave the nodes' processes alone: no cold restart, no faults, no CPU figure
+    #[arg(long, conflicts_with = "nodes")]
+    no_restart: bool,
+    /// Somebody else injects faults, so late and missing answers prove nothing. Implies --no-restart
+    #[arg(long, conflicts_with = "nodes")]
+    outside_faults: bool,
+    /// The cluster's domain
+    #[arg(long, default_value = "localhost", value_parser = domain, conflicts_with = "nodes")]
+    domain: String,
+    /// What the network and a busy machine may add to an answer before it is judged late
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    allowance_ms: u32,
+    /// Threads that send calls [default: one per 15,000 calls a second]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    senders: Option<u8>,
+}
+
+fn domain(text: &str) -> Result<String> {
+    text.split('.').try_for_each(|label| label.parse::<torpor_model::Name>().map(drop))?;
+    Ok(text.into())
+}
+
+/// Returns whether every promise held.
+pub fn run(options: &Options) -> Result<bool> {
+    let described = options.cluster.as_deref().map(Description::read).transpose()?;
+    let nodes = described.as_ref().map_or(options.nodes.unwrap_or(0).into(), |it| it.nodes.len());
+    let context = || format!("the trace {:?}", options.trace);
+    let trace = open_rewindable(&options.trace).with_context(context)?;
+    let plan = Arc::new(Plan::read(&trace, nodes).with_context(context)?);
+    let history = options.history.as_deref().map(|path| create_history(path, &options.trace));
+    let history = history.transpose()?;
+
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
+    let observed = runtime.block_on(until_interrupted(observe(options, described, trace, &plan)));
+    runtime.shutdown_background();
+    let observed = observed?;
+
+    if let Some(file) = history {
+        write_history(file, &observed).context("writing the history")?;
+    }
+    // A sender that was held up was as slow to read answers as it was to send calls.
+    let stall = observed.samples.iter().map(|sample| sample.lateness).max().unwrap_or_default();
+    let rules = Rules {
+        allowance: Duration::from_millis(options.allowance_ms.into()) + stall,
+        faults_recorded: !options.outside_faults,
+        ..Rules::default()
+    };
+    let report = Report::new(&plan, &observed, &rules);
+    let text =
+        if options.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
+    writeln!(std::io::stdout(), "{text}")?;
+    Ok(report.held)
+}
+
+/// A trace is read twice, so one from a pipe is first copied to a file.
+fn open_rewindable(path: &Path) -> Result<File> {
+    let mut file = File::open(path)?;
+    if file.metadata()?.is_file() {
+        return Ok(file);
+    }
+    let mut copy = tempfile::tempfile()?;
+    std::io::copy(&mut file, &mut copy)?;
+    Ok(copy)
+}
+
+fn create_history(path: &Path, trace: &Path) -> Result<File> {
+    let same =
+        path.canonicalize().is_ok_and(|path| trace.canonicalize().is_ok_and(|it| it == path));
+    ensure!(!same, "--history would overwrite the trace");
+    File::create(path).with_context(|| format!("creating the history {path:?}"))
+}
+
+/// A signal drops the work, and so its cluster.
+async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    tokio::select! {
+        result = work => return result,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        _ = hangup.recv() => {}
+    }
+    bail!("interrupted")
+}
+
+impl Options {
+    fn up_command(&self, nodes: usize) -> Result<Vec<String>> {
+        let beside = std::env::current_exe()?.with_file_name("torpor");
+        let torpor = self.torpor.as_ref().unwrap_or(&beside);
+        ensure!(torpor.is_file(), "there is no binary {torpor:?}: build it, or pass --torpor");
+        let mut command = vec![torpor.canonicalize()?.display().to_string()];
+        command.extend(["up", "--port", "0", "--nodes", &nodes.to_string()].map(String::from));
+        command.extend(self.cores.map(|cores| format!("--cores={cores}")));
+        command.extend(self.cells.map(|cells| format!("--cells={cells}")));
+        Ok(command)
+    }
+
+    async fn open(
+        &self,
+        described: Option<Description>,
+        plan: &Plan,
+    ) -> Result<(Cluster, Description)> {
+        let (Some(file), Some(described)) = (&self.cluster, described) else {
+            eprintln!("starting {} nodes", plan.faults.len());
+            return Cluster::start(self.up_command(plan.faults.len())?, self.keep.as_deref()).await;
+        };
+        if described.is_local() && !self.no_restart && !self.outside_faults {
+            return Ok((Cluster::borrow(file, &described)?, described));
+        }
+        let faultless = plan.faults.iter().all(Vec::is_empty);
+        ensure!(faultless, "the trace has faults, but these nodes are not ours to stop and start");
+        Ok((Cluster::default(), described))
+    }
+
+    fn senders(&self, plan: &Plan) -> usize {
+        let rate = plan.calls as f64 / plan.duration.as_secs_f64().max(1.0);
+        let needed = ((rate / CALLS_PER_SENDER_PER_S).ceil() as usize).clamp(1, SENDERS_MAX);
+        self.senders.map_or(needed, usize::from)
+    }
+}
+
+async fn observe(
+    options: &Options,
+    described: Option<Description>,
+    trace: File,
+    plan: &Arc<Plan>,
+) -> Result<Observed> {
+    let (mut cluster, described) = options.open(described, plan).await?;
+    let (entries, borrowed) = (described.entries()?, options.cluster.is_some());
+    let control = Arc::new(Control::new(entries.clone(), described.token));
+    let (changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
+    let restarted = !cluster.nodes.is_empty();
+    let dialect =
+        Dialect { domain: options.domain.clone(), salts_keys: borrowed, shares_clock: restarted };
+    // Among outside faults there may never be a time when every node is well.
+    let settle = async || if options.outside_faults { Ok(()) } else { control.settle().await };
+
+    settle().await?;
+    eprintln!("deploying {} services", plan.services.values().filter(|it| it.initial).count());
+    let began = clock::now();
+    changer.set_up(plan, borrowed).await?;
+    let set_up = clock::now() - began;
+    changer.log().acknowledged.clear();
+    settle().await?;
+    if restarted {
+        eprintln!("restarting every node with a cold page cache");
+        cluster.restart_cold(plan, &network).await?;
+        settle().await.context("after the restart")?;
+    }
+
+    eprintln!("replaying {} calls over {:.1?}", plan.calls, plan.duration);
+    let cpu_before = cluster.cpu()?;
+    let start = clock::now() + LEAD_TIME;
+    let end = start + plan.duration;
+    control.expect_faults_until(end);
+    let load = Load {
+        trace,
+        plan: plan.clone(),
+        entries: entries.clone(),
+        dialect: dialect.clone(),
+        senders: options.senders(plan),
+        start,
+    };
+    let around = Surroundings { entries: &entries, control: &control, network: &network };
+    let nodes = cluster.nodes.iter_mut().zip(&plan.faults);
+    let (calls, mut problems, played) = tokio::join!(
+        tokio::task::spawn_blocking(|| load.run()),
+        changer.play(plan, start),
+        join_all(nodes.map(|(node, faults)| node.play(faults, (start, end), &around))),
+    );
+    played.into_iter().collect::<Result<()>>().context("injecting a fault")?;
+    let cpu = cluster.cpu()?.zip(cpu_before).map(|(after, before)| after.saturating_sub(before));
+    let (mut records, samples) = calls??;
+
+    eprintln!("auditing");
+    problems.extend(settle().await.context("after the trace").err());
+    let mut log = std::mem::take(&mut *changer.log());
+    let caller = Caller::new(entries.clone(), dialect.clone(), 1);
+    let next_call_id = plan.calls.into();
+    let audit =
+        Audit { plan, log: &log, control: &control, dialect: &dialect, caller, next_call_id };
+    let mut audited = Vec::new();
+    problems.extend(audit.run(&records, &mut audited).await.context("the audit").err());
+    records.append(&mut log.records);
+    records.append(&mut audited);
+    for node in &mut cluster.nodes {
+        if !node.is_running() {
+            node.kill()?;
+        }
+        records.extend(node.faults.drain(..).map(Record::Fault));
+        problems.append(&mut node.crashes);
+    }
+    let acknowledged = log.acknowledged;
+    Ok(Observed { records, samples, acknowledged, problems, start, set_up, cpu, restarted })
+}
+
+/// The trace's calls come first, in its order. The audit's own calls are left out.
+fn write_history(file: File, observed: &Observed) -> Result<()> {
+    #[derive(Serialize)]
+    struct Line<'a> {
+        #[serde(flatten)]
+        record: &'a Record,
+        #[serde(flatten)]
+        sample: Option<&'a Sample>,
+    }
+    let mut out = BufWriter::new(file);
+    for (index, record) in observed.records.iter().enumerate() {
+        let sample = observed.samples.get(index);
+        if sample.is_some() || !matches!(record, Record::Call(_)) {
+            serde_json::to_writer(&mut out, &Line { record, sample })?;
+            out.write_all(b"\n")?;
+        }
+    }
+    Ok(out.flush()?)
+}
