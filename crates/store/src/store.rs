@@ -138,3 +138,34 @@ impl Drop for Database {
         self.stopped.store(true, Ordering::Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use redb::TableDefinition;
+    use torpor_core::disk::GroupWrite;
+    use torpor_core::state::Query;
+    use torpor_model::Digest;
+
+    use super::*;
+    use crate::{Condition, RealDisk};
+
+    #[test]
+    fn a_value_spoilt_before_redb_stored_it_stops_the_node_only_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let (data, witness) = (folder.path().join("data"), folder.path().join("witness"));
+        let disk = Arc::new(RealDisk::new(&data, &witness, |_| true).unwrap());
+        let open = || Store::open(disk.clone(), &Options::new(Digest([0; 32]), NodeId(1))).unwrap();
+        let (store, group) = (open().store, GroupId::ROOT);
+        let groups = [(group, GroupWrite::default())].into();
+        store.write(&Write { groups, obtained: Vec::new() }).unwrap();
+        let txn = store.database.redb.begin_write().unwrap();
+        let (rows, map_key) = (TableDefinition::<&[u8], &[u8]>::new("rows/0"), &[2][..]);
+        txn.open_table(rows).unwrap().insert(map_key, &[0; 64][..]).unwrap();
+        txn.commit().unwrap();
+
+        let read = store.read(&Read::Query { group, query: Query::Map });
+        assert!(matches!(read, Err(DiskError::Damaged(_))));
+        drop(store);
+        assert!(matches!(open().condition, Condition::Damaged(_)));
+    }
+}

@@ -2,7 +2,8 @@
 
 use std::io::ErrorKind;
 
-use torpor_core::state::DiskError;
+use torpor_core::disk::{GroupWrite, LogPosition, Stage, Write};
+use torpor_core::state::{DiskError, Row};
 use torpor_store::{Condition, OpenError, Options, Store};
 
 use crate::faulty::{Fault, FaultyDisk, Unsynced};
@@ -23,7 +24,7 @@ pub fn at_every_call<T>(
         if !disk.has_failed() {
             return assert!(calls > 10, "the attempt used the disk");
         }
-        for unsynced in [Unsynced::Lost, Unsynced::Kept, Unsynced::Mixed(calls)] {
+        for unsynced in [Unsynced::Lost, Unsynced::Kept, Unsynced::Torn, Unsynced::Mixed(calls)] {
             println!("{fault:?} after {calls} calls, {unsynced:?}");
             let disk = disk.fork();
             disk.power_cycle(unsynced);
@@ -33,25 +34,25 @@ pub fn at_every_call<T>(
 }
 
 /// Opens the store and runs the script. Returns how many writes succeeded.
-fn run_until_failure(disk: &FaultyDisk, options: &Options) -> usize {
+fn run_until_failure(disk: &FaultyDisk, options: &Options, script: &[Write]) -> usize {
     let store = match Store::open(disk.shared(), options) {
         Ok(opened) => opened.store,
         Err(OpenError::Disk(DiskError::Failed(_))) => return 0,
         Err(other) => panic!("a fault was taken for something else: {other}"),
     };
-    for (done, write) in script().iter().enumerate() {
+    for (done, write) in script.iter().enumerate() {
         if let Err(error) = store.write(write) {
             assert!(matches!(error, DiskError::Failed(_)), "{error}");
             assert!(store.write(&vote(99)).is_err(), "no write follows a failed one");
             return done;
         }
     }
-    script().len()
+    script.len()
 }
 
-fn loses_no_reported_write(fault: Fault, options: Options) {
-    let (script, (disk, _)) = (script(), FaultyDisk::founded());
-    let expected = expected(&script);
+fn loses_no_reported_write(fault: Fault, options: Options, script: &[Write]) {
+    let (disk, _) = FaultyDisk::founded();
+    let expected = expected(script);
     let check = |done: &usize, disk: FaultyDisk| {
         let durable = script[..*done].iter().rposition(|write| write.must_sync());
         let allowed = durable.map_or(0, |index| index + 1)..=script.len().min(done + 1);
@@ -60,28 +61,48 @@ fn loses_no_reported_write(fault: Fault, options: Options) {
         assert!(expected[allowed].contains(&content(&opened)));
         assert!(disk.state().aside.is_none());
     };
-    at_every_call(&disk, fault, |disk| run_until_failure(disk, &options), check);
+    at_every_call(&disk, fault, |disk| run_until_failure(disk, &options, script), check);
 }
 
 #[test]
 fn a_crash_loses_no_reported_write() {
-    loses_no_reported_write(Fault::Crash, options());
+    loses_no_reported_write(Fault::Crash, options(), &script());
 }
 
 #[test]
 fn a_crash_loses_no_reported_write_when_the_cache_spills() {
-    loses_no_reported_write(Fault::Crash, Options { cache_bytes: 16 << 10, ..options() });
+    loses_no_reported_write(
+        Fault::Crash,
+        Options { cache_bytes: 16 << 10, ..options() },
+        &script(),
+    );
+}
+
+#[test]
+fn a_crash_loses_no_reported_write_while_the_file_grows_and_shrinks() {
+    let install = |index, bytes| {
+        let rows = vec![Row { key: vec![200].into(), value: vec![7; bytes].into() }];
+        let (stage, install) =
+            (Some(Stage { first: true, rows }), Some(LogPosition { term: 1, index }));
+        to(SHARD, GroupWrite { stage, install, ..GroupWrite::default() })
+    };
+    let script = [install(2, 1 << 20), install(3, 1), vote(2), vote(3), vote(4)];
+    let (disk, store) = FaultyDisk::founded();
+    let length = |write| store.write(write).map(|_| disk.copy_database().bytes.len()).unwrap();
+    let lengths: Vec<_> = script.iter().map(length).collect();
+    assert!(lengths.last() < lengths.first(), "the file shrinks again: {lengths:?}");
+    loses_no_reported_write(Fault::Crash, options(), &script);
 }
 
 #[test]
 fn a_full_disk_is_not_damage() {
-    loses_no_reported_write(Fault::Once(ErrorKind::StorageFull), options());
+    loses_no_reported_write(Fault::Once(ErrorKind::StorageFull), options(), &script());
 }
 
 #[test]
 fn a_failed_read_or_sync_is_not_damage_whatever_its_kind() {
     // redb reports a bad header with this kind.
-    loses_no_reported_write(Fault::Once(ErrorKind::InvalidData), options());
+    loses_no_reported_write(Fault::Once(ErrorKind::InvalidData), options(), &script());
 }
 
 #[test]

@@ -12,7 +12,7 @@ use torpor_store::{BackendError, Disk, Opened, Part, StorageBackend, Store};
 use crate::model::{map, options};
 
 /// What a torn write is torn into. Finer than any real sector, so that a label can be torn too.
-const PIECE_BYTES: usize = 32;
+const PIECE_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -26,6 +26,8 @@ pub enum Fault {
 pub enum Unsynced {
     Lost,
     Kept,
+    /// Every other piece of each write is lost.
+    Torn,
     /// Each write is lost, kept or torn, by this seed.
     Mixed(u64),
 }
@@ -47,7 +49,7 @@ impl File {
     fn lose(&mut self, unsynced: Unsynced) {
         let mut random = ChaCha8Rng::seed_from_u64(match unsynced {
             Unsynced::Kept => return self.sync(),
-            Unsynced::Lost => 0,
+            Unsynced::Lost | Unsynced::Torn => 0,
             Unsynced::Mixed(seed) => seed,
         });
         let all = matches!(unsynced, Unsynced::Lost);
@@ -56,8 +58,9 @@ impl File {
         for (offset, before) in self.undo.iter().rev() {
             let odds = if all { 1.0 } else { [0.0, 0.5, 1.0][random.random_range(..3usize)] };
             let places = self.bytes[*offset..].chunks_mut(PIECE_BYTES);
-            for (place, piece) in places.zip(before.chunks(PIECE_BYTES)) {
-                if random.random_bool(odds) {
+            for (index, (place, piece)) in places.zip(before.chunks(PIECE_BYTES)).enumerate() {
+                let torn = matches!(unsynced, Unsynced::Torn);
+                if (torn && index % 2 == 1) || (!torn && random.random_bool(odds)) {
                     place[..piece.len()].copy_from_slice(piece);
                 }
             }
