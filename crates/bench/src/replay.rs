@@ -29,8 +29,10 @@ use crate::report::Report;
 
 /// Time for the senders to start and read ahead.
 const LEAD_TIME: Duration = Duration::from_millis(200);
-const CALLS_PER_SENDER_PER_S: f64 = 15_000.0;
-const SENDERS_MAX: usize = 16;
+/// A quarter of what one can send, which leaves room for bursts.
+const CALLS_PER_SENDER_PER_S: f64 = 8000.0;
+const DESCRIPTORS_MAX: u64 = 1 << 18;
+const SENDERS_MAX: usize = 32;
 /// For changes, faults and relays.
 const CONTROL_THREADS: usize = 4;
 
@@ -75,7 +77,7 @@ pub struct Options {
     /// What the network and a busy machine may add to an answer before it is judged late
     #[arg(long, value_name = "MS", default_value_t = 100)]
     allowance_ms: u32,
-    /// Threads that send calls [default: one per 15,000 calls a second]
+    /// Threads that send calls [default: one per 8,000 calls a second]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     senders: Option<u8>,
 }
@@ -95,8 +97,7 @@ pub fn run(options: &Options) -> Result<bool> {
     let history = options.history.as_deref().map(|path| create_history(path, &options.trace));
     let history = history.transpose()?;
 
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    reserve_descriptors(&trace)?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
     let observed = runtime.block_on(until_interrupted(observe(options, described, trace, &plan)));
@@ -118,6 +119,16 @@ pub fn run(options: &Options) -> Result<bool> {
         if options.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
     Ok(report.held)
+}
+
+/// Raises the limit, and grows the kernel's table now: growing it stalls every thread that opens
+/// a connection for milliseconds.
+fn reserve_descriptors(any: &File) -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let usable = maximum.unwrap_or(u64::MAX).min(DESCRIPTORS_MAX);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(usable), maximum })?;
+    rustix::io::fcntl_dupfd_cloexec(any, usable as i32 - 1)?;
+    Ok(())
 }
 
 /// A trace is read twice, so one from a pipe is first copied to a file.
