@@ -63,13 +63,14 @@ pub struct Bounds {
     pub calls: usize,
     /// Calls waiting for a cell. Beyond it: `overloaded`.
     pub queue_calls: usize,
-    /// How long a call waits for a cell, or for a holder. Then it is refused.
+    /// How long a call waits for a cell. Beyond it: `overloaded`.
     pub queue_wait: Duration,
     /// Beyond it, routes that were not used lately are read from disk again.
     pub route_cache_bytes: usize,
     /// Control requests in flight. Beyond it: `overloaded`.
     pub control_requests: usize,
-    /// Requests that the leader of one group works on. Beyond it: `overloaded`.
+    /// Requests that the leader of one group works on. Beyond it, claims and queries get
+    /// `overloaded`, and changes wait at their sender.
     pub leader_requests: usize,
     /// The log that one replica keeps. A follower further behind gets a snapshot.
     pub log_entries: usize,

@@ -1,11 +1,27 @@
 //! Torpor's protocols, as state machines with no I/O: events and time in, effects out.
+//!
+//! The server and the simulator both drive a [`Node`], and nothing here can tell which one does.
+//! Start at [`event`] for the boundary, and at `node.rs` for how the protocols fit together.
 
+mod asks;
+mod call;
 pub mod config;
+mod consensus;
 pub mod control;
 pub mod disk;
 pub mod event;
+mod group;
+mod io;
+mod leader;
+mod lease;
 pub mod map;
+mod node;
 pub mod note;
+mod peers;
 pub mod planted;
+mod repair;
 pub mod state;
+mod timed;
 pub mod wire;
+
+pub use node::Node;

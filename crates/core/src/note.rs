@@ -61,6 +61,8 @@ impl Note {
                 | QueueFull
                 | QueueExpired
                 | CodeRepaired
+                | ChangeReplayed
+                | HolderOutlived
         )
     }
 }

@@ -42,6 +42,7 @@ pub enum ControlRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a reply is moved once, and never kept")]
 pub enum ControlReply {
     Stored { created: bool },
     Acknowledged(Generation),

@@ -1,2 +1,163 @@
+//! Control requests at the node that took them: each becomes asks to the leaders concerned.
+
 mod api;
-pub use api::*;
+mod listing;
+mod translate;
+mod upload;
+
+use torpor_model::{Code, Instant, Problem};
+
+pub use self::api::{ControlReply, ControlRequest};
+use self::listing::Listing;
+use self::translate::cluster_status;
+use self::upload::{Push, Upload};
+use crate::asks::Asker;
+use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
+use crate::event::{Effect, RequestId};
+use crate::io::Io;
+use crate::map::{GroupId, NodeId};
+use crate::state::Found;
+use crate::timed::Timed;
+use crate::wire::{AskId, Op};
+
+#[derive(Default)]
+pub(crate) struct Control {
+    /// Uploads whose code is on its way to the replicas.
+    uploads: Timed<RequestId, Upload>,
+    asking: Timed<RequestId, Asking>,
+}
+
+struct Asking {
+    request: ControlRequest,
+    asks: Vec<AskId>,
+    /// Whether an ask that was sent may change something.
+    changes: bool,
+    listing: Listing,
+}
+
+fn reply(id: RequestId, reply: Result<ControlReply, Problem>, io: &mut Io) {
+    io.effects.push(Effect::ControlReply { id, reply });
+}
+
+impl Control {
+    pub fn len(&self) -> usize {
+        self.uploads.len() + self.asking.len()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.uploads.next_due().min(self.asking.next_due())
+    }
+
+    pub fn request(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
+        if self.len() >= io.config.bounds.control_requests {
+            let problem = Code::Overloaded.because("this node has too many control requests");
+            return reply(id, Err(problem), io);
+        }
+        match request {
+            ControlRequest::Upload { service, component, facts } => {
+                let upload = Upload::start(id, service, component, facts, io);
+                self.uploads.insert(id, io.now + UPLOAD_TIMEOUT, upload);
+                self.advance_upload(id, io);
+            }
+            // Those who run a cluster need its status most when the root is down.
+            ControlRequest::Cluster if io.leader(GroupId::ROOT).is_none() => {
+                reply(id, Ok(cluster_status(&io.config.map, io)), io);
+            }
+            request => {
+                let ops = translate::ops(&request, io);
+                self.ask(id, request, ops, io);
+            }
+        }
+    }
+
+    fn ask(
+        &mut self,
+        id: RequestId,
+        request: ControlRequest,
+        ops: Vec<(GroupId, Op)>,
+        io: &mut Io,
+    ) {
+        let expires = io.now + translate::timeout(&request);
+        assert!(expires <= io.now + CONTROL_TIMEOUT, "leaders remember rejections no longer");
+        let changes = ops.iter().any(|(_, op)| matches!(op, Op::Command(..)));
+        let ask = |(group, op)| io.ask(group, op, Asker::Control(id), expires);
+        let asks = ops.into_iter().map(ask).collect();
+        self.asking.insert(
+            id,
+            expires,
+            Asking { request, asks, changes, listing: Listing::default() },
+        );
+    }
+
+    pub fn pushed(&mut self, id: RequestId, to: NodeId, synced: bool, io: &mut Io) {
+        if let Some(upload) = self.uploads.get_mut(id) {
+            upload.pushed(to, synced);
+            self.advance_upload(id, io);
+        }
+    }
+
+    fn advance_upload(&mut self, id: RequestId, io: &mut Io) {
+        let push = self.uploads.get_mut(id).expect("it is under way").advance(io);
+        if push == Push::Waiting {
+            return;
+        }
+        let upload = self.uploads.remove(id).expect("it is under way");
+        self.end_upload(id, upload, push == Push::Durable, io);
+    }
+
+    fn end_upload(&mut self, id: RequestId, upload: Upload, durable: bool, io: &mut Io) {
+        if durable {
+            let (request, op) = upload.record();
+            return self.ask(id, request, vec![op], io);
+        }
+        reply(id, Err(upload.failure(io)), io);
+    }
+
+    pub fn answered(&mut self, id: RequestId, ask: AskId, found: Found, io: &mut Io) {
+        let asking = self.asking.get_mut(id).expect("asks are cancelled with their request");
+        asking.asks.retain(|other| *other != ask);
+        let result = match (&asking.request, found) {
+            (ControlRequest::List { limit, .. }, Found::Services(services)) => {
+                asking.listing.merge(services, *limit);
+                if !asking.asks.is_empty() {
+                    return;
+                }
+                Ok(ControlReply::Services(std::mem::take(&mut asking.listing).into_page(*limit)))
+            }
+            (request, found) => translate::reply(request, found, io),
+        };
+        self.asking.remove(id).expect("just found").cancel(io);
+        reply(id, result, io);
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        for id in self.uploads.keys_where(|_, _| true) {
+            self.advance_upload(id, io);
+        }
+    }
+
+    pub fn poll(&mut self, io: &mut Io) {
+        while let Some((id, upload)) = self.uploads.pop_due(io.now) {
+            let durable = upload.has_quorum(io);
+            self.end_upload(id, upload, durable, io);
+        }
+        while let Some((id, asking)) = self.asking.pop_due(io.now) {
+            let result = match (asking.cancel(io) && asking.changes, asking.request) {
+                (_, ControlRequest::Cluster) => Ok(cluster_status(&io.config.map, io)),
+                (true, _) => Err(Code::OutcomeUnavailable
+                    .because("the shard did not answer in time; the change may still take effect")),
+                (false, _) => Err(Code::ShardUnavailable.because(
+                    "a shard has no leader that answers; most of its replicas must be up",
+                )),
+            };
+            reply(id, result, io);
+        }
+    }
+}
+
+impl Asking {
+    /// Returns whether any of the asks was sent.
+    fn cancel(&self, io: &mut Io) -> bool {
+        self.asks.iter().fold(false, |sent, ask| io.asks.cancel(*ask) | sent)
+    }
+}

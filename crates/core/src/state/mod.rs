@@ -23,7 +23,6 @@ use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Pr
 pub use self::catalog::{ChangeCommand, Receipt, StoredGeneration};
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
-pub(crate) use self::rows::encode as encode_value;
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use crate::disk::LogEntry;

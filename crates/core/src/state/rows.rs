@@ -112,7 +112,7 @@ pub fn code_named_by(key: &[u8]) -> Option<Digest> {
     key.last_chunk().filter(|_| is_code).map(|digest| Digest(*digest))
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types encode")
 }
 

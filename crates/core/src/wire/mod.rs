@@ -83,6 +83,10 @@ pub enum Message {
     Abandon {
         id: RequestId,
     },
+    /// The holder took its entry for gone, and dropped the call.
+    Disown {
+        id: RequestId,
+    },
     /// `asked` is the holder's own stamp, returned.
     Grant {
         group: GroupId,
@@ -95,7 +99,10 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft(RaftMessage),
-    RollCall,
+    /// `silent` until the sender is cleared to take part again.
+    RollCall {
+        silent: bool,
+    },
     Present(Present),
     /// The leader has committed this entry without the receiver.
     Vouch(LogPosition),
@@ -157,6 +164,7 @@ pub struct Ask {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "an ask is boxed as a whole")]
 pub enum Op {
     Query(Query),
     Command(Command, Guard),
@@ -172,13 +180,21 @@ pub enum Guard {
     Fence(Instant),
 }
 
+impl GroupMessage {
+    /// Whether a node that is no replica of the group may send it.
+    pub(crate) fn is_lead(&self) -> bool {
+        matches!(self, GroupMessage::Lead(_))
+    }
+}
+
 impl Message {
     pub(crate) fn lane(&self) -> Lane {
         use GroupMessage::{Chunk, Lead, Raft};
         match self {
-            Message::Dispatch { .. } | Message::Result { .. } | Message::Abandon { .. } => {
-                Lane::Calls
-            }
+            Message::Dispatch { .. }
+            | Message::Result { .. }
+            | Message::Abandon { .. }
+            | Message::Disown { .. } => Lane::Calls,
             Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
             Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,
             Message::Answer { .. } => Lane::Log,

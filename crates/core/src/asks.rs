@@ -1,0 +1,89 @@
+//! Requests to the leader of a group, repeated until they are answered.
+//!
+//! Each attempt is bound to one term, terms only rise, and only an answer from the latest term
+//! counts. So once a rejection is believed, no attempt that is still on its way can take effect.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use crate::call::CallId;
+use crate::event::RequestId;
+use crate::map::{GroupId, NodeId};
+use crate::peers::Peers;
+use crate::wire::{Ask, AskId, Guard, Op};
+
+const RESEND_AFTER: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Asker {
+    Control(RequestId),
+    Keyed(CallId),
+}
+
+/// Bounded by its askers, which are bounded themselves.
+#[derive(Default)]
+pub(crate) struct Asks {
+    pending: BTreeMap<AskId, Pending>,
+}
+
+struct Pending {
+    group: GroupId,
+    op: Op,
+    asker: Asker,
+    expires: Instant,
+    /// The term and the time of the latest attempt.
+    attempt: Option<(u64, Instant)>,
+}
+
+impl Asks {
+    pub fn insert(&mut self, id: AskId, group: GroupId, op: Op, asker: Asker, expires: Instant) {
+        self.pending.insert(id, Pending { group, op, asker, expires, attempt: None });
+    }
+
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn ids(&self) -> Vec<AskId> {
+        self.pending.keys().copied().collect()
+    }
+
+    pub fn group(&self, id: AskId) -> GroupId {
+        self.pending[&id].group
+    }
+
+    /// The next attempt, if one is due.
+    pub fn attempt(
+        &mut self,
+        id: AskId,
+        leader: NodeId,
+        term: u64,
+        peers: &Peers,
+        now: Instant,
+    ) -> Option<Ask> {
+        let pending = self.pending.get_mut(&id)?;
+        let due = |(last, at)| term > last || (term == last && now - at >= RESEND_AFTER);
+        if now >= pending.expires || !pending.attempt.is_none_or(due) {
+            return None;
+        }
+        pending.attempt = Some((term, now));
+        let mut op = pending.op.clone();
+        if let Op::Command(_, Guard::Fence(valid_until)) = &mut op {
+            *valid_until = peers.translate(leader, *valid_until, now);
+        }
+        Some(Ask { id, term, expires: peers.translate(leader, pending.expires, now), op })
+    }
+
+    /// Ends an ask whose answer came from `term`, if that answer counts.
+    pub fn answer(&mut self, id: AskId, term: u64) -> Option<Asker> {
+        self.pending.get(&id)?.attempt.filter(|(latest, _)| *latest == term)?;
+        self.pending.remove(&id).map(|pending| pending.asker)
+    }
+
+    /// Returns whether the ask was ever sent, and so may still take effect.
+    pub fn cancel(&mut self, id: AskId) -> bool {
+        self.pending.remove(&id).is_some_and(|pending| pending.attempt.is_some())
+    }
+}

@@ -1,0 +1,332 @@
+//! Admission, and the life of an activation lease.
+//!
+//! A job starts at once, waits in a queue bounded in length and time, or is refused. Its result
+//! counts only if the route lease that it was pinned under has run without a gap. A cell is free
+//! again only when its host says so, however early the call was answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use torpor_model::activation::{
+    Activation, ActivationId, ActivationLease, Ending, Finished, HostId,
+};
+use torpor_model::api::CellCounts;
+use torpor_model::call::{Reply, Standing, Timing};
+use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
+use torpor_model::{Code, Digest, Instant, Outcome, OutcomeKind, Problem};
+
+use super::hosts::Hosts;
+use super::{CallId, Conclusion, Job};
+use crate::config::Bounds;
+use crate::event::Effect;
+use crate::io::{Io, Signal};
+use crate::lease::RouteLeases;
+use crate::map::{GroupId, NodeId};
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::timed::Timed;
+
+/// Code that is still unusable after this many repairs will not be mended by another.
+const REPAIRS_MAX: u8 = 2;
+
+pub(crate) struct Cells {
+    hosts: Hosts,
+    jobs: Timed<CallId, Admitted>,
+    /// By ticket, which is the order of arrival.
+    queue: BTreeMap<u64, CallId>,
+    awaiting_code: BTreeSet<(Digest, CallId)>,
+    /// One for each busy cell. Its job may be gone already.
+    activations: BTreeMap<ActivationId, (HostId, CallId)>,
+}
+
+struct Admitted {
+    job: Job,
+    stage: Stage,
+    repairs: u8,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Queued { ticket: u64 },
+    Running { host: HostId, activation: ActivationId, since: Instant },
+    AwaitingCode,
+}
+
+impl Cells {
+    pub fn new(bounds: &Bounds) -> Cells {
+        Cells {
+            hosts: Hosts::new(bounds),
+            jobs: Timed::default(),
+            queue: BTreeMap::new(),
+            awaiting_code: BTreeSet::new(),
+            activations: BTreeMap::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.jobs.next_due()
+    }
+
+    pub fn counts(&self) -> CellCounts {
+        self.hosts.counts()
+    }
+
+    /// Calls that wait for a cell or for their code.
+    pub fn queued(&self) -> usize {
+        self.queue.len() + self.awaiting_code.len()
+    }
+
+    pub fn all_hosts_up(&self) -> bool {
+        self.hosts.all_up()
+    }
+
+    pub fn can_run(&self) -> bool {
+        self.hosts.any_responsive()
+    }
+
+    /// Why `job` would be refused now, if it would.
+    pub fn refusal(&self, job: &Job, io: &mut Io) -> Option<Problem> {
+        let starts = self.queue.is_empty() && self.hosts.choose(job.component).is_some();
+        if starts || self.queue.len() < io.config.bounds.queue_calls {
+            return None;
+        }
+        io.note(Note::QueueFull, None);
+        Some(Code::Overloaded.because("every cell is busy, and the queue for them is full"))
+    }
+
+    pub fn admit(&mut self, job: Job, leases: &RouteLeases, io: &mut Io) {
+        self.enter(job, 0, leases, io);
+    }
+
+    fn enter(&mut self, job: Job, repairs: u8, leases: &RouteLeases, io: &mut Io) {
+        if let Some(host) = self.hosts.choose(job.component).filter(|_| self.queue.is_empty()) {
+            return self.start(job, repairs, host, leases, io);
+        }
+        if let Some(problem) = self.refusal(&job, io) {
+            return refuse(job, problem, io);
+        }
+        let (id, ticket) = (job.held.id, io.number());
+        let due = job.held.deadline.refuse_by().min(io.now + io.config.bounds.queue_wait);
+        self.queue.insert(ticket, id);
+        self.jobs.insert(id, due, Admitted { job, stage: Stage::Queued { ticket }, repairs });
+    }
+
+    fn start(&mut self, job: Job, repairs: u8, host: HostId, leases: &RouteLeases, io: &mut Io) {
+        let Some(lease_ends) = leases.ends(job.lease, io.now) else {
+            return refuse(job, Code::RouteUnavailable.because(LAPSED), io);
+        };
+        let (id, deadline) = (job.held.id, job.held.deadline.at());
+        let wanted_until = match io.planted(Bug::RunAbandoned) {
+            false => job.start_by.min(io.peers.patience(id.entry)),
+            true => Instant::NEVER,
+        };
+        let start_by = lease_ends.min(wanted_until).min(deadline);
+        if io.now >= start_by {
+            return refuse(job, too_late(), io);
+        }
+        let (activation, revision) = (ActivationId(io.number()), job.revision());
+        let generation = job.record.generation;
+        let run = Activation {
+            lease: ActivationLease { id: activation, generation, start_by, deadline },
+            service: job.held.call.service.clone(),
+            component: job.component,
+            limits: revision.limits,
+            variables: revision.variables.clone(),
+            response_bytes_max: if job.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX },
+            request: job.held.call.request.clone(),
+        };
+        io.effects.push(Effect::Run { host, activation: run });
+        self.hosts.occupy(host);
+        self.activations.insert(activation, (host, id));
+        let stage = Stage::Running { host, activation, since: io.now };
+        self.jobs.insert(id, deadline, Admitted { job, stage, repairs });
+    }
+
+    /// Undoes what the job's stage set up.
+    fn leave(&mut self, admitted: &Admitted, io: &mut Io) {
+        let job = &admitted.job;
+        match admitted.stage {
+            Stage::Queued { ticket } => _ = self.queue.remove(&ticket),
+            Stage::AwaitingCode => _ = self.awaiting_code.remove(&(job.component, job.held.id)),
+            Stage::Running { host, activation: id, .. } if self.activations.contains_key(&id) => {
+                io.effects.push(Effect::Cancel { host, id });
+            }
+            Stage::Running { .. } => {}
+        }
+    }
+
+    fn take(&mut self, id: CallId, io: &mut Io) -> Option<Admitted> {
+        let admitted = self.jobs.remove(id)?;
+        self.leave(&admitted, io);
+        Some(admitted)
+    }
+
+    pub fn finished(&mut self, finished: Finished, leases: &RouteLeases, io: &mut Io) {
+        let (host, id) = self.activations.remove(&finished.id).expect("each run finishes once");
+        self.hosts.vacate(host);
+        let Some(admitted) = self.take(id, io) else { return };
+        let outcome = match finished.ending {
+            Ending::Answered(response) => Outcome::Success(response),
+            Ending::Failed(problem) => problem.into(),
+            Ending::TooLate => too_late().into(),
+            Ending::CodeUnusable => return self.await_code(admitted, io),
+            Ending::Cancelled => unreachable!("a job is removed when it is cancelled"),
+        };
+        let timing = Timing { wake: finished.wake, run: finished.run, ..admitted.timing(io.now) };
+        let (outcome, valid_until) = match leases.ends(admitted.job.lease, io.now) {
+            _ if outcome.kind() == OutcomeKind::Refusal => (outcome, Instant::NEVER),
+            Some(lease_ends) => (outcome, lease_ends),
+            None => (Code::LeaseLost.because(LAPSED).into(), Instant::NEVER),
+        };
+        conclude(admitted.job, outcome, timing, valid_until, io);
+    }
+
+    fn await_code(&mut self, admitted: Admitted, io: &mut Io) {
+        let Admitted { job, repairs, .. } = admitted;
+        io.signal(Signal::CodeUnusable(job.component, job.lease.group));
+        if repairs >= REPAIRS_MAX || self.awaiting_code.len() >= io.config.bounds.queue_calls.max(1)
+        {
+            return refuse(job, no_code(), io);
+        }
+        let (id, due) = (job.held.id, job.held.deadline.refuse_by());
+        self.awaiting_code.insert((job.component, id));
+        self.jobs.insert(
+            id,
+            due,
+            Admitted { job, stage: Stage::AwaitingCode, repairs: repairs + 1 },
+        );
+    }
+
+    pub fn code_repaired(
+        &mut self,
+        component: Digest,
+        whole: bool,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let waiting = self.awaiting_code.iter().filter(|(wanted, _)| *wanted == component);
+        for id in waiting.map(|(_, id)| *id).collect::<Vec<_>>() {
+            let Admitted { job, repairs, .. } = self.take(id, io).expect("it waits");
+            match whole {
+                true => self.enter(job, repairs, leases, io),
+                false => refuse(job, no_code(), io),
+            }
+        }
+    }
+
+    pub fn host_up(&mut self, host: HostId) {
+        self.hosts.set_up(host, true);
+    }
+
+    pub fn host_beat(&mut self, host: HostId) {
+        self.hosts.beat(host);
+    }
+
+    pub fn host_down(&mut self, host: HostId, io: &mut Io) {
+        self.hosts.set_up(host, false);
+        let lost: Vec<_> = self.activations.extract_if(.., |_, (on, _)| *on == host).collect();
+        if !lost.is_empty() {
+            io.note(Note::HostLost, None);
+        }
+        for (_, (_, id)) in lost {
+            if let Some(admitted) = self.take(id, io) {
+                admitted.end(Code::LeaseLost.because("the call's cell host died"), io);
+            }
+        }
+    }
+
+    pub fn lease_lapsed(&mut self, group: GroupId, leases: &RouteLeases, io: &mut Io) {
+        let now = io.now;
+        let lapsed = |job: &Job| job.lease.group == group && leases.ends(job.lease, now).is_none();
+        for id in self.jobs.keys_where(|_, admitted| lapsed(&admitted.job)) {
+            let admitted = self.take(id, io).expect("just found");
+            let code = match admitted.stage {
+                Stage::Running { .. } => Code::LeaseLost,
+                Stage::Queued { .. } | Stage::AwaitingCode => Code::RouteUnavailable,
+            };
+            admitted.end(code.because(LAPSED), io);
+        }
+    }
+
+    pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {
+        self.jobs.keys_where(|id, _| id.entry == entry)
+    }
+
+    /// A keyed call goes on, because its outcome can still be asked for.
+    pub fn abandon(&mut self, id: CallId, io: &mut Io) {
+        match self.jobs.get_mut(id) {
+            Some(admitted) if admitted.job.is_keyed() => admitted.job.orphan(io.now),
+            _ => _ = self.take(id, io),
+        }
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        self.hosts.tick(io);
+    }
+
+    pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
+        while let Some((_, admitted)) = self.jobs.pop_due(io.now) {
+            self.leave(&admitted, io);
+            let problem = match admitted.stage {
+                Stage::Running { .. } => {
+                    Code::DeadlineExceeded.because("the guest ran out of time")
+                }
+                Stage::AwaitingCode => no_code(),
+                Stage::Queued { .. } => {
+                    io.note(Note::QueueExpired, None);
+                    Code::Overloaded.because("no cell came free in time")
+                }
+            };
+            admitted.end(problem, io);
+        }
+        while let Some((_, &id)) = self.queue.first_key_value()
+            && let Some(host) = self.hosts.choose(self.jobs.get(id).expect("queued").job.component)
+        {
+            let Admitted { job, repairs, .. } = self.take(id, io).expect("queued");
+            self.start(job, repairs, host, leases, io);
+        }
+    }
+}
+
+impl Admitted {
+    fn timing(&self, now: Instant) -> Timing {
+        let started = if let Stage::Running { since, .. } = self.stage { since } else { now };
+        Timing { queue: started - self.job.held.deadline.arrived, wake: None, run: now - started }
+    }
+
+    /// Ends the call with the holder's own verdict, which cannot go stale.
+    fn end(self, problem: Problem, io: &mut Io) {
+        let timing = self.timing(io.now);
+        conclude(self.job, problem.into(), timing, Instant::NEVER, io);
+    }
+}
+
+const LAPSED: &str = "the holder's route lease lapsed";
+
+fn too_late() -> Problem {
+    Code::Overloaded.because("the guest could not be started in time")
+}
+
+fn no_code() -> Problem {
+    Code::RouteUnavailable.because("the holder's copy of the code is being repaired")
+}
+
+fn refuse(job: Job, problem: Problem, io: &mut Io) {
+    let timing =
+        Timing { queue: io.now - job.held.deadline.arrived, wake: None, run: Duration::ZERO };
+    conclude(job, problem.into(), timing, Instant::NEVER, io);
+}
+
+fn conclude(job: Job, outcome: Outcome, timing: Timing, valid_until: Instant, io: &mut Io) {
+    let generation = Some(job.record.generation);
+    let reply = Reply { outcome, generation, standing: Standing::Unkeyed, timing };
+    let conclusion = Conclusion { reply, valid_until };
+    match job.is_keyed() {
+        true => io.signal(Signal::Record(job.held.id, conclusion)),
+        false => job.held.id.conclude(conclusion, io),
+    }
+}

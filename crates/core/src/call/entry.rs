@@ -1,0 +1,188 @@
+//! The entry: picks a holder for each call, dispatches it once, and fences the result.
+//!
+//! A call that was dispatched is never sent anywhere else, because it may have run.
+
+use std::time::Duration;
+
+use torpor_model::call::{Call, Reply, Standing};
+use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem};
+
+use super::{Deadline, ROUTE_WAIT, rejection};
+use crate::event::{Effect, FencedReply, RequestId};
+use crate::io::Io;
+use crate::lease::RouteLeases;
+use crate::map::{Hash, NodeId};
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::timed::Timed;
+use crate::wire::Message;
+
+/// How often a call without a holder looks for one.
+const PLACE_EVERY: Duration = Duration::from_millis(20);
+/// A dispatch older than this is not run. It is well below the time after which an entry gives up.
+const TRANSIT_MAX: Duration = Duration::from_secs(1);
+/// The holder ends a call at its deadline. The entry waits this much longer to hear how.
+const DEADLINE_GRACE: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct Entry {
+    unplaced: Timed<RequestId, Unplaced>,
+    dispatched: Timed<RequestId, Dispatched>,
+}
+
+struct Unplaced {
+    call: Call,
+    deadline: Deadline,
+    give_up: Instant,
+}
+
+struct Dispatched {
+    holder: NodeId,
+    keyed: bool,
+    deadline: Deadline,
+}
+
+impl Entry {
+    pub fn len(&self) -> usize {
+        self.unplaced.len() + self.dispatched.len()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.unplaced.next_due().min(self.dispatched.next_due())
+    }
+
+    pub fn call(
+        &mut self,
+        id: RequestId,
+        call: Call,
+        arrived: Instant,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let deadline = Deadline::new(&call, arrived);
+        if self.len() >= io.config.bounds.calls {
+            let problem = Code::Overloaded.because("this node has too many calls in flight");
+            return reject(id, problem, call.key.is_some(), deadline, io);
+        }
+        let give_up = deadline.refuse_by().min(io.now + ROUTE_WAIT);
+        self.place(id, Unplaced { call, deadline, give_up }, leases, io);
+    }
+
+    fn place(&mut self, id: RequestId, unplaced: Unplaced, leases: &RouteLeases, io: &mut Io) {
+        let Unplaced { ref call, deadline, give_up } = unplaced;
+        let keyed = call.key.is_some();
+        let holder = choose_holder(Hash::of_service(&call.service), leases, io);
+        match holder.filter(|_| io.now < deadline.at()) {
+            Some(holder) => {
+                let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
+                let accept_by = io.peers.translate(holder, accept_by, io.now);
+                let waited = io.now - deadline.arrived;
+                io.send(holder, Message::Dispatch { id, call: unplaced.call, waited, accept_by });
+                let dispatched = Dispatched { holder, keyed, deadline };
+                self.dispatched.insert(id, deadline.at() + DEADLINE_GRACE, dispatched);
+            }
+            None if io.now < give_up => {
+                self.unplaced.insert(id, give_up.min(io.now + PLACE_EVERY), unplaced);
+            }
+            None => {
+                let detail = format_args!("no replica can answer for {} just now", call.service);
+                reject(id, Code::RouteUnavailable.because(detail), keyed, deadline, io);
+            }
+        }
+    }
+
+    pub fn result(
+        &mut self,
+        from: NodeId,
+        id: RequestId,
+        reply: Reply,
+        valid_until: Instant,
+        io: &mut Io,
+    ) {
+        let Some(dispatched) = self.dispatched.remove(id) else { return };
+        assert_eq!(from, dispatched.holder, "only the holder knows of a call");
+        let valid_until =
+            if io.planted(Bug::NoReceiverFence) { Instant::NEVER } else { valid_until };
+        if io.now >= valid_until {
+            io.note(Note::ResultFenced, None);
+        }
+        send_reply(id, reply, valid_until, dispatched.deadline, io);
+    }
+
+    pub fn hung_up(&mut self, id: RequestId, io: &mut Io) {
+        self.unplaced.remove(id);
+        if let Some(dispatched) = self.dispatched.remove(id) {
+            io.send(dispatched.holder, Message::Abandon { id });
+        }
+    }
+
+    pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
+        while let Some((id, unplaced)) = self.unplaced.pop_due(io.now) {
+            self.place(id, unplaced, leases, io);
+        }
+        while let Some((id, dispatched)) = self.dispatched.pop_due(io.now) {
+            let problem = Code::DeadlineExceeded.because("no result came before the deadline");
+            dispatched.abandon(id, problem, io);
+        }
+    }
+
+    /// Gives up on the calls at `holder`, whose results may never come.
+    pub fn holder_lost(&mut self, holder: NodeId, io: &mut Io) {
+        for id in self.dispatched.keys_where(|_, dispatched| dispatched.holder == holder) {
+            self.lose(id, io);
+        }
+    }
+
+    pub fn lose(&mut self, id: RequestId, io: &mut Io) {
+        if let Some(dispatched) = self.dispatched.remove(id) {
+            io.note(Note::HolderLost, None);
+            let problem = Code::LeaseLost.because("contact with the call's holder was lost");
+            dispatched.abandon(id, problem, io);
+        }
+    }
+}
+
+impl Dispatched {
+    fn abandon(self, id: RequestId, problem: Problem, io: &mut Io) {
+        io.send(self.holder, Message::Abandon { id });
+        let reply = Reply::unrecorded(problem, self.keyed);
+        send_reply(id, reply, Instant::NEVER, self.deadline, io);
+    }
+}
+
+/// This node if it can, as a hop costs more than a wake. Otherwise the service's home: the first
+/// replica that can, in an order of the service's own, so that its code is warm in one place.
+fn choose_holder(service: Hash, leases: &RouteLeases, io: &Io) -> Option<NodeId> {
+    let (node, group) = (io.config.node, io.config.map.shard_of(service));
+    let serves = |replica: &NodeId| {
+        io.peers.is_responsive(*replica, io.now)
+            && io.peers.advert(*replica, io.now).is_some_and(|it| it.serves.contains(&group))
+    };
+    let local = leases.current(group, io.now).map(|_| node);
+    let others = io.config.map.replicas(group).iter().copied().filter(|replica| *replica != node);
+    let home = || others.filter(serves).max_by_key(|replica| service.mix(replica.0.into()));
+    // A node whose cell hosts all seem stuck does not advertise, but is still better than nobody.
+    local.filter(serves).or_else(home).or(local)
+}
+
+fn reject(id: RequestId, problem: Problem, keyed: bool, deadline: Deadline, io: &mut Io) {
+    send_reply(id, rejection(problem, keyed, deadline, io), Instant::NEVER, deadline, io);
+}
+
+fn send_reply(
+    id: RequestId,
+    mut reply: Reply,
+    valid_until: Instant,
+    deadline: Deadline,
+    io: &mut Io,
+) {
+    // A refusal promises that there was time to try elsewhere. What a ledger recorded must stand.
+    let unrecorded_refusal =
+        reply.kind() == OutcomeKind::Refusal && reply.standing == Standing::Unkeyed;
+    if unrecorded_refusal && io.now >= deadline.at() {
+        let problem =
+            Code::DeadlineExceeded.because("the deadline passed before the guest started");
+        reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
+    }
+    io.effects.push(Effect::Reply { id, reply: FencedReply { reply, valid_until } });
+}

@@ -1,0 +1,104 @@
+//! The node's cell hosts: which are alive, how busy each is, and which one gets a call.
+
+use torpor_model::Digest;
+use torpor_model::activation::HostId;
+use torpor_model::api::CellCounts;
+
+use crate::config::Bounds;
+use crate::event::Effect;
+use crate::io::Io;
+use crate::note::Note;
+
+/// Counted in ticks, so that a node that was itself frozen does not blame its hosts.
+const AVOID_AFTER_TICKS: u32 = 3;
+const KILL_AFTER_TICKS: u32 = 50;
+/// A component stays on its own host, where it is loaded, until that is this much busier than another.
+const SPILL_CELLS: u32 = 2;
+
+pub(super) struct Hosts {
+    hosts: Vec<Host>,
+    cells_per_host: u32,
+}
+
+#[derive(Clone, Default)]
+struct Host {
+    up: bool,
+    busy: u32,
+    silent_ticks: u32,
+}
+
+impl Host {
+    fn is_responsive(&self) -> bool {
+        self.up && self.silent_ticks < AVOID_AFTER_TICKS
+    }
+}
+
+impl Hosts {
+    pub fn new(bounds: &Bounds) -> Hosts {
+        assert!(bounds.hosts > 0 && bounds.cells_per_host > 0, "a node has a cell");
+        let hosts = vec![Host::default(); bounds.hosts.into()];
+        Hosts { hosts, cells_per_host: bounds.cells_per_host }
+    }
+
+    fn host(&mut self, id: HostId) -> &mut Host {
+        &mut self.hosts[usize::from(id.0)]
+    }
+
+    pub fn counts(&self) -> CellCounts {
+        CellCounts {
+            total: self.hosts.len() as u64 * u64::from(self.cells_per_host),
+            busy: self.hosts.iter().map(|host| u64::from(host.busy)).sum(),
+        }
+    }
+
+    pub fn all_up(&self) -> bool {
+        self.hosts.iter().all(|host| host.up)
+    }
+
+    pub fn any_responsive(&self) -> bool {
+        self.hosts.iter().any(Host::is_responsive)
+    }
+
+    pub fn set_up(&mut self, id: HostId, up: bool) {
+        *self.host(id) = Host { up, ..Host::default() };
+    }
+
+    pub fn beat(&mut self, id: HostId) {
+        self.host(id).silent_ticks = 0;
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        for (id, host) in (0..).zip(&mut self.hosts).filter(|(_, host)| host.up) {
+            host.silent_ticks += 1;
+            if host.silent_ticks >= KILL_AFTER_TICKS {
+                host.up = false;
+                io.note(Note::HostKilled, None);
+                io.effects.push(Effect::KillHost(HostId(id)));
+            }
+        }
+    }
+
+    /// The host with a free cell that should run `component`.
+    pub fn choose(&self, component: Digest) -> Option<HostId> {
+        // When every host is late, the machine is more likely slow than all of them stuck.
+        let picky = self.any_responsive();
+        let usable = |index: &usize| {
+            let host = &self.hosts[*index];
+            host.up && host.busy < self.cells_per_host && (host.is_responsive() || !picky)
+        };
+        let count = self.hosts.len();
+        let own = (component.prefix() % count as u64) as usize;
+        let cost = |index: &usize| self.hosts[*index].busy + u32::from(*index != own) * SPILL_CELLS;
+        let chosen = (own..count).chain(0..own).filter(usable).min_by_key(cost)?;
+        Some(HostId(chosen as u16))
+    }
+
+    pub fn occupy(&mut self, id: HostId) {
+        self.host(id).busy += 1;
+    }
+
+    pub fn vacate(&mut self, id: HostId) {
+        let host = self.host(id);
+        (host.busy, host.silent_ticks) = (host.busy - 1, 0);
+    }
+}

@@ -1,0 +1,276 @@
+//! The holder's side of a call with a key: claim it in the ledger, run, record, and only then reply.
+//!
+//! Every final reply is a copy of what the ledger holds. Whatever else happens is `undecided`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::call::{Reply, Standing};
+use torpor_model::{CallKey, Code, Digest, Instant, OutcomeKind, Problem, ServiceId};
+
+use super::{CallId, Cells, Conclusion, Deadline, Held, Job, rejection};
+use crate::asks::Asker;
+use crate::config::LEASE;
+use crate::io::{Io, Signal};
+use crate::map::{GroupId, Hash, NodeId};
+use crate::planted::Bug;
+use crate::state::{Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token};
+use crate::timed::Timed;
+use crate::wire::{AskId, Guard, LeaderMessage, Op};
+
+/// The guest stops this long before the deadline, so that even a timeout is recorded in time.
+const RECORD_MARGIN: Duration = Duration::from_millis(50);
+/// How long an outcome is offered to a ledger that does not answer.
+const RECORD_FOR: Duration = LEASE.saturating_mul(2);
+/// A duplicate looks again after a quarter of the time that it has waited, within these bounds.
+const LOOK_AFTER_MIN: Duration = Duration::from_millis(5);
+const LOOK_AFTER_MAX: Duration = Duration::from_millis(100);
+/// A call with no route is told so, even while the ledger cannot say whether its key was used.
+const RECALL_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Keyed {
+    calls: Timed<CallId, KeyedCall>,
+}
+
+struct KeyedCall {
+    id: CallId,
+    service: ServiceId,
+    key: CallKey,
+    request: Digest,
+    token: Token,
+    ledger: GroupId,
+    deadline: Deadline,
+    /// Whether the entry still waits for a reply.
+    awaited: bool,
+    stage: Stage,
+    ask: Option<AskId>,
+}
+
+enum Stage {
+    Claiming(Box<Job>),
+    Running,
+    Recording {
+        until: Instant,
+    },
+    /// Another request holds the claim.
+    Watching,
+    /// The call has no route, which is the answer unless the key has a record.
+    Recalling(Problem),
+}
+
+impl Keyed {
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.calls.next_due()
+    }
+
+    fn open(&self, held: &Held, io: &mut Io) -> Option<KeyedCall> {
+        if self.calls.len() >= io.config.bounds.calls {
+            held.reject(Code::Overloaded.because("too many calls with a key are in flight"), io);
+            return None;
+        }
+        let (service, key) = (&held.call.service, held.call.key.as_ref().expect("it is keyed"));
+        let request = &held.call.request;
+        let parts = [request.method.as_bytes(), request.target.as_bytes(), &request.body];
+        Some(KeyedCall {
+            id: held.id,
+            service: service.clone(),
+            key: key.clone(),
+            request: Digest::of_parts(&parts),
+            token: Token { boot: io.config.boot, number: io.number() },
+            ledger: io.config.map.shard_of(Hash::of_call(service, key)),
+            deadline: held.deadline,
+            awaited: true,
+            stage: Stage::Watching,
+            ask: None,
+        })
+    }
+
+    pub fn claim(&mut self, mut job: Job, cells: &Cells, io: &mut Io) {
+        let Some(mut call) = self.open(&job.held, io) else { return };
+        let refusal = cells.refusal(&job, io);
+        if let Some(problem) = refusal.clone().filter(|_| io.planted(Bug::LocalFinalRefusal)) {
+            let reply = Reply::unrecorded(problem, true);
+            return call.reply(Reply { standing: Standing::Recorded, ..reply }, io);
+        }
+        let begin = Begin {
+            service: call.service.clone(),
+            key: call.key.clone(),
+            request: call.request,
+            token: call.token,
+            generation: job.record.generation,
+            timeout: call.deadline.timeout,
+            retention: job.revision().limits.key_retention.0,
+            quota_bytes: io.config.bounds.ledger_bytes,
+            refusal,
+        };
+        job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
+        call.stage = Stage::Claiming(Box::new(job));
+        call.ask(Op::Command(Command::Begin(begin), Guard::None), call.deadline.at(), io);
+        self.wait(call);
+    }
+
+    pub fn recall(&mut self, held: Held, problem: Problem, io: &mut Io) {
+        let Some(mut call) = self.open(&held, io) else { return };
+        call.stage = Stage::Recalling(problem);
+        call.look(io);
+        self.calls.insert(call.id, call.deadline.refuse_by().min(io.now + RECALL_WAIT), call);
+    }
+
+    pub fn record(&mut self, id: CallId, conclusion: Conclusion, io: &mut Io) {
+        let mut call = self.calls.remove(id).expect("a running call is kept until it ends");
+        let Conclusion { reply, valid_until } = conclusion;
+        if io.planted(Bug::ReplyBeforeFinish) {
+            call.reply(Reply { standing: Standing::Recorded, ..reply.clone() }, io);
+        }
+        // "It did not run" stays true, however late it is recorded.
+        let refused = reply.outcome.kind() == OutcomeKind::Refusal;
+        let guard = if refused { Guard::None } else { Guard::Fence(valid_until) };
+        let (service, key, token) = (call.service.clone(), call.key.clone(), call.token);
+        let recorded = Recorded { outcome: reply.outcome, timing: reply.timing };
+        let until = io.now + RECORD_FOR;
+        call.stage = Stage::Recording { until };
+        call.ask(
+            Op::Command(Command::Finish(Finish { service, key, token, recorded }), guard),
+            until,
+            io,
+        );
+        self.wait(call);
+    }
+
+    /// Keeps a call until its reply is due, or else for as long as its stage may last.
+    fn wait(&mut self, call: KeyedCall) {
+        let due = match (&call.stage, call.awaited) {
+            (Stage::Running, _) => Instant::NEVER,
+            (Stage::Recording { until }, true) => call.deadline.at().min(*until),
+            (Stage::Recording { until }, false) => *until,
+            _ => call.deadline.at(),
+        };
+        self.calls.insert(call.id, due, call);
+    }
+
+    pub fn answered(&mut self, id: CallId, found: Found, io: &mut Io) {
+        let mut call = self.calls.remove(id).expect("an ask is cancelled with its call");
+        call.ask = None;
+        match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
+            (Found::Call(record), stage) => self.follow(call, record, stage, io),
+            (_, Stage::Recalling(problem)) | (Found::Rejected(problem), Stage::Claiming(_)) => {
+                call.give_up(problem, io);
+            }
+            (Found::Rejected(_), Stage::Watching) => call.give_up(in_progress(), io),
+            _ => call.give_up(Code::OutcomeUnavailable.because("the key's record expired"), io),
+        }
+    }
+
+    fn follow(&mut self, mut call: KeyedCall, record: CallRecord, stage: Stage, io: &mut Io) {
+        if record.request != call.request {
+            let detail = "this key was used with another method, path, query or body";
+            return call.give_up(Code::KeyReused.because(detail), io);
+        }
+        let own = record.token == call.token;
+        match (record.into_reply(if own { Standing::Recorded } else { Standing::Replayed }), stage)
+        {
+            (Some(reply), _) => call.reply(reply, io),
+            (None, Stage::Claiming(job)) if own => {
+                io.signal(Signal::Admit(*job));
+                call.stage = Stage::Running;
+                self.wait(call);
+            }
+            (None, _) if call.awaited => {
+                let pause =
+                    ((io.now - call.deadline.arrived) / 4).clamp(LOOK_AFTER_MIN, LOOK_AFTER_MAX);
+                self.calls.insert(call.id, call.deadline.at().min(io.now + pause), call);
+            }
+            (None, _) => {}
+        }
+    }
+
+    pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {
+        self.calls.keys_where(|id, _| id.entry == entry)
+    }
+
+    pub fn abandon(&mut self, id: CallId, io: &mut Io) {
+        let Some(mut call) = self.calls.remove(id) else { return };
+        call.awaited = false;
+        match &mut call.stage {
+            Stage::Claiming(job) => job.orphan(io.now),
+            Stage::Running | Stage::Recording { .. } => {}
+            Stage::Watching | Stage::Recalling(_) => return call.cancel_ask(io),
+        }
+        self.wait(call);
+    }
+
+    /// Renews the claims of running calls, in one message per ledger.
+    pub fn tick(&mut self, io: &mut Io) {
+        let mut claims = BTreeMap::<GroupId, Vec<Token>>::new();
+        for call in self.calls.values() {
+            if matches!(call.stage, Stage::Running | Stage::Recording { .. }) {
+                claims.entry(call.ledger).or_default().push(call.token);
+            }
+        }
+        for (ledger, tokens) in claims {
+            if let Some((leader, _)) = io.leader(ledger) {
+                io.send_to_leader(leader, ledger, LeaderMessage::RenewClaims(tokens));
+            }
+        }
+    }
+
+    pub fn poll(&mut self, io: &mut Io) {
+        while let Some((_, mut call)) = self.calls.pop_due(io.now) {
+            let unavailable =
+                || Code::OutcomeUnavailable.because("the key's ledger did not answer");
+            match &call.stage {
+                Stage::Watching if io.now < call.deadline.at() => {
+                    call.look(io);
+                    self.wait(call);
+                }
+                // The client can wait no longer, but its next request can still get this outcome.
+                Stage::Recording { until } if io.now < *until => {
+                    call.reply(Reply::unrecorded(unavailable(), true), io);
+                    self.wait(call);
+                }
+                Stage::Watching => call.give_up(in_progress(), io),
+                Stage::Recalling(problem) => call.give_up(problem.clone(), io),
+                Stage::Claiming(_) | Stage::Recording { .. } => call.give_up(unavailable(), io),
+                Stage::Running => unreachable!("the cells time a running call"),
+            }
+        }
+    }
+}
+
+impl KeyedCall {
+    fn ask(&mut self, op: Op, expires: Instant, io: &mut Io) {
+        assert!(self.ask.is_none(), "one ask at a time");
+        self.ask = Some(io.ask(self.ledger, op, Asker::Keyed(self.id), expires));
+    }
+
+    fn look(&mut self, io: &mut Io) {
+        let query = Query::Call { service: self.service.clone(), key: self.key.clone() };
+        self.ask(Op::Query(query), self.deadline.at(), io);
+    }
+
+    fn cancel_ask(&mut self, io: &mut Io) {
+        if let Some(ask) = self.ask.take() {
+            io.asks.cancel(ask);
+        }
+    }
+
+    fn reply(&mut self, reply: Reply, io: &mut Io) {
+        if std::mem::take(&mut self.awaited) {
+            self.id.reply(reply, io);
+        }
+    }
+
+    fn give_up(&mut self, problem: Problem, io: &mut Io) {
+        self.cancel_ask(io);
+        self.reply(rejection(problem, true, self.deadline, io), io);
+    }
+}
+
+pub(crate) fn in_progress() -> Problem {
+    Code::CallInProgress.because("a request with this key is still running")
+}

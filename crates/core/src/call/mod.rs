@@ -1,0 +1,155 @@
+//! The path of a call. Each stage owns the call while it waits there, under a bound and a deadline.
+//!
+//! ```text
+//! entry ──dispatch──► resolver ──► (keyed: claim) ──► cells ──► (keyed: record) ──result──► entry
+//! ```
+//!
+//! The entry is the node with the client's socket, and the holder is the node that runs the guest.
+//! They are often the same node, and then the same messages pass between them without a wire.
+
+mod cells;
+mod entry;
+mod hosts;
+mod keyed;
+mod resolver;
+mod route_cache;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_model::call::{Call, Reply};
+use torpor_model::{Digest, GenerationRecord, Instant, Problem, Revision};
+
+pub(crate) use self::cells::Cells;
+pub(crate) use self::entry::Entry;
+pub(crate) use self::keyed::{Keyed, in_progress};
+pub(crate) use self::resolver::Resolver;
+use crate::config::Boot;
+use crate::event::RequestId;
+use crate::io::Io;
+use crate::lease::LeaseRun;
+use crate::map::NodeId;
+use crate::wire::Message;
+
+/// The longest that a call waits for a holder, or for its route to be read.
+const ROUTE_WAIT: Duration = Duration::from_millis(500);
+/// How long before its deadline a call is refused, so that the refusal arrives in time.
+const REFUSAL_MARGIN: Duration = Duration::from_millis(20);
+
+/// Names a call at its holder.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId {
+    pub entry: NodeId,
+    pub boot: Boot,
+    pub request: RequestId,
+}
+
+/// From a call's arrival at its entry to its deadline, on this node's clock.
+#[derive(Clone, Copy)]
+pub(crate) struct Deadline {
+    arrived: Instant,
+    timeout: Duration,
+}
+
+impl Deadline {
+    /// The deadline of a call whose service is not known yet.
+    fn new(call: &Call, arrived: Instant) -> Deadline {
+        let longest = torpor_model::limits::TIMEOUT_MAX.0;
+        Deadline { arrived, timeout: call.timeout.map_or(longest, |asked| asked.min(longest)) }
+    }
+
+    fn capped(self, timeout: Duration) -> Deadline {
+        Deadline { timeout: self.timeout.min(timeout), ..self }
+    }
+
+    fn at(self) -> Instant {
+        self.arrived + self.timeout
+    }
+
+    /// Leaves `margin` for what must follow, but takes at most a quarter of the call's time.
+    fn less(self, margin: Duration) -> Deadline {
+        Deadline { timeout: self.timeout - margin.min(self.timeout / 4), ..self }
+    }
+
+    fn refuse_by(self) -> Instant {
+        self.less(REFUSAL_MARGIN).at()
+    }
+}
+
+/// A call that its holder has taken.
+pub(crate) struct Held {
+    id: CallId,
+    call: Call,
+    deadline: Deadline,
+}
+
+/// A call that is pinned to a generation, under the route lease that vouched for it.
+pub(crate) struct Job {
+    held: Held,
+    lease: LeaseRun,
+    record: Arc<GenerationRecord>,
+    /// Chooses among the generation's weighted revisions.
+    lot: u64,
+    component: Digest,
+    /// Lowered once nobody waits for the call.
+    start_by: Instant,
+}
+
+impl Job {
+    fn revision(&self) -> &Revision {
+        self.record.release.as_ref().expect("a job has a release").revision(self.lot)
+    }
+
+    fn is_keyed(&self) -> bool {
+        self.held.call.key.is_some()
+    }
+
+    /// Nobody waits for this keyed call. It may still start at once, because its client is likely to
+    /// ask again with the same key, and a refusal would be final.
+    fn orphan(&mut self, now: Instant) {
+        self.start_by = self.start_by.min(now + ROUTE_WAIT);
+    }
+}
+
+/// How a call ended at its holder.
+pub(crate) struct Conclusion {
+    reply: Reply,
+    /// When the lease under which the guest ran ends. Whoever receives the result must check it.
+    valid_until: Instant,
+}
+
+impl CallId {
+    /// Sends the entry the holder's last word, unless that entry is gone.
+    fn conclude(self, conclusion: Conclusion, io: &mut Io) {
+        if io.peers.boot(self.entry) == Some(self.boot) {
+            let valid_until = io.peers.translate(self.entry, conclusion.valid_until, io.now);
+            let reply = conclusion.reply;
+            io.send(self.entry, Message::Result { id: self.request, reply, valid_until });
+        }
+    }
+
+    /// Tells the entry that no result will come, in case it has not given up itself.
+    pub fn disown(self, io: &mut Io) {
+        if io.peers.boot(self.entry) == Some(self.boot) {
+            io.send(self.entry, Message::Disown { id: self.request });
+        }
+    }
+
+    /// Concludes with a reply that cannot go stale.
+    fn reply(self, reply: Reply, io: &mut Io) {
+        self.conclude(Conclusion { reply, valid_until: Instant::NEVER }, io);
+    }
+}
+
+impl Held {
+    fn reject(&self, problem: Problem, io: &mut Io) {
+        self.id.reply(rejection(problem, self.call.key.is_some(), self.deadline, io), io);
+    }
+}
+
+/// The reply to a call that ends before it has a cell or a claim.
+fn rejection(problem: Problem, keyed: bool, deadline: Deadline, io: &Io) -> Reply {
+    let mut reply = Reply::unrecorded(problem, keyed);
+    reply.timing.queue = io.now - deadline.arrived;
+    reply
+}

@@ -1,0 +1,181 @@
+//! The holder's first stage: pins each call to its service's current generation.
+//!
+//! A call is pinned only under a route lease that runs after the call arrived, and only to a route
+//! that reflects every entry applied so far.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_model::call::Call;
+use torpor_model::{Code, Generation, GenerationRecord, Instant, Problem, ServiceId};
+
+use super::route_cache::{Route, RouteCache};
+use super::{CallId, Deadline, Held, Job, ROUTE_WAIT};
+use crate::disk::{Read, ReadId};
+use crate::io::{Io, Reader, Signal};
+use crate::lease::RouteLeases;
+use crate::map::{GroupId, Hash, NodeId};
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::state::{self, Found, Query};
+use crate::timed::Timed;
+
+#[derive(Default)]
+pub(crate) struct Resolver {
+    cache: RouteCache,
+    /// However many calls wait for a service, it is read once.
+    lookups: BTreeMap<ServiceId, Lookup>,
+    waiting: Timed<CallId, Held>,
+}
+
+struct Lookup {
+    read: ReadId,
+    calls: Vec<CallId>,
+}
+
+fn shard_of(service: &ServiceId, io: &Io) -> GroupId {
+    io.config.map.shard_of(Hash::of_service(service))
+}
+
+fn read_route(service: &ServiceId, io: &mut Io) -> ReadId {
+    let query =
+        Query::Generations { service: service.clone(), from: Generation(u64::MAX), limit: 1 };
+    io.read(Read::Query { group: shard_of(service, io), query }, Reader::Route(service.clone()))
+}
+
+impl Resolver {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.waiting.next_due()
+    }
+
+    pub fn dispatch(
+        &mut self,
+        id: CallId,
+        call: Call,
+        waited: Duration,
+        accept_by: Instant,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let held = Held { id, deadline: Deadline::new(&call, io.now - waited), call };
+        if io.now >= accept_by && !io.planted(Bug::RunAbandoned) {
+            io.note(Note::DispatchTooOld, None);
+            let problem = Code::RouteUnavailable.because("the call reached its holder too late");
+            return held.reject(problem, io);
+        }
+        if let Some(route) = self.cache.get(&held.call.service) {
+            return pin(held, route, leases, io);
+        }
+        if self.waiting.len().max(self.lookups.len()) >= io.config.bounds.calls {
+            let problem = Code::Overloaded.because("too many calls wait for their routes");
+            return held.reject(problem, io);
+        }
+        let service = &held.call.service;
+        let start = || Lookup { read: read_route(service, io), calls: Vec::new() };
+        self.lookups.entry(service.clone()).or_insert_with(start).calls.push(id);
+        self.waiting.insert(id, held.deadline.refuse_by().min(io.now + ROUTE_WAIT), held);
+    }
+
+    pub fn read(
+        &mut self,
+        read: ReadId,
+        service: &ServiceId,
+        found: Found,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let Found::Generations(mut newest) = found else { unreachable!("it asked for these") };
+        if self.lookups.get(service).is_some_and(|lookup| lookup.read == read) {
+            self.learn(service, newest.pop().map(|stored| stored.record), leases, io);
+        }
+    }
+
+    pub fn route_changed(
+        &mut self,
+        service: &ServiceId,
+        record: &Arc<GenerationRecord>,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        // A read that is under way may have missed the change, so its result will be ignored.
+        let overtaken = self.lookups.contains_key(service);
+        if overtaken {
+            io.note(Note::LookupOvertaken, None);
+        }
+        if overtaken || (self.cache.contains(service) && !io.planted(Bug::StaleRouteCache)) {
+            self.learn(service, Some(record.clone()), leases, io);
+        }
+    }
+
+    /// A snapshot may have changed any route of `group`.
+    pub fn state_replaced(&mut self, group: GroupId, io: &mut Io) {
+        self.cache = RouteCache::default();
+        for (service, lookup) in &mut self.lookups {
+            if shard_of(service, io) == group {
+                lookup.read = read_route(service, io);
+            }
+        }
+    }
+
+    fn learn(&mut self, service: &ServiceId, route: Route, leases: &RouteLeases, io: &mut Io) {
+        self.cache.put(service, route.clone(), io.config.bounds.route_cache_bytes);
+        let calls = self.lookups.remove(service).map(|lookup| lookup.calls);
+        for held in calls.into_iter().flatten().filter_map(|id| self.waiting.remove(id)) {
+            pin(held, route.clone(), leases, io);
+        }
+    }
+
+    pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {
+        self.waiting.keys_where(|id, _| id.entry == entry)
+    }
+
+    pub fn abandon(&mut self, id: CallId) {
+        self.waiting.remove(id);
+    }
+
+    pub fn poll(&mut self, io: &mut Io) {
+        while let Some((_, held)) = self.waiting.pop_due(io.now) {
+            // Calls keep coming while a read is stuck, and their IDs must not pile up behind it.
+            if let Some(lookup) = self.lookups.get_mut(&held.call.service)
+                && lookup.calls.len() > 2 * self.waiting.len()
+            {
+                lookup.calls.retain(|id| self.waiting.get(*id).is_some());
+            }
+            held.reject(Code::Overloaded.because("the route could not be read in time"), io);
+        }
+    }
+}
+
+fn pin(mut held: Held, route: Route, leases: &RouteLeases, io: &mut Io) {
+    let service = &held.call.service;
+    let Some(lease) = leases.current(shard_of(service, io), io.now) else {
+        let detail = format!("the holder has no route lease for {service}");
+        return held.reject(Code::RouteUnavailable.because(detail), io);
+    };
+    let Some((record, release)) = route.as_ref().and_then(|it| Some((it, it.release.as_ref()?)))
+    else {
+        let problem = state::not_found(service);
+        return unrouted(held, problem, io);
+    };
+    let lot = Hash(io.config.boot.0).mix(io.number());
+    let revision = release.revision(lot);
+    let Some(component) = revision.component(&held.call.request.target) else {
+        let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
+        return unrouted(held, problem, io);
+    };
+    held.deadline = held.deadline.capped(revision.limits.timeout.0);
+    let job = Job { held, lease, record: record.clone(), lot, component, start_by: Instant::NEVER };
+    io.signal(if job.is_keyed() { Signal::Claim(job) } else { Signal::Admit(job) });
+}
+
+fn unrouted(held: Held, problem: Problem, io: &mut Io) {
+    match held.call.key {
+        Some(_) => io.signal(Signal::Recall(held, problem)),
+        None => held.reject(problem, io),
+    }
+}

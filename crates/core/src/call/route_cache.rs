@@ -1,0 +1,102 @@
+//! The current generations of recently called services, "no such service" included.
+//!
+//! It is kept in step with the applied state, so it needs no expiry. When it is over its bound, it
+//! drops the oldest route that was not used since it was last passed over.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use torpor_model::{GenerationRecord, ServiceId};
+
+use crate::map::Hash;
+use crate::wire;
+
+/// None for a service that never existed.
+pub(super) type Route = Option<Arc<GenerationRecord>>;
+
+/// What a route takes in memory beyond its encoded size, roughly.
+const ROUTE_OVERHEAD_BYTES: usize = 768;
+/// A variable's share of a tree node, and its two allocations.
+const VARIABLE_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Default)]
+pub(super) struct RouteCache {
+    /// With the hash first, a lookup compares names only once.
+    slots: BTreeMap<(Hash, ServiceId), Slot>,
+    oldest_first: VecDeque<(Hash, ServiceId)>,
+    bytes: usize,
+}
+
+struct Slot {
+    route: Route,
+    used: bool,
+}
+
+fn key(service: &ServiceId) -> (Hash, ServiceId) {
+    (Hash::of_service(service), service.clone())
+}
+
+fn weight(route: &Route) -> usize {
+    let release = route.as_ref().and_then(|record| record.release.as_ref());
+    let variables = release.map_or(0, |release| {
+        let canary = release.canary.as_ref();
+        release.stable.variables.len() + canary.map_or(0, |it| it.revision.variables.len())
+    });
+    ROUTE_OVERHEAD_BYTES + variables * VARIABLE_OVERHEAD_BYTES + wire::size_of(route)
+}
+
+impl RouteCache {
+    pub fn get(&mut self, service: &ServiceId) -> Option<Route> {
+        let slot = self.slots.get_mut(&key(service))?;
+        slot.used = true;
+        Some(slot.route.clone())
+    }
+
+    pub fn contains(&self, service: &ServiceId) -> bool {
+        self.slots.contains_key(&key(service))
+    }
+
+    /// Keeps the newer of `route` and what is there: a read can be ahead of the reported writes.
+    pub fn put(&mut self, service: &ServiceId, route: Route, bytes_max: usize) {
+        let key = key(service);
+        let generation = |route: &Route| route.as_ref().map(|record| record.generation);
+        match self.slots.get_mut(&key) {
+            Some(slot) if generation(&slot.route) >= generation(&route) => return,
+            Some(slot) => {
+                self.bytes = self.bytes - weight(&slot.route) + weight(&route);
+                slot.route = route;
+            }
+            None => {
+                self.bytes += weight(&route);
+                self.slots.insert(key.clone(), Slot { route, used: false });
+                self.oldest_first.push_back(key);
+            }
+        }
+        while self.bytes > bytes_max {
+            let oldest = self.oldest_first.pop_front().expect("the bytes are in some route");
+            let slot = self.slots.get_mut(&oldest).expect("each key has its slot");
+            if std::mem::take(&mut slot.used) {
+                self.oldest_first.push_back(oldest);
+            } else {
+                self.bytes -= weight(&slot.route);
+                self.slots.remove(&oldest);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scan_stays_within_the_bound_and_spares_a_route_in_use() {
+        let service = |n| ServiceId::from_host(&format!("s{n}.t.d"), "d").unwrap();
+        let (mut cache, bytes_max) = (RouteCache::default(), 10 * weight(&None));
+        for n in 0..100 {
+            cache.put(&service(n), None, bytes_max);
+            assert!(cache.get(&service(0)).is_some());
+        }
+        assert_eq!(cache.slots.len(), 10);
+    }
+}

@@ -1,0 +1,131 @@
+//! The tail of a group's log, in memory, so that Raft never waits for a disk to read it.
+//!
+//! It holds what the disk will hold once all issued writes are done.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use crate::disk::{LogEntry, LogPosition, RecoveredGroup};
+use crate::map::NodeId;
+
+pub(super) struct Log {
+    voters: Vec<NodeId>,
+    at_start: HardState,
+    compacted: LogPosition,
+    entries: VecDeque<LogEntry>,
+    bytes: usize,
+}
+
+impl Log {
+    pub fn new(voters: &[NodeId], recovered: &RecoveredGroup) -> Log {
+        let at_start = HardState {
+            term: recovered.vote.term,
+            vote: recovered.vote.candidate.map_or(raft::INVALID_ID, |node| node.0.into()),
+            commit: recovered.applied.index,
+            ..HardState::default()
+        };
+        let (voters, compacted) = (voters.to_vec(), recovered.compacted);
+        let mut log = Log { voters, at_start, compacted, entries: VecDeque::new(), bytes: 0 };
+        log.append(&recovered.log);
+        log
+    }
+
+    fn last(&self) -> u64 {
+        self.compacted.index + self.entries.len() as u64
+    }
+
+    fn offset(&self, index: u64) -> usize {
+        (index - self.compacted.index - 1) as usize
+    }
+
+    /// Returns whether entries were replaced.
+    pub fn append(&mut self, entries: &[LogEntry]) -> bool {
+        let Some(first) = entries.first() else { return false };
+        let kept = self.offset(first.position.index);
+        assert!(kept <= self.entries.len(), "a log has no gap");
+        let replaces = kept < self.entries.len();
+        self.bytes -= self.entries.drain(kept..).map(|entry| entry.data.len()).sum::<usize>();
+        self.bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        self.entries.extend(entries.iter().cloned());
+        replaces
+    }
+
+    pub fn reset(&mut self, compacted: LogPosition) {
+        self.entries.clear();
+        (self.compacted, self.bytes) = (compacted, 0);
+    }
+
+    /// Once over a bound, drops applied entries down to half of it. Returns the last one dropped.
+    pub fn compact(
+        &mut self,
+        applied: u64,
+        entries_max: usize,
+        bytes_max: usize,
+    ) -> Option<LogPosition> {
+        if self.entries.len() <= entries_max && self.bytes <= bytes_max {
+            return None;
+        }
+        let mut dropped = None;
+        while (self.entries.len() > entries_max / 2 || self.bytes > bytes_max / 2)
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.position.index <= applied)
+        {
+            self.bytes -= entry.data.len();
+            self.compacted = entry.position;
+            dropped = Some(entry.position);
+        }
+        dropped
+    }
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let voters = self.voters.iter().map(|node| node.0.into()).collect();
+        Ok(RaftState::new(self.at_start.clone(), ConfState { voters, ..ConfState::default() }))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        bytes_max: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.compacted.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let bytes_max = bytes_max.into().unwrap_or(u64::MAX);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for entry in self.entries.range(self.offset(low)..self.offset(high)) {
+            bytes += entry.data.len() as u64;
+            if bytes > bytes_max && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.into());
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index {
+            _ if index < self.compacted.index => Err(StorageError::Compacted.into()),
+            _ if index == self.compacted.index => Ok(self.compacted.term),
+            _ if index > self.last() => Err(StorageError::Unavailable.into()),
+            _ => Ok(self.entries[self.offset(index)].position.term),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.compacted.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last())
+    }
+
+    /// Only an offer. What the follower then pulls is at least this new.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(self.compacted.to_snapshot(&self.voters))
+    }
+}

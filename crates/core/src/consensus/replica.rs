@@ -1,0 +1,359 @@
+//! Drives one `RawNode`: lets through only what is safe for it to see, and carries out its `Ready`.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, Entry, MessageType};
+use raft::{INVALID_ID, SnapshotStatus, StateRole};
+
+use super::log::Log;
+use super::rejoin::Rejoin;
+use super::snapshot::{Offers, Pull};
+use super::writer::{Held, Writer};
+use super::{Raft, node_of, send};
+use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Vote};
+use crate::io::Io;
+use crate::map::{GroupId, NodeId};
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::state::Applied;
+use crate::wire::{GroupMessage, Message, Present};
+
+/// The silence after which a leader steps down, and before which nobody votes against it.
+const ELECTION_TICKS: usize = 5;
+const APPEND_BYTES_MAX: u64 = 512 << 10;
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
+const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
+/// While a follower pulls a snapshot, the log that must follow it may grow this many times longer.
+const LOG_STRETCH: usize = 4;
+
+pub(crate) struct Replica {
+    group: GroupId,
+    raft: Raft,
+    writer: Writer,
+    /// As last given to the writer.
+    vote: Vote,
+    applied: LogPosition,
+    /// None once this replica is a full voter.
+    rejoin: Option<Rejoin>,
+    pull: Option<Pull>,
+    offers: Offers,
+    /// The disk has stopped answering, so this replica neither leads nor takes in more.
+    stalled: bool,
+}
+
+/// What one write did to the state.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub installed: bool,
+    pub applied: Vec<(LogPosition, Applied)>,
+}
+
+impl Replica {
+    pub fn new(group: GroupId, recovered: RecoveredGroup, io: &Io) -> Replica {
+        let voters = io.config.map.replicas(group);
+        let rank = voters.iter().position(|node| *node == io.config.node).expect("it is a replica");
+        // A range of one takes the crate's only randomness away. Ranks keep candidates apart instead.
+        let timeout = ELECTION_TICKS + 1 + rank;
+        let config = raft::Config {
+            id: io.config.node.0.into(),
+            heartbeat_tick: 1,
+            election_tick: ELECTION_TICKS,
+            min_election_tick: timeout,
+            max_election_tick: timeout + 1,
+            check_quorum: true,
+            pre_vote: true,
+            applied: recovered.applied.index,
+            max_size_per_msg: APPEND_BYTES_MAX,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            max_uncommitted_size: UNCOMMITTED_BYTES_MAX,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = Raft::new(&config, Log::new(voters, &recovered), &logger).expect("valid");
+        raft.raft.election_elapsed = ELECTION_TICKS;
+        let rejoin = Rejoin::new(recovered.lost, voters.len());
+        Replica {
+            group,
+            raft,
+            writer: Writer::default(),
+            vote: recovered.vote,
+            applied: recovered.applied,
+            rejoin: (!io.planted(Bug::VoteWithLostDisk)).then_some(rejoin),
+            pull: None,
+            offers: Offers::default(),
+            stalled: false,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.applied.index
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        Some(self.raft.raft.leader_id).filter(|id| *id != INVALID_ID).map(node_of)
+    }
+
+    pub fn votes(&self) -> bool {
+        self.rejoin.is_none()
+    }
+
+    fn last(&self) -> LogPosition {
+        let log = &self.raft.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub fn tick(&mut self, stalled: bool, io: &mut Io) {
+        self.stalled = stalled;
+        if stalled && self.leads() {
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+        }
+        let may_stand = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.may_stand(self.last()));
+        if may_stand && !stalled && !self.writer.is_installing() {
+            self.raft.tick();
+        } else {
+            // Raft must still learn that its leader is silent, or it would refuse all candidates.
+            let elapsed = &mut self.raft.raft.election_elapsed;
+            *elapsed = ELECTION_TICKS.min(*elapsed + 1);
+        }
+
+        let term = self.term();
+        self.pull.take_if(|pull| !pull.tick(term, io));
+        for follower in self.offers.tick(self.group, io) {
+            self.raft.report_snapshot(follower.0.into(), SnapshotStatus::Failure);
+        }
+
+        if let Some(note) = self.rejoin.as_mut().and_then(Rejoin::tick) {
+            io.note(note, self.group);
+        }
+        self.try_clear(None, io);
+        if let Some(rejoin) = &self.rejoin {
+            let roll_call = GroupMessage::RollCall { silent: rejoin.is_silent() };
+            for &node in io.config.map.replicas(self.group) {
+                io.peers.send(node, Message::Group(self.group, roll_call.clone()));
+            }
+        }
+    }
+
+    /// A new boot may have lost what the last one acknowledged.
+    pub fn forget(&mut self, peer: NodeId) {
+        let (id, next) = (u64::from(peer.0), self.last().index + 1);
+        self.raft.raft.msgs.retain(|message| message.to != id);
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(id) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next);
+        }
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: GroupMessage, io: &mut Io) {
+        match message {
+            GroupMessage::Raft(message) => {
+                let voters = io.config.map.replicas(self.group);
+                self.step(message.into_raft(from, io.config.node, voters), io);
+            }
+            GroupMessage::RollCall { .. } => {
+                let lost = self.rejoin.as_ref().is_some_and(Rejoin::is_lost);
+                let present = Present { term: self.term(), log: self.last(), lost };
+                io.send(from, Message::Group(self.group, GroupMessage::Present(present)));
+            }
+            GroupMessage::Present(present) => {
+                self.rejoin.iter_mut().for_each(|rejoin| rejoin.hear(from, present));
+                self.try_clear(None, io);
+            }
+            GroupMessage::Vouch(position) => self.try_clear(Some(position), io),
+            GroupMessage::Pull { after } if self.leads() => {
+                self.offers.read(self.group, from, after, io);
+            }
+            GroupMessage::Chunk { after, chunk } => {
+                let pull = self.pull.as_mut();
+                if let Some(stage) = pull.and_then(|pull| pull.receive(from, after, chunk, io)) {
+                    self.writer.next.stage = Some(stage);
+                }
+            }
+            GroupMessage::Pull { .. } | GroupMessage::Lead(_) => {}
+        }
+    }
+
+    fn try_clear(&mut self, vouched: Option<LogPosition>, io: &mut Io) {
+        let cleared = self.rejoin.as_mut().and_then(|rejoin| rejoin.clear(vouched));
+        let Some((note, term)) = cleared else { return };
+        io.note(note, self.group);
+        let raft = &mut self.raft.raft;
+        if term > raft.term {
+            raft.become_follower(term, INVALID_ID);
+        }
+        // Its vote in this term may be spent. Giving it to itself spends it for sure.
+        if term == raft.term && raft.vote == INVALID_ID {
+            raft.vote = raft.id;
+        }
+    }
+
+    fn step(&mut self, message: eraftpb::Message, io: &mut Io) {
+        if self.rejoin.as_ref().is_some_and(Rejoin::is_silent) {
+            return;
+        }
+        match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                let candidate = LogPosition { term: message.log_term, index: message.index };
+                if self.rejoin.as_ref().is_some_and(|rejoin| !rejoin.may_vote_for(candidate)) {
+                    return io.note(Note::VoteWithheld, self.group);
+                }
+            }
+            MessageType::MsgAppend if self.stalled => return,
+            MessageType::MsgSnapshot if self.needs_rows(&message) => {
+                if self.pull.is_none() && !self.writer.is_installing() {
+                    self.pull = Some(Pull::start(self.group, message, io));
+                }
+                return;
+            }
+            _ => {}
+        }
+        self.raft.step(message).expect("a replica of this group sent it");
+    }
+
+    /// Whether Raft would restore from this offer, rather than find it outdated.
+    fn needs_rows(&self, offer: &eraftpb::Message) -> bool {
+        let (log, position) = (&self.raft.raft.raft_log, LogPosition::from(offer.get_snapshot()));
+        offer.term >= self.term()
+            && position.index >= log.committed
+            && !log.match_term(position.index, position.term)
+    }
+
+    pub fn send_chunk(&mut self, to: NodeId, after: Option<Bytes>, chunk: Chunk, io: &mut Io) {
+        self.offers.touch(to);
+        io.send(to, Message::Group(self.group, GroupMessage::Chunk { after, chunk }));
+    }
+
+    /// Returns the index of the first entry, or none if too much is uncommitted.
+    pub fn propose(&mut self, entries: Vec<Bytes>) -> Option<u64> {
+        assert!(self.leads(), "a follower would forward the proposal");
+        let first = self.last().index + 1;
+        let proposal = eraftpb::Message {
+            msg_type: MessageType::MsgPropose,
+            from: self.raft.raft.id,
+            entries: entries.into_iter().map(|data| Entry { data, ..Entry::default() }).collect(),
+            ..Default::default()
+        };
+        self.raft.raft.step(proposal).ok().map(|()| first)
+    }
+
+    /// Asks a quorum whether this replica still leads. `round` must never be used again.
+    pub fn confirm_leadership(&mut self, round: u64) {
+        assert!(self.leads(), "a follower would forward the question");
+        self.raft.read_index(round.to_be_bytes().to_vec());
+    }
+
+    /// Carries out what Raft has ready. Returns the latest round that a quorum confirmed.
+    pub fn poll(&mut self, has_code: bool, io: &mut Io) -> Option<u64> {
+        let mut confirmed = None;
+        loop {
+            if let Some(held) = self.writer.release() {
+                self.release(held, io);
+            }
+            if !self.raft.has_ready() {
+                break;
+            }
+            confirmed = confirmed.max(self.take_ready(io));
+            if io.planted(Bug::AckBeforeSync) {
+                let held = self.writer.release_unsynced();
+                self.release(held, io);
+            }
+        }
+        let (last, applied) = (self.last(), self.applied);
+        let done = self.rejoin.take_if(|rejoin| rejoin.is_done(last, applied, has_code));
+        if done.is_some_and(|rejoin| rejoin.is_lost()) {
+            self.writer.next.whole = true;
+            io.note(Note::Rebuilt, self.group);
+        }
+        confirmed
+    }
+
+    fn take_ready(&mut self, io: &mut Io) -> Option<u64> {
+        let mut ready = self.raft.ready();
+        if !ready.snapshot().is_empty() {
+            let position = LogPosition::from(ready.snapshot());
+            self.raft.mut_store().reset(position);
+            self.writer.install(position);
+        }
+        let entries: Vec<_> = ready.entries().iter().map(LogEntry::from).collect();
+        if self.raft.mut_store().append(&entries) {
+            io.note(Note::LogTruncated, self.group);
+        }
+        self.writer.append(entries);
+        if let Some(state) = ready.hs() {
+            let candidate = Some(state.vote).filter(|id| *id != INVALID_ID).map(node_of);
+            let vote = Vote { term: state.term, candidate };
+            if std::mem::replace(&mut self.vote, vote) != vote {
+                self.writer.next.vote = Some(vote);
+            }
+        }
+        self.writer.next.apply.extend(ready.take_committed_entries().iter().map(LogEntry::from));
+
+        // An answer to a heartbeat vouches for nothing on disk, so a slow sync causes no election.
+        let (beats, held): (Vec<_>, _) = (ready.take_persisted_messages().into_iter())
+            .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        self.writer.hold(ready.number(), held);
+        for message in ready.take_messages().into_iter().chain(beats) {
+            if message.msg_type == MessageType::MsgSnapshot {
+                self.offers.touch(node_of(message.to));
+            }
+            send(self.group, message, io);
+        }
+        let round = |state: &raft::ReadState| {
+            u64::from_be_bytes(state.request_ctx[..].try_into().expect("a round is eight bytes"))
+        };
+        let confirmed = ready.read_states().iter().map(round).max();
+        self.raft.advance_append_async(ready);
+        confirmed
+    }
+
+    fn release(&mut self, held: Held, io: &mut Io) {
+        if let Some(number) = held.ready {
+            self.raft.on_persist_ready(number);
+        }
+        held.messages.into_iter().for_each(|message| send(self.group, message, io));
+    }
+
+    pub fn start_write(&mut self, io: &Io) -> Option<GroupWrite> {
+        let stretch = if self.offers.is_empty() { 1 } else { LOG_STRETCH };
+        let bounds = &io.config.bounds;
+        let (entries_max, bytes_max) = (bounds.log_entries * stretch, bounds.log_bytes * stretch);
+        self.writer.next.compact =
+            self.raft.mut_store().compact(self.applied.index, entries_max, bytes_max);
+        self.writer.start()
+    }
+
+    pub fn written(
+        &mut self,
+        results: &mut BTreeMap<GroupId, Vec<Applied>>,
+        io: &mut Io,
+    ) -> Progress {
+        let Some(write) = self.writer.finish() else { return Progress::default() };
+        self.release(write.held, io);
+        if write.staged
+            && let Some(offer) = self.pull.as_mut().expect("it outlasts its writes").written(io)
+        {
+            self.pull = None;
+            self.raft.step(offer).expect("a replica of this group sent it");
+        }
+        if write.install.is_some() {
+            io.note(Note::SnapshotInstalled, self.group);
+        }
+        if let Some(position) = write.apply.last().copied().or(write.install) {
+            self.applied = position;
+            self.raft.advance_apply_to(position.index);
+        }
+        let results = results.remove(&self.group).unwrap_or_default();
+        assert_eq!(results.len(), write.apply.len(), "each applied entry has a result");
+        let applied = write.apply.into_iter().zip(results).collect();
+        Progress { installed: write.install.is_some(), applied }
+    }
+}

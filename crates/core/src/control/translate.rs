@@ -1,0 +1,164 @@
+//! What each control request asks of which group, and what the answer means to its client.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_model::api::{ClusterStatus, GroupStatus, MemberStatus};
+use torpor_model::call::Standing;
+use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
+
+use super::listing::page;
+use super::{ControlReply, ControlRequest};
+use crate::call::in_progress;
+use crate::config::CONTROL_TIMEOUT;
+use crate::io::Io;
+use crate::map::{ClusterMap, GroupId, Hash, Member};
+use crate::planted::Bug;
+use crate::state::{self, ChangeCommand, Command, Found, Query, Receipt};
+use crate::wire::{Guard, Op};
+
+/// For how long a change that is repeated with its `Idempotency-Key` does nothing.
+const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// A change without a key is repeated only by this node, and only until it times out.
+const OWN_RECEIPT_RETENTION: Duration = CONTROL_TIMEOUT.saturating_mul(6);
+const MAP_WAIT: Duration = Duration::from_millis(500);
+
+pub(super) fn timeout(request: &ControlRequest) -> Duration {
+    if *request == ControlRequest::Cluster { MAP_WAIT } else { CONTROL_TIMEOUT }
+}
+
+pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
+    let generations = |service: &ServiceId, from, limit| {
+        let query = Query::Generations { service: service.clone(), from, limit };
+        (Hash::of_service(service), Op::Query(query))
+    };
+    let (hash, op) = match request.clone() {
+        ControlRequest::Change { service, change, key, if_generation, unix_ms } => {
+            let (hash, receipt) = (Hash::of_service(&service), receipt(key, io));
+            let history_generations = io.config.bounds.history_generations;
+            let change = ChangeCommand {
+                service,
+                change,
+                receipt,
+                if_generation,
+                unix_ms,
+                history_generations,
+            };
+            (hash, Op::Command(Command::Change(change), Guard::None))
+        }
+        ControlRequest::Service { service } => generations(&service, Generation(u64::MAX), 1),
+        ControlRequest::Generation { service, generation } => generations(&service, generation, 1),
+        ControlRequest::History { service, after, limit } => {
+            let from = after.map_or(u64::MAX, |after| after.0.saturating_sub(1));
+            generations(&service, Generation(from), limit + 1)
+        }
+        ControlRequest::Outcome { service, key } => {
+            (Hash::of_call(&service, &key), Op::Query(Query::Call { service, key }))
+        }
+        ControlRequest::PutTenant { tenant } => {
+            (Hash::of_tenant(&tenant), Op::Command(Command::PutTenant { tenant }, Guard::None))
+        }
+        ControlRequest::AddToken { tenant, token } => (
+            Hash::of_tenant(&tenant),
+            Op::Command(Command::AddToken { tenant, token }, Guard::None),
+        ),
+        ControlRequest::CheckToken { tenant, token } => {
+            (Hash::of_tenant(&tenant), Op::Query(Query::Token { tenant, token }))
+        }
+        ControlRequest::List { tenant, after, limit } => {
+            let op = Op::Query(Query::Services { tenant, after, limit: limit + 1 });
+            return io.config.map.shards.iter().map(|shard| (shard.group, op.clone())).collect();
+        }
+        ControlRequest::Cluster => return vec![(GroupId::ROOT, Op::Query(Query::Map))],
+        ControlRequest::Upload { .. } | ControlRequest::Node => unreachable!("taken earlier"),
+    };
+    vec![(io.config.map.shard_of(hash), op)]
+}
+
+fn receipt(key: Option<CallKey>, io: &mut Io) -> Receipt {
+    match key.filter(|_| !io.planted(Bug::NoReceipts)) {
+        Some(key) => Receipt {
+            name: Digest::of_parts(&[key.as_str().as_bytes()]),
+            retention: CLIENT_RECEIPT_RETENTION,
+        },
+        None => Receipt {
+            name: Digest::of_parts(&[&io.config.boot.0.to_be_bytes(), &io.number().to_be_bytes()]),
+            retention: OWN_RECEIPT_RETENTION,
+        },
+    }
+}
+
+pub(super) fn reply(
+    request: &ControlRequest,
+    found: Found,
+    io: &Io,
+) -> Result<ControlReply, Problem> {
+    match (request, found) {
+        (ControlRequest::Cluster, Found::Map(map)) => Ok(cluster_status(&map, io)),
+        (ControlRequest::Cluster, _) => Ok(cluster_status(&io.config.map, io)),
+        (_, Found::Rejected(problem)) => Err(problem),
+        (ControlRequest::CheckToken { .. }, Found::Stored { .. }) => Ok(ControlReply::Authorized),
+        (ControlRequest::CheckToken { .. }, _) => {
+            Err(Code::Unauthorized.because("an unknown token"))
+        }
+        (_, Found::Stored { created }) => Ok(ControlReply::Stored { created }),
+        (_, Found::Changed { generation, .. }) => Ok(ControlReply::Acknowledged(generation)),
+        (_, Found::Call(record)) => {
+            record.into_reply(Standing::Replayed).map(ControlReply::Outcome).ok_or_else(in_progress)
+        }
+        (ControlRequest::Outcome { .. }, _) => {
+            Err(Code::NotFound.because("no outcome is recorded under this key"))
+        }
+        (request, Found::Generations(stored)) => {
+            let records = stored.into_iter().map(|stored| Arc::unwrap_or_clone(stored.record));
+            generations(request, records.collect())
+        }
+        (request, found) => unreachable!("{found:?} does not answer {request:?}"),
+    }
+}
+
+fn generations(
+    request: &ControlRequest,
+    mut records: Vec<torpor_model::GenerationRecord>,
+) -> Result<ControlReply, Problem> {
+    match request {
+        ControlRequest::Service { service } => {
+            let live = records.pop().filter(|record| record.release.is_some());
+            live.map(ControlReply::Generation).ok_or_else(|| state::not_found(service))
+        }
+        ControlRequest::Generation { service, generation } => {
+            let exact = records.pop().filter(|record| record.generation == *generation);
+            exact
+                .map(ControlReply::Generation)
+                .ok_or_else(|| state::no_generation(service, *generation))
+        }
+        ControlRequest::History { service, after: None, .. } if records.is_empty() => {
+            Err(state::not_found(service))
+        }
+        ControlRequest::History { limit, .. } => {
+            Ok(ControlReply::History(page(records, *limit, |last| last.generation.to_string())))
+        }
+        _ => unreachable!("{request:?} asks for no generations"),
+    }
+}
+
+/// The members and groups of `map`, as this node sees them.
+pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
+    let name = |node| map.member(node).expect("a replica is a member").name.clone();
+    let member = |member: &Member| {
+        let alive = io.peers.is_responsive(member.id, io.now);
+        let ready = alive && io.peers.advert(member.id, io.now).is_some_and(|advert| advert.ready);
+        let Member { name, zone, peer, .. } = member.clone();
+        MemberStatus { name, zone, peer, alive, ready }
+    };
+    let group = |group: GroupId| GroupStatus {
+        group: group.0,
+        leader: io.leader(group).map(|(leader, _)| name(leader)),
+        replicas: map.replicas(group).iter().copied().map(name).collect(),
+    };
+    ControlReply::Cluster(ClusterStatus {
+        map_epoch: map.epoch,
+        members: map.members.iter().map(member).collect(),
+        groups: map.groups().map(group).collect(),
+    })
+}

@@ -1,0 +1,105 @@
+//! Making a component's code durable, before the log records it and a generation may name it.
+//!
+//! A quorum must sync the code. The other replicas are given a moment too, so that the first call
+//! finds its code on whichever replica it lands. One that misses it fetches it later.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::activation::ComponentFacts;
+use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
+
+use super::ControlRequest;
+use crate::config::Boot;
+use crate::event::{Effect, RequestId};
+use crate::io::Io;
+use crate::map::{GroupId, Hash, NodeId};
+use crate::planted::Bug;
+use crate::state::Command;
+use crate::wire::{Guard, Op};
+
+const STRAGGLER_WAIT: Duration = Duration::from_secs(2);
+
+pub(super) struct Upload {
+    service: ServiceId,
+    component: Digest,
+    facts: ComponentFacts,
+    group: GroupId,
+    /// Each replica with the boot that it had when its push began.
+    pushing: BTreeMap<NodeId, Boot>,
+    synced: Vec<(NodeId, Boot)>,
+    quorum_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Push {
+    Waiting,
+    Durable,
+    Failed,
+}
+
+impl Upload {
+    pub fn start(
+        id: RequestId,
+        service: ServiceId,
+        component: Digest,
+        facts: ComponentFacts,
+        io: &mut Io,
+    ) -> Upload {
+        let group = io.config.map.shard_of(Hash::of_service(&service));
+        let present = |&node: &NodeId| {
+            io.peers
+                .boot(node)
+                .filter(|_| io.peers.is_present(node, io.now))
+                .map(|boot| (node, boot))
+        };
+        let mut pushing: BTreeMap<_, _> =
+            io.config.map.replicas(group).iter().filter_map(present).collect();
+        if pushing.len() < io.config.map.quorum(group) {
+            pushing.clear();
+        }
+        io.effects.extend(pushing.keys().map(|&to| Effect::PushCode { upload: id, to }));
+        Upload { service, component, facts, group, pushing, synced: Vec::new(), quorum_at: None }
+    }
+
+    pub fn pushed(&mut self, to: NodeId, synced: bool) {
+        self.synced.extend(self.pushing.remove_entry(&to).filter(|_| synced));
+    }
+
+    pub fn has_quorum(&self, io: &Io) -> bool {
+        self.synced.len() >= io.config.map.quorum(self.group)
+    }
+
+    pub fn advance(&mut self, io: &Io) -> Push {
+        if io.planted(Bug::CodeWithoutQuorum) && !self.synced.is_empty() {
+            return Push::Durable;
+        }
+        self.pushing.retain(|node, _| io.peers.is_present(*node, io.now));
+        if self.synced.len() + self.pushing.len() < io.config.map.quorum(self.group) {
+            return Push::Failed;
+        }
+        if !self.has_quorum(io) {
+            return Push::Waiting;
+        }
+        let patient = io.now - *self.quorum_at.get_or_insert(io.now) < STRAGGLER_WAIT;
+        let coming = self.pushing.keys().any(|node| io.peers.is_responsive(*node, io.now));
+        if patient && coming { Push::Waiting } else { Push::Durable }
+    }
+
+    pub fn record(self) -> (ControlRequest, (GroupId, Op)) {
+        let Upload { service, component, facts, group, synced, .. } = self;
+        let command = Command::RecordCode { service: service.clone(), component, facts };
+        let request = ControlRequest::Upload { service, component, facts };
+        (request, (group, Op::Command(command, Guard::Synced(synced))))
+    }
+
+    pub fn failure(&self, io: &Io) -> Problem {
+        let map = &io.config.map;
+        let (quorum, replicas) = (map.quorum(self.group), map.replicas(self.group).len());
+        Code::ShardUnavailable.because(format_args!(
+            "{quorum} of the {replicas} replicas of {} must store the code, and too many are \
+             unreachable or out of disk space",
+            self.group
+        ))
+    }
+}

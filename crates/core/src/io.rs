@@ -1,0 +1,139 @@
+//! What every protocol of a node has at hand: the time, the configuration, and the ways out.
+//!
+//! Protocols never call each other. One raises a [`Signal`], and the node hands it to the next
+//! before the step ends.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use torpor_model::{Digest, Instant, ServiceId};
+
+use crate::asks::{Asker, Asks};
+use crate::call::{CallId, Conclusion, Held, Job};
+use crate::config::Config;
+use crate::disk::{Read, ReadId};
+use crate::event::Effect;
+use crate::leader::Requester;
+use crate::map::{GroupId, NodeId};
+use crate::note::Note;
+use crate::peers::Peers;
+use crate::planted::Bug;
+use crate::wire::{AskId, GroupMessage, LeaderMessage, Message, Op};
+
+pub(crate) enum Signal {
+    /// A message from this node to itself.
+    Loopback(Message),
+    /// A keyed call has its generation, and needs a claim.
+    Claim(Job),
+    /// A keyed call has no route, but its key may still have an outcome.
+    Recall(Held, torpor_model::Problem),
+    /// A call may run.
+    Admit(Job),
+    /// A keyed call has ended, and its outcome is to be recorded.
+    Record(CallId, Conclusion),
+    LeaseLapsed(GroupId),
+    CodeUnusable(Digest, GroupId),
+    CodeRepaired {
+        component: Digest,
+        whole: bool,
+    },
+}
+
+/// Who waits for a read.
+pub(crate) enum Reader {
+    Route(ServiceId),
+    Leader { group: GroupId, term: u64, requester: Requester },
+    Snapshot { group: GroupId, reader: NodeId, after: Option<Bytes> },
+    Repair,
+}
+
+pub(crate) struct Io {
+    pub now: Instant,
+    pub config: Config,
+    pub peers: Peers,
+    pub asks: Asks,
+    pub effects: Vec<Effect>,
+    pub signals: VecDeque<Signal>,
+    pub reads: BTreeMap<ReadId, Reader>,
+    numbers: u64,
+}
+
+impl Io {
+    pub fn new(config: Config, now: Instant) -> Io {
+        Io {
+            now,
+            peers: Peers::new(&config),
+            config,
+            asks: Asks::default(),
+            effects: Vec::new(),
+            signals: VecDeque::new(),
+            reads: BTreeMap::new(),
+            numbers: 0,
+        }
+    }
+
+    /// A number that this boot has not had before.
+    pub fn number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+
+    pub fn planted(&self, bug: Bug) -> bool {
+        self.config.planted.has(bug)
+    }
+
+    pub fn note(&mut self, note: Note, group: impl Into<Option<GroupId>>) {
+        self.effects.push(Effect::Note { note, group: group.into() });
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.signals.push_back(signal);
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.config.node {
+            self.signal(Signal::Loopback(message));
+        } else {
+            self.peers.send(to, message);
+        }
+    }
+
+    pub fn send_to_leader(&mut self, leader: NodeId, group: GroupId, message: LeaderMessage) {
+        self.send(leader, Message::Group(group, GroupMessage::Lead(message)));
+    }
+
+    pub fn read(&mut self, read: Read, reader: Reader) -> ReadId {
+        let id = ReadId(self.number());
+        self.reads.insert(id, reader);
+        self.effects.push(Effect::Read { id, read });
+        id
+    }
+
+    pub fn leader(&self, group: GroupId) -> Option<(NodeId, u64)> {
+        self.peers.leader(group, self.config.map.replicas(group), self.now)
+    }
+
+    /// Asks the leader of `group`, until it answers or the asker cancels, as it must by `expires`.
+    pub fn ask(&mut self, group: GroupId, op: Op, asker: Asker, expires: Instant) -> AskId {
+        let id = AskId(self.number());
+        self.asks.insert(id, group, op, asker, expires);
+        self.send_ask(id);
+        id
+    }
+
+    /// Sends the asks whose leader changed, or whose last attempt may have been lost.
+    pub fn resend_asks(&mut self) {
+        for id in self.asks.ids() {
+            self.send_ask(id);
+        }
+    }
+
+    fn send_ask(&mut self, id: AskId) {
+        let group = self.asks.group(id);
+        if let Some((leader, term)) = self.leader(group)
+            && let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now)
+        {
+            self.send_to_leader(leader, group, LeaderMessage::Ask(Box::new(ask)));
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! What a replica does only while it leads. All of it lasts one term, and is dropped with it.
+//!
+//! A leader takes no request until it is *established*: until it has applied an entry of its own
+//! term, and so everything that any earlier leader told a client.
+
+mod claims;
+mod clock;
+mod requests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use torpor_model::Instant;
+
+use self::claims::Claims;
+use self::clock::LeaderClock;
+pub(crate) use self::requests::Requester;
+use self::requests::Requests;
+use crate::config::Boot;
+use crate::consensus::Replica;
+use crate::disk::{LogPosition, Read};
+use crate::io::{Io, Reader};
+use crate::lease::Grantor;
+use crate::map::{GroupId, NodeId};
+use crate::planted::Bug;
+use crate::state::{self, Applied, Command, GroupClock, Query};
+use crate::wire::{GroupMessage, LeaderMessage, Message};
+
+pub(crate) struct Leader {
+    group: GroupId,
+    pub term: u64,
+    clock: LeaderClock,
+    /// The last entry that may have changed a route. Grants carry it.
+    route_index: u64,
+    grantor: Grantor,
+    claims: Claims,
+    requests: Requests,
+
+    /// Proposed together at the end of the step.
+    unproposed: Vec<(Bytes, Purpose)>,
+    proposed: BTreeMap<u64, Purpose>,
+    /// Chores in `unproposed` or `proposed`, so that each is done once at a time.
+    chores: BTreeSet<Chore>,
+
+    /// What waits for a quorum to confirm this leader, by round. The next round has key `NEXT`.
+    unconfirmed: BTreeMap<u64, Vec<Confirmable>>,
+}
+
+const NEXT: u64 = u64::MAX;
+
+enum Purpose {
+    Request(Requester),
+    Chore(Chore),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Sweep,
+    Vouch(NodeId, Boot),
+}
+
+enum Confirmable {
+    Grant { holder: NodeId, boot: Boot, asked: Instant },
+    Query(Requester, Query),
+}
+
+impl Leader {
+    /// `position` is the first entry of its term, and `elected` is no earlier than its election.
+    pub fn establish(
+        group: GroupId,
+        position: LogPosition,
+        clock: GroupClock,
+        elected: Instant,
+        io: &Io,
+    ) -> Leader {
+        let holders = io.config.map.replicas(group);
+        let presumed = if io.planted(Bug::NoNewLeaderWait) { &[] } else { holders };
+        Leader {
+            group,
+            term: position.term,
+            clock: LeaderClock::new(clock, io.now),
+            route_index: position.index,
+            grantor: Grantor::new(presumed, elected),
+            claims: Claims::new(io.now),
+            requests: Requests::default(),
+            unproposed: Vec::new(),
+            proposed: BTreeMap::new(),
+            chores: BTreeSet::new(),
+            unconfirmed: BTreeMap::new(),
+        }
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: LeaderMessage, io: &mut Io) {
+        let boot = io.peers.boot(from).expect("it was just heard");
+        match message {
+            LeaderMessage::Ask(ask) => self.take(from, boot, *ask, io),
+            LeaderMessage::RenewLease { asked, applied } => {
+                self.grantor.confirm(from, applied);
+                self.confirm_first(Confirmable::Grant { holder: from, boot, asked });
+            }
+            LeaderMessage::Confirm { applied } => self.grantor.confirm(from, applied),
+            LeaderMessage::RenewClaims(tokens) => {
+                tokens.into_iter().for_each(|token| self.claims.renew(token, io.now));
+            }
+        }
+    }
+
+    /// Commits an entry while `replica` is silent, which lets it rejoin.
+    pub fn vouch_for(&mut self, replica: NodeId, io: &Io) {
+        let boot = io.peers.boot(replica).expect("it was just heard");
+        self.start_chore(Chore::Vouch(replica, boot), &Command::Mark, io);
+    }
+
+    pub fn tick(&mut self, io: &Io) {
+        self.claims.tick(io.now);
+        self.requests.tick(io.now);
+        if self.clock.needs_sweep(io.now) {
+            self.start_chore(Chore::Sweep, &Command::Sweep, io);
+        }
+    }
+
+    fn start_chore(&mut self, chore: Chore, command: &Command, io: &Io) {
+        if self.chores.insert(chore) {
+            self.propose(command, Purpose::Chore(chore), io);
+        }
+    }
+
+    fn propose(&mut self, command: &Command, purpose: Purpose, io: &Io) {
+        self.unproposed.push((state::encode(self.clock.time(io.now), command), purpose));
+    }
+
+    fn confirm_first(&mut self, confirmable: Confirmable) {
+        self.unconfirmed.entry(NEXT).or_default().push(confirmable);
+    }
+
+    /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
+    pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
+        if !self.unproposed.is_empty() {
+            let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
+            match replica.propose(entries) {
+                Some(first) => self.proposed.extend((first..).zip(purposes)),
+                None => purposes.into_iter().for_each(|purpose| self.drop_proposal(purpose)),
+            }
+        }
+        if let Some(waiting) = self.unconfirmed.remove(&NEXT) {
+            let round = io.number();
+            self.unconfirmed.insert(round, waiting);
+            match io.planted(Bug::NoLeadershipCheck) {
+                false => replica.confirm_leadership(round),
+                true => self.confirmed(round, io),
+            }
+        }
+        self.acknowledge(io);
+    }
+
+    /// Whoever wanted it will ask again.
+    fn drop_proposal(&mut self, purpose: Purpose) {
+        match purpose {
+            Purpose::Request(requester) => self.requests.forget(requester),
+            Purpose::Chore(chore) => _ = self.chores.remove(&chore),
+        }
+    }
+
+    /// A quorum took this replica for its leader after all requests up to `round` had arrived.
+    pub fn confirmed(&mut self, round: u64, io: &mut Io) {
+        let later = self.unconfirmed.split_off(&(round + 1));
+        let (group, term) = (self.group, self.term);
+        for confirmable in std::mem::replace(&mut self.unconfirmed, later).into_values().flatten() {
+            match confirmable {
+                // `asked` means something only to the boot that asked.
+                Confirmable::Grant { holder, boot, asked }
+                    if io.peers.boot(holder) == Some(boot) =>
+                {
+                    self.grantor.grant(holder, self.route_index, io.now);
+                    io.send(holder, Message::Grant { group, asked, index: self.route_index });
+                }
+                Confirmable::Grant { .. } => {}
+                Confirmable::Query(requester, query) => {
+                    io.read(
+                        Read::Query { group, query },
+                        Reader::Leader { group, term, requester },
+                    );
+                }
+            }
+        }
+    }
+
+    pub fn applied(&mut self, position: LogPosition, applied: Applied, io: &mut Io) {
+        assert_eq!(position.term, self.term, "an established leader applies only its own entries");
+        self.clock.applied = applied.clock;
+        if applied.route.is_some() {
+            self.route_index = position.index;
+        }
+        match self.proposed.remove(&position.index).expect("this leader proposed it") {
+            Purpose::Request(requester) => self.found(requester, applied.found, io),
+            Purpose::Chore(chore) => {
+                self.chores.remove(&chore);
+                if let Chore::Vouch(replica, boot) = chore
+                    && io.peers.boot(replica) == Some(boot)
+                {
+                    io.send(replica, Message::Group(self.group, GroupMessage::Vouch(position)));
+                }
+            }
+        }
+    }
+
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+}

@@ -1,0 +1,223 @@
+//! How a leader takes asks from other nodes, and when it may answer them.
+
+use std::collections::BTreeMap;
+
+use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
+
+use super::{Confirmable, Leader, Purpose};
+use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
+use crate::io::Io;
+use crate::map::NodeId;
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::state::{CallRecord, Command, Finish, Found, Query, Token};
+use crate::timed::Timed;
+use crate::wire::{Ask, AskId, Guard, Message, Op};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Requester {
+    node: NodeId,
+    boot: Boot,
+    ask: AskId,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    /// A repeat of one of these is ignored.
+    open: BTreeMap<Requester, Subject>,
+    /// Answers that reveal a route change, by that change's index, until it may be acknowledged.
+    unacknowledged: BTreeMap<(u64, Requester), Found>,
+    /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
+    /// long as one can come.
+    rejected: Timed<Requester, Problem>,
+}
+
+enum Subject {
+    Change,
+    /// `claim` is the token that the requester wants the key claimed for.
+    Call {
+        service: ServiceId,
+        key: CallKey,
+        claim: Option<Token>,
+    },
+    Other,
+}
+
+impl Requests {
+    pub fn len(&self) -> usize {
+        self.open.len() + self.rejected.len()
+    }
+
+    pub fn forget(&mut self, requester: Requester) {
+        self.open.remove(&requester);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        while self.rejected.pop_due(now).is_some() {}
+    }
+}
+
+impl Subject {
+    fn of(op: &Op) -> Subject {
+        let call = |service: &ServiceId, key: &CallKey, claim| Subject::Call {
+            service: service.clone(),
+            key: key.clone(),
+            claim,
+        };
+        match op {
+            Op::Command(Command::Change(_), _) => Subject::Change,
+            Op::Command(Command::Begin(it), _) => call(&it.service, &it.key, Some(it.token)),
+            Op::Command(Command::Finish(it), _) => call(&it.service, &it.key, None),
+            Op::Query(Query::Call { service, key }) => call(service, key, None),
+            _ => Subject::Other,
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn take(&mut self, node: NodeId, boot: Boot, ask: Ask, io: &mut Io) {
+        let requester = Requester { node, boot, ask: ask.id };
+        let repeat = self.requests.open.contains_key(&requester);
+        if repeat || ask.term != self.term || io.now >= ask.expires {
+            return;
+        }
+        if let Some(problem) = self.requests.rejected.get(requester) {
+            return self.send_answer(requester, Found::Rejected(problem.clone()), io);
+        }
+        if !self.has_room(&ask.op, io) {
+            // An earlier attempt of any other command may have taken effect, so it cannot be refused.
+            if matches!(ask.op, Op::Query(_) | Op::Command(Command::Begin(_), _)) {
+                let detail = format_args!("the leader of {} has too much to do", self.group);
+                self.send_answer(requester, Found::Rejected(Code::Overloaded.because(detail)), io);
+            }
+            return;
+        }
+        self.requests.open.insert(requester, Subject::of(&ask.op));
+        match ask.op {
+            Op::Query(query) => self.confirm_first(Confirmable::Query(requester, query)),
+            Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {
+                Ok(()) => self.propose(&command, Purpose::Request(requester), io),
+                Err(problem) => self.answer(requester, Found::Rejected(problem), io),
+            },
+        }
+    }
+
+    fn has_room(&self, op: &Op, io: &Io) -> bool {
+        let bound = io.config.bounds.leader_requests;
+        match op {
+            // Work that is already done is never turned away. The holders' bounds bound it.
+            Op::Command(Command::Finish(_), _) => true,
+            Op::Command(Command::Change(_), _) => self.requests.len() < bound,
+            _ => self.requests.open.len() < bound,
+        }
+    }
+
+    fn check(&mut self, command: &mut Command, guard: Guard, io: &mut Io) -> Result<(), Problem> {
+        match (command, guard) {
+            // A query can see the claim on disk before the leader hears that it was applied.
+            (Command::Begin(begin), _) => self.claims.open(begin.token, io.now),
+            (Command::Finish(finish), Guard::Fence(valid_until)) => {
+                let valid = io.now < valid_until && self.claims.is_alive(finish.token, io.now);
+                if !valid && !io.planted(Bug::NoReceiverFence) {
+                    io.note(Note::FinishFenced, self.group);
+                    let detail = "the result reached the ledger after its lease had ended";
+                    finish.recorded = Code::LeaseLost.because(detail).into();
+                }
+            }
+            (_, Guard::Synced(synced)) => {
+                let current =
+                    synced.iter().filter(|(node, boot)| io.peers.boot(*node) == Some(*boot));
+                let quorum = io.config.map.quorum(self.group);
+                if current.count() < quorum && !io.planted(Bug::CodeWithoutQuorum) {
+                    return Err(
+                        Code::ShardUnavailable.because("a replica restarted during the upload")
+                    );
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Takes the result of a request's command or query.
+    pub(crate) fn found(&mut self, requester: Requester, found: Found, io: &mut Io) {
+        match (&self.requests.open[&requester], &found) {
+            (Subject::Change, Found::Rejected(problem)) => {
+                let until = io.now + stretch(CONTROL_TIMEOUT);
+                self.requests.rejected.insert(requester, until, problem.clone());
+            }
+            (Subject::Change, Found::Changed { replayed: true, .. }) => {
+                io.note(Note::ChangeReplayed, self.group);
+            }
+            (Subject::Call { .. }, Found::Rejected(_)) => io.note(Note::LedgerFull, self.group),
+            (Subject::Call { .. }, Found::Call(record)) => {
+                if let Some(expire) = self.time_claim(requester, record, io.now) {
+                    io.note(Note::ClaimExpired, self.group);
+                    return self.propose(&expire, Purpose::Request(requester), io);
+                }
+            }
+            _ => {}
+        }
+        match found.route_index() {
+            Some(index) => _ = self.requests.unacknowledged.insert((index, requester), found),
+            None => self.answer(requester, found, io),
+        }
+    }
+
+    /// Returns the command that closes the record's claim, if its holder has fallen silent.
+    fn time_claim(
+        &mut self,
+        requester: Requester,
+        record: &CallRecord,
+        now: Instant,
+    ) -> Option<Command> {
+        let Subject::Call { service, key, claim } = &self.requests.open[&requester] else {
+            unreachable!("only a request about a call finds one");
+        };
+        let token = record.token;
+        if let Some(claim) = *claim {
+            self.claims.close(claim);
+        }
+        if record.recorded.is_some() {
+            self.claims.close(token);
+        } else if *claim == Some(token) {
+            self.claims.open(token, now);
+        } else if !self.claims.is_alive(token, now) {
+            let recorded = Code::LeaseLost.because("the call's holder fell silent").into();
+            let (service, key) = (service.clone(), key.clone());
+            return Some(Command::Finish(Finish { service, key, token, recorded }));
+        }
+        None
+    }
+
+    /// Answers each request whose route change no node can miss any more.
+    pub(super) fn acknowledge(&mut self, io: &mut Io) {
+        if self.requests.unacknowledged.is_empty() {
+            return;
+        }
+        // A query can also see a change before `route_index` does, while grants still lack it.
+        let waited = self.grantor.settled(io.now).min(self.route_index);
+        let settled = if io.planted(Bug::NoHolderWait) { u64::MAX } else { waited };
+        while let Some(first) = self.requests.unacknowledged.first_entry()
+            && first.key().0 <= settled
+        {
+            let ((index, requester), found) = first.remove_entry();
+            if matches!(found, Found::Changed { .. }) && !self.grantor.all_confirmed(index) {
+                io.note(Note::HolderOutlived, self.group);
+            }
+            self.answer(requester, found, io);
+        }
+    }
+
+    fn answer(&mut self, requester: Requester, found: Found, io: &mut Io) {
+        self.requests.forget(requester);
+        self.send_answer(requester, found, io);
+    }
+
+    fn send_answer(&self, requester: Requester, found: Found, io: &mut Io) {
+        let Requester { node, boot, ask } = requester;
+        if io.peers.boot(node) == Some(boot) {
+            io.send(node, Message::Answer { ask, term: self.term, found });
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The holder's side of route leases, for every shard that this node replicates.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use crate::config::LEASE;
+use crate::io::{Io, Signal};
+use crate::map::{GroupId, NodeId};
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::wire::LeaderMessage;
+
+/// Leaves most of a lease for an election and the first commit after it.
+const RENEW_AFTER: Duration = Duration::from_millis(150);
+/// Beyond it, the oldest grant that waits for its index is dropped.
+const WAITING_GRANTS_MAX: usize = 32;
+
+/// One stretch of a route lease without a gap. A call's activation lease ends with it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LeaseRun {
+    pub group: GroupId,
+    number: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct RouteLeases {
+    leases: BTreeMap<GroupId, RouteLease>,
+}
+
+#[derive(Default)]
+struct RouteLease {
+    runs: u64,
+    /// None between two runs.
+    ends: Option<Instant>,
+    /// The end of the newest grant, whether it is in use or still waits.
+    granted_until: Instant,
+    applied: u64,
+    /// The index and the end of each grant whose index is not applied yet.
+    waiting: VecDeque<(u64, Instant)>,
+}
+
+impl RouteLeases {
+    pub fn add(&mut self, group: GroupId, applied: u64) {
+        self.leases.insert(group, RouteLease { applied, ..RouteLease::default() });
+    }
+
+    pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {
+        let lease = self.leases.get(&group)?;
+        (now < lease.ends?).then_some(LeaseRun { group, number: lease.runs })
+    }
+
+    /// When `run` ends unless it is renewed, or none if it is over.
+    pub fn ends(&self, run: LeaseRun, now: Instant) -> Option<Instant> {
+        self.current(run.group, now).filter(|current| *current == run)?;
+        self.leases[&run.group].ends
+    }
+
+    /// `leader` is none while the replica knows of none, or may not answer yet.
+    pub fn tick(&mut self, group: GroupId, leader: Option<NodeId>, io: &mut Io) {
+        let Some(lease) = self.leases.get_mut(&group) else { return };
+        lease.advance(group, io);
+        if let Some(leader) = leader
+            && lease.granted_until - io.now <= LEASE - RENEW_AFTER
+        {
+            let renew = LeaderMessage::RenewLease { asked: io.now, applied: lease.applied };
+            io.send_to_leader(leader, group, renew);
+        }
+    }
+
+    pub fn granted(&mut self, group: GroupId, asked: Instant, index: u64, io: &mut Io) {
+        let Some(lease) = self.leases.get_mut(&group) else { return };
+        let ends = if io.planted(Bug::LeaseFromReceipt) { io.now } else { asked } + LEASE;
+        lease.granted_until = ends.max(lease.granted_until);
+        if lease.waiting.len() == WAITING_GRANTS_MAX {
+            lease.waiting.pop_front();
+        }
+        lease.waiting.push_back((if io.planted(Bug::GrantBeforeIndex) { 0 } else { index }, ends));
+        lease.advance(group, io);
+    }
+
+    /// Call this only once no cache holds a route that an entry up to `index` replaced.
+    pub fn applied(&mut self, group: GroupId, index: u64, io: &mut Io) {
+        if let Some(lease) = self.leases.get_mut(&group) {
+            lease.applied = index;
+            lease.advance(group, io);
+        }
+    }
+}
+
+impl RouteLease {
+    fn advance(&mut self, group: GroupId, io: &mut Io) {
+        if self.ends.take_if(|ends| io.now >= *ends).is_some() {
+            self.runs += 1;
+            io.note(Note::LeaseLapsed, group);
+            io.signal(Signal::LeaseLapsed(group));
+        }
+        self.waiting.retain(|&(index, ends)| {
+            if index <= self.applied && io.now < ends {
+                self.ends = self.ends.max(Some(ends));
+            }
+            index > self.applied && io.now < ends
+        });
+    }
+}

@@ -1,0 +1,340 @@
+//! A node: every protocol in one place, and the routing between them. It decides nothing itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torpor_model::Instant;
+use torpor_model::api::{NodeStatus, ReplicaStatus};
+
+use crate::asks::Asker;
+use crate::call::{CallId, Cells, Entry, Keyed, Resolver};
+use crate::config::{Config, TICK};
+use crate::consensus::Replica;
+use crate::control::{Control, ControlReply, ControlRequest};
+use crate::disk::{ReadId, ReadResult, Recovered, RecoveredGroup, Write, Written};
+use crate::event::{Effect, Event};
+use crate::group::Group;
+use crate::io::{Io, Reader, Signal};
+use crate::lease::RouteLeases;
+use crate::map::{GroupId, NodeId};
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::repair::Repair;
+use crate::wire::{Advert, Envelope, Message};
+
+/// A disk that takes this long over one write is treated as stuck.
+const WRITE_TICKS_MAX: u32 = 50;
+
+pub struct Node {
+    io: Io,
+    next_tick: Instant,
+    /// For how many ticks the write in flight has run, if there is one.
+    write_ticks: Option<u32>,
+    groups: BTreeMap<GroupId, Group>,
+    leases: RouteLeases,
+    entry: Entry,
+    resolver: Resolver,
+    keyed: Keyed,
+    cells: Cells,
+    control: Control,
+    repair: Repair,
+}
+
+impl Node {
+    pub fn new(config: Config, mut recovered: Recovered, now: Instant) -> Node {
+        let io = Io::new(config, now);
+        let (mut groups, mut leases) = (BTreeMap::new(), RouteLeases::default());
+        for id in io.config.map.groups_of(io.config.node) {
+            let lost = || RecoveredGroup { lost: true, ..RecoveredGroup::default() };
+            let replica = Replica::new(id, recovered.groups.remove(&id).unwrap_or_else(lost), &io);
+            if id != GroupId::ROOT {
+                leases.add(id, replica.applied());
+            }
+            groups.insert(id, Group::new(id, replica));
+        }
+        Node {
+            next_tick: now,
+            write_ticks: None,
+            groups,
+            leases,
+            entry: Entry::default(),
+            resolver: Resolver::default(),
+            keyed: Keyed::default(),
+            cells: Cells::new(&io.config.bounds),
+            control: Control::default(),
+            repair: Repair::new(recovered.wanted_count),
+            io,
+        }
+    }
+
+    /// Takes one event. Read the clock after the event was received, never before.
+    pub fn handle(&mut self, now: Instant, event: Event) {
+        if !self.io.planted(Bug::CachedNow) {
+            self.set_time(now);
+        }
+        let (io, leases) = (&mut self.io, &self.leases);
+        match event {
+            Event::Call { id, call, arrived } => self.entry.call(id, call, arrived, leases, io),
+            Event::HungUp { id } => self.entry.hung_up(id, io),
+            Event::Control { id, request: ControlRequest::Node } => {
+                let reply = Ok(ControlReply::Node(self.status(now)));
+                self.io.effects.push(Effect::ControlReply { id, reply });
+            }
+            Event::Control { id, request } => self.control.request(id, request, io),
+            Event::Envelope { from, envelope } => self.open(from, envelope),
+            Event::LinkBroke { peer } => {
+                io.peers.link_broke(peer, io.now);
+                self.part_with(peer);
+            }
+            Event::Written(written) => self.written(written),
+            Event::Read { id, result } => self.read(id, result),
+            Event::CodePushed { upload, to, synced } => self.control.pushed(upload, to, synced, io),
+            Event::CodeFetched { component, synced } => self.repair.fetched(component, synced, io),
+            Event::HostUp(host) => self.cells.host_up(host),
+            Event::HostBeat(host) => self.cells.host_beat(host),
+            Event::HostDown(host) => self.cells.host_down(host, io),
+            Event::Finished(_, finished) => self.cells.finished(finished, leases, io),
+        }
+        self.settle();
+    }
+
+    /// Runs what is due, sends what the last events gathered, and hands over all effects.
+    /// Call it after each batch of events, and at [`Node::next_wakeup`].
+    pub fn poll(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        self.set_time(now);
+        if now >= self.next_tick {
+            // Ticks that were missed are not made up for: a frozen node has observed nothing.
+            self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
+            self.tick();
+        }
+        loop {
+            let (io, leases) = (&mut self.io, &self.leases);
+            self.cells.poll(leases, io);
+            self.keyed.poll(io);
+            self.resolver.poll(io);
+            self.entry.poll(leases, io);
+            self.control.poll(io);
+            let has_code = self.repair.wanted_count == 0;
+            self.groups.values_mut().for_each(|group| group.poll(has_code, io));
+            if self.io.peers.advertise(self.advert()) {
+                self.io.resend_asks();
+            }
+            if self.io.signals.is_empty() {
+                break;
+            }
+            self.settle();
+        }
+        self.start_write();
+        effects.append(&mut self.io.effects);
+        self.io.peers.flush(now, effects);
+    }
+
+    pub fn next_wakeup(&self) -> Instant {
+        let calls = [self.entry.next_due(), self.resolver.next_due(), self.keyed.next_due()];
+        let others = [self.cells.next_due(), self.control.next_due()];
+        calls.into_iter().chain(others).fold(self.next_tick, Instant::min)
+    }
+
+    fn set_time(&mut self, now: Instant) {
+        assert!(now >= self.io.now, "a node's clock never runs backwards");
+        self.io.now = now;
+    }
+
+    fn tick(&mut self) {
+        self.write_ticks = self.write_ticks.map(|ticks| ticks.saturating_add(1));
+        let stalled = self.write_ticks >= Some(WRITE_TICKS_MAX);
+        let io = &mut self.io;
+        self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));
+        self.cells.tick(io);
+        self.keyed.tick(io);
+        self.control.tick(io);
+        self.repair.tick(io);
+        io.resend_asks();
+        io.peers.beat();
+        for peer in io.peers.take_departed(io.now) {
+            self.part_with(peer);
+        }
+    }
+
+    /// Hands each signal to its protocol, until none is left.
+    fn settle(&mut self) {
+        while let Some(signal) = self.io.signals.pop_front() {
+            let (io, leases) = (&mut self.io, &self.leases);
+            match signal {
+                Signal::Loopback(message) => self.receive(self.io.config.node, message),
+                Signal::Claim(job) => self.keyed.claim(job, &self.cells, io),
+                Signal::Recall(held, problem) => self.keyed.recall(held, problem, io),
+                Signal::Admit(job) => self.cells.admit(job, leases, io),
+                Signal::Record(id, conclusion) => self.keyed.record(id, conclusion, io),
+                Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
+                Signal::CodeUnusable(component, group) => self.repair.hurry(component, group, io),
+                Signal::CodeRepaired { component, whole } => {
+                    self.cells.code_repaired(component, whole, leases, io);
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, from: NodeId, envelope: Envelope) {
+        let received = self.io.peers.receive(from, envelope, self.io.now);
+        if received.restarted {
+            self.io.note(Note::PeerRestarted, None);
+            self.groups.values_mut().for_each(|group| group.replica.forget(from));
+            self.part_with(from);
+        }
+        if received.leaders_changed {
+            self.io.resend_asks();
+        }
+        for message in received.messages {
+            self.receive(from, message);
+            self.settle();
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message) {
+        let io = &mut self.io;
+        let boot = io.peers.boot(from).expect("it was just heard");
+        let call_id = |request| CallId { entry: from, boot, request };
+        match message {
+            Message::Advert(_) => unreachable!("the peer table keeps these"),
+            Message::Group(id, message) => {
+                let member = io.config.map.replicas(id).contains(&from);
+                if let Some(group) =
+                    self.groups.get_mut(&id).filter(|_| member || message.is_lead())
+                {
+                    group.receive(from, message, io);
+                }
+            }
+            Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
+            Message::Answer { ask, term, found } => match io.asks.answer(ask, term) {
+                Some(Asker::Control(id)) => self.control.answered(id, ask, found, io),
+                Some(Asker::Keyed(id)) => self.keyed.answered(id, found, io),
+                None => {}
+            },
+            Message::Dispatch { id, call, waited, accept_by } => {
+                self.resolver.dispatch(call_id(id), call, waited, accept_by, &self.leases, io);
+            }
+            Message::Result { id, reply, valid_until } => {
+                self.entry.result(from, id, reply, valid_until, io);
+            }
+            Message::Abandon { id } => self.abandon(call_id(id)),
+            Message::Disown { id } => self.entry.lose(id, io),
+        }
+    }
+
+    fn abandon(&mut self, id: CallId) {
+        self.resolver.abandon(id);
+        self.keyed.abandon(id, &mut self.io);
+        self.cells.abandon(id, &mut self.io);
+    }
+
+    /// Ends the calls between this node and a peer, whose messages may never arrive.
+    fn part_with(&mut self, peer: NodeId) {
+        self.entry.holder_lost(peer, &mut self.io);
+        let stages = [
+            self.resolver.calls_from(peer),
+            self.keyed.calls_from(peer),
+            self.cells.calls_from(peer),
+        ];
+        for id in stages.into_iter().flatten().collect::<BTreeSet<_>>() {
+            self.abandon(id);
+            id.disown(&mut self.io);
+        }
+    }
+
+    fn start_write(&mut self) {
+        if self.write_ticks.is_some() {
+            return;
+        }
+        let io = &mut self.io;
+        let start =
+            |(id, group): (&GroupId, &mut Group)| Some((*id, group.replica.start_write(io)?));
+        let groups = self.groups.iter_mut().filter_map(start).collect();
+        let write = Write { groups, obtained: std::mem::take(&mut self.repair.obtained) };
+        if write != Write::default() {
+            self.write_ticks = Some(0);
+            io.effects.push(Effect::Write(write));
+        }
+    }
+
+    fn written(&mut self, mut written: Written) {
+        self.write_ticks.take().expect("a write was in flight");
+        self.repair.wanted_count = written.wanted_count;
+        for group in self.groups.values_mut() {
+            group.written(&mut written.applied, &mut self.resolver, &mut self.leases, &mut self.io);
+        }
+    }
+
+    fn read(&mut self, id: ReadId, result: ReadResult) {
+        let io = &mut self.io;
+        match (io.reads.remove(&id).expect("each read is answered once"), result) {
+            (Reader::Route(service), ReadResult::Query(found)) => {
+                self.resolver.read(id, &service, found, &self.leases, io);
+            }
+            (Reader::Leader { group, term, requester }, ReadResult::Query(found)) => {
+                let leader = self.groups.get_mut(&group).and_then(|group| group.leader.as_mut());
+                if let Some(leader) = leader.filter(|leader| leader.term == term) {
+                    leader.found(requester, found, io);
+                }
+            }
+            (Reader::Snapshot { group, reader, after }, ReadResult::Snapshot(chunk)) => {
+                if let (Some(group), Some(chunk)) = (self.groups.get_mut(&group), chunk) {
+                    group.replica.send_chunk(reader, after, chunk, io);
+                }
+            }
+            (Reader::Repair, ReadResult::Wanted(wanted)) => self.repair.page(wanted, io),
+            (_, result) => unreachable!("{result:?} is not what was read"),
+        }
+    }
+
+    fn is_ready(&self, now: Instant) -> bool {
+        let serves = |id| id == GroupId::ROOT || self.leases.current(id, now).is_some();
+        self.cells.all_hosts_up()
+            && self.groups.iter().all(|(id, group)| group.replica.votes() && serves(*id))
+    }
+
+    fn advert(&self) -> Advert {
+        let now = self.io.now;
+        let leads = |(id, group): (&GroupId, &Group)| Some((*id, group.leader.as_ref()?.term));
+        let serves = |id: &GroupId| self.cells.can_run() && self.leases.current(*id, now).is_some();
+        Advert {
+            leads: self.groups.iter().filter_map(leads).collect(),
+            serves: self.groups.keys().copied().filter(serves).collect(),
+            ready: self.is_ready(now),
+        }
+    }
+
+    pub fn status(&self, now: Instant) -> NodeStatus {
+        let replica = |(id, group): (&GroupId, &Group)| ReplicaStatus {
+            group: id.0,
+            leads: group.leader.is_some(),
+            votes: group.replica.votes(),
+            holds_route_lease: self.leases.current(*id, now).is_some(),
+            term: group.replica.term(),
+            applied: group.replica.applied(),
+        };
+        let config = &self.io.config;
+        NodeStatus {
+            name: config.map.member(config.node).expect("a node is a member").name.clone(),
+            ready: self.is_ready(now),
+            cells: self.cells.counts(),
+            queued_calls: self.cells.queued() as u64,
+            wanted_components: self.repair.wanted_count,
+            replicas: self.groups.iter().map(replica).collect(),
+        }
+    }
+
+    /// The size of each table of work in progress. All return to zero on a quiet node.
+    pub fn gauges(&self) -> [(&'static str, usize); 8] {
+        let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
+        [
+            ("entry_calls", self.entry.len()),
+            ("resolving_calls", self.resolver.len()),
+            ("keyed_calls", self.keyed.len()),
+            ("admitted_calls", self.cells.len()),
+            ("control_requests", self.control.len()),
+            ("asks", self.io.asks.len()),
+            ("reads", self.io.reads.len()),
+            ("leader_requests", leaders.map(|leader| leader.requests()).sum()),
+        ]
+    }
+}

@@ -1,0 +1,292 @@
+//! What a node knows of each peer: its boot, its clock, whether it answers, and what it offers.
+//!
+//! Messages pass only between two boots that know each other. A new boot is adopted only once it
+//! echoes a stamp from after the last adoption, which a dead boot cannot do. So a peer's boot only
+//! moves forward, however late old envelopes arrive, and nothing meant for one boot reaches the next.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use crate::config::{Boot, Config, LEASE, shrink};
+use crate::event::Effect;
+use crate::map::{GroupId, NodeId};
+use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Message, Stamp};
+
+/// A peer that is silent for this long gets no new calls.
+const SILENCE_MAX: Duration = Duration::from_millis(250);
+
+pub(crate) struct Peers {
+    node: NodeId,
+    boot: Boot,
+    advert: Advert,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Whether any peer has something to be sent.
+    unsent: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The newest stamp from this node, whatever its boot.
+    to_echo: Option<Stamp>,
+    session: Option<Session>,
+    sequence: u64,
+    advertise: bool,
+    outbox: [Vec<Message>; Lane::ALL.len()],
+}
+
+/// What holds for one boot of a peer. Instants are on our clock, unless named otherwise.
+struct Session {
+    boot: Boot,
+    adopted_at: Instant,
+    heard_at: Instant,
+    /// The newest of our stamps that the peer is known to have had.
+    echoed: Instant,
+    broke_at: Option<Instant>,
+    departed: bool,
+    /// The peer's clock had reached `their_clock` by `their_clock_at`.
+    their_clock: Instant,
+    their_clock_at: Instant,
+    advert: Advert,
+    advert_sequence: u64,
+    calls_sequence: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Received {
+    /// A new boot was adopted in place of an earlier one.
+    pub restarted: bool,
+    pub leaders_changed: bool,
+    pub messages: Vec<Message>,
+}
+
+impl Session {
+    fn is_present(&self, now: Instant) -> bool {
+        now - self.heard_at < LEASE && now - self.echoed < 2 * LEASE
+    }
+
+    fn earliest(&self, at: Instant) -> Instant {
+        self.their_clock + shrink(at - self.their_clock_at)
+    }
+
+    fn hear(&mut self, sent: Instant, echoed: Option<Instant>, now: Instant) {
+        (self.heard_at, self.departed) = (now, false);
+        self.echoed = self.echoed.max(echoed.unwrap_or_default());
+        if sent > self.earliest(now) {
+            (self.their_clock, self.their_clock_at) = (sent, now);
+        }
+    }
+
+    fn receive(&mut self, envelope: Envelope, received: &mut Received) {
+        let Envelope { sequence, messages, .. } = envelope;
+        // A duplicate of a dispatch would run a call twice.
+        if messages.first().is_some_and(|message| message.lane() == Lane::Calls) {
+            if sequence <= self.calls_sequence {
+                return;
+            }
+            self.calls_sequence = sequence;
+        }
+        for message in messages {
+            match message {
+                Message::Advert(advert) if sequence > self.advert_sequence => {
+                    received.leaders_changed = advert.leads != self.advert.leads;
+                    (self.advert, self.advert_sequence) = (advert, sequence);
+                }
+                Message::Advert(_) => {}
+                other => received.messages.push(other),
+            }
+        }
+    }
+}
+
+impl Peers {
+    pub fn new(config: &Config) -> Peers {
+        let others = config.map.members.iter().filter(|member| member.id != config.node);
+        Peers {
+            node: config.node,
+            boot: config.boot,
+            advert: Advert::default(),
+            peers: others.map(|member| (member.id, Peer::default())).collect(),
+            unsent: false,
+        }
+    }
+
+    pub fn receive(&mut self, from: NodeId, envelope: Envelope, now: Instant) -> Received {
+        let mut received = Received::default();
+        let Some(peer) = self.peers.get_mut(&from) else { return received };
+        let Envelope { sent, echo, to, .. } = envelope;
+        if peer.to_echo.is_none_or(|last| last.boot != sent.boot || last.at < sent.at) {
+            peer.to_echo = Some(sent);
+        }
+        let echoed = echo.filter(|echo| echo.boot == self.boot).map(|echo| echo.at);
+        let known = peer.session.as_ref().is_some_and(|session| session.boot == sent.boot);
+        if !known || to != Some(self.boot) {
+            (peer.advertise, self.unsent) = (true, true);
+        }
+        if !known {
+            let adopted_at = peer.session.as_ref().map(|session| session.adopted_at);
+            if echoed <= adopted_at {
+                return received;
+            }
+            received.restarted = adopted_at.is_some();
+            peer.adopt(sent, now);
+        }
+        let session = peer.session.as_mut().expect("known or adopted");
+        session.hear(sent.at, echoed, now);
+        if to == Some(self.boot) {
+            session.receive(envelope, &mut received);
+        }
+        received
+    }
+
+    pub fn link_broke(&mut self, node: NodeId, now: Instant) {
+        if let Some(session) = self.peers.get_mut(&node).and_then(|peer| peer.session.as_mut()) {
+            session.broke_at = Some(now);
+        }
+    }
+
+    /// Queues a message for the peer's present boot, or drops it if none is known.
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.session.is_some()) {
+            peer.outbox[message.lane() as usize].push(message);
+            self.unsent = true;
+        }
+    }
+
+    /// Sets what this node offers. Returns whether the groups that it leads changed.
+    pub fn advertise(&mut self, advert: Advert) -> bool {
+        let leaders_changed = advert.leads != self.advert.leads;
+        if advert != self.advert {
+            self.advert = advert;
+            self.beat();
+        }
+        leaders_changed
+    }
+
+    pub fn beat(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.advertise = true);
+        self.unsent = true;
+    }
+
+    /// Sends all that is queued, in as few envelopes as each lane allows.
+    pub fn flush(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        if !std::mem::take(&mut self.unsent) {
+            return;
+        }
+        let sent = Stamp { boot: self.boot, at: now };
+        for (&to, peer) in &mut self.peers {
+            if std::mem::take(&mut peer.advertise) {
+                peer.outbox[Lane::Control as usize].insert(0, Message::Advert(self.advert.clone()));
+            }
+            for lane in Lane::ALL {
+                let mut queued = std::mem::take(&mut peer.outbox[lane as usize]).into_iter();
+                while queued.len() > 0 {
+                    effects.push(Effect::Send { to, lane, envelope: peer.seal(sent, &mut queued) });
+                }
+            }
+        }
+    }
+
+    fn session(&self, node: NodeId) -> Option<&Session> {
+        self.peers.get(&node)?.session.as_ref()
+    }
+
+    pub fn boot(&self, node: NodeId) -> Option<Boot> {
+        if node == self.node { Some(self.boot) } else { Some(self.session(node)?.boot) }
+    }
+
+    /// Whether envelopes have just passed both ways, so that the node may be given new work.
+    pub fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
+        node == self.node
+            || self.session(node).is_some_and(|session| {
+                now - session.heard_at < SILENCE_MAX
+                    && now - session.echoed < 2 * SILENCE_MAX
+                    && Some(session.echoed) > session.broke_at
+            })
+    }
+
+    /// Whether work already given to the node is still waited for.
+    pub fn is_present(&self, node: NodeId, now: Instant) -> bool {
+        node == self.node || self.session(node).is_some_and(|session| session.is_present(now))
+    }
+
+    /// The peers that stopped being present since they were last heard.
+    pub fn take_departed(&mut self, now: Instant) -> Vec<NodeId> {
+        let departed = |(node, peer): (&NodeId, &mut Peer)| {
+            let session = peer.session.as_mut().filter(|session| !session.is_present(now))?;
+            (!std::mem::replace(&mut session.departed, true)).then_some(*node)
+        };
+        self.peers.iter_mut().filter_map(departed).collect()
+    }
+
+    /// Until when the node surely still counts this one as present.
+    pub fn patience(&self, node: NodeId) -> Instant {
+        if node == self.node {
+            return Instant::NEVER;
+        }
+        self.session(node).map_or(Instant(0), |session| session.echoed + shrink(LEASE))
+    }
+
+    /// Puts a limit on the node's clock: while that reads less, ours reads less than `limit`.
+    pub fn translate(&self, node: NodeId, limit: Instant, now: Instant) -> Instant {
+        if node == self.node || limit == Instant::NEVER {
+            return limit;
+        }
+        let session = self.session(node).filter(|_| now < limit);
+        session.map_or(Instant(0), |session| session.earliest(limit))
+    }
+
+    pub fn advert(&self, node: NodeId, now: Instant) -> Option<&Advert> {
+        if node == self.node {
+            return Some(&self.advert);
+        }
+        self.session(node).filter(|_| self.is_present(node, now)).map(|session| &session.advert)
+    }
+
+    /// Of `replicas`, the one that claims to lead `group` in the highest term, and that term.
+    pub fn leader(
+        &self,
+        group: GroupId,
+        replicas: &[NodeId],
+        now: Instant,
+    ) -> Option<(NodeId, u64)> {
+        let claim = |&node: &NodeId| {
+            let (_, term) = self.advert(node, now)?.leads.iter().find(|(led, _)| *led == group)?;
+            Some((node, *term))
+        };
+        replicas.iter().filter_map(claim).max_by_key(|(_, term)| *term)
+    }
+}
+
+impl Peer {
+    fn adopt(&mut self, sent: Stamp, now: Instant) {
+        self.outbox = Default::default();
+        self.session = Some(Session {
+            boot: sent.boot,
+            adopted_at: now,
+            heard_at: now,
+            echoed: Instant(0),
+            broke_at: None,
+            departed: false,
+            their_clock: sent.at,
+            their_clock_at: now,
+            advert: Advert::default(),
+            advert_sequence: 0,
+            calls_sequence: 0,
+        });
+    }
+
+    fn seal(&mut self, sent: Stamp, queued: &mut impl Iterator<Item = Message>) -> Envelope {
+        let (mut messages, mut bytes) = (Vec::new(), 0);
+        while bytes < ENVELOPE_BYTES_FULL
+            && let Some(message) = queued.next()
+        {
+            bytes += wire::size_of(&message);
+            messages.push(message);
+        }
+        self.sequence += 1;
+        let to = self.session.as_ref().map(|session| session.boot);
+        Envelope { sent, echo: self.to_echo, to, sequence: self.sequence, messages }
+    }
+}
