@@ -1,0 +1,54 @@
+# Placement: which nodes hold a service, and which one runs a call
+
+## The problem
+
+Two million services do not fit on every node, and a wake must not wait for a fetch. So each service's
+route and native code must already lie on the disk of whichever node runs it, and a node that gets a
+call must find such a node without asking anybody. Between real machines a round trip costs about
+2 ms and a wake about 0.4 ms, so the number of hops decides the latency.
+
+## Who holds a service
+
+A service hashes to a shard, and a shard is a Raft group of five nodes (or of all nodes, up to nine).
+What remained to choose was how the sets of five overlap. We computed the chance that destroying k
+machines at random destroys three replicas of *some* shard, with one shard per machine. For k = 3 the
+figure is exact; the others are from 20,000 draws each.
+
+| Sets of five | 30 machines, k = 3 | k = 6 | 400 machines, k = 3 | k = 8 | k = 20 | k = 40 |
+|---|---|---|---|---|---|---|
+| Disjoint | 1.5% | 24% | 0.008% | 0.4% | 7.9% | 50% |
+| Neighbours on a ring | 4.4% | 54% | 0.023% | 1.1% | 21% | 85% |
+| Drawn at random | 7.2% | 72% | 0.038% | 2.1% | 33% | 96% |
+
+Disjoint sets win by three to five times wherever the risk is small. The price is that a loss, when it
+comes, takes five shards and not one, and that a rebuilt node copies from four peers only. We took
+disjoint sets. Members are first interleaved by zone, so that no zone of three holds a quorum.
+
+Each set holds five shards, not one, with the replica order rotated. That order is the order of
+election timeouts, so each node leads one shard, and ledger traffic spreads over all of them.
+
+Our first sketch let the remainder (12 nodes, say) wrap around to the first nodes. That gave three
+nodes seven shards and two nodes two. The last set now takes in the remainder and forms a small ring,
+and every node holds exactly five. A test checks this for 1 to 43 nodes.
+
+## Who runs a call
+
+| Option | Hops | Copies of warm code |
+|---|---|---|
+| Always the service's home replica | 1 for four calls in five, even in a cluster of five | 1 |
+| The entry, if it is a replica; otherwise the home | 0 up to nine nodes; 1 for most calls beyond | Up to the number of replicas |
+
+We took the second, by argument and not by measurement. A hop costs five wakes between real machines,
+and a call that runs at its entry cannot be lost with a second node. In a large cluster an entry is
+rarely a replica, so the two options converge there. The cost is in small clusters, where a service
+is woken once on each node that gets its calls and takes cache space on each.
+
+The home is the replica with the highest rendezvous hash among those that advertise a route lease and
+have answered within 250 ms. A failed home's services thus spread evenly over the other four, with
+nothing to agree on.
+
+## The root
+
+The root group holds the members and the shard map, as the first entry of its log. Each node also has
+the founding map beside its credentials, outside its data folder. So a node with an empty disk knows
+its groups without the root, and calls and deploys never touch the root at all.
