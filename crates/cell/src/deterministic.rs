@@ -159,7 +159,7 @@ impl Machine for VirtualMachine {
         STEP
     }
 
-    fn give_way(&self) -> Wait<'_> {
+    fn give_way(&self, _used: Duration) -> Wait<'_> {
         Box::pin(tokio::task::yield_now())
     }
 }

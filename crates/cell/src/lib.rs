@@ -4,7 +4,7 @@
 //! turns a component into an [`artifact`], the node stores it, and a host loads it and gives each
 //! call a fresh instance in one of its cells. The simulator uses a [`DeterministicRunner`] instead.
 
-#![allow(unsafe_code, reason = "choosing CPU features and loading native code are unsafe")]
+#![allow(unsafe_code, reason = "for CPU features, loading native code and trimming the heap")]
 
 pub mod artifact;
 mod child;

@@ -40,9 +40,19 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     wire.queue(&());
     loop {
         let component: Bytes = wire.next().await?;
-        let linker = if component.len() < PARALLEL_BYTES_MIN { &serial } else { &parallel };
-        wire.queue(&compile(linker, &component));
+        if component.len() < PARALLEL_BYTES_MIN {
+            wire.queue(&compile(&serial, &component));
+        } else {
+            wire.queue(&compile(&parallel, &component));
+            return_freed_memory();
+        }
     }
+}
+
+/// Otherwise glibc keeps the hundreds of megabytes that a large compile took.
+fn return_freed_memory() {
+    // SAFETY: `malloc_trim` has no preconditions, and touches only memory that is free.
+    unsafe { libc::malloc_trim(0) };
 }
 
 /// The pool of one cell makes Wasmtime apply the same checks as a host's pool will.

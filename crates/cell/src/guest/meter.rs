@@ -51,7 +51,7 @@ async fn share_cpu<T>(
         });
         match slice.await {
             Some(output) => return Ok(output),
-            None if used < cpu_max.0 => machine.give_way().await,
+            None if used < cpu_max.0 => machine.give_way(used).await,
             None => {}
         }
     }

@@ -41,8 +41,8 @@ pub(crate) trait Machine: Send + Sync {
     /// Runs a guest up to its next yield, and says how much CPU time that took.
     fn charge(&self, step: &mut dyn FnMut()) -> Duration;
 
-    /// Lets everything else run before a guest that has had its time slice.
-    fn give_way(&self) -> Wait<'_>;
+    /// Lets other work run before a guest that has had its time slice, and `used` in all.
+    fn give_way(&self, used: Duration) -> Wait<'_>;
 }
 
 /// When this returns or is dropped, the guest has stopped and its slots are free.
