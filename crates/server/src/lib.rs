@@ -1,1 +1,21 @@
-//! Sockets, disks, clocks and HTTP around the core.
+//! Sockets, disks, clocks and HTTP around the core. Every decision about a call is the core's.
+//!
+//! [`found`] makes the files of a cluster, and [`run`] runs one node from its [`NodeConfig`].
+
+mod budget;
+mod code;
+mod driver;
+mod durable;
+mod edge;
+mod links;
+mod metrics;
+mod net;
+mod pool;
+mod process;
+mod setup;
+
+pub use durable::write_durably;
+pub use process::run;
+pub use setup::config::{DEFAULT_DOMAIN, NodeConfig};
+pub use setup::founding::{Cluster, Founder, Founding, found, reopen};
+pub use setup::sizing::machine_cores;

@@ -1,0 +1,77 @@
+//! Reading a request's body whole, within a size, a time and the node's budget.
+//!
+//! Room is claimed as bytes come, so announcing a large body and sending nothing holds none.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
+use torpor_model::{Code, Executed, Problem, Size, Span};
+
+use super::invalid;
+use crate::budget::{Budget, tie};
+
+pub(crate) struct Body {
+    incoming: Incoming,
+    read: bool,
+}
+
+impl Body {
+    pub(super) fn new(incoming: Incoming) -> Body {
+        Body { read: incoming.is_end_stream(), incoming }
+    }
+
+    pub(super) fn is_read(&self) -> bool {
+        self.read
+    }
+
+    /// The bytes hold their share of `budget` for as long as they live.
+    pub(super) async fn read(
+        &mut self,
+        bytes_max: usize,
+        time_max: Duration,
+        budget: &Budget,
+    ) -> Result<Bytes, Problem> {
+        if self.read {
+            return Ok(Bytes::new());
+        }
+        let late = |_| {
+            let detail = format!("the body was not complete after {}", Span(time_max));
+            Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
+        };
+        tokio::time::timeout(time_max, self.collect(bytes_max, budget)).await.map_err(late)?
+    }
+
+    async fn collect(&mut self, bytes_max: usize, budget: &Budget) -> Result<Bytes, Problem> {
+        let too_large = || {
+            let limit = Size(bytes_max as u64);
+            Code::BodyTooLarge.because(format!("the body is over the limit of {limit}"))
+        };
+        if self.incoming.size_hint().lower() > bytes_max as u64 {
+            return Err(too_large());
+        }
+        let mut claim = budget.try_claim(0).ok_or_else(no_room)?;
+        let mut bytes = Vec::new();
+        while let Some(frame) = self.incoming.frame().await {
+            let frame = frame.map_err(|error| {
+                invalid(format!("the body is cut short or malformed: {:#}", anyhow::anyhow!(error)))
+            })?;
+            let Some(data) = frame.data_ref() else { continue };
+            let length = bytes.len() + data.len();
+            if length > bytes_max {
+                return Err(too_large());
+            }
+            if !budget.try_grow(&mut claim, length) {
+                return Err(no_room());
+            }
+            bytes.extend_from_slice(data);
+        }
+        self.read = true;
+        Ok(tie(bytes, claim))
+    }
+}
+
+pub(super) fn no_room() -> Problem {
+    Code::Overloaded.because("this node has no room for more bodies")
+}

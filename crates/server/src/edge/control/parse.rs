@@ -1,0 +1,109 @@
+//! The bodies, headers and queries of control requests. A body is JSON whatever its content type.
+
+use http::request::Parts;
+use serde::de::DeserializeOwned;
+use torpor_model::api::{Change, ChangeBody};
+use torpor_model::limits::PAGE_ITEMS_MAX;
+use torpor_model::{Generation, Problem};
+
+use crate::edge::{headers, invalid};
+
+const PAGE_ITEMS_DEFAULT: usize = 100;
+
+fn without_bom(body: &[u8]) -> &[u8] {
+    body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii_end()
+}
+
+fn object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    let body = without_bom(body);
+    // Serde would also fill a struct from an array.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(invalid("the body must be a JSON object, in UTF-8"));
+    }
+    serde_json::from_slice(body).map_err(|error| invalid(format!("bad JSON body: {error}")))
+}
+
+pub(super) fn change(body: &[u8]) -> Result<Change, Problem> {
+    object::<ChangeBody>(body)?.try_into().map_err(invalid)
+}
+
+pub(super) fn no_settings(body: &[u8], reason: &str) -> Result<(), Problem> {
+    if without_bom(body).is_empty() || object::<serde_json::Map<_, _>>(body)?.is_empty() {
+        return Ok(());
+    }
+    Err(invalid(format!("the body must be {{}}, because {reason}")))
+}
+
+pub(super) fn generation(text: &str) -> Option<Generation> {
+    headers::whole_number(text).map(Generation)
+}
+
+pub(super) fn if_match(head: &Parts) -> Result<Option<Generation>, Problem> {
+    let Some(tag) = headers::single(&head.headers, "if-match")? else { return Ok(None) };
+    let unquoted = tag.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+    let generation = generation(unquoted.unwrap_or(tag));
+    generation.map(Some).ok_or_else(|| invalid("If-Match must be one generation, such as \"3\""))
+}
+
+/// `after` and `limit`. A larger limit than a page can have gives the largest page.
+pub(super) fn page<T>(
+    head: &Parts,
+    cursor: impl Fn(&str) -> Option<T>,
+) -> Result<(Option<T>, usize), Problem> {
+    let (mut after, mut limit) = (None, PAGE_ITEMS_DEFAULT);
+    for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes()) {
+        match (&*name, headers::whole_number(&value)) {
+            ("after", _) if value.is_empty() => after = None,
+            ("after", _) => {
+                let bad = || invalid("\"after\" must be the \"next\" of an earlier page");
+                after = Some(cursor(&value).ok_or_else(bad)?);
+            }
+            ("limit", Some(items @ 1..)) => limit = items.min(PAGE_ITEMS_MAX as u64) as usize,
+            ("limit", _) => return Err(invalid("\"limit\" must be a positive integer")),
+            _ => return Err(invalid("a list takes only the parameters \"after\" and \"limit\"")),
+        }
+    }
+    Ok((after, limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn head(uri: &str, if_match: &str) -> Parts {
+        http::Request::get(uri).header("if-match", if_match).body(()).unwrap().into_parts().0
+    }
+
+    #[test]
+    fn json_may_have_a_bom_and_must_be_an_object() {
+        assert_eq!(
+            change("\u{feff}{\"rollout\":5}\r\n".as_bytes()),
+            Ok(Change::Rollout { percent: 5 })
+        );
+        for (body, cause) in [("", "JSON object"), ("[]", "JSON object"), ("{\"x\":1}", "`x`")] {
+            assert!(change(body.as_bytes()).unwrap_err().detail.contains(cause), "{body}");
+        }
+        assert!(no_settings(b"", "").is_ok() && no_settings(b" { } ", "").is_ok());
+        assert!(
+            no_settings(b"{\"cells\":1}", "no quotas").unwrap_err().detail.contains("no quotas")
+        );
+    }
+
+    #[test]
+    fn a_condition_is_one_generation() {
+        assert_eq!(if_match(&head("/", "\"3\"")), Ok(Some(Generation(3))));
+        for bad in ["*", "W/\"3\"", "\"3\", \"4\"", "\"3", ""] {
+            assert!(if_match(&head("/", bad)).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn a_page_has_a_cursor_and_a_capped_limit() {
+        let page = |uri| page(&head(uri, ""), generation);
+        assert_eq!(page("/"), Ok((None, PAGE_ITEMS_DEFAULT)));
+        assert_eq!(page("/?after=7&limit=99999"), Ok((Some(Generation(7)), PAGE_ITEMS_MAX)));
+        for bad in ["/?limit=0", "/?after=x", "/?page=2"] {
+            assert!(page(bad).is_err(), "{bad}");
+        }
+    }
+}

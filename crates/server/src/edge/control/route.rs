@@ -1,0 +1,156 @@
+//! The paths and methods of the control API, and who may use each.
+
+use http::Method;
+use percent_encoding::percent_decode_str;
+use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
+
+use super::parse;
+use crate::edge::invalid;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    Health,
+    Ready,
+    Metrics,
+    Node,
+    Cluster,
+    PutTenant(Name),
+    AddToken(Name),
+    List(Name),
+    Service(ServiceId),
+    Delete(ServiceId),
+    Upload(ServiceId, Digest),
+    History(ServiceId),
+    Change(ServiceId),
+    Generation(ServiceId, Generation),
+    Outcome(ServiceId, CallKey),
+}
+
+impl Route {
+    pub fn parse(method: &Method, path: &str) -> Result<Route, Problem> {
+        if let Some(route) = find(method.as_str(), path).map_err(invalid)? {
+            return Ok(route);
+        }
+        let methods = methods_of(path);
+        Err(match methods.is_empty() {
+            true => Code::NotFound.because("the control API has no such path"),
+            false => Code::MethodNotAllowed.because(format!("this path takes only {methods}")),
+        })
+    }
+
+    pub fn service(&self) -> Option<&ServiceId> {
+        match self {
+            Route::Service(service)
+            | Route::Delete(service)
+            | Route::Upload(service, _)
+            | Route::History(service)
+            | Route::Change(service)
+            | Route::Generation(service, _)
+            | Route::Outcome(service, _) => Some(service),
+            _ => None,
+        }
+    }
+
+    /// Whether a token of `tenant` is enough.
+    pub fn admit(&self, tenant: &Name) -> Result<(), Problem> {
+        let owner = match self {
+            Route::List(owner) => Some(owner),
+            _ => self.service().map(|service| &service.tenant),
+        };
+        let detail = match owner {
+            Some(owner) if owner == tenant => return Ok(()),
+            Some(owner) => format!("the token is for the tenant {tenant}, not {owner}"),
+            None => "this needs the operator's token".into(),
+        };
+        Err(Code::Forbidden.because(detail))
+    }
+}
+
+/// The value of `Allow`.
+pub(super) fn methods_of(path: &str) -> String {
+    let methods = ["GET", "HEAD", "PUT", "POST", "DELETE"].into_iter();
+    methods.filter(|method| find(method, path) != Ok(None)).collect::<Vec<_>>().join(", ")
+}
+
+fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
+    // Split first: an encoded slash is part of its segment.
+    let decode = |segment| percent_decode_str(segment).decode_utf8_lossy();
+    let decoded: Vec<_> = path.split('/').skip(1).map(decode).collect();
+    let segments: Vec<&str> = decoded.iter().map(AsRef::as_ref).collect();
+    let method = if method == "HEAD" { "GET" } else { method };
+    Ok(Some(match (method, &segments[..]) {
+        ("GET", ["healthz"]) => Route::Health,
+        ("GET", ["readyz"]) => Route::Ready,
+        ("GET", ["metrics"]) => Route::Metrics,
+        ("GET", ["v1", "node"]) => Route::Node,
+        ("GET", ["v1", "cluster"]) => Route::Cluster,
+        ("PUT", ["v1", "tenants", tenant]) => Route::PutTenant(tenant.parse()?),
+        ("POST", ["v1", "tenants", tenant, "tokens"]) => Route::AddToken(tenant.parse()?),
+        ("GET", ["v1", "tenants", tenant, "services"]) => Route::List(tenant.parse()?),
+        (_, ["v1", "tenants", tenant, "services", service, rest @ ..]) => {
+            let id = || Ok(ServiceId { tenant: tenant.parse()?, service: service.parse()? });
+            match (method, rest) {
+                ("GET", []) => Route::Service(id()?),
+                ("DELETE", []) => Route::Delete(id()?),
+                ("PUT", ["components", digest]) => Route::Upload(id()?, digest.parse()?),
+                ("GET", ["generations"]) => Route::History(id()?),
+                ("POST", ["generations"]) => Route::Change(id()?),
+                ("GET", ["generations", number]) => {
+                    let invalid = || Invalid("a generation is a whole number".into());
+                    Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
+                }
+                // A key may hold slashes, and not every client encodes them.
+                ("GET", ["calls", key @ ..]) if !key.is_empty() => {
+                    Route::Outcome(id()?, key.join("/").parse()?)
+                }
+                _ => return Ok(None),
+            }
+        }
+        _ => return Ok(None),
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn route(request: &str) -> Result<Route, Problem> {
+        let request = request.replace("/S", "/v1/tenants/Acme/services/hello");
+        let (method, path) = request.split_once(' ').unwrap();
+        Route::parse(&method.parse().unwrap(), path)
+    }
+
+    #[test]
+    fn a_key_is_decoded_once() {
+        let Ok(Route::Outcome(service, key)) = route("GET /S/calls/a%2Fb%20%2541+/c") else {
+            panic!("not an outcome");
+        };
+        assert_eq!((&*service.to_string(), key.as_str()), ("acme/hello", "a/b %41+/c"));
+    }
+
+    #[test]
+    fn a_bad_request_line_is_told_its_fault() {
+        for (request, code, cause) in [
+            ("GET /S/logs", Code::NotFound, "no such path"),
+            ("PUT /S/generations", Code::MethodNotAllowed, "only GET, HEAD, POST"),
+            ("GET /S/generations/x", Code::InvalidRequest, "whole number"),
+            ("PUT /S/components/md5:0", Code::InvalidRequest, "64 hex digits"),
+            ("PUT /v1/tenants/a_b", Code::InvalidRequest, "only letters"),
+        ] {
+            let problem = route(request).unwrap_err();
+            assert!(problem.code == code && problem.detail.contains(cause), "{problem}");
+        }
+    }
+
+    #[test]
+    fn a_tenant_reaches_only_its_own_services() {
+        let admitted =
+            |request, tenant: &str| route(request).unwrap().admit(&tenant.parse().unwrap()).is_ok();
+        for own in ["DELETE /S", "GET /S/calls/k", "GET /v1/tenants/acme/services"] {
+            assert!(admitted(own, "acme") && !admitted(own, "other"), "{own}");
+        }
+        for request in ["POST /v1/tenants/acme/tokens", "PUT /v1/tenants/acme", "GET /metrics"] {
+            assert!(!admitted(request, "acme"), "{request}");
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Reading headers strictly, and keeping back those that belong to one hop or to Torpor.
+
+use http::header::HOST;
+use http::request::Parts;
+use http::{HeaderMap, Version};
+use torpor_model::call::{Headers, header};
+use torpor_model::limits::HEADER_BYTES_MAX;
+use torpor_model::{CallKey, Problem, Size};
+
+use super::invalid;
+
+/// The colon, the space and the line end.
+const HEADER_FRAMING_BYTES: usize = 4;
+
+/// Also those that describe a transfer which the edge has finished, or will frame itself.
+const HOP_BY_HOP: [&str; 13] = [
+    "connection",
+    "content-length",
+    "expect",
+    "host",
+    "http2-settings",
+    "keep-alive",
+    "proxy-authenticate",
+    "proxy-authorization",
+    "proxy-connection",
+    "te",
+    "trailer",
+    "transfer-encoding",
+    "upgrade",
+];
+
+pub(super) fn check_size(head: &Parts) -> Result<(), Problem> {
+    let line = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
+        name.as_str().len() + value.len() + HEADER_FRAMING_BYTES
+    };
+    let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    let bytes = target_bytes + head.headers.iter().map(line).sum::<usize>();
+    if bytes <= HEADER_BYTES_MAX {
+        return Ok(());
+    }
+    let limit = Size(HEADER_BYTES_MAX as u64);
+    Err(invalid(format!("the path and headers have {bytes} bytes, over the limit of {limit}")))
+}
+
+/// Removes what may not cross the edge, in either direction.
+pub(super) fn strip(headers: &mut Headers) {
+    let connection = headers.iter().filter(|(name, _)| name == "connection");
+    let options = connection.flat_map(|(_, value)| value.split(|byte| *byte == b','));
+    // A set, because a client chooses how many there are of both.
+    let named: std::collections::HashSet<Vec<u8>> =
+        options.map(|option| option.trim_ascii().to_ascii_lowercase()).collect();
+    headers.retain(|(name, _)| {
+        !(name.starts_with("torpor-")
+            || HOP_BY_HOP.contains(&name.as_str())
+            || named.contains(name.as_bytes()))
+    });
+}
+
+/// The text of a header that may come at most once.
+pub(super) fn single<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Problem> {
+    let mut values = headers.get_all(name).iter();
+    let Some(value) = values.next() else { return Ok(None) };
+    if values.next().is_some() {
+        return Err(invalid(format!("the header {name} may come only once")));
+    }
+    value.to_str().map(Some).map_err(|_| invalid(format!("the header {name} is not ASCII")))
+}
+
+pub(super) fn key(headers: &HeaderMap) -> Result<Option<CallKey>, Problem> {
+    let key = single(headers, header::IDEMPOTENCY_KEY)?.map(CallKey::from_header);
+    key.transpose().map_err(|error| invalid(format!("bad Idempotency-Key: {error}")))
+}
+
+/// The host that a request is for, with its port if it has one.
+pub(super) fn authority(head: &Parts) -> Result<&str, Problem> {
+    let in_target = head.uri.authority().map(http::uri::Authority::as_str);
+    match (in_target, single(&head.headers, HOST.as_str())?) {
+        (Some(authority), Some(host))
+            if head.version == Version::HTTP_2 && !authority.eq_ignore_ascii_case(host) =>
+        {
+            Err(invalid("the header host differs from :authority"))
+        }
+        (Some(authority), _) | (None, Some(authority)) => Ok(authority),
+        (None, None) => Err(invalid("the header host is missing")),
+    }
+}
+
+/// Only digits: no sign and no space. A number too large for the type counts as its largest.
+pub(super) fn whole_number(text: &str) -> Option<u64> {
+    let is_number = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    is_number.then(|| text.parse().unwrap_or(u64::MAX))
+}

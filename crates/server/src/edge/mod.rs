@@ -1,0 +1,56 @@
+//! The two HTTP listeners, for calls and for control. They parse and render, and decide nothing.
+
+mod body;
+mod call;
+mod connection;
+mod control;
+mod headers;
+mod linger;
+mod reply;
+
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::request::Parts;
+use http::{HeaderValue, StatusCode};
+use torpor_model::{Code, Problem};
+
+use self::body::Body;
+pub(crate) use self::call::CallEdge;
+pub(crate) use self::connection::serve;
+pub(crate) use self::control::{ControlEdge, Health};
+
+type Answer = http::Response<Bytes>;
+
+pub(crate) trait Edge: Send + Sync + 'static {
+    /// The future is dropped if the client hangs up.
+    fn answer(&self, head: &Parts, body: &mut Body) -> impl Future<Output = Answer> + Send;
+
+    /// The answer to a request that is turned away unread.
+    fn refuse(&self, head: &Parts, problem: Problem) -> Answer;
+}
+
+fn invalid(detail: impl std::fmt::Display) -> Problem {
+    Code::InvalidRequest.because(detail)
+}
+
+fn answer_of(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Answer {
+    let mut answer = Answer::new(body.into());
+    *answer.status_mut() = status;
+    answer.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    answer
+}
+
+fn json_line(value: &impl serde::Serialize) -> Vec<u8> {
+    let mut json = serde_json::to_vec(value).expect("our types encode");
+    json.push(b'\n');
+    json
+}
+
+fn problem_answer(problem: &Problem, invites_retry: bool) -> Answer {
+    let status = StatusCode::from_u16(problem.code.status()).expect("every code has a status");
+    let mut answer = answer_of(status, "application/problem+json", json_line(problem));
+    if invites_retry {
+        answer.headers_mut().insert(http::header::RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    answer
+}

@@ -1,0 +1,138 @@
+//! The one place where a call's reply becomes HTTP.
+//!
+//! Framing, `Torpor-*` and `Server-Timing` are always the edge's own, whatever a guest set.
+
+use std::time::Duration;
+
+use http::header::CONTENT_LENGTH;
+use http::{HeaderName, HeaderValue, Method, StatusCode};
+use torpor_model::Outcome;
+use torpor_model::call::{Reply, Response, Standing, Timing, header};
+
+use super::{Answer, headers, problem_answer};
+
+pub(super) fn render(reply: Reply, method: &Method) -> Answer {
+    let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
+    let mut answer = match reply.outcome {
+        Outcome::Success(response) => guest_answer(response, method),
+        Outcome::Problem(problem) => problem_answer(&problem, invites_retry),
+    };
+    let headers = answer.headers_mut();
+    headers.insert(header::OUTCOME, HeaderValue::from_static(kind.as_str()));
+    if let Some(generation) = reply.generation {
+        headers.insert(header::GENERATION, generation.0.into());
+    }
+    if reply.standing == Standing::Replayed {
+        headers.insert(header::REPLAYED, HeaderValue::from_static("true"));
+    }
+    headers.insert(header::SERVER_TIMING, server_timing(reply.timing));
+    answer
+}
+
+/// Removes the headers that a guest may not set.
+pub(super) fn censor(response: &mut Response) {
+    headers::strip(&mut response.headers);
+    response.headers.retain(|(name, _)| name != header::SERVER_TIMING);
+}
+
+fn guest_answer(mut response: Response, method: &Method) -> Answer {
+    let declared = response.headers.iter().find(|(name, _)| name == CONTENT_LENGTH.as_str());
+    let declared = declared.and_then(|(_, text)| headers::whole_number(str::from_utf8(text).ok()?));
+    censor(&mut response);
+    // A cell host has parsed all of this already. One that lies must still not stop the node.
+    let status = StatusCode::from_u16(response.status).ok().filter(|it| !it.is_informational());
+    let mut answer = Answer::default();
+    *answer.status_mut() = status.unwrap_or(StatusCode::BAD_GATEWAY);
+    for (name, value) in response.headers {
+        let value = HeaderValue::from_maybe_shared(value.slice_ref(value.trim_ascii()));
+        if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), value) {
+            let _too_many = answer.headers_mut().try_append(name, value);
+        }
+    }
+    if matches!(answer.status().as_u16(), 204 | 205 | 304) {
+        return answer;
+    }
+    // Only here does a length speak of a body that is not there.
+    if let Some(length) = declared.filter(|_| method == Method::HEAD && response.body.is_empty()) {
+        answer.headers_mut().insert(CONTENT_LENGTH, length.min(i64::MAX as u64).into());
+    }
+    answer.map(|_| response.body)
+}
+
+fn server_timing(timing: Timing) -> HeaderValue {
+    let ms = |span: Duration| format!("{}.{:03}", span.as_millis(), span.subsec_micros() % 1000);
+    let wake = timing.wake.map_or(String::new(), |wake| format!("wake;dur={}, ", ms(wake)));
+    let text = format!("queue;dur={}, {wake}run;dur={}", ms(timing.queue), ms(timing.run));
+    text.try_into().expect("it is ASCII")
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::{Code, Generation};
+
+    use super::*;
+
+    fn success(status: u16, headers: &[(&str, &'static str)], body: &'static str) -> Reply {
+        let headers = headers.iter().map(|(name, value)| (name.to_string(), (*value).into()));
+        let response = Response { status, headers: headers.collect(), body: body.into() };
+        let (queue, run) = (Duration::from_micros(5), Duration::from_micros(12_340));
+        Reply {
+            outcome: Outcome::Success(response),
+            generation: Some(Generation(7)),
+            standing: Standing::Unkeyed,
+            timing: Timing { queue, wake: None, run },
+        }
+    }
+
+    fn lines(answer: &Answer) -> Vec<String> {
+        let line = |(name, value): (&HeaderName, &HeaderValue)| {
+            format!("{name}: {}", value.to_str().unwrap())
+        };
+        answer.headers().iter().map(line).collect()
+    }
+
+    #[test]
+    fn a_guest_forges_nothing() {
+        let forged = [
+            ("torpor-outcome", "refusal"),
+            ("torpor-replayed", "true"),
+            ("server-timing", "wake;dur=1"),
+            ("content-length", "999"),
+            ("connection", "x-hop, torpor-generation"),
+            ("x-hop", "1"),
+            ("x-kept", "1"),
+        ];
+        let expected = [
+            "x-kept: 1",
+            "torpor-outcome: success",
+            "torpor-generation: 7",
+            "server-timing: queue;dur=0.005, run;dur=12.340",
+        ];
+        assert_eq!(lines(&render(success(500, &forged, "body"), &Method::GET)), expected);
+    }
+
+    #[test]
+    fn only_head_keeps_a_guests_length_and_some_statuses_have_no_body() {
+        let length = [("content-length", "999")];
+        assert_eq!(
+            render(success(200, &length, ""), &Method::HEAD).headers()[CONTENT_LENGTH],
+            "999"
+        );
+        for status in [204, 304] {
+            let answer = render(success(status, &length, "body"), &Method::GET);
+            assert!(answer.body().is_empty() && !answer.headers().contains_key(CONTENT_LENGTH));
+        }
+    }
+
+    #[test]
+    fn a_retry_is_invited_only_where_it_can_help() {
+        let overloaded = Reply::unrecorded(Code::Overloaded.because("full"), true);
+        let undecided = render(overloaded.clone(), &Method::GET);
+        assert_eq!(undecided.headers()[header::OUTCOME], "undecided");
+        assert!(undecided.headers().contains_key("retry-after"));
+        let replayed = render(Reply { standing: Standing::Replayed, ..overloaded }, &Method::GET);
+        assert_eq!(replayed.headers()[header::OUTCOME], "refusal");
+        assert_eq!(replayed.headers()[header::REPLAYED], "true");
+        assert!(!replayed.headers().contains_key("retry-after"));
+    }
+}

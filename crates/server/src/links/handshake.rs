@@ -1,0 +1,96 @@
+//! How a socket becomes one channel to a known member.
+//!
+//! After mutual TLS, the dialer sends its version and the channel, and the other end answers with
+//! its own version. Nothing that a peer says bears on who it is taken to be.
+
+use std::io;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use torpor_core::config::LEASE;
+use torpor_core::map::NodeId;
+use torpor_core::wire::Lane;
+use torpor_model::Name;
+
+use crate::net::within;
+use crate::setup::credentials::Credentials;
+
+/// Covers the greeting, the framing of lanes, and the requests for code.
+const VERSION: u8 = 1;
+
+pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Channel {
+    Lane(Lane),
+    /// HTTP/2 takes requests one way only, so code has a connection for each way.
+    CodeFromDialer,
+    CodeToDialer,
+}
+
+/// Sorted. A channel is sent as its place here.
+pub(super) const CHANNELS: [Channel; 5] = [
+    Channel::Lane(Lane::Control),
+    Channel::Lane(Lane::Calls),
+    Channel::Lane(Lane::Log),
+    Channel::CodeFromDialer,
+    Channel::CodeToDialer,
+];
+
+/// The dialer's side. Fails unless the other end proves to be `peer`.
+pub(super) async fn offer(
+    credentials: &Credentials,
+    socket: TcpStream,
+    peer: &Name,
+    channel: Channel,
+) -> io::Result<Stream> {
+    let place = CHANNELS.binary_search(&channel).expect("every channel is listed") as u8;
+    within(LEASE, async {
+        let name = credentials.charter.tls_name(peer);
+        let mut stream = credentials.connector.connect(name, socket).await?;
+        stream.write_all(&[VERSION, place]).await?;
+        stream.flush().await?;
+        check_version(stream.read_u8().await?)?;
+        Ok(stream.into())
+    })
+    .await
+}
+
+/// The other side, up to its [`welcome`]. Fails unless the dialer is a member that dials this one.
+pub(super) async fn receive(
+    credentials: &Credentials,
+    socket: TcpStream,
+) -> io::Result<(NodeId, Channel, Stream)> {
+    within(LEASE, async {
+        let stream = credentials.acceptor.accept(socket).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let peer = certificate.and_then(|certificate| credentials.charter.identify(certificate));
+        let Some(peer) = peer.filter(|peer| *peer < credentials.node) else {
+            return Err(io::Error::other("its certificate names no member that dials this one"));
+        };
+        let mut stream = Stream::from(stream);
+        if let Err(mismatch) = check_version(stream.read_u8().await?) {
+            // The dialer logs the mismatch, once it knows our version.
+            welcome(&mut stream).await?;
+            return Err(mismatch);
+        }
+        let channel = CHANNELS.get(usize::from(stream.read_u8().await?));
+        Ok((peer, *channel.ok_or_else(|| io::Error::other("an unknown channel"))?, stream))
+    })
+    .await
+}
+
+pub(super) async fn welcome(stream: &mut Stream) -> io::Result<()> {
+    within(LEASE, async {
+        stream.write_u8(VERSION).await?;
+        stream.flush().await
+    })
+    .await
+}
+
+fn check_version(theirs: u8) -> io::Result<()> {
+    if theirs == VERSION {
+        return Ok(());
+    }
+    Err(io::Error::other(format!("it speaks link format {theirs}, and this node {VERSION}")))
+}

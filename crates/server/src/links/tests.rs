@@ -1,0 +1,239 @@
+//! Real links over loopback, with the test in the place of the core.
+
+use std::collections::VecDeque;
+use std::path::Path;
+
+use bytes::Bytes;
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use torpor_cell::{ChildCommand, Compiler, CompilerConfig};
+use torpor_core::config::{Boot, Bounds};
+use torpor_core::map::{ClusterMap, GroupId};
+use torpor_core::wire::{GroupMessage, Message, Stamp};
+use torpor_model::{Digest, Instant};
+
+use super::*;
+use crate::code::{Bundle, CodeFiles};
+use crate::driver::{self, Inbox, Input};
+use crate::setup::credentials::{Authority, Charter};
+
+const WAIT_MAX: Duration = Duration::from_secs(60);
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+
+fn name(node: NodeId) -> Name {
+    format!("n{}", node.0).parse().unwrap()
+}
+
+fn charter_of(count: u16) -> Charter {
+    let member = |id| Member { id, name: name(id), zone: String::new(), peer: String::new() };
+    Charter::new(ClusterMap::found((1..=count).map(NodeId).map(member).collect()), Digest::of(b""))
+}
+
+/// Credentials for every member, under a new authority.
+fn issue(charter: &Charter) -> TempDir {
+    let (dir, authority) = (tempfile::tempdir().unwrap(), Authority::new(charter).unwrap());
+    for Member { name, .. } in &charter.map.members {
+        authority.issue(charter, name, &dir.path().join(name.as_str())).unwrap();
+    }
+    dir
+}
+
+fn credentials(dir: &Path, node: NodeId) -> Credentials {
+    Credentials::load(&dir.join(name(node).as_str()), &name(node)).unwrap()
+}
+
+async fn listener() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+/// Who `acceptor` takes `dialer` for, when that means to reach `wanted`.
+async fn meet(dialer: &Credentials, wanted: NodeId, acceptor: &Credentials) -> io::Result<NodeId> {
+    let (listener, address) = listener().await;
+    let (socket, wanted) = (TcpStream::connect(address).await?, name(wanted));
+    let accept = async {
+        let (peer, _, mut stream) =
+            handshake::receive(acceptor, listener.accept().await?.0).await?;
+        handshake::welcome(&mut stream).await.map(|()| peer)
+    };
+    let (dialled, accepted) =
+        tokio::join!(handshake::offer(dialer, socket, &wanted, CHANNELS[0]), accept);
+    assert_eq!(dialled.is_ok(), accepted.is_ok());
+    accepted
+}
+
+#[tokio::test]
+async fn a_strangers_certificate_is_refused() {
+    let charter = charter_of(2);
+    let (ours, theirs) = (issue(&charter), issue(&charter));
+    let (n1, n2) = (credentials(ours.path(), N1), credentials(ours.path(), N2));
+    assert_eq!(meet(&n1, N2, &n2).await.unwrap(), N1);
+    assert!(meet(&n1, N2, &credentials(theirs.path(), N2)).await.is_err());
+
+    // This stranger has the right name and trusts us, so only our own check can stop it.
+    std::fs::copy(ours.path().join("n1/ca.pem"), theirs.path().join("n1/ca.pem")).unwrap();
+    let error = meet(&credentials(theirs.path(), N1), N2, &n2).await.unwrap_err();
+    assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+}
+
+#[tokio::test]
+async fn a_member_cannot_pose_as_another() {
+    let dir = issue(&charter_of(3));
+    let n3 = credentials(dir.path(), NodeId(3));
+    let posing = Credentials { node: N1, ..credentials(dir.path(), N2) };
+    assert_eq!(meet(&posing, NodeId(3), &n3).await.unwrap(), N2);
+    assert!(meet(&credentials(dir.path(), N1), N2, &n3).await.is_err());
+    let error = Credentials::load(&dir.path().join("n2"), &name(N1)).err().unwrap();
+    assert!(error.to_string().contains("is not that of n1"), "{error}");
+}
+
+struct End {
+    links: Arc<Links>,
+    inbox: Inbox,
+    taken: VecDeque<Input>,
+}
+
+impl End {
+    /// One of two members. Only the first dials, and it dials `n2_address`.
+    fn start(dir: &Path, node: NodeId, listener: TcpListener, n2_address: &str) -> End {
+        let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1));
+        let files = Arc::new(CodeFiles::new(&dir.join(format!("data{}", node.0))));
+        let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
+        let code =
+            CodeService::new(node, files, Compiler::start(idle).unwrap(), &Handle::current());
+        let addresses = BTreeMap::from([(name(N2), n2_address.to_owned())]);
+        let links = Links::start(
+            credentials(dir, node),
+            &addresses,
+            listener,
+            inputs,
+            code.unwrap().into(),
+        );
+        End { links: links.unwrap(), inbox, taken: VecDeque::new() }
+    }
+
+    async fn linked(&self) {
+        let linked = async {
+            while self.links.peers_linked() == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(WAIT_MAX, linked).await.unwrap();
+    }
+
+    /// The sequence number of the next envelope, or None for a `LinkBroke`.
+    async fn next(&mut self, peer: NodeId) -> Option<u64> {
+        if self.taken.is_empty() {
+            let mut batch = Vec::new();
+            tokio::time::timeout(WAIT_MAX, self.inbox.take(&mut batch)).await.unwrap();
+            self.taken.extend(batch);
+        }
+        let Some(Input::Event { event, .. }) = self.taken.pop_front() else { panic!("no event") };
+        match event {
+            Event::Envelope { from, envelope } if from == peer => Some(envelope.sequence),
+            Event::LinkBroke { peer: broken } if broken == peer => None,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+async fn pair(dir: &Path) -> (End, End) {
+    let (second, address) = listener().await;
+    let n1 = End::start(dir, N1, listener().await.0, &address);
+    let n2 = End::start(dir, N2, second, &address);
+    tokio::join!(n1.linked(), n2.linked());
+    (n1, n2)
+}
+
+fn envelope(sequence: u64, padding_bytes: usize) -> Envelope {
+    let padding = GroupMessage::Pull { after: Some(Bytes::from(vec![0; padding_bytes])) };
+    let messages = vec![Message::Group(GroupId::ROOT, padding)];
+    let sent = Stamp { boot: Boot(1), at: Instant(0) };
+    Envelope { sent, echo: None, to: None, sequence, messages }
+}
+
+#[tokio::test]
+async fn every_lane_carries_envelopes_both_ways_in_order() {
+    let dir = issue(&charter_of(2));
+    let (mut n1, mut n2) = pair(dir.path()).await;
+    for lane in Lane::ALL {
+        for (sequence, padding_bytes) in [(1, 1 << 20), (2, 0)] {
+            assert!(n1.links.send(N2, lane, &envelope(sequence, padding_bytes)));
+            assert!(n2.links.send(N1, lane, &envelope(sequence, padding_bytes)));
+        }
+        for sequence in [1, 2] {
+            assert_eq!((n1.next(N2).await, n2.next(N1).await), (Some(sequence), Some(sequence)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_overflow_is_reported_at_both_ends() {
+    let dir = issue(&charter_of(2));
+    let (n1, mut n2) = pair(dir.path()).await;
+    let large = envelope(1, lane::QUEUE_BYTES_MAX / 16);
+    // Nothing drains the queue until this task waits.
+    let queued = (0..).take_while(|_| n1.links.send(N2, Lane::Log, &large)).count();
+    assert_eq!(queued, 15);
+    while n2.next(N1).await.is_some() {}
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_dropped_and_dialled_again() {
+    let dir = issue(&charter_of(2));
+    let (second, address) = listener().await;
+    let mut n1 = End::start(dir.path(), N1, listener().await.0, &address);
+    assert!(!n1.links.send(N2, Lane::Control, &envelope(1, 0)));
+
+    let (mute, mut open) = (credentials(dir.path(), N2), Vec::new());
+    for _ in CHANNELS {
+        let socket = second.accept().await.unwrap().0;
+        let (_, _, mut stream) = handshake::receive(&mute, socket).await.unwrap();
+        handshake::welcome(&mut stream).await.unwrap();
+        open.push(stream);
+    }
+    assert_eq!(n1.next(N2).await, None);
+
+    let mut n2 = End::start(dir.path(), N2, second, &address);
+    n1.linked().await;
+    assert!(n1.links.send(N2, Lane::Control, &envelope(2, 0)));
+    assert_eq!(n2.next(N1).await, Some(2), "nothing was saved up");
+}
+
+#[tokio::test]
+async fn a_new_session_replaces_the_old_and_a_bad_frame_ends_it() {
+    let dir = issue(&charter_of(2));
+    let (second, address) = listener().await;
+    let mut n2 = End::start(dir.path(), N2, second, &address);
+    let (n1, mut sessions) = (credentials(dir.path(), N1), Vec::new());
+    for channel in CHANNELS.into_iter().chain(CHANNELS) {
+        let socket = TcpStream::connect(&address).await.unwrap();
+        sessions.push(handshake::offer(&n1, socket, &name(N2), channel).await.unwrap());
+    }
+    assert_eq!(n2.next(N1).await, None);
+
+    let (control, frame) =
+        (&mut sessions[CHANNELS.len()], torpor_core::wire::encode(&envelope(7, 0)));
+    control.write_u32_le(frame.len() as u32).await.unwrap();
+    control.write_all(&frame).await.unwrap();
+    assert_eq!(n2.next(N1).await, Some(7));
+    control.write_u32_le(u32::MAX - 1).await.unwrap();
+    assert_eq!(n2.next(N1).await, None);
+}
+
+#[tokio::test]
+async fn a_peer_stores_no_unusable_code_and_serves_none_that_it_lacks() {
+    let dir = issue(&charter_of(2));
+    let (n1, n2) = pair(dir.path()).await;
+    let digest = Digest::of(b"component");
+    let bundle = Bundle { digest, component: "component".into(), artifact: "junk".into() };
+    for (end, peer) in [(&n1, N2), (&n2, N1)] {
+        assert!(!end.links.code.clone().push(peer, bundle.clone()).await);
+        assert!(!end.links.code.clone().fetch(peer, digest).await);
+    }
+    assert!(n1.links.send(N2, Lane::Control, &envelope(1, 0)), "the session goes on");
+}

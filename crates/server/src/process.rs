@@ -1,0 +1,193 @@
+//! A node's process: it starts every thread and child once, and ends at the first broken invariant.
+//!
+//! Calls, peer links and the control API each have their own runtime, so that no amount of one
+//! keeps another from a thread.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Hosts, HostsConfig};
+use torpor_core::config::{Boot, Bounds, Config};
+use torpor_core::planted::Planted;
+use torpor_store::{Condition, Opened};
+use tracing::level_filters::LevelFilter;
+
+use crate::budget::Budget;
+use crate::code::{CodeFiles, CodeService};
+use crate::driver::disk::{self, DiskThreads};
+use crate::driver::{self, Outputs};
+use crate::edge::{self, CallEdge, ControlEdge, Health};
+use crate::links::{self, Links};
+use crate::metrics::Metrics;
+use crate::net;
+use crate::setup::config::NodeConfig;
+use crate::setup::credentials::Credentials;
+use crate::setup::sizing::{Machine, Sizing};
+use crate::setup::token;
+
+const LOG_VARIABLE: &str = "TORPOR_LOG";
+
+/// Runs a node until SIGTERM or SIGINT. It takes over the process's logging and its panic hook, and
+/// starts the current executable as `internal cell-host` and `internal compiler`.
+pub fn run(config: NodeConfig) -> anyhow::Result<()> {
+    start_logging()?;
+    config.validate()?;
+    let credentials = Credentials::load(&config.credentials, &config.name)?;
+    for name in config.peers.keys() {
+        credentials.charter.member_named(name).context("cannot use the table [peers]")?;
+    }
+    let peer_sockets = links::sockets_max(credentials.charter.map.members.len());
+    let sizing = Machine::measure()?.size(config.cores, config.cells, peer_sockets)?;
+    let files = Arc::new(CodeFiles::new(&config.data));
+    let opened = disk::open_store(&config, &credentials.charter, credentials.node, files.clone())?;
+    // Not earlier: the store survives panics that come from opening a damaged file.
+    abort_on_panic();
+    match &opened.condition {
+        Condition::Intact => tracing::info!("{}", opened.condition),
+        _ => tracing::warn!("{}", opened.condition),
+    }
+    files.prepare().with_context(|| format!("cannot keep code in {}", config.data.display()))?;
+    serve(config, credentials, sizing, opened, files)
+}
+
+fn serve(
+    config: NodeConfig,
+    credentials: Credentials,
+    sizing: Sizing,
+    opened: Opened,
+    files: Arc<CodeFiles>,
+) -> anyhow::Result<()> {
+    let calls = runtime("calls", sizing.call_threads)?;
+    let peers = runtime("links", sizing.link_threads)?;
+    let control = runtime("control", 1)?;
+    let call_listener = inside(&calls, || net::listen("calls_listen", &config.calls_listen))?;
+    let peer_listener = inside(&peers, || net::listen("peer_listen", &config.peer_listen))?;
+    let control_listener =
+        inside(&control, || net::listen("control_listen", &config.control_listen))?;
+    let stopped = inside(&control, stop_signal)?;
+
+    let core_config = core_config(&credentials, sizing);
+    let operator_token = credentials.charter.operator_token;
+    let (inputs, inbox) = driver::inputs(&core_config.bounds);
+    let metrics = Arc::new(Metrics::new());
+    let compiler = start_compiler(sizing, &core_config.bounds)?;
+    let hosts = Hosts::start(hosts_config(sizing, &files)?, inputs.hosts.clone())?;
+    let code = Arc::new(CodeService::new(credentials.node, files, compiler, control.handle())?);
+    let links = inside(&peers, || {
+        Links::start(credentials, &config.peers, peer_listener, inputs.clone(), code.clone())
+    })?;
+    let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
+    let outputs =
+        Outputs { links: links.clone(), disk, hosts, code: code.clone(), metrics: metrics.clone() };
+    let core = driver::start(core_config, opened.recovered, inputs.clone(), inbox, outputs)?;
+
+    let bodies = Budget::new(sizing.body_bytes);
+    let calls_port = call_listener.local_addr()?.port();
+    let call_edge = CallEdge {
+        domain: config.domain.clone(),
+        inputs: inputs.clone(),
+        bodies: bodies.clone(),
+        metrics: metrics.clone(),
+    };
+    let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
+    let uploads = Budget::new(sizing.upload_bytes);
+    let control_edge =
+        ControlEdge { operator_token, health, inputs, code, links, uploads, bodies, metrics };
+    calls.spawn(edge::serve(call_listener, sizing.call_connections, call_edge));
+    control.spawn(edge::serve(control_listener, sizing.control_connections, control_edge));
+    announce(&config, sizing);
+
+    control.block_on(stopped);
+    tracing::info!("stopping");
+    drop((calls, control, peers));
+    core.stop();
+    Ok(())
+}
+
+fn core_config(credentials: &Credentials, sizing: Sizing) -> Config {
+    Config {
+        node: credentials.node,
+        boot: Boot(u64::from_le_bytes(token::random())),
+        map: credentials.charter.map.clone(),
+        bounds: Bounds::new(sizing.hosts, sizing.cells_per_host),
+        planted: Planted::default(),
+    }
+}
+
+fn child(role: &str) -> anyhow::Result<ChildCommand> {
+    let program = std::env::current_exe().context("cannot find this executable")?;
+    Ok(ChildCommand::new(program, ["internal", role]))
+}
+
+fn start_compiler(sizing: Sizing, bounds: &Bounds) -> anyhow::Result<Compiler> {
+    let config = CompilerConfig::new(child("compiler")?, sizing.compilers);
+    Ok(Compiler::start(CompilerConfig { queue_jobs_max: bounds.control_requests, ..config })?)
+}
+
+fn hosts_config(sizing: Sizing, files: &CodeFiles) -> anyhow::Result<HostsConfig> {
+    let dir = files.dir().to_owned();
+    let config = HostsConfig::new(child("cell-host")?, sizing.hosts, sizing.cells_per_host, dir);
+    Ok(HostsConfig { cache_bytes_max: sizing.code_cache_bytes_per_host as u64, ..config })
+}
+
+fn announce(config: &NodeConfig, sizing: Sizing) {
+    let NodeConfig { name, calls_listen, control_listen, peer_listen, .. } = config;
+    tracing::info!(
+        "{name} takes calls on {calls_listen}, control on {control_listen}, peers on {peer_listen}"
+    );
+    tracing::info!(
+        cell_hosts = sizing.hosts,
+        cells_per_host = sizing.cells_per_host,
+        code_cache_mib_per_host = sizing.code_cache_bytes_per_host >> 20,
+        compilers = sizing.compilers,
+        call_threads = sizing.call_threads,
+        call_connections = sizing.call_connections,
+        body_mib = sizing.body_bytes >> 20,
+        upload_mib = sizing.upload_bytes >> 20,
+        "sized:"
+    );
+}
+
+fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
+}
+
+fn inside<T>(runtime: &Runtime, work: impl FnOnce() -> T) -> T {
+    let _context = runtime.enter();
+    work()
+}
+
+fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+fn start_logging() -> anyhow::Result<()> {
+    let level = std::env::var(LOG_VARIABLE).map_or(Ok(LevelFilter::INFO), |text| text.parse());
+    tracing_subscriber::fmt()
+        .with_max_level(level.context(LOG_VARIABLE)?)
+        .with_target(false)
+        .with_writer(std::io::stderr)
+        // Reporting a failed write would write to the same place, and panic.
+        .log_internal_errors(false)
+        .try_init()
+        .map_err(anyhow::Error::from_boxed)
+}
+
+/// Tokio would catch a task's panic, and the node would limp on without that task.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        tracing::error!("the node stops, because an invariant is broken: this is a bug in Torpor");
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,142 @@
+//! A node's TOML file: where its files lie, where it listens, and whom it dials.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use torpor_model::Name;
+
+use crate::durable::{folder_of, write_durably};
+
+pub const DEFAULT_DOMAIN: &str = "localhost";
+
+const CORES_MAX: u16 = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: Name,
+    /// The store and the code. Emptying it is the same as losing the disk.
+    pub data: PathBuf,
+    pub credentials: PathBuf,
+    /// Shows when `data` has been put back in time, so it lies outside.
+    pub witness: PathBuf,
+    pub peer_listen: String,
+    pub calls_listen: String,
+    pub control_listen: String,
+    #[serde(default = "default_domain")]
+    pub domain: String,
+    /// Without it, every core that the process may use.
+    pub cores: Option<u16>,
+    /// Without it, as many as suit the cores and the memory.
+    pub cells: Option<u32>,
+    /// The address that this node dials for a member, in place of the one in the cluster map.
+    #[serde(default)]
+    pub peers: BTreeMap<Name, String>,
+}
+
+fn default_domain() -> String {
+    DEFAULT_DOMAIN.into()
+}
+
+impl NodeConfig {
+    /// Reads and checks a file. Its relative paths are taken from its own folder.
+    pub fn load(path: &Path) -> anyhow::Result<NodeConfig> {
+        let read = || {
+            let mut config: NodeConfig = toml::from_str(&std::fs::read_to_string(path)?)?;
+            let folder = std::path::absolute(folder_of(path))?;
+            for path in config.paths() {
+                *path = folder.join(&path);
+            }
+            config.validate().map(|()| config)
+        };
+        read().with_context(|| format!("cannot use the node's file {}", path.display()))
+    }
+
+    /// Writes paths under the file's folder as relative ones, so that the folder can be moved.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let write = || {
+            let folder = std::path::absolute(folder_of(path))?;
+            let mut config = self.clone();
+            for path in config.paths() {
+                let absolute = std::path::absolute(&path)?;
+                *path = absolute.strip_prefix(&folder).unwrap_or(&absolute).to_owned();
+            }
+            anyhow::Ok(write_durably(path, toml::to_string(&config)?.as_bytes())?)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn paths(&mut self) -> [&mut PathBuf; 3] {
+        [&mut self.data, &mut self.credentials, &mut self.witness]
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        check_address("peer_listen", &self.peer_listen)?;
+        check_address("calls_listen", &self.calls_listen)?;
+        check_address("control_listen", &self.control_listen)?;
+        for (name, address) in &self.peers {
+            check_address(&format!("peers.{name}"), address)?;
+        }
+        for label in self.domain.split('.') {
+            label.parse::<Name>().with_context(|| format!("the domain {:?}", self.domain))?;
+        }
+        for (setting, path) in [("credentials", &self.credentials), ("witness", &self.witness)] {
+            ensure!(!path.starts_with(&self.data), "{setting} must lie outside the data folder");
+        }
+        let cores_fit = self.cores.is_none_or(|cores| (1..=CORES_MAX).contains(&cores));
+        ensure!(cores_fit, "cores must be from 1 to {CORES_MAX}");
+        ensure!(self.cells != Some(0), "cells must be at least 1");
+        Ok(())
+    }
+}
+
+pub(super) fn check_address(setting: &str, address: &str) -> anyhow::Result<()> {
+    let fits = address.rsplit_once(':').is_some_and(|(host, port)| {
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]%".contains(&byte);
+        !host.is_empty() && host.bytes().all(plain) && matches!(port.parse::<u16>(), Ok(1..))
+    });
+    ensure!(fits, "{setting} is {address:?}, but must be host:port, with a port from 1 to 65535");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: &str = "name = 'n1'\ndata = 'n1'\ncredentials = 'keys'\nwitness = '/var/witness'\n\
+        peer_listen = '[::1]:1'\ncalls_listen = 'localhost:2'\ncontrol_listen = '127.0.0.1:3'\n";
+
+    fn load(dir: &Path, text: &str) -> anyhow::Result<NodeConfig> {
+        std::fs::write(dir.join("n1.toml"), text).unwrap();
+        NodeConfig::load(&dir.join("n1.toml"))
+    }
+
+    #[test]
+    fn paths_are_relative_to_the_file_and_stay_so() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = load(dir.path(), &format!("\u{feff}{}", FILE.replace('\n', "\r\n"))).unwrap();
+        assert_eq!(config.data, dir.path().join("n1"));
+        assert_eq!(config.witness, Path::new("/var/witness"));
+        let copy = dir.path().join("copy.toml");
+        config.save(&copy).unwrap();
+        assert!(std::fs::read_to_string(&copy).unwrap().contains("data = \"n1\""));
+        assert_eq!(NodeConfig::load(&copy).unwrap(), config);
+    }
+
+    #[test]
+    fn a_bad_setting_is_named() {
+        let dir = tempfile::tempdir().unwrap();
+        for (text, cause) in [
+            (format!("{FILE}core = 2"), "unknown field `core`"),
+            (format!("{FILE}cores = 0"), "cores must be from 1"),
+            (format!("{FILE}domain = 'a..b'"), "the domain \"a..b\""),
+            (format!("{FILE}[peers]\nn2 = 'host'"), "peers.n2 is \"host\""),
+            (FILE.replace("/var/witness", "n1/witness"), "witness must lie outside"),
+        ] {
+            let error = format!("{:#}", load(dir.path(), &text).unwrap_err());
+            assert!(error.contains(cause), "{error}");
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! A node's proof that it belongs to its cluster, and what it knows of that cluster.
+//!
+//! A certificate holds one DNS name, made of the member's name and the cluster's ID. That name is
+//! the only source of a peer's identity. Certificates do not expire, so no clock can void them.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use torpor_core::map::{ClusterMap, Member, NodeId};
+use torpor_model::{Digest, Name};
+
+use super::token;
+use crate::durable::{create_folder, write_durably};
+
+const VERSION: u32 = 1;
+const CHARTER_FILE: &str = "charter.json";
+const AUTHORITY_FILE: &str = "ca.pem";
+const CERTIFICATE_FILE: &str = "node.pem";
+const KEY_FILE: &str = "node.key";
+
+/// What was settled when the cluster was founded. Every member has the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Charter {
+    version: u32,
+    pub cluster_id: Name,
+    pub operator_token: Digest,
+    pub map: Arc<ClusterMap>,
+}
+
+impl Charter {
+    pub fn new(map: ClusterMap, operator_token: Digest) -> Charter {
+        let cluster_id = hex::encode(token::random::<16>()).parse().expect("hex is a name");
+        Charter { version: VERSION, cluster_id, operator_token, map: Arc::new(map) }
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Charter> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        read_file(path, |bytes| {
+            let Versioned { version } = serde_json::from_slice(bytes)?;
+            ensure!(version == VERSION, "it has version {version}, and this build reads {VERSION}");
+            Ok(serde_json::from_slice(bytes)?)
+        })
+    }
+
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        Ok(write_durably(path, &serde_json::to_vec_pretty(self)?)?)
+    }
+
+    pub fn member_named(&self, name: &Name) -> anyhow::Result<&Member> {
+        let member = self.map.members.iter().find(|member| member.name == *name);
+        member.with_context(|| format!("the cluster has no member named {name}"))
+    }
+
+    /// What a member's certificate must be valid for.
+    pub fn tls_name(&self, member: &Name) -> ServerName<'static> {
+        let name = format!("{member}.{}.torpor.internal", self.cluster_id);
+        name.try_into().expect("names are DNS labels")
+    }
+
+    /// The member that a certificate names. Its signature must have been checked.
+    pub fn identify(&self, certificate: &CertificateDer) -> Option<NodeId> {
+        let parsed = ParsedCertificate::try_from(certificate).ok()?;
+        let is_named = |member: &&Member| {
+            rustls::client::verify_server_name(&parsed, &self.tls_name(&member.name)).is_ok()
+        };
+        self.map.members.iter().find(is_named).map(|member| member.id)
+    }
+}
+
+/// The cluster's certificate authority. Its key stays with the operator.
+pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    pub fn new(charter: &Charter) -> anyhow::Result<Authority> {
+        let mut params = CertificateParams::default();
+        let name = format!("Torpor cluster {}", charter.cluster_id);
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(Authority(CertifiedIssuer::self_signed(params, KeyPair::generate()?)?))
+    }
+
+    pub fn key_pem(&self) -> String {
+        self.0.key().serialize_pem()
+    }
+
+    /// Writes the folder that [`Credentials::load`] reads.
+    pub fn issue(&self, charter: &Charter, member: &Name, dir: &Path) -> anyhow::Result<()> {
+        let mut params = CertificateParams::new([charter.tls_name(member).to_str().into_owned()])?;
+        params.distinguished_name.push(DnType::CommonName, member.as_str());
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &self.0)?;
+        create_folder(dir)?;
+        write_durably(&dir.join(AUTHORITY_FILE), self.0.pem().as_bytes())?;
+        write_durably(&dir.join(CERTIFICATE_FILE), certificate.pem().as_bytes())?;
+        write_durably(&dir.join(KEY_FILE), key.serialize_pem().as_bytes())?;
+        charter.write(&dir.join(CHARTER_FILE))
+    }
+}
+
+pub(crate) struct Credentials {
+    pub charter: Charter,
+    pub node: NodeId,
+    pub acceptor: TlsAcceptor,
+    pub connector: TlsConnector,
+}
+
+impl Credentials {
+    pub fn load(dir: &Path, name: &Name) -> anyhow::Result<Credentials> {
+        let charter = Charter::read(&dir.join(CHARTER_FILE))?;
+        let node = charter.member_named(name)?.id;
+        let certificate: CertificateDer = read_pem(&dir.join(CERTIFICATE_FILE))?;
+        ensure!(
+            charter.identify(&certificate) == Some(node),
+            "the certificate in {} is not that of {name} in this cluster",
+            dir.display()
+        );
+        let key: PrivateKeyDer = read_pem(&dir.join(KEY_FILE))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(read_pem(&dir.join(AUTHORITY_FILE))?)?;
+        let (acceptor, connector) = mutual_tls(Arc::new(roots), certificate, key)
+            .with_context(|| format!("cannot use the credentials in {}", dir.display()))?;
+        Ok(Credentials { charter, node, acceptor, connector })
+    }
+}
+
+fn mutual_tls(
+    roots: Arc<RootCertStore>,
+    certificate: CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+) -> anyhow::Result<(TlsAcceptor, TlsConnector)> {
+    #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+    let mut server = ServerConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier.build()?)
+        .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+    // Without resumption, every connection shows its certificate.
+    server.send_tls13_tickets = 0;
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(vec![certificate], key)?;
+    Ok((Arc::new(server).into(), Arc::new(client).into()))
+}
+
+fn read_pem<T: PemObject>(path: &Path) -> anyhow::Result<T> {
+    read_file(path, |bytes| Ok(T::from_pem_slice(bytes)?))
+}
+
+pub(super) fn read_file<T>(
+    path: &Path,
+    parse: impl FnOnce(&[u8]) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let read = || parse(&std::fs::read(path)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,252 @@
+//! Founding a cluster: the one moment at which groups are started.
+//!
+//! Everything is written into a draft folder, and renaming that folder is the commit. Its entries
+//! then move into place, which [`reopen`] finishes after a crash. Nothing is ever overwritten.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use torpor_core::map::{ClusterMap, Member, NodeId};
+use torpor_model::Name;
+
+use super::config::{NodeConfig, check_address};
+use super::credentials::{Authority, Charter, read_file};
+use super::{sizing, token};
+use crate::driver::disk::found_store;
+use crate::durable::{create_folder, remove_folder, sync_folder, write_durably};
+
+const MEMBERS_MAX: usize = 1000;
+
+const DRAFT_FOLDER: &str = ".founding";
+const COMMITTED_FOLDER: &str = ".founded";
+const CHARTER_FILE: &str = "founded.json";
+const TOKEN_FILE: &str = "operator.token";
+const AUTHORITY_KEY_FILE: &str = "ca.key";
+
+#[derive(Clone, Debug)]
+pub struct Founding {
+    pub members: Vec<Founder>,
+    pub domain: String,
+    /// For each node. Without it, a node sizes itself whenever it starts.
+    pub cores: Option<u16>,
+    pub cells: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Founder {
+    pub name: Name,
+    pub zone: String,
+    /// The `host:port` at which the others reach `peer_listen`.
+    pub peer: String,
+    pub peer_listen: String,
+    pub calls_listen: String,
+    pub control_listen: String,
+}
+
+#[derive(Clone)]
+pub struct Cluster {
+    /// The operator's token.
+    pub token: String,
+    /// Each member's file, in the order of the members.
+    pub configs: Vec<PathBuf>,
+}
+
+/// Makes all the files of a new cluster in `dir`. The caller keeps other processes out of it.
+pub fn found(dir: &Path, founding: &Founding) -> anyhow::Result<Cluster> {
+    founding.validate()?;
+    ensure!(reopen(dir)?.is_none(), "{} already holds a cluster", dir.display());
+    let draft = dir.join(DRAFT_FOLDER);
+    let commit = || {
+        remove_folder(&draft)?;
+        create_folder(&draft)?;
+        founding.write(&draft)?;
+        for entry in fs::read_dir(&draft)? {
+            ensure_vacant(&dir.join(entry?.file_name()))?;
+        }
+        sync_folder(&draft)?;
+        fs::rename(&draft, dir.join(COMMITTED_FOLDER))?;
+        anyhow::Ok(sync_folder(dir)?)
+    };
+    let committed = commit();
+    let tidied = remove_folder(&draft);
+    committed.with_context(|| format!("cannot found a cluster in {}", dir.display()))?;
+    tidied?;
+    reopen(dir)?.context("the new cluster's files have vanished")
+}
+
+/// The cluster that was founded in `dir`, if any.
+pub fn reopen(dir: &Path) -> anyhow::Result<Option<Cluster>> {
+    move_into_place(dir).with_context(|| format!("cannot open a cluster in {}", dir.display()))?;
+    let charter = dir.join(CHARTER_FILE);
+    if !charter.try_exists()? {
+        return Ok(None);
+    }
+    let members = &Charter::read(&charter)?.map.members;
+    let configs = members.iter().map(|member| config_path(dir, &member.name)).collect();
+    let token = read_file(&dir.join(TOKEN_FILE), |text| Ok(str::from_utf8(text)?.trim().into()))?;
+    Ok(Some(Cluster { token, configs }))
+}
+
+fn move_into_place(dir: &Path) -> anyhow::Result<()> {
+    let committed = dir.join(COMMITTED_FOLDER);
+    if !committed.try_exists()? {
+        return Ok(());
+    }
+    for entry in fs::read_dir(&committed)?.collect::<Result<Vec<_>, _>>()? {
+        let place = dir.join(entry.file_name());
+        ensure_vacant(&place)?;
+        fs::rename(entry.path(), place)?;
+    }
+    sync_folder(dir)?;
+    fs::remove_dir(committed)?;
+    Ok(sync_folder(dir)?)
+}
+
+fn ensure_vacant(path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !path.try_exists()?,
+        "{} is in the way: move it, or use another folder",
+        path.display()
+    );
+    Ok(())
+}
+
+fn config_path(dir: &Path, name: &Name) -> PathBuf {
+    dir.join(format!("{name}.toml"))
+}
+
+impl Founding {
+    fn validate(&self) -> anyhow::Result<()> {
+        let count = self.members.len();
+        let count_fits = (1..=MEMBERS_MAX).contains(&count);
+        ensure!(count_fits, "a cluster has 1 to {MEMBERS_MAX} nodes, not {count}");
+        let (mut names, mut peers) = (BTreeSet::new(), BTreeSet::new());
+        for Founder { name, zone, peer, .. } in &self.members {
+            ensure!(names.insert(name), "two nodes are named {name}");
+            ensure!(peers.insert(peer), "two nodes have the peer address {peer:?}");
+            ensure!(!zone.contains(char::is_control), "the zone {zone:?} has a control character");
+            check_address(&format!("the peer address of {name}"), peer)?;
+        }
+        for founder in &self.members {
+            self.config(founder, Path::new("")).validate()?;
+        }
+        self.cells
+            .map_or(Ok(()), |cells| sizing::hosts_for(cells, self.cores.unwrap_or(1)).map(drop))
+    }
+
+    fn config(&self, founder: &Founder, dir: &Path) -> NodeConfig {
+        let name = &founder.name;
+        let others = self.members.iter().filter(|other| other.name != *name);
+        NodeConfig {
+            name: name.clone(),
+            data: dir.join(name.as_str()),
+            credentials: dir.join(format!("{name}.credentials")),
+            witness: dir.join(format!("{name}.witness")),
+            peer_listen: founder.peer_listen.clone(),
+            calls_listen: founder.calls_listen.clone(),
+            control_listen: founder.control_listen.clone(),
+            domain: self.domain.clone(),
+            cores: self.cores,
+            cells: self.cells,
+            peers: others.map(|other| (other.name.clone(), other.peer.clone())).collect(),
+        }
+    }
+
+    fn map(&self) -> ClusterMap {
+        let member = |(founder, id): (&Founder, u16)| Member {
+            id: NodeId(id),
+            name: founder.name.clone(),
+            zone: founder.zone.clone(),
+            peer: founder.peer.clone(),
+        };
+        ClusterMap::found(self.members.iter().zip(1..).map(member).collect())
+    }
+
+    fn write(&self, dir: &Path) -> anyhow::Result<()> {
+        let token = token::for_operator();
+        let charter = Charter::new(self.map(), token::digest(&token));
+        let authority = Authority::new(&charter)?;
+        write_durably(&dir.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
+        write_durably(&dir.join(AUTHORITY_KEY_FILE), authority.key_pem().as_bytes())?;
+        for (founder, member) in self.members.iter().zip(&charter.map.members) {
+            let config = self.config(founder, dir);
+            config.save(&config_path(dir, &founder.name))?;
+            authority.issue(&charter, &founder.name, &config.credentials)?;
+            found_store(&config, &charter, member.id)?;
+        }
+        charter.write(&dir.join(CHARTER_FILE))
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+    use crate::code::CodeFiles;
+    use crate::driver::disk::open_store;
+    use crate::setup::credentials::Credentials;
+
+    pub(crate) fn founding_of(count: u16) -> Founding {
+        let founder = |index: u16| Founder {
+            name: format!("n{index}").parse().unwrap(),
+            zone: "z".into(),
+            peer: format!("127.0.0.1:{index}"),
+            peer_listen: format!("127.0.0.1:{index}"),
+            calls_listen: "127.0.0.1:1".into(),
+            control_listen: "127.0.0.1:1".into(),
+        };
+        let members = (1..=count).map(founder).collect();
+        Founding { members, domain: "localhost".into(), cores: None, cells: None }
+    }
+
+    #[test]
+    fn each_founder_gets_private_credentials_and_a_store_with_its_groups() {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = found(dir.path(), &founding_of(2)).unwrap();
+        assert_eq!(cluster.configs.len(), 2);
+        for path in &cluster.configs {
+            let config = NodeConfig::load(path).unwrap();
+            let Credentials { charter, node, .. } =
+                Credentials::load(&config.credentials, &config.name).unwrap();
+            assert!(token::matches(&cluster.token, charter.operator_token));
+            let files = CodeFiles::new(&config.data).into();
+            let recovered = open_store(&config, &charter, node, files).unwrap().recovered;
+            assert_eq!(recovered.groups.values().filter(|group| !group.lost).count(), 3);
+        }
+        for secret in [TOKEN_FILE, AUTHORITY_KEY_FILE, "n1.credentials/node.key"] {
+            let mode = dir.path().join(secret).metadata().unwrap().permissions().mode();
+            assert_eq!(mode & 0o777, 0o600, "{secret}");
+        }
+    }
+
+    #[test]
+    fn founding_never_overwrites() {
+        let dir = tempfile::tempdir().unwrap();
+        let refusal = || format!("{:#}", found(dir.path(), &founding_of(1)).err().unwrap());
+        fs::create_dir(dir.path().join("n1")).unwrap();
+        assert!(refusal().contains("n1 is in the way"));
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+        fs::remove_dir(dir.path().join("n1")).unwrap();
+        found(dir.path(), &founding_of(1)).unwrap();
+        assert!(refusal().contains("already holds a cluster"));
+    }
+
+    #[test]
+    fn a_crash_leaves_no_cluster_or_a_whole_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        fs::create_dir_all(dir.join(DRAFT_FOLDER).join("n1")).unwrap();
+        assert!(reopen(dir).unwrap().is_none());
+        let token = found(dir, &founding_of(2)).unwrap().token;
+
+        fs::create_dir(dir.join(COMMITTED_FOLDER)).unwrap();
+        for unmoved in ["n2", TOKEN_FILE] {
+            fs::rename(dir.join(unmoved), dir.join(COMMITTED_FOLDER).join(unmoved)).unwrap();
+        }
+        assert_eq!(reopen(dir).unwrap().unwrap().token, token);
+        assert!(dir.join("n2").is_dir());
+    }
+}

@@ -1,0 +1,7 @@
+//! What exists before a node runs: its file, its credentials, and the founding of its cluster.
+
+pub(crate) mod config;
+pub(crate) mod credentials;
+pub(crate) mod founding;
+pub(crate) mod sizing;
+pub(crate) mod token;

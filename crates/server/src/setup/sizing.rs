@@ -1,0 +1,147 @@
+//! How many of everything a node has, from its file, its machine and its cgroup.
+//!
+//! All of it is chosen once, at the start.
+
+use anyhow::{Context, ensure};
+use rustix::process::{Resource, Rlimit};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use torpor_cell::CELLS_MAX;
+
+const MIB: usize = 1 << 20;
+
+/// Cells far outnumber cores, because guests wait.
+const CELLS_PER_CORE: usize = 256;
+/// The memory for which a default node has one cell. Most guests touch far less.
+const MEMORY_BYTES_PER_CELL: usize = 8 * MIB;
+const CONNECTIONS_MAX: usize = 65_536;
+/// For the store, code files, children and listeners.
+const DESCRIPTORS_RESERVED: usize = 256;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Machine {
+    cores: u16,
+    memory_bytes: usize,
+    descriptors: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sizing {
+    pub hosts: u16,
+    pub cells_per_host: u32,
+    pub code_cache_bytes_per_host: usize,
+    pub compilers: usize,
+    pub call_threads: usize,
+    pub link_threads: usize,
+    pub store_readers: usize,
+    pub call_connections: usize,
+    pub control_connections: usize,
+    /// Request and response bodies at the call listener.
+    pub body_bytes: usize,
+    /// Bodies at the control listener, and their native code.
+    pub upload_bytes: usize,
+}
+
+/// The cores that this process may use, by its affinity and its cgroup.
+pub fn machine_cores() -> u16 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    cores.try_into().unwrap_or(u16::MAX)
+}
+
+impl Machine {
+    /// Also raises the soft limit on descriptors to the hard one.
+    pub fn measure() -> anyhow::Result<Machine> {
+        let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+        rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+            .context("cannot raise the limit on open files")?;
+        let pid = sysinfo::Pid::from_u32(std::process::id());
+        let mut system = System::new()?;
+        system.refresh_memory();
+        let nothing = ProcessRefreshKind::nothing();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);
+        let cgroup = system.process(pid).and_then(|process| process.cgroup_limits());
+        let memory_bytes = cgroup.map_or(system.total_memory(), |limits| limits.total_memory);
+        Ok(Machine {
+            cores: machine_cores(),
+            memory_bytes: memory_bytes as usize,
+            descriptors: maximum.map_or(usize::MAX, |limit| limit as usize),
+        })
+    }
+
+    /// A node that is given some of the cores takes the same share of the memory.
+    pub fn size(
+        self,
+        cores: Option<u16>,
+        cells: Option<u32>,
+        peer_sockets: usize,
+    ) -> anyhow::Result<Sizing> {
+        let node_cores = cores.unwrap_or(self.cores);
+        let cores = usize::from(node_cores);
+        let memory_bytes =
+            self.memory_bytes / usize::from(self.cores) * usize::from(node_cores.min(self.cores));
+        let cells_per_core =
+            (memory_bytes / cores / MEMORY_BYTES_PER_CELL).clamp(1, CELLS_PER_CORE);
+        let cells = cells.unwrap_or((cores * cells_per_core) as u32);
+        let hosts = hosts_for(cells, node_cores)?;
+        let needed = peer_sockets + 2 * DESCRIPTORS_RESERVED + usize::from(hosts);
+        ensure!(
+            self.descriptors >= needed,
+            "this node needs {needed} open files, but the hard limit (ulimit -Hn) is {}",
+            self.descriptors
+        );
+        let connections = (self.descriptors - needed + DESCRIPTORS_RESERVED).min(CONNECTIONS_MAX);
+        let control_connections = (connections / 4).min(4096);
+        Ok(Sizing {
+            hosts,
+            cells_per_host: cells / u32::from(hosts),
+            code_cache_bytes_per_host: (memory_bytes / 4 / usize::from(hosts))
+                .clamp(64 * MIB, 256 * MIB),
+            compilers: cores.min(16),
+            call_threads: cores.div_ceil(2).min(16),
+            link_threads: cores.div_ceil(4).min(4),
+            store_readers: cores.clamp(2, 4),
+            call_connections: connections - control_connections,
+            control_connections,
+            body_bytes: (memory_bytes / 4).clamp(128 * MIB, 2048 * MIB),
+            upload_bytes: (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB),
+        })
+    }
+}
+
+/// The number of hosts nearest to one per core among which `cells` divides exactly.
+pub(super) fn hosts_for(cells: u32, cores: u16) -> anyhow::Result<u16> {
+    const HOSTS_PER_CORE_MAX: u16 = 32;
+    let fits = |hosts: &u16| {
+        let hosts = u32::from(*hosts);
+        cells.is_multiple_of(hosts) && cells / hosts <= CELLS_MAX
+    };
+    let hosts_max = cores.saturating_mul(HOSTS_PER_CORE_MAX);
+    (1..=cores).rev().chain(cores + 1..=hosts_max).find(fits).with_context(|| {
+        format!(
+            "{cells} cells do not divide among at most {hosts_max} cell hosts of at most \
+             {CELLS_MAX} each: choose a multiple of {CELLS_MAX}, or fewer"
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cells_divide_exactly_among_hosts() {
+        for (cells, cores, hosts) in [(1, 8, 1), (100, 8, 5), (64, 8, 8), (4096, 2, 4), (7, 4, 1)] {
+            assert_eq!(hosts_for(cells, cores).unwrap(), hosts, "{cells} on {cores}");
+        }
+        assert!(hosts_for(1031, 2).unwrap_err().to_string().contains("1031 cells do not divide"));
+    }
+
+    #[test]
+    fn a_small_machine_gets_fewer_cells_and_connections() {
+        let machine = Machine { cores: 2, memory_bytes: 1024 * MIB, descriptors: 1024 };
+        let sizing = machine.size(None, None, 20).unwrap();
+        assert_eq!((sizing.hosts, sizing.cells_per_host), (2, 64));
+        assert!(sizing.call_connections + sizing.control_connections < 1024 - 20);
+        let error = machine.size(None, None, 1000).unwrap_err().to_string();
+        assert!(error.contains("the hard limit (ulimit -Hn) is 1024"), "{error}");
+    }
+}
