@@ -66,3 +66,8 @@ which of two boots is the newer. Adopting whichever spoke last lets one late env
 back, which resets the duplicate filter and can run a call twice. Retiring old boots lets a late envelope
 from an unseen boot retire the live one for good. We adopt a boot only when it echoes one of our own
 stamps from after the last adoption, which a dead process cannot do.
+
+We also reasoned that a holder's confirmation could safely outlive its boot, since a new boot needs a new
+grant. A review showed otherwise, with a running case. Applying is not durable, so the holder confirms
+index 5 and restarts at 4. The leader, whose own disk is slow, has not applied 5 yet, grants 4, and then
+acknowledges on the old confirmation. A leader now forgets a confirmation when it adopts a new boot.

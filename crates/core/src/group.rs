@@ -54,6 +54,12 @@ impl Group {
         }
     }
 
+    /// Drops what the peer's last boot had promised.
+    pub fn forget(&mut self, restarted: NodeId) {
+        self.replica.forget(restarted);
+        self.leader.iter_mut().for_each(|leader| leader.forget(restarted));
+    }
+
     pub fn tick(&mut self, disk_stalled: bool, leases: &mut RouteLeases, io: &mut Io) {
         self.replica.tick(disk_stalled, io);
         self.follow_role(io);

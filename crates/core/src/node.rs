@@ -178,7 +178,7 @@ impl Node {
         let received = self.io.peers.receive(from, envelope, self.io.now);
         if received.restarted {
             self.io.note(Note::PeerRestarted, None);
-            self.groups.values_mut().for_each(|group| group.replica.forget(from));
+            self.groups.values_mut().for_each(|group| group.forget(from));
             self.part_with(from);
         }
         if received.leaders_changed {

@@ -11,6 +11,7 @@ use super::rejoin::Rejoin;
 use super::snapshot::{Offers, Pull};
 use super::writer::{Held, Writer};
 use super::{Raft, node_of, send};
+use crate::config::Bounds;
 use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Vote};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
@@ -25,7 +26,10 @@ const APPEND_BYTES_MAX: u64 = 512 << 10;
 const APPENDS_IN_FLIGHT_MAX: usize = 64;
 const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
 /// While a follower pulls a snapshot, the log that must follow it may grow this many times longer.
-const LOG_STRETCH: usize = 4;
+const LOG_ENTRIES_STRETCH: usize = 64;
+const LOG_BYTES_STRETCH: usize = 8;
+/// Elections that fail in a row are given twice the time each, up to this many doublings.
+const BACKOFF_DOUBLINGS_MAX: u64 = 4;
 
 pub(crate) struct Replica {
     group: GroupId,
@@ -40,6 +44,9 @@ pub(crate) struct Replica {
     offers: Offers,
     /// The disk has stopped answering, so this replica neither leads nor takes in more.
     stalled: bool,
+    ticks: u64,
+    /// The last term that was seen to have a leader.
+    led_term: u64,
 }
 
 /// What one write did to the state.
@@ -83,6 +90,8 @@ impl Replica {
             pull: None,
             offers: Offers::default(),
             stalled: false,
+            ticks: 0,
+            led_term: recovered.vote.term,
         }
     }
 
@@ -116,13 +125,17 @@ impl Replica {
         if stalled && self.leads() {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
-        let may_stand = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.may_stand(self.last()));
-        if may_stand && !stalled && !self.writer.is_installing() {
+        self.ticks += 1;
+        if self.leader().is_some() {
+            self.led_term = self.term();
+        }
+        if self.leads() || self.counts_toward_election() {
             self.raft.tick();
         } else {
             // Raft must still learn that its leader is silent, or it would refuse all candidates.
+            let knows_leader = self.leader().is_some();
             let elapsed = &mut self.raft.raft.election_elapsed;
-            *elapsed = ELECTION_TICKS.min(*elapsed + 1);
+            *elapsed += usize::from(knows_leader && *elapsed < ELECTION_TICKS);
         }
 
         let term = self.term();
@@ -141,6 +154,16 @@ impl Replica {
                 io.peers.send(node, Message::Group(self.group, roll_call.clone()));
             }
         }
+    }
+
+    /// Whether this tick brings the replica closer to standing. On slow disks an election takes two
+    /// long syncs, and would never end if the next began on time.
+    fn counts_toward_election(&self) -> bool {
+        let doublings = (self.term() - self.led_term).saturating_sub(2).min(BACKOFF_DOUBLINGS_MAX);
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.may_stand(self.last()))
+            && !self.stalled
+            && self.writer.is_synced()
+            && self.ticks.is_multiple_of(1 << doublings)
     }
 
     /// A new boot may have lost what the last one acknowledged.
@@ -186,6 +209,7 @@ impl Replica {
         let cleared = self.rejoin.as_mut().and_then(|rejoin| rejoin.clear(vouched));
         let Some((note, term)) = cleared else { return };
         io.note(note, self.group);
+        self.led_term = self.led_term.max(term);
         let raft = &mut self.raft.raft;
         if term > raft.term {
             raft.become_follower(term, INVALID_ID);
@@ -208,6 +232,12 @@ impl Replica {
                 }
             }
             MessageType::MsgAppend if self.stalled => return,
+            MessageType::MsgAppendResponse => {
+                let behind = self.last().index.saturating_sub(message.index);
+                if !message.reject && behind > io.config.bounds.log_entries as u64 / 2 {
+                    self.offers.prolong(node_of(message.from));
+                }
+            }
             MessageType::MsgSnapshot if self.needs_rows(&message) => {
                 if self.pull.is_none() && !self.writer.is_installing() {
                     self.pull = Some(Pull::start(self.group, message, io));
@@ -297,11 +327,10 @@ impl Replica {
         }
         self.writer.next.apply.extend(ready.take_committed_entries().iter().map(LogEntry::from));
 
-        // An answer to a heartbeat vouches for nothing on disk, so a slow sync causes no election.
-        let (beats, held): (Vec<_>, _) = (ready.take_persisted_messages().into_iter())
-            .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        let (prompt, held): (Vec<_>, _) =
+            ready.take_persisted_messages().into_iter().partition(vouches_for_nothing);
         self.writer.hold(ready.number(), held);
-        for message in ready.take_messages().into_iter().chain(beats) {
+        for message in ready.take_messages().into_iter().chain(prompt) {
             if message.msg_type == MessageType::MsgSnapshot {
                 self.offers.touch(node_of(message.to));
             }
@@ -323,9 +352,11 @@ impl Replica {
     }
 
     pub fn start_write(&mut self, io: &Io) -> Option<GroupWrite> {
-        let stretch = if self.offers.is_empty() { 1 } else { LOG_STRETCH };
-        let bounds = &io.config.bounds;
-        let (entries_max, bytes_max) = (bounds.log_entries * stretch, bounds.log_bytes * stretch);
+        let Bounds { log_entries, log_bytes, .. } = io.config.bounds;
+        let (entries_max, bytes_max) = match self.offers.is_empty() {
+            true => (log_entries, log_bytes),
+            false => (log_entries * LOG_ENTRIES_STRETCH, log_bytes * LOG_BYTES_STRETCH),
+        };
         self.writer.next.compact =
             self.raft.mut_store().compact(self.applied.index, entries_max, bytes_max);
         self.writer.start()
@@ -356,4 +387,10 @@ impl Replica {
         let applied = write.apply.into_iter().zip(results).collect();
         Progress { installed: write.install.is_some(), applied }
     }
+}
+
+/// Such a message need not wait for the disk, so a slow sync neither causes nor delays an election.
+fn vouches_for_nothing(message: &eraftpb::Message) -> bool {
+    use MessageType::{MsgHeartbeatResponse, MsgRequestPreVote, MsgRequestPreVoteResponse};
+    matches!(message.msg_type, MsgHeartbeatResponse | MsgRequestPreVote | MsgRequestPreVoteResponse)
 }

@@ -56,7 +56,8 @@ impl Pull {
             io.note(Note::SnapshotAbandoned, self.group);
             return false;
         }
-        if self.idle_ticks.is_multiple_of(RESEND_TICKS) {
+        // The first request pins a new state each time, which would outdate a chunk that is only slow.
+        if self.after.is_some() && self.idle_ticks.is_multiple_of(RESEND_TICKS) {
             self.request(io);
         }
         true
@@ -75,7 +76,7 @@ impl Pull {
             return None;
         }
         if *self.position.get_or_insert(chunk.position) != chunk.position {
-            // A repeated first request made the leader pin a newer state.
+            // A duplicate of the first request made the leader pin a newer state.
             (self.position, self.after) = (None, None);
             self.request(io);
             return None;
@@ -111,6 +112,11 @@ impl Offers {
 
     pub fn touch(&mut self, follower: NodeId) {
         self.idle_ticks.insert(follower, 0);
+    }
+
+    /// The follower is still working through the log that follows its snapshot, if it had one.
+    pub fn prolong(&mut self, follower: NodeId) {
+        self.idle_ticks.entry(follower).and_modify(|ticks| *ticks = 0);
     }
 
     pub fn read(&mut self, group: GroupId, reader: NodeId, after: Option<Bytes>, io: &mut Io) {

@@ -53,6 +53,10 @@ impl Writer {
             || self.in_flight.as_ref().is_some_and(|write| write.install.is_some())
     }
 
+    pub fn is_synced(&self) -> bool {
+        !self.next.must_sync() && self.in_flight.as_ref().is_none_or(|write| !write.must_sync)
+    }
+
     pub fn hold(&mut self, ready: u64, messages: Vec<Message>) {
         self.held.ready = Some(ready);
         self.held.messages.extend(messages);
@@ -61,8 +65,7 @@ impl Writer {
 
     /// What is held, if no sync stands before it.
     pub fn release(&mut self) -> Option<Held> {
-        let syncing = self.in_flight.as_ref().is_some_and(|write| write.must_sync);
-        (!syncing && !self.next.must_sync()).then(|| self.release_unsynced())
+        self.is_synced().then(|| self.release_unsynced())
     }
 
     pub fn release_unsynced(&mut self) -> Held {

@@ -105,6 +105,10 @@ impl Leader {
         }
     }
 
+    pub fn forget(&mut self, restarted: NodeId) {
+        self.grantor.forget(restarted);
+    }
+
     /// Commits an entry while `replica` is silent, which lets it rejoin.
     pub fn vouch_for(&mut self, replica: NodeId, io: &Io) {
         let boot = io.peers.boot(replica).expect("it was just heard");

@@ -37,6 +37,11 @@ impl Grantor {
         *confirmed = applied.max(*confirmed);
     }
 
+    /// Applying is not durable, so a holder's next boot may be behind what its last confirmed.
+    pub fn forget(&mut self, holder: NodeId) {
+        self.holders.entry(holder).and_modify(|holder| holder.confirmed = 0);
+    }
+
     /// Changes up to this index are in force on every node that may answer.
     pub fn settled(&self, now: Instant) -> u64 {
         let floor = |holder: &Holder| {
@@ -67,5 +72,15 @@ mod tests {
         grantor.grant(quick, 5, granted + LEASE);
         assert_eq!(grantor.settled(granted + LEASE), 5);
         assert_eq!(grantor.settled(granted + stretch(LEASE)), 9);
+    }
+
+    #[test]
+    fn a_restarted_holder_must_confirm_again() {
+        let (holder, now) = (NodeId(1), Instant(0));
+        let mut grantor = Grantor::new(&[], now);
+        grantor.confirm(holder, 5);
+        grantor.forget(holder);
+        grantor.grant(holder, 4, now);
+        assert_eq!(grantor.settled(now), 4);
     }
 }
