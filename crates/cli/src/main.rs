@@ -1,3 +1,110 @@
-//! The torpor command.
+//! The `torpor` command. Each verb has a file in `verbs`; this one only chooses among them.
 
-fn main() {}
+mod client;
+mod exit;
+mod local;
+mod manifest;
+mod output;
+mod package;
+mod settings;
+mod verbs;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::settings::Settings;
+
+/// Runs millions of mostly dormant WebAssembly services on one cluster.
+#[derive(Parser)]
+#[command(name = "torpor", version, after_help = exit::HELP, max_term_width = 100)]
+struct Arguments {
+    #[command(subcommand)]
+    verb: Verb,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+#[derive(Subcommand)]
+enum Verb {
+    /// Run a local cluster, each node its own process, until interrupted
+    Up(verbs::up::Arguments),
+    /// Deploy a manifest or a bare component as a new generation
+    Deploy(verbs::deploy::Arguments),
+    /// Set the canary's share of the calls
+    Rollout(verbs::rollout::Arguments),
+    /// Bring back the content of an earlier generation
+    Rollback(verbs::rollback::Arguments),
+    /// Delete a service, keeping its history
+    Delete(verbs::delete::Arguments),
+    /// List the tenant's services
+    List,
+    /// Show a service's current generation
+    Status(verbs::status::Arguments),
+    /// List a service's generations, newest first
+    History(verbs::history::Arguments),
+    /// Call a service and print the body of its answer
+    Call(verbs::call::Arguments),
+    /// Show the recorded outcome of a call with a key
+    Outcome(verbs::outcome::Arguments),
+    /// Create tenants and their tokens
+    #[command(subcommand)]
+    Tenant(verbs::tenant::Verb),
+    /// Found and inspect clusters
+    #[command(subcommand)]
+    Cluster(verbs::cluster::Verb),
+    /// Run one node
+    #[command(subcommand)]
+    Node(verbs::node::Verb),
+    /// Simulate clusters under faults, and check every promise
+    #[command(subcommand)]
+    Sim(verbs::sim::Verb),
+    /// The child processes of a node
+    #[command(subcommand, hide = true)]
+    Internal(verbs::internal::Verb),
+}
+
+fn main() -> ExitCode {
+    let Arguments { verb, settings } = Arguments::parse();
+    exit::report(run(verb, &settings))
+}
+
+fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
+    match verb {
+        Verb::Up(arguments) => block_on(verbs::up::run(arguments, settings)),
+        Verb::Deploy(arguments) => block_on(verbs::deploy::run(arguments, settings)),
+        Verb::Rollout(arguments) => block_on(verbs::rollout::run(arguments, settings)),
+        Verb::Rollback(arguments) => block_on(verbs::rollback::run(arguments, settings)),
+        Verb::Delete(arguments) => block_on(verbs::delete::run(arguments, settings)),
+        Verb::List => block_on(verbs::list::run(settings)),
+        Verb::Status(arguments) => block_on(verbs::status::run(arguments, settings)),
+        Verb::History(arguments) => block_on(verbs::history::run(arguments, settings)),
+        Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
+        Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
+        Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),
+        Verb::Cluster(verb) => block_on(verbs::cluster::run(verb, settings)),
+        // These make their own runtimes, or must have none.
+        Verb::Node(verb) => verbs::node::run(verb),
+        Verb::Sim(verb) => verbs::sim::run(verb, settings),
+        Verb::Internal(verb) => verbs::internal::run(verb),
+    }
+}
+
+/// Runs on the main thread, because `up`'s nodes die with the thread that started them.
+fn block_on(verb: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(verb);
+    // A name lookup that outlived its deadline must not hold up the exit.
+    runtime.shutdown_background();
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_flags_of_all_verbs_are_consistent() {
+        super::Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,118 @@
+//! One HTTP exchange on a connection of its own, so that it is always known whether a request that
+//! got no answer can have reached the server.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::uri::Authority;
+use http::{Request, Response};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use torpor_model::Invalid;
+use torpor_model::cluster_file::ClusterFile;
+
+use crate::exit::{Exit, Stop};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A page of the largest generations is the longest answer.
+const ANSWER_BYTES_MAX: usize = 256 << 20;
+/// A guest's headers are limited in bytes, and the shortest takes four.
+const ANSWER_HEADERS_MAX: usize = torpor_model::limits::HEADER_BYTES_MAX / 4;
+
+/// `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address(Authority);
+
+impl Address {
+    pub fn controls(file: &ClusterFile) -> Result<Vec<Address>, Invalid> {
+        file.nodes.iter().map(|node| node.control.parse()).collect()
+    }
+
+    pub fn with_port(&self, port: u16) -> Address {
+        Address(format!("{}:{port}", self.0.host()).parse().expect("the host was valid before"))
+    }
+}
+
+impl FromStr for Address {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Address, Invalid> {
+        if text.starts_with("https://") {
+            return Err(Invalid("a node's listeners speak plain HTTP, not HTTPS".into()));
+        }
+        let bare = text.trim().trim_start_matches("http://").trim_end_matches('/');
+        match bare.parse::<Authority>() {
+            Ok(authority) if authority.port().is_some() && !bare.contains('@') => {
+                Ok(Address(authority))
+            }
+            _ => Err(Invalid(format!("{text:?} is not an address, such as \"127.0.0.1:3001\""))),
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Fails with [`Exit::Refused`] if nothing was sent, and otherwise with [`Exit::Unknown`].
+pub async fn exchange(
+    address: &Address,
+    mut request: Request<Bytes>,
+    wait: Duration,
+) -> Result<Response<Bytes>, Stop> {
+    let host = address.0.as_str().parse().expect("an authority is a header value");
+    request.headers_mut().entry(http::header::HOST).or_insert(host);
+    let stream = within(CONNECT_TIMEOUT.min(wait), connect(address)).await.map_err(|error| {
+        Exit::Refused.because(format_args!("cannot connect to {address}: {error:#}"))
+    })?;
+    within(wait, send(stream, request))
+        .await
+        .map_err(|error| Exit::Unknown.because(format_args!("no answer from {address}: {error:#}")))
+}
+
+async fn within<T>(
+    wait: Duration,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let late = |_| anyhow::anyhow!("gave up after {}", humantime::format_duration(wait));
+    timeout(wait, work).await.map_err(late)?
+}
+
+async fn connect(address: &Address) -> anyhow::Result<TcpStream> {
+    let stream = TcpStream::connect(address.0.as_str()).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+async fn send(stream: TcpStream, request: Request<Bytes>) -> anyhow::Result<Response<Bytes>> {
+    let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
+        .max_headers(ANSWER_HEADERS_MAX)
+        .handshake(TokioIo::new(stream))
+        .await?;
+    // Dropping the set closes the connection, also when the deadline cancels this exchange.
+    let mut driver = tokio::task::JoinSet::new();
+    driver.spawn(connection);
+    let (head, body) = sender.send_request(request.map(Full::new)).await?.into_parts();
+    let body = Limited::new(body, ANSWER_BYTES_MAX).collect().await;
+    Ok(Response::from_parts(head, body.map_err(anyhow::Error::from_boxed)?.to_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_may_be_written_as_a_url() {
+        assert_eq!("http://Node:1/".parse(), "node:1".parse::<Address>());
+        assert_eq!("[::1]:1".parse::<Address>().unwrap().with_port(2).to_string(), "[::1]:2");
+        for bad in ["", "node", "node:1/path", "https://node:1", "127.0.0.1:1@node:1", "n:65536"] {
+            assert!(bad.parse::<Address>().is_err(), "{bad}");
+        }
+    }
+}

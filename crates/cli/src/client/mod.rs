@@ -1,0 +1,245 @@
+//! The control API, as the verbs use it: which node to ask, and when to ask again.
+//!
+//! Every request is safe to repeat. Once one attempt at a change may have taken effect, only an
+//! acknowledgment settles it: that attempt can still commit after a later one was refused.
+
+mod http;
+
+use std::time::Duration;
+
+use ::http::header::{AUTHORIZATION, CONTENT_TYPE, IF_MATCH};
+use ::http::{HeaderMap, HeaderValue, Method, Request, Response};
+use anyhow::Context;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
+use torpor_model::api::{Acknowledgment, ChangeBody, Page};
+use torpor_model::call::header::IDEMPOTENCY_KEY;
+use torpor_model::{Code, Digest, Generation, Name, Problem, ServiceId};
+
+pub use self::http::{Address, exchange};
+use crate::exit::{Exit, Stop};
+use crate::output;
+
+/// The pauses between attempts. Together they outlast an election and the lease that follows it.
+const PAUSES_MS: [u64; 5] = [200, 400, 800, 1600, 3200];
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an answering node that is not ready waits for one that is.
+const READY_GRACE: Duration = Duration::from_millis(250);
+/// Longer than a node takes to give up by itself.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// An upload also waits for the compiler, and for its code to reach a quorum.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub struct Client {
+    servers: Vec<Address>,
+    authorization: Option<HeaderValue>,
+}
+
+struct Ask {
+    method: Method,
+    path: String,
+    headers: HeaderMap,
+    body: Bytes,
+    wait: Duration,
+    /// What to tell the user if it stays unknown whether this took effect. None if that is harmless.
+    doubt: Option<String>,
+}
+
+impl Ask {
+    fn new(method: Method, path: String) -> Ask {
+        let (headers, body) = Default::default();
+        Ask { method, path, headers, body, wait: REQUEST_TIMEOUT, doubt: None }
+    }
+
+    fn with_body(mut self, content_type: &'static str, body: impl Into<Bytes>) -> Ask {
+        self.headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+        Ask { body: body.into(), ..self }
+    }
+}
+
+pub fn tenant_path(tenant: &Name) -> String {
+    format!("/v1/tenants/{tenant}")
+}
+
+pub fn service_path(id: &ServiceId) -> String {
+    format!("{}/services/{}", tenant_path(&id.tenant), id.service)
+}
+
+pub fn escape(text: &str) -> String {
+    percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC).to_string()
+}
+
+impl Client {
+    pub fn new(servers: Vec<Address>, token: Option<String>) -> anyhow::Result<Client> {
+        anyhow::ensure!(!servers.is_empty(), "the cluster file lists no nodes");
+        let authorization = token.map(|token| format!("Bearer {token}").parse()).transpose();
+        let authorization = authorization.context("the token holds control characters")?;
+        Ok(Client { servers, authorization })
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: String) -> anyhow::Result<T> {
+        parse(&self.send(Ask::new(Method::GET, path)).await?)
+    }
+
+    /// Follows a list to its end.
+    pub async fn list<T: DeserializeOwned>(&self, path: String) -> anyhow::Result<Vec<T>> {
+        let mut page: Page<T> = self.get(path.clone()).await?;
+        let mut items = page.items;
+        while let Some(after) = page.next {
+            page = self.get(format!("{path}?after={}", escape(&after))).await?;
+            anyhow::ensure!(page.next != Some(after), "the server repeats a page of {path}");
+            items.append(&mut page.items);
+        }
+        Ok(items)
+    }
+
+    /// An upload that no generation names changes no service, so its fate is never in doubt.
+    pub async fn upload(&self, id: &ServiceId, digest: Digest, code: Bytes) -> anyhow::Result<()> {
+        let ask = Ask::new(Method::PUT, format!("{}/components/{digest}", service_path(id)));
+        self.send(Ask { wait: UPLOAD_TIMEOUT, ..ask.with_body("application/wasm", code) }).await?;
+        Ok(())
+    }
+
+    /// Makes a generation from `body`, or with None deletes the service.
+    pub async fn change(
+        &self,
+        id: &ServiceId,
+        body: Option<&ChangeBody>,
+        if_generation: Option<Generation>,
+    ) -> anyhow::Result<Generation> {
+        let path = service_path(id);
+        let mut ask = match body {
+            Some(body) => Ask::new(Method::POST, format!("{path}/generations"))
+                .with_body("application/json", serde_json::to_vec(body)?),
+            None => Ask::new(Method::DELETE, path),
+        };
+        ask.headers.insert(IDEMPOTENCY_KEY, format!("{:032x}", rand::random::<u128>()).parse()?);
+        if let Some(generation) = if_generation {
+            ask.headers.insert(IF_MATCH, format!("\"{generation}\"").parse()?);
+        }
+        let ServiceId { tenant, service } = id;
+        ask.doubt = Some(format!(
+            "The change may have been made, or may yet be. \
+             Find out with `torpor history {service} --tenant {tenant}`."
+        ));
+        let answer = parse::<Acknowledgment>(&self.send(ask).await?);
+        Ok(answer.map_err(|error| Exit::Unknown.because(format_args!("{error:#}")))?.generation)
+    }
+
+    /// Returns whether the tenant is new.
+    pub async fn put_tenant(&self, tenant: &Name) -> anyhow::Result<bool> {
+        let ask = Ask::new(Method::PUT, tenant_path(tenant)).with_body("application/json", "{}");
+        let doubt = Some("The tenant may exist. Run this again: that is harmless.".into());
+        Ok(self.send(Ask { doubt, ..ask }).await?.status() == ::http::StatusCode::CREATED)
+    }
+
+    /// A token whose answer was lost is known to nobody, so its fate is never in doubt.
+    pub async fn add_token(&self, tenant: &Name) -> anyhow::Result<serde_json::Value> {
+        parse(&self.send(Ask::new(Method::POST, format!("{}/tokens", tenant_path(tenant)))).await?)
+    }
+
+    /// Where a node takes calls, and the domain of the services there.
+    pub async fn entry(&self) -> anyhow::Result<(Address, String)> {
+        #[derive(serde::Deserialize)]
+        struct Health {
+            calls_port: u16,
+            domain: String,
+        }
+        let server = self.pick().await?;
+        let answer = probe(&server, "/healthz").await?;
+        let Health { calls_port, domain } = parse(&self.accept(&server, answer)?)?;
+        Ok((server.with_port(calls_port), domain))
+    }
+
+    /// The first node to say that it is ready, or failing that any that answers.
+    async fn pick(&self) -> Result<Address, Stop> {
+        if let [only] = self.servers.as_slice() {
+            return Ok(only.clone());
+        }
+        let mut probes = JoinSet::new();
+        for server in self.servers.iter().cloned() {
+            probes.spawn(async move { probe(&server, "/readyz").await.map(|it| (server, it)) });
+        }
+        let mut best = Err(Exit::Refused.because("no node answers"));
+        loop {
+            let wait = if best.is_ok() { READY_GRACE } else { 2 * PROBE_TIMEOUT };
+            let Ok(Some(probe)) = tokio::time::timeout(wait, probes.join_next()).await else {
+                return best;
+            };
+            match probe.expect("a probe does not panic") {
+                Ok((server, answer)) if answer.status().is_success() => return Ok(server),
+                Ok((server, _)) => best = Ok(server),
+                Err(stop) if best.is_err() => {
+                    best = Err(Exit::Refused.because(format_args!("no node answers: {stop}")));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn send(&self, ask: Ask) -> Result<Response<Bytes>, Stop> {
+        let (mut reached, mut unknown) = (false, false);
+        let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
+        let last = loop {
+            let stop = match self.attempt(&ask).await {
+                Ok(answer) => return Ok(answer),
+                Err(stop) => stop,
+            };
+            unknown |= stop.exit == Exit::Unknown;
+            // A cluster that is simply not running deserves its error at once.
+            reached |= unknown || stop.code.is_some();
+            let transient = reached && matches!(stop.exit, Exit::Refused | Exit::Unknown);
+            let Some(pause) = pauses.next().filter(|_| transient) else { break stop };
+            output::progress(format_args!("{stop}; trying again"));
+            tokio::time::sleep(pause).await;
+        };
+        Err(match ask.doubt {
+            Some(doubt) if unknown => Exit::Unknown.because(format_args!("{last}\n{doubt}")),
+            None if last.exit == Exit::Unknown => Exit::Refused.because(last),
+            _ => last,
+        })
+    }
+
+    async fn attempt(&self, ask: &Ask) -> Result<Response<Bytes>, Stop> {
+        let server = self.pick().await?;
+        let request = Request::builder().method(&ask.method).uri(&ask.path);
+        let mut request = request.body(ask.body.clone()).expect("names and escapes are valid");
+        *request.headers_mut() = ask.headers.clone();
+        request.headers_mut().extend(self.authorization.clone().map(|it| (AUTHORIZATION, it)));
+        self.accept(&server, exchange(&server, request, ask.wait).await?)
+    }
+
+    fn accept(&self, server: &Address, answer: Response<Bytes>) -> Result<Response<Bytes>, Stop> {
+        if answer.status().is_success() { Ok(answer) } else { Err(self.explain(server, &answer)) }
+    }
+
+    fn explain(&self, server: &Address, answer: &Response<Bytes>) -> Stop {
+        let status = answer.status();
+        if answer.headers().contains_key(torpor_model::call::header::OUTCOME) {
+            let what = "takes calls; give the node's control address, by default the next port";
+            return Exit::Usage.because(format_args!("{server} {what}"));
+        }
+        match serde_json::from_slice::<Problem>(answer.body()) {
+            Ok(problem) if problem.code == Code::Unauthorized && self.authorization.is_none() => {
+                Exit::Failed.because(format_args!(
+                    "{server} needs a token, and no cluster file lists it: set TORPOR_TOKEN"
+                ))
+            }
+            Ok(problem) => problem.into(),
+            // A proxy's 502 or 504 says nothing about what the node behind it did.
+            Err(_) => if status.is_server_error() { Exit::Unknown } else { Exit::Failed }
+                .because(format_args!("{server} answered {status}, and not as a Torpor node does")),
+        }
+    }
+}
+
+/// Asks without the token, and changes nothing.
+async fn probe(server: &Address, path: &'static str) -> Result<Response<Bytes>, Stop> {
+    let request = Request::get(path).body(Bytes::new()).expect("the path is a constant");
+    exchange(server, request, PROBE_TIMEOUT).await.map_err(|stop| Exit::Refused.because(stop))
+}
+
+pub fn parse<T: DeserializeOwned>(answer: &Response<Bytes>) -> anyhow::Result<T> {
+    serde_json::from_slice(answer.body()).context("the server's answer is not a Torpor node's")
+}

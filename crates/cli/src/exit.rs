@@ -1,0 +1,62 @@
+//! How a command ends. Scripts decide from the exit code whether it is safe to go on or to repeat.
+
+use std::fmt::Display;
+use std::process::ExitCode;
+
+use torpor_model::{Code, Executed, Problem};
+
+use crate::output;
+
+pub const HELP: &str =
+    "Exit codes: 0 done, 1 failed, 2 usage, 3 refused (nothing happened), 4 conflict, 5 unknown.";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Failed = 1,
+    Usage = 2,
+    /// Nothing happened, and the same command may succeed later.
+    Refused = 3,
+    Conflict = 4,
+    /// It may or may not have happened. The message says how to find out.
+    Unknown = 5,
+}
+
+/// An error with its exit code. Every other error is [`Exit::Failed`].
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Stop {
+    pub exit: Exit,
+    /// The cluster's name for the cause, if the cluster gave one.
+    pub code: Option<Code>,
+    message: String,
+}
+
+impl Exit {
+    pub fn because(self, message: impl Display) -> Stop {
+        Stop { exit: self, code: None, message: message.to_string() }
+    }
+}
+
+/// A problem from the control API.
+impl From<Problem> for Stop {
+    fn from(problem: Problem) -> Stop {
+        let exit = match problem.code {
+            _ if problem.executed == Executed::Maybe => Exit::Unknown,
+            Code::GenerationMismatch | Code::Conflict | Code::KeyReused => Exit::Conflict,
+            code if code.is_transient() => Exit::Refused,
+            _ => Exit::Failed,
+        };
+        Stop { exit, code: Some(problem.code), message: problem.to_string() }
+    }
+}
+
+/// Whether the cluster answered with `code`.
+pub fn is(error: &anyhow::Error, code: Code) -> bool {
+    error.downcast_ref::<Stop>().is_some_and(|stop| stop.code == Some(code))
+}
+
+pub fn report(result: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    output::progress(format_args!("error: {error:#}"));
+    ExitCode::from(error.downcast_ref::<Stop>().map_or(Exit::Failed, |stop| stop.exit) as u8)
+}

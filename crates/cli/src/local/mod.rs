@@ -1,0 +1,169 @@
+//! A local cluster's folder. One `torpor up` holds it at a time, and nothing in it is changed
+//! before the arguments and the ports have been checked.
+
+pub mod nodes;
+mod ports;
+pub mod readiness;
+
+use std::fmt;
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use torpor_model::cluster_file::FILE_NAME;
+use torpor_server::{Cluster, DEFAULT_DOMAIN, Founder, Founding, NodeConfig};
+
+use self::ports::Claim;
+use crate::exit::Exit;
+
+const DEFAULT_NODES: u16 = 3;
+const DEFAULT_PORT: u16 = 3000;
+/// Every pair of nodes keeps connections, and all of them end on this machine.
+const NODES_MAX: i64 = 100;
+
+#[derive(clap::Args)]
+pub struct Shape {
+    /// How many nodes to found [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=NODES_MAX))]
+    nodes: Option<u16>,
+    /// The first node's port for calls; control and other nodes follow. 0 picks free ports
+    /// [default: 3000]
+    #[arg(long)]
+    port: Option<u16>,
+    #[command(flatten)]
+    sizing: Sizing,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Sizing {
+    /// Cores per node [default: its share of its machine]
+    #[arg(long, value_name = "C", value_parser = clap::value_parser!(u16).range(1..))]
+    pub cores: Option<u16>,
+    /// Cells per node, which is how many calls it runs at once [default: from its cores]
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
+    pub cells: Option<u32>,
+}
+
+pub struct Folder {
+    /// Absolute, so that the nodes' commands work from anywhere.
+    pub dir: PathBuf,
+    pub token: String,
+    pub nodes: Vec<FolderNode>,
+    _lock: File,
+    _ports: Claim,
+}
+
+pub struct FolderNode {
+    pub path: PathBuf,
+    pub config: NodeConfig,
+}
+
+impl Folder {
+    /// Reopens the cluster in `dir`, or founds one there.
+    pub fn open(dir: &Path, shape: &Shape) -> anyhow::Result<Folder> {
+        let dir = std::path::absolute(dir)?;
+        let existed = dir.exists();
+        let lock = lock(&dir)?;
+        let (cluster, ports) = match torpor_server::reopen(&dir)? {
+            Some(cluster) => reopen(&dir, cluster, shape)?,
+            None => found(&dir, shape).inspect_err(|_| {
+                // Best effort, and it removes only an empty folder.
+                let _ = existed || fs::remove_dir(&dir).is_ok();
+            })?,
+        };
+        let nodes = load(&cluster)?;
+        Ok(Folder { dir, token: cluster.token, nodes, _lock: lock, _ports: ports })
+    }
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a cluster of {} in {}", self.nodes.len(), self.dir.display())
+    }
+}
+
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    let context = || format!("cannot use {} as the cluster's folder", dir.display());
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).with_context(context)?;
+    let lock = File::open(dir).with_context(context)?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => {
+            bail!("{} is in use by another `torpor up`: stop it, or give --data", dir.display())
+        }
+        Err(TryLockError::Error(error)) => Err(error).with_context(context),
+    }
+}
+
+fn load(cluster: &Cluster) -> anyhow::Result<Vec<FolderNode>> {
+    let load =
+        |path: &PathBuf| Ok(FolderNode { path: path.clone(), config: NodeConfig::load(path)? });
+    cluster.configs.iter().map(load).collect()
+}
+
+fn found(dir: &Path, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
+    // These come with a fresh file system, an interrupted founding, or this command's own output.
+    let harmless =
+        |name: &str| matches!(name, "lost+found" | ".founding") || name.ends_with(".log");
+    let mut names = fs::read_dir(dir)?.flatten().map(|entry| entry.file_name());
+    if let Some(name) = names.find(|name| !harmless(&name.to_string_lossy())) {
+        let dir = dir.display();
+        bail!("{dir} holds {name:?} but no cluster: give an empty or new folder with --data");
+    }
+    let count = shape.nodes.unwrap_or(DEFAULT_NODES);
+    let (first, claim) = match shape.port.unwrap_or(DEFAULT_PORT) {
+        0 => Claim::any(3 * count)?,
+        first => (first, Claim::range(first, 3 * count).context("choose others with --port")?),
+    };
+    let address = |offset: u16| ports::address(first + offset);
+    let founder = |index: u16| Founder {
+        name: format!("n{}", index + 1).parse().expect("it is a letter and digits"),
+        zone: "local".into(),
+        peer: address(2 * count + index),
+        peer_listen: address(2 * count + index),
+        calls_listen: address(2 * index),
+        control_listen: address(2 * index + 1),
+    };
+    let founding = Founding {
+        members: (0..count).map(founder).collect(),
+        domain: DEFAULT_DOMAIN.into(),
+        cores: shape.sizing.cores.or(Some((torpor_server::machine_cores() / count).max(1))),
+        cells: shape.sizing.cells,
+    };
+    Ok((torpor_server::found(dir, &founding)?, claim))
+}
+
+fn reopen(dir: &Path, cluster: Cluster, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
+    let nodes = load(&cluster)?;
+    let conflict = |what: String| {
+        let advice = "leave the flag out to reopen it, or give another folder with --data";
+        Exit::Usage.because(format_args!("the cluster in {} {what}: {advice}", dir.display()))
+    };
+    if let Some(asked) = shape.nodes.filter(|asked| usize::from(*asked) != nodes.len()) {
+        bail!(conflict(format!("was founded with --nodes {}, not {asked}", nodes.len())));
+    }
+    let first = &nodes[0].config.calls_listen;
+    if let Some(asked) = shape.port.filter(|port| *port != 0 && *first != ports::address(*port)) {
+        bail!(conflict(format!("takes calls on {first}, not on port {asked}")));
+    }
+    let listeners = nodes.iter().flat_map(|FolderNode { config, .. }| {
+        [&config.calls_listen, &config.control_listen, &config.peer_listen]
+    });
+    let claim = Claim::addresses(listeners.cloned())
+        .context("a cluster keeps its ports; is one of its nodes still running?")?;
+
+    let Sizing { cores, cells } = shape.sizing;
+    for FolderNode { path, mut config } in nodes {
+        let sizing = (cores.or(config.cores), cells.or(config.cells));
+        if sizing != (config.cores, config.cells) {
+            (config.cores, config.cells) = sizing;
+            config.save(&path)?;
+        }
+    }
+    // The file says that the cluster is ready, and names processes that are gone.
+    match fs::remove_file(dir.join(FILE_NAME)) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+        _ => Ok((cluster, claim)),
+    }
+}

@@ -1,0 +1,85 @@
+//! Waits for every node of a local cluster, and meanwhile says what each is waiting for.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::Request;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use torpor_model::Span;
+use torpor_model::api::{NodeStatus, ReplicaStatus};
+use torpor_model::cluster_file::{ClusterFile, ClusterFileNode};
+
+use crate::client::{self, exchange};
+use crate::output;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_TIMEOUT: Duration = Duration::from_secs(5);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns once all nodes are ready in the same round.
+pub async fn wait(file: &ClusterFile, limit: Span) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let mut reported = start;
+    loop {
+        let mut polls = JoinSet::new();
+        for node in &file.nodes {
+            let (node, token) = (node.clone(), file.token.clone());
+            polls.spawn(async move {
+                let waiting = check(&node, &token).await.err();
+                waiting.map(|why| format!("\n  {}: {why:#}", node.name))
+            });
+        }
+        let mut waiting: Vec<String> = polls.join_all().await.into_iter().flatten().collect();
+        waiting.sort();
+        let waiting = waiting.concat();
+        if waiting.is_empty() {
+            return Ok(());
+        }
+        if start.elapsed() >= limit.0 {
+            anyhow::bail!(
+                "not ready after {limit}{waiting}\n\
+                 A large cluster may need a longer --wait. \
+                 A group that has lost most of its disks never becomes ready."
+            );
+        }
+        if reported.elapsed() >= REPORT_INTERVAL {
+            output::progress(format_args!("Still waiting for{waiting}"));
+            reported = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Fails with the reason why `node` is not ready.
+async fn check(node: &ClusterFileNode, token: &str) -> anyhow::Result<()> {
+    let request = Request::get("/v1/node").header("authorization", format!("Bearer {token}"));
+    let answer =
+        exchange(&node.control.parse()?, request.body(Bytes::new())?, POLL_TIMEOUT).await?;
+    anyhow::ensure!(answer.status().is_success(), "it answers {}", answer.status());
+    let status: NodeStatus = client::parse(&answer)?;
+    anyhow::ensure!(status.ready, explain(&status));
+    Ok(())
+}
+
+fn explain(status: &NodeStatus) -> String {
+    let groups = |lacking: fn(&ReplicaStatus) -> bool| {
+        let lacking = status.replicas.iter().filter(|replica| lacking(replica));
+        lacking.map(|replica| group_name(replica.group)).collect::<Vec<_>>().join(", ")
+    };
+    let silent = groups(|replica| !replica.votes);
+    let leaseless = groups(|replica| replica.group != 0 && !replica.holds_route_lease);
+    if status.wanted_components > 0 {
+        format!("it is fetching {} components from its peers", status.wanted_components)
+    } else if !silent.is_empty() {
+        format!("it needs its peers to confirm or refill its disk before it votes in {silent}")
+    } else if !leaseless.is_empty() {
+        format!("no leader has granted it a route lease for {leaseless}")
+    } else {
+        "it is still starting".into()
+    }
+}
+
+pub fn group_name(group: u32) -> String {
+    if group == 0 { "root".into() } else { format!("shard {group}") }
+}

@@ -1,0 +1,204 @@
+//! `torpor.toml`. Nothing in it is ignored: what is not understood is an error with its line.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, bail};
+use serde::Deserialize;
+use toml::Spanned;
+use torpor_model::{Capabilities, Limits, Name, Schedule};
+
+use crate::exit::Exit;
+use crate::package::read_at_most;
+
+pub const FILE_NAME: &str = "torpor.toml";
+const BYTES_MAX: usize = 1 << 20;
+
+#[derive(Debug, PartialEq)]
+pub struct Manifest {
+    pub name: Name,
+    /// Path prefixes and their components' files.
+    pub routes: Vec<(String, PathBuf)>,
+    pub limits: Limits,
+    pub variables: BTreeMap<String, String>,
+    pub capabilities: Capabilities,
+    pub schedules: Vec<Schedule>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    name: Name,
+    source: Option<Spanned<PathBuf>>,
+    #[serde(default)]
+    routes: Vec<WrittenRoute>,
+    #[serde(default)]
+    limits: Limits,
+    #[serde(default)]
+    variables: BTreeMap<String, String>,
+    #[serde(default)]
+    capabilities: Capabilities,
+    #[serde(default)]
+    schedules: Vec<Schedule>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenRoute {
+    /// `route` is Spin's name, and `prefix` the control API's.
+    #[serde(alias = "prefix")]
+    route: String,
+    source: PathBuf,
+}
+
+/// The manifest that `-f` gave, or else the working directory's. `otherwise` is the alternative.
+pub fn given_or_here(given: Option<PathBuf>, otherwise: &str) -> anyhow::Result<PathBuf> {
+    match given {
+        Some(path) => Ok(path),
+        None if Path::new(FILE_NAME).exists() => Ok(FILE_NAME.into()),
+        None => bail!(Exit::Usage.because(format_args!(
+            "there is no {FILE_NAME} here: {otherwise}, or give a manifest with -f"
+        ))),
+    }
+}
+
+impl Manifest {
+    /// Reads a manifest, or a folder's.
+    pub fn read(path: &Path) -> anyhow::Result<Manifest> {
+        let path = if path.is_dir() { &path.join(FILE_NAME) } else { path };
+        let bytes = read_at_most(path, BYTES_MAX, "a manifest")?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        Manifest::parse(&bytes, folder).with_context(|| path.display().to_string())
+    }
+
+    fn parse(bytes: &[u8], folder: &Path) -> anyhow::Result<Manifest> {
+        let text = decode(bytes)?;
+        let written: Written = toml::from_str(text).map_err(|error| {
+            let message = error.message();
+            locate(text, error.span(), &suggest(message).unwrap_or_else(|| message.into()))
+        })?;
+        let Written { name, source, routes, limits, variables, capabilities, schedules } = written;
+        let routes = match (source, routes.is_empty()) {
+            (Some(source), true) => vec![("/".into(), folder.join(source.into_inner()))],
+            (None, false) => routes.into_iter().map(|route| route.resolve(folder)).collect(),
+            (None, true) => bail!("give the component as `source = \"FILE.wasm\"`, or [[routes]]"),
+            (Some(source), false) => {
+                return Err(locate(text, Some(source.span()), "give this or [[routes]], not both"));
+            }
+        };
+        Ok(Manifest { name, routes, limits, variables, capabilities, schedules })
+    }
+}
+
+impl WrittenRoute {
+    /// Spin writes a prefix as `/api/...`. Here every route is a prefix, with or without the dots.
+    fn resolve(self, folder: &Path) -> (String, PathBuf) {
+        let prefix = match self.route.strip_suffix("/...") {
+            Some("") => "/",
+            Some(prefix) => prefix,
+            None => &self.route,
+        };
+        (prefix.into(), folder.join(self.source))
+    }
+}
+
+fn decode(bytes: &[u8]) -> anyhow::Result<&str> {
+    if bytes.starts_with(b"\0asm") {
+        bail!("this is WebAssembly, not a manifest");
+    }
+    // Text has no NUL in UTF-8, and has one beside every ASCII character in UTF-16.
+    if bytes.contains(&0) {
+        bail!("this is UTF-16 or binary data: save the manifest as UTF-8");
+    }
+    let text = str::from_utf8(bytes).map_err(|error| {
+        let line = bytes[..error.valid_up_to()].split(|byte| *byte == b'\n').count();
+        anyhow!("line {line} is not UTF-8: save the manifest as UTF-8")
+    })?;
+    Ok(text.trim_start_matches('\u{feff}'))
+}
+
+fn locate(text: &str, span: Option<Range<usize>>, message: &str) -> anyhow::Error {
+    const QUOTED_CHARS_MAX: usize = 100;
+    // What concerns the whole document, such as a missing key, has an empty span at its start.
+    let Some(before) = span.filter(|span| span.end > 0).and_then(|span| text.get(..span.start))
+    else {
+        return anyhow!("{message}");
+    };
+    let index = before.matches('\n').count();
+    let line: String =
+        text.lines().nth(index).unwrap_or("").chars().take(QUOTED_CHARS_MAX).collect();
+    anyhow!("line {}: {message}\n    {line}", index + 1)
+}
+
+/// Rewords serde's "unknown field `a`, expected one of `b`, `c`".
+fn suggest(message: &str) -> Option<String> {
+    const SIMILARITY_MIN: f64 = 0.7;
+    let (key, known) = message.strip_prefix("unknown field `")?.rsplit_once("`, expected ")?;
+    let known: Vec<&str> = known.split('`').skip(1).step_by(2).collect();
+    let similarity = |known: &str| strsim::jaro(&key.to_lowercase(), known);
+    let nearest = known.iter().max_by(|a, b| similarity(a).total_cmp(&similarity(b)))?;
+    Some(match similarity(nearest) >= SIMILARITY_MIN {
+        true => format!("unknown key {key:?}; did you mean {nearest:?}?"),
+        false => format!("unknown key {key:?}; the keys here are {}", known.join(", ")),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HELLO: &str = "name = \"hello\"\nsource = \"hello.wasm\"\n[limits]\ncpu = \"1s\"\n";
+
+    fn parse(text: impl AsRef<[u8]>) -> Result<Manifest, String> {
+        Manifest::parse(text.as_ref(), Path::new("app")).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_source_is_the_route_for_every_path_and_lies_beside_the_manifest() {
+        let manifest = parse(HELLO).unwrap();
+        assert_eq!(manifest.routes, [("/".into(), "app/hello.wasm".into())]);
+        assert_eq!(manifest.limits, Limits { cpu: "1s".parse().unwrap(), ..Limits::default() });
+    }
+
+    #[test]
+    fn routes_are_prefixes_with_or_without_spins_dots() {
+        let route = |line: &str| format!("[[routes]]\n{line}\nsource = 'a.wasm'\n");
+        let routes = ["route = '/...'", "route = '/api/...'", "prefix = '/b'"].map(route).concat();
+        let manifest = parse(format!("name = 'a'\n{routes}")).unwrap();
+        let prefixes: Vec<_> = manifest.routes.iter().map(|(prefix, _)| prefix).collect();
+        assert_eq!(prefixes, ["/", "/api", "/b"]);
+    }
+
+    #[test]
+    fn a_bom_and_crlf_change_nothing() {
+        let saved = format!("\u{feff}{}", HELLO.replace('\n', "\r\n"));
+        assert_eq!(parse(saved).unwrap(), parse(HELLO).unwrap());
+    }
+
+    #[test]
+    fn other_encodings_are_named() {
+        let utf16: Vec<u8> = HELLO.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert!(parse(&utf16).unwrap_err().contains("UTF-16"));
+        assert!(parse([&[0xff, 0xfe], &utf16[..]].concat()).unwrap_err().contains("UTF-16"));
+        assert!(parse(b"name = 'a'\n# caf\xe9").unwrap_err().contains("line 2 is not UTF-8"));
+    }
+
+    #[test]
+    fn a_mistake_is_told_with_its_line() {
+        for (from, to, expected) in [
+            ("cpu", "memroy", "line 4: unknown key \"memroy\"; did you mean \"memory\"?"),
+            ("name", "NAME", "line 1: unknown key \"NAME\"; did you mean \"name\"?"),
+            ("[limits]", "[limit]", "line 3: unknown key \"limit\"; did you mean \"limits\"?"),
+            ("cpu", "zzz", "line 4: unknown key \"zzz\"; the keys here are memory, timeout, cpu"),
+            ("\"1s\"", "\"soon\"", "line 4: \"soon\" is not a duration"),
+            ("\"hello\"", "\"my_app\"", "line 1: the name \"my_app\" may hold only"),
+            ("[limits]", "[[routes]]\nroute='/'\nsource='a'\n[limits]", "line 2: give this or"),
+            ("source = \"hello.wasm\"", "", "give the component as `source"),
+            ("name = \"hello\"", "", "missing field `name`"),
+        ] {
+            let error = parse(HELLO.replacen(from, to, 1)).unwrap_err();
+            assert!(error.starts_with(expected), "{error}");
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Results go to stdout and progress to stderr. Other people's text never reaches a terminal as
+//! control characters, and a reader that went away changes no exit code.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Context;
+use serde::Serialize;
+
+use crate::settings::Settings;
+
+pub fn progress(message: impl Display) {
+    // There is nowhere left to report that stderr failed.
+    let _ = io::stderr().write_all(format!("{}\n", printable(&message.to_string())).as_bytes());
+}
+
+/// Prints `value` under `--json`, and otherwise `text`.
+pub fn result(
+    settings: &Settings,
+    value: &impl Serialize,
+    text: impl Display,
+) -> anyhow::Result<()> {
+    let text = match settings.json {
+        true => serde_json::to_string(value)?,
+        false => printable(text.to_string().trim_end()),
+    };
+    write(format!("{text}\n").as_bytes())
+}
+
+/// Prints a guest's body: exactly into a file or a pipe, and as harmless text on a terminal.
+pub fn body(bytes: &[u8]) -> anyhow::Result<()> {
+    if !io::stdout().is_terminal() {
+        return write(bytes);
+    }
+    write(printable(&String::from_utf8_lossy(bytes).replace("\r\n", "\n")).as_bytes())
+}
+
+fn write(bytes: &[u8]) -> anyhow::Result<()> {
+    let mut stdout = io::stdout().lock();
+    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot write the result to stdout"),
+    }
+}
+
+fn printable(text: &str) -> String {
+    let mut printable = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() && !matches!(character, '\n' | '\t') {
+            printable.extend(character.escape_default());
+        } else {
+            printable.push(character);
+        }
+    }
+    printable
+}
+
+/// Aligns `rows` under `heading`.
+pub fn table<const COLUMNS: usize>(
+    heading: [&str; COLUMNS],
+    rows: impl Iterator<Item = [String; COLUMNS]>,
+) -> String {
+    let rows: Vec<_> = std::iter::once(heading.map(String::from)).chain(rows).collect();
+    let widths: [usize; COLUMNS] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let line = |row: &[String; COLUMNS]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        format!("{}\n", cells.collect::<String>().trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+pub fn time(unix_ms: u64) -> String {
+    /// The end of the year 9999, beyond which RFC 3339 has no spelling.
+    const UNIX_MS_MAX: u64 = 253_402_300_799_000;
+    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(UNIX_MS_MAX));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_characters_are_spelled_out() {
+        assert_eq!(printable("é\u{1b}[2J\r\u{9b}\n"), "é\\u{1b}[2J\\r\\u{9b}\n");
+    }
+
+    #[test]
+    fn columns_are_as_wide_as_their_widest_cell() {
+        let rows = [["longer".to_string(), "1".to_string()]];
+        assert_eq!(table(["A", "B"], rows.into_iter()), "A       B\nlonger  1\n");
+    }
+}

@@ -1,0 +1,140 @@
+//! The flags that several verbs share, and how they pick a cluster and a service.
+//!
+//! A token from a cluster file goes only to the servers that the same file lists.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::Args;
+use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR, FILE_NAME};
+use torpor_model::{Name, ServiceId};
+
+use crate::client::{Address, Client};
+use crate::exit::Exit;
+use crate::manifest::{self, Manifest};
+
+/// Not a flag, because other users of a machine can read a process's arguments.
+const TOKEN_VARIABLE: &str = "TORPOR_TOKEN";
+
+#[derive(Args)]
+#[command(next_help_heading = "Shared settings (the token comes from TORPOR_TOKEN)")]
+pub struct Settings {
+    /// A node's control address, or several with commas [default: the cluster file's]
+    #[arg(long, global = true, env = "TORPOR_SERVER", value_name = "HOST:PORT")]
+    #[arg(value_delimiter = ',')]
+    server: Vec<Address>,
+    /// The cluster file, or its folder [default: the nearest .torpor/cluster.json]
+    #[arg(long, global = true, env = "TORPOR_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// The tenant whose services are meant
+    #[arg(long, global = true, env = "TORPOR_TENANT", default_value = "default")]
+    pub tenant: Name,
+    /// Print the result as one line of JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Settings {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let token = std::env::var_os(TOKEN_VARIABLE).filter(|token| !token.is_empty());
+        let token = token.map(|token| token.to_string_lossy().trim().to_owned());
+        if token.is_some() && !self.server.is_empty() {
+            return Client::new(self.server.clone(), token);
+        }
+        let Some(file) = self.cluster_file()? else {
+            if self.server.is_empty() {
+                anyhow::bail!(Exit::Usage.because(format_args!(
+                    "there is no {DEFAULT_DIR}/{FILE_NAME} in this folder or above it: \
+                     start a cluster with `torpor up`, or give --server or --cluster"
+                )));
+            }
+            return Client::new(self.server.clone(), None);
+        };
+        let listed = Address::controls(&file)?;
+        if self.server.is_empty() {
+            return Client::new(listed, token.or(Some(file.token)));
+        }
+        let trusted = self.server.iter().all(|server| listed.contains(server));
+        Client::new(self.server.clone(), trusted.then_some(file.token))
+    }
+
+    pub fn service(&self, service: Name) -> ServiceId {
+        ServiceId { tenant: self.tenant.clone(), service }
+    }
+
+    fn cluster_file(&self) -> anyhow::Result<Option<ClusterFile>> {
+        let path = match &self.cluster {
+            Some(folder) if folder.is_dir() => Some(folder.join(FILE_NAME)),
+            Some(file) => Some(file.clone()),
+            None => nearest_cluster_file()?,
+        };
+        let read = |path: &Path| anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        path.map(|path| read(&path).with_context(|| format!("cannot read {}", path.display())))
+            .transpose()
+    }
+}
+
+/// Stops at the first folder, even if its cluster is still starting and has no file yet: a change
+/// must not go to some other cluster further up. Other users' folders do not count, or anybody
+/// could attract deploys by making `/tmp/.torpor`.
+fn nearest_cluster_file() -> anyhow::Result<Option<PathBuf>> {
+    let user = rustix::process::geteuid().as_raw();
+    let ours = |dir: &PathBuf| dir.metadata().is_ok_and(|dir| dir.is_dir() && dir.uid() == user);
+    let here = std::env::current_dir().context("cannot find the working directory")?;
+    let Some(dir) = here.ancestors().map(|folder| folder.join(DEFAULT_DIR)).find(ours) else {
+        return Ok(None);
+    };
+    let file = dir.join(FILE_NAME);
+    if !file.exists() {
+        let dir = dir.display();
+        anyhow::bail!(Exit::Refused.because(format_args!(
+            "the cluster in {dir} is not ready: wait for `torpor up`, or start it again"
+        )));
+    }
+    Ok(Some(file))
+}
+
+/// The ways to name a service other than by the verb's first argument.
+#[derive(Args)]
+pub struct Naming {
+    /// The service, in place of the argument
+    #[arg(long, value_name = "SERVICE")]
+    name: Option<Name>,
+    /// The manifest that names the service [default: torpor.toml]
+    #[arg(short = 'f', long = "file", value_name = "MANIFEST")]
+    manifest: Option<PathBuf>,
+}
+
+impl Naming {
+    pub fn service(self, argument: Option<Name>, settings: &Settings) -> anyhow::Result<ServiceId> {
+        let name = match (argument, self.name) {
+            (Some(argument), Some(name)) if argument != name => {
+                anyhow::bail!(
+                    Exit::Usage.because(format_args!("give {argument} or {name}, not both"))
+                )
+            }
+            (Some(name), _) | (None, Some(name)) => name,
+            (None, None) => {
+                let path = manifest::given_or_here(self.manifest, "name a service")?;
+                Manifest::read(&path)?.name
+            }
+        };
+        Ok(settings.service(name))
+    }
+}
+
+/// The arguments of a verb that takes a service and no other argument.
+#[derive(Args)]
+pub struct Service {
+    /// The service [default: the manifest's name]
+    service: Option<Name>,
+    #[command(flatten)]
+    naming: Naming,
+}
+
+impl Service {
+    pub fn id(self, settings: &Settings) -> anyhow::Result<ServiceId> {
+        self.naming.service(self.service, settings)
+    }
+}

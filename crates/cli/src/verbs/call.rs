@@ -1,0 +1,170 @@
+//! `torpor call`. A call is sent once and never repeated: that is for its caller to decide.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use http::uri::PathAndQuery;
+use http::{HeaderName, HeaderValue, Method, Request, Response};
+use serde::Deserialize;
+use torpor_model::api::RecordedOutcome;
+use torpor_model::call::header;
+use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
+use torpor_model::{CallKey, Code, Generation, Name, OutcomeKind, Problem, ServiceId, Span};
+
+use crate::client::{self, exchange};
+use crate::exit::{Exit, Stop};
+use crate::output;
+use crate::package::{read_at_most, take_at_most};
+use crate::settings::{Naming, Settings};
+
+/// How long past the call's deadline its answer may take to arrive.
+const ANSWER_GRACE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The service [default: the manifest's name]
+    service: Option<String>,
+    /// The path and the query, starting with a slash [default: /]
+    path: Option<String>,
+    /// The method [default: GET, or POST with a body]
+    #[arg(short = 'X', long)]
+    method: Option<Method>,
+    /// A header; may be repeated
+    #[arg(short = 'H', long = "header", value_name = "NAME: VALUE", value_parser = parse_header)]
+    headers: Vec<(HeaderName, HeaderValue)>,
+    /// The body
+    #[arg(short = 'd', long, value_name = "TEXT", allow_hyphen_values = true)]
+    body: Option<String>,
+    /// A file with the body, or - for stdin
+    #[arg(long, value_name = "FILE", conflicts_with = "body")]
+    body_file: Option<PathBuf>,
+    /// The call's ID: sent again, the same key gets the same outcome without another run
+    #[arg(long, value_parser = CallKey::from_header)]
+    key: Option<CallKey>,
+    /// The deadline, such as 500ms [default and most: the service's timeout]
+    #[arg(long, value_name = "DURATION")]
+    timeout: Option<Span>,
+    #[command(flatten)]
+    naming: Naming,
+}
+
+pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let (service, target) = arguments.service_and_target()?;
+    let mut request = arguments.request(target)?;
+    let Arguments { key, timeout, naming, .. } = arguments;
+    let id = naming.service(service, settings)?;
+
+    let (entry, domain) = settings.client()?.entry().await?;
+    let host = format!("{}.{}.{domain}", id.service, id.tenant);
+    request.headers_mut().insert(http::header::HOST, host.parse()?);
+
+    let wait = timeout.map_or(TIMEOUT_MAX, |timeout| timeout.min(TIMEOUT_MAX)).0 + ANSWER_GRACE;
+    let advise = |stop| advise(stop, &id, key.as_ref());
+    let answer = exchange(&entry, request, wait).await.map_err(advise)?;
+    Ok(report(&answer, settings)?.map_err(advise)?)
+}
+
+impl Arguments {
+    /// A lone argument is the path if it starts with a slash, which no name does.
+    fn service_and_target(&self) -> Result<(Option<Name>, PathAndQuery), Stop> {
+        let (service, path) = match (self.service.as_deref(), self.path.as_deref()) {
+            (Some(path), None) if path.starts_with('/') => (None, path),
+            (service, path) => (service, path.unwrap_or("/")),
+        };
+        let service = service.map(str::parse).transpose().map_err(|it| Exit::Usage.because(it))?;
+        match path.parse() {
+            Ok(target) if path.starts_with('/') => Ok((service, target)),
+            _ => Err(Exit::Usage.because(format_args!(
+                "the path {path:?} must start with a slash, and be percent-encoded"
+            ))),
+        }
+    }
+
+    fn request(&self, target: PathAndQuery) -> anyhow::Result<Request<Bytes>> {
+        let body = match &self.body_file {
+            Some(path) if path.as_os_str() == "-" => {
+                Some(take_at_most(std::io::stdin(), BODY_BYTES_MAX, "a body")?)
+            }
+            Some(path) => Some(read_at_most(path, BODY_BYTES_MAX, "a body")?),
+            None => self.body.clone().map(String::into_bytes),
+        };
+        let usual = if body.is_some() { Method::POST } else { Method::GET };
+        let mut request = Request::builder().method(self.method.clone().unwrap_or(usual));
+        for (name, value) in &self.headers {
+            request = request.header(name, value);
+        }
+        if let Some(key) = &self.key {
+            // Quoted, so that spaces at its ends and a leading quote survive.
+            request = request.header(header::IDEMPOTENCY_KEY, serde_json::to_string(key)?);
+        }
+        if let Some(timeout) = self.timeout {
+            request = request.header(header::TIMEOUT_MS, timeout.0.as_millis().to_string());
+        }
+        Ok(request.uri(target).body(body.unwrap_or_default().into())?)
+    }
+}
+
+fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
+    let (name, value) = text.split_once(':').context("write it as \"Name: value\"")?;
+    let name: HeaderName = name.parse()?;
+    match name.as_str() {
+        "host" | "content-length" | "transfer-encoding" => bail!("torpor sets {name} itself"),
+        header::IDEMPOTENCY_KEY => bail!("give the key with --key"),
+        _ => Ok((name, value.trim().parse()?)),
+    }
+}
+
+/// Prints the answer, and returns how the call ended.
+fn report(answer: &Response<Bytes>, settings: &Settings) -> anyhow::Result<Result<(), Stop>> {
+    let text = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
+    let status = answer.status();
+    let Ok(outcome) = OutcomeKind::deserialize(serde_json::json!(text(header::OUTCOME))) else {
+        let foreign = format_args!("the answer, {status}, is not a Torpor node's");
+        return Ok(Err(Exit::Unknown.because(foreign)));
+    };
+    let success = outcome == OutcomeKind::Success;
+    // The answer to HEAD has no body, not even a problem's.
+    let problem = client::parse::<Problem>(answer).ok().filter(|_| !success);
+    if settings.json {
+        let lossy = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
+        let recorded = RecordedOutcome {
+            outcome,
+            generation: text(header::GENERATION).and_then(|it| it.parse().ok()).map(Generation),
+            status: status.as_u16(),
+            code: problem.as_ref().map(|problem| problem.code),
+            detail: problem.as_ref().map(|problem| problem.detail.clone()),
+            headers: answer.headers().iter().map(|(n, v)| (n.to_string(), lossy(v))).collect(),
+            body_base64: success.then(|| BASE64_STANDARD.encode(answer.body())),
+        };
+        output::result(settings, &recorded, "")?;
+    } else if success {
+        if !status.is_success() {
+            output::progress(format_args!("The service answered {status}"));
+        }
+        output::body(answer.body())?;
+    }
+    let exit = match outcome {
+        OutcomeKind::Success => return Ok(Ok(())),
+        OutcomeKind::Failure => Exit::Failed,
+        OutcomeKind::Refusal => Exit::Refused,
+        OutcomeKind::Undecided if status == Code::KeyReused.status() => Exit::Conflict,
+        OutcomeKind::Undecided => Exit::Unknown,
+    };
+    let cause = problem.map_or_else(|| status.to_string(), |problem| problem.to_string());
+    Ok(Err(exit.because(format_args!("{}: {cause}", outcome.as_str()))))
+}
+
+/// Says how to find out what became of a call.
+fn advise(stop: Stop, ServiceId { tenant, service }: &ServiceId, key: Option<&CallKey>) -> Stop {
+    let advice = match key {
+        _ if stop.exit != Exit::Unknown => return stop,
+        Some(_) => &format!(
+            "Send it again with the same key, or ask `torpor outcome {service} KEY --tenant {tenant}`."
+        ),
+        None => "It may have run. Only the service can tell; a call with --key has a record.",
+    };
+    Exit::Unknown.because(format_args!("{stop}\n{advice}"))
+}

@@ -1,0 +1,53 @@
+//! `torpor outcome`. Exit 0 says that an outcome is recorded, whichever it is.
+
+use std::fmt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use torpor_model::api::RecordedOutcome;
+use torpor_model::{CallKey, Code, Name};
+
+use crate::client::{escape, service_path};
+use crate::exit::{self, Exit};
+use crate::output;
+use crate::settings::{Naming, Settings};
+
+#[derive(clap::Args)]
+#[command(allow_missing_positional = true)]
+pub struct Arguments {
+    /// The service [default: the manifest's name]
+    service: Option<Name>,
+    /// The call's Idempotency-Key
+    #[arg(value_parser = CallKey::from_header)]
+    key: CallKey,
+    #[command(flatten)]
+    naming: Naming,
+}
+
+pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let id = arguments.naming.service(arguments.service, settings)?;
+    let path = format!("{}/calls/{}", service_path(&id), escape(arguments.key.as_str()));
+    let recorded: RecordedOutcome = match settings.client()?.get(path).await {
+        Err(error) if exit::is(&error, Code::NotFound) => {
+            anyhow::bail!(Exit::Unknown.because(format_args!(
+                "{error}\nThis is not final: send the call again with the same key to settle it."
+            )))
+        }
+        recorded => recorded?,
+    };
+    let body = BASE64_STANDARD.decode(recorded.body_base64.as_deref().unwrap_or_default())?;
+    output::result(settings, &recorded, fmt::from_fn(|f| describe(f, &recorded, &body)))
+}
+
+fn describe(f: &mut fmt::Formatter, recorded: &RecordedOutcome, body: &[u8]) -> fmt::Result {
+    write!(f, "{}, status {}", recorded.outcome.as_str(), recorded.status)?;
+    if let Some(generation) = recorded.generation {
+        write!(f, ", generation {generation}")?;
+    }
+    if let (Some(code), Some(detail)) = (recorded.code, &recorded.detail) {
+        write!(f, "\n{detail} ({code})")?;
+    }
+    for (name, value) in &recorded.headers {
+        write!(f, "\n{name}: {value}")?;
+    }
+    write!(f, "\n\n{}", String::from_utf8_lossy(body))
+}

@@ -1,0 +1,43 @@
+//! `torpor status`.
+
+use std::fmt;
+
+use serde::Deserialize;
+use torpor_model::{GenerationRecord, Limits, Release, Revision, Route, ServiceId};
+
+use crate::client::service_path;
+use crate::output;
+use crate::settings::Settings;
+
+pub type Arguments = crate::settings::Service;
+
+pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let id = arguments.id(settings)?;
+    let value: serde_json::Value = settings.client()?.get(service_path(&id)).await?;
+    let record = GenerationRecord::deserialize(&value)?;
+    output::result(settings, &value, fmt::from_fn(|f| describe(f, &id, &record)))
+}
+
+fn describe(f: &mut fmt::Formatter, id: &ServiceId, record: &GenerationRecord) -> fmt::Result {
+    let (cause, time) = (super::history::cause(record.cause), output::time(record.created_unix_ms));
+    writeln!(f, "{id}: generation {} ({cause}, {time})", record.generation)?;
+    let Some(Release { stable, canary }) = &record.release else { return Ok(()) };
+    writeln!(f, "stable, {}% of calls", 100 - canary.as_ref().map_or(0, |it| it.percent))?;
+    describe_revision(f, stable)?;
+    let Some(canary) = canary else { return Ok(()) };
+    writeln!(f, "canary, {}% of calls", canary.percent)?;
+    describe_revision(f, &canary.revision)
+}
+
+fn describe_revision(f: &mut fmt::Formatter, revision: &Revision) -> fmt::Result {
+    for Route { prefix, component } in &revision.routes {
+        writeln!(f, "  route     {prefix} {component}")?;
+    }
+    let Limits { memory, timeout, cpu, key_retention } = revision.limits;
+    write!(f, "  limits    memory {memory}, timeout {timeout}, ")?;
+    writeln!(f, "cpu {cpu}, key_retention {key_retention}")?;
+    for (key, value) in &revision.variables {
+        writeln!(f, "  variable  {} = {value:?}", key.escape_debug())?;
+    }
+    Ok(())
+}
