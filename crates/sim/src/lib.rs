@@ -1,18 +1,33 @@
-//! A deterministic world that drives real nodes through faults.
+//! A deterministic world that drives real nodes, their wire codec and their stores through faults.
+//!
+//! One thread runs one seed. Everything that happens is a closure on one agenda of true time, and
+//! all chance comes from one generator, so a seed decides every byte of its trace.
 
+mod agenda;
+mod audit;
+mod clients;
+mod clock;
+mod dice;
+mod disk;
+mod faults;
+mod guests;
+mod hosts;
+mod machine;
+mod network;
+mod observer;
 mod plan;
+mod process;
 mod rare;
 mod report;
+mod run;
+mod scenarios;
+mod setup;
+mod storage;
 mod sweep;
-
-use std::io::{self, Write};
+mod trace;
+mod world;
 
 pub use plan::{NODES_MAX, Plan, Scenario};
 pub use report::{Failure, Report};
+pub use run::run;
 pub use sweep::{SEEDS_FOR_COVERAGE, Summary, Sweep, sweep};
-
-/// Runs one seed, and writes a line per event to `trace`.
-pub fn run(plan: &Plan, _trace: Option<Box<dyn Write>>) -> io::Result<Report> {
-    plan.validate().map_err(|invalid| io::Error::new(io::ErrorKind::InvalidInput, invalid))?;
-    Err(io::Error::new(io::ErrorKind::Unsupported, "the simulated world is not built"))
-}

@@ -2,6 +2,63 @@
 
 use torpor_core::note::Note;
 
-pub(crate) fn declared() -> impl Iterator<Item = String> {
-    Note::ALL.iter().map(|note| format!("{note:?}"))
+use crate::faults::Fault;
+
+macro_rules! rare {
+    ($($(#[$doc:meta])* $state:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Rare { $($(#[$doc])* $state,)* }
+
+        impl Rare {
+            const ALL: &[Rare] = &[$(Rare::$state,)*];
+        }
+    };
+}
+
+rare! {
+    /// A node froze between a step and one of its effects.
+    FrozenBeforeEffect,
+    /// A holder that is not the entry ran a call.
+    Forwarded,
+    /// A change was acknowledged while some node was frozen.
+    AcknowledgedPastFrozen,
+    /// A change whose result was unknown was acknowledged when it was repeated.
+    UnknownChangeResolved,
+    OutcomeReplayed,
+    RefusalRecorded,
+    KeyReused,
+    StartedTooLate,
+    RunCancelled,
+    CodeUnusable,
+    CodeFetchedFromPeer,
+    PowerLostInCommit,
+    UnsyncedWritesLost,
+    WriteFailed,
+    /// A node opened its store, and found that it had lost something.
+    StoreFoundLost,
+    /// Two nodes were without their disks at once.
+    TwoDisksLost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum State {
+    Note(Note),
+    Rare(Rare),
+    Fault(Fault),
+}
+
+impl State {
+    pub fn name(self) -> String {
+        match self {
+            State::Note(note) => format!("node: {note:?}"),
+            State::Rare(rare) => format!("world: {rare:?}"),
+            State::Fault(fault) => format!("fault: {fault:?}"),
+        }
+    }
+}
+
+pub fn declared() -> impl Iterator<Item = String> {
+    let notes = Note::ALL.iter().copied().map(State::Note);
+    let own = Rare::ALL.iter().copied().map(State::Rare);
+    notes.chain(own).chain(Fault::ALL.iter().copied().map(State::Fault)).map(State::name)
 }

@@ -1,0 +1,209 @@
+//! The end of every run: the faults heal, and the cluster must show that it lost nothing, leaks
+//! nothing and does all its work again, each within a bound.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use torpor_core::config::{CONTROL_TIMEOUT, ROLL_CALL_WAIT, UPLOAD_TIMEOUT};
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::disk::{Chunk, Read, ReadResult};
+use torpor_core::map::{GroupId, NodeId};
+use torpor_model::{Code, Generation, OutcomeKind, ServiceId, limits};
+
+use crate::clients::{CallDraft, ControlResult};
+use crate::dice::{ms, secs};
+use crate::world::{Script, World, failure};
+
+/// From the healing until every node is ready, and then for each thing that is asked of them.
+/// With all nodes there, nobody has a reason to wait out a roll call.
+pub const RECOVERY: Duration = ROLL_CALL_WAIT;
+
+const RETRY_PAUSE: Duration = ms(100);
+
+/// Of a large catalog, only so many services are audited.
+const SERVICES_MAX: usize = 8;
+
+/// Every key that was left undecided is looked up, and so many of the others.
+const DECIDED_KEYS_MAX: usize = 8;
+
+/// A reader that no cluster has as a member.
+const AUDITOR: NodeId = NodeId(0);
+
+impl World {
+    pub fn audit(&mut self) -> Script {
+        self.end_faults();
+        self.wait_until_ready()?;
+        self.wait_for("the clients' answers", UPLOAD_TIMEOUT + CONTROL_TIMEOUT, |world| {
+            world.clients.are_idle().then_some(())
+        })?;
+        let mut services = self.clients.services.clone();
+        self.dice.shuffle(&mut services);
+        services.iter().take(SERVICES_MAX).try_for_each(|service| self.audit_service(service))?;
+        self.deploy(&services[0], None)?;
+        self.audit_service(&services[0])?;
+        self.audit_keys()?;
+        self.audit_replicas()?;
+        self.audit_leaks()
+    }
+
+    pub fn wait_until_ready(&mut self) -> Script {
+        let all_ready =
+            |world: &mut World| world.nodes().all(|it| world.is_ready(it)).then_some(());
+        self.wait_for("every node to be ready", RECOVERY, all_ready).map_err(|mut failure| {
+            let late = self.nodes().find(|node| !self.is_ready(*node));
+            failure.detail += &format!(": {:?}", late.map(|node| self.status(node)));
+            failure
+        })
+    }
+
+    /// Repeats `attempt` until it succeeds, for as long as recovery may take.
+    fn persist<T>(
+        &mut self,
+        mut attempt: impl FnMut(&mut World) -> Script<Result<T, String>>,
+    ) -> Script<T> {
+        let end = self.now + RECOVERY;
+        loop {
+            match attempt(self)? {
+                Ok(done) => return Ok(done),
+                Err(_) if self.now < end => self.run_for(RETRY_PAUSE),
+                Err(last) => return Err(failure("NoProgress", format_args!("{last} at {end:?}"))),
+            }
+        }
+    }
+
+    /// Asks `entry`, or any node, until the answer is final.
+    pub fn ask(
+        &mut self,
+        entry: Option<NodeId>,
+        request: &ControlRequest,
+    ) -> Script<ControlResult> {
+        self.persist(|world| {
+            let entry = entry.or_else(|| world.any_entry()).expect("a node is up");
+            let bound = UPLOAD_TIMEOUT + CONTROL_TIMEOUT;
+            let result =
+                world.wait_on(bound, |world, then| world.control(entry, request.clone(), then))?;
+            Ok(match &result {
+                Err(problem) if problem.code.is_transient() => {
+                    Err(format!("n{} still answers {request:?} with {problem}", entry.0))
+                }
+                _ => Ok(result),
+            })
+        })
+    }
+
+    /// Uploads and deploys a new component, which must be acknowledged.
+    pub fn deploy(&mut self, service: &ServiceId, entry: Option<NodeId>) -> Script {
+        let (upload, change) = self.draft_deploy(service, 100);
+        let (key, service) = (Some(self.new_key()), service.clone());
+        let change =
+            ControlRequest::Change { service, change, key, if_generation: None, unix_ms: 0 };
+        for request in [upload, change] {
+            let rejected =
+                |problem| failure("NoProgress", format_args!("{request:?} got {problem}"));
+            self.ask(entry, &request)?.map_err(rejected)?;
+        }
+        Ok(())
+    }
+
+    /// The checkers judge what is read here, like everything else that clients see.
+    fn audit_service(&mut self, service: &ServiceId) -> Script {
+        let acknowledged = self.clients.acknowledged.get(service).copied().unwrap_or_default();
+        let live = self.ask(None, &ControlRequest::Service { service: service.clone() })?.is_ok();
+        let limit = limits::PAGE_ITEMS_MAX;
+        let request = ControlRequest::History { service: service.clone(), after: None, limit };
+        let kept: BTreeSet<Generation> = match self.ask(None, &request)? {
+            Ok(ControlReply::History(page)) => page.items.iter().map(|it| it.generation).collect(),
+            _ => BTreeSet::new(),
+        };
+        let newest = kept.last().map_or(0, |it| it.0).max(acknowledged.0);
+        let mut due = (1..=newest).rev().take(self.history_kept() as usize).map(Generation);
+        if let Some(lost) = due.find(|generation| !kept.contains(generation)) {
+            return Err(failure("LostGeneration", format_args!("{service} lost {lost}: {kept:?}")));
+        }
+        self.nodes().filter(|_| live).try_for_each(|entry| self.call_until_success(entry, service))
+    }
+
+    pub fn call_until_success(&mut self, entry: NodeId, service: &ServiceId) -> Script {
+        self.persist(|world| {
+            let answer = world.wait_on(world.setup.workload.timeout + secs(1), |world, then| {
+                world.call(entry, CallDraft::plain(service), then);
+            })?;
+            Ok(match answer {
+                Some(answer) if answer.outcome == OutcomeKind::Success => Ok(()),
+                other => Err(format!("n{} still answers {service} with {other:?}", entry.0)),
+            })
+        })
+    }
+
+    /// An open claim answers `call_in_progress`, which `ask` does not take as final.
+    fn audit_keys(&mut self) -> Script {
+        let (mut decided, open): (Vec<_>, Vec<_>) =
+            self.clients.keys.clone().into_iter().partition(|(_, decided)| *decided);
+        self.dice.shuffle(&mut decided);
+        let kept = self.now.0 < self.setup.workload.key_retention.as_nanos() as u64;
+        for ((service, key), decided) in decided.into_iter().take(DECIDED_KEYS_MAX).chain(open) {
+            let request = ControlRequest::Outcome { service, key };
+            if let Err(problem) = self.ask(None, &request)?
+                && (problem.code != Code::NotFound || (decided && kept))
+            {
+                return Err(failure("LostOutcome", format_args!("{request:?} got {problem}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// All replicas of a group come to the same rows, and have or once had all its code.
+    fn audit_replicas(&mut self) -> Script {
+        let map = self.map.clone();
+        for group in map.groups() {
+            let what = format_args!("the replicas of {group} to be level");
+            let states = self.wait_for(what, RECOVERY, |world| {
+                let states = map.replicas(group).iter().map(|node| world.state_of(*node, group));
+                let states: Vec<Chunk> = states.collect::<Option<_>>()?;
+                states.iter().all(|it| it.position == states[0].position).then_some(states)
+            })?;
+            if states.iter().any(|state| *state != states[0]) {
+                let detail = format_args!("{group} differs at {:?}", states[0].position);
+                return Err(failure("StatesDiverged", detail));
+            }
+        }
+        for (shard, component) in self.observer.uploads.clone() {
+            self.wait_for(format_args!("{shard} to have {component:?}"), RECOVERY, |world| {
+                let copies = map.replicas(shard).iter().map(|node| {
+                    let code = &world.machines[*node].disk.contents().code;
+                    (code.is_whole(component), code.spoiled.contains(&component))
+                });
+                let copies: Vec<_> = copies.collect();
+                (copies.iter().any(|it| it.0) && !copies.contains(&(false, false))).then_some(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn state_of(&mut self, node: NodeId, group: GroupId) -> Option<Chunk> {
+        let store = &self.machines[node].process.as_ref()?.store;
+        let read = Read::Snapshot { group, reader: AUDITOR, after: None, bytes_max: usize::MAX };
+        let result = store.read(&read);
+        store.release_snapshot(group, AUDITOR);
+        if let Ok(ReadResult::Snapshot(chunk)) = result { chunk } else { None }
+    }
+
+    fn audit_leaks(&mut self) -> Script {
+        let held = |world: &mut World, node| {
+            let process = world.machines[node].process.as_ref()?;
+            let running = process.hosts.iter().any(|host| host.is_busy());
+            let status = world.status(node)?;
+            let counts = [status.cells.busy, status.queued_calls, status.wanted_components];
+            let gauges = process.node.gauges();
+            let holds = running || counts != [0; 3] || gauges.iter().any(|(_, len)| *len > 0);
+            holds.then(|| format!("{gauges:?} {status:?}"))
+        };
+        let quiet = self.wait_for("quiet", CONTROL_TIMEOUT + RECOVERY, |world| {
+            let clean = world.nodes().all(|node| held(world, node).is_none());
+            (clean && world.clients.are_idle()).then_some(())
+        });
+        quiet.map_err(|_| {
+            failure("Leak", format_args!("{:?}", self.nodes().find_map(|node| held(self, node))))
+        })
+    }
+}

@@ -1,0 +1,158 @@
+//! Calls, from their sending to their record in the history.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_check::history::{self, Answer, Ending};
+use torpor_core::event::{Event, FencedReply, RequestId};
+use torpor_core::map::NodeId;
+use torpor_model::call::{Call, Reply, Request, Standing};
+use torpor_model::{CallKey, Code, Outcome, OutcomeKind, ServiceId};
+
+use crate::clock::longest;
+use crate::guests;
+use crate::observer::node_index;
+use crate::rare::Rare;
+use crate::trace::trace;
+use crate::world::{Then, World};
+
+/// All of a call but its entry.
+#[derive(Clone, Debug)]
+pub struct CallDraft {
+    pub service: ServiceId,
+    pub key: Option<CallKey>,
+    pub timeout: Option<Duration>,
+    pub target: String,
+    pub body: Bytes,
+}
+
+impl CallDraft {
+    pub fn plain(service: &ServiceId) -> CallDraft {
+        let service = service.clone();
+        CallDraft { service, key: None, timeout: None, target: "/echo".into(), body: Bytes::new() }
+    }
+}
+
+pub struct OpenCall {
+    record: history::Call,
+    then: Then<Option<Answer>>,
+}
+
+pub fn answer_of(reply: &Reply) -> Answer {
+    let (status, problem, guest) = match &reply.outcome {
+        Outcome::Success(response) => (response.status, None, guests::reply_of(response)),
+        Outcome::Problem(problem) => (problem.code.status(), Some(problem), None),
+    };
+    Answer {
+        outcome: reply.kind(),
+        status,
+        code: problem.map(|problem| problem.code),
+        executed: problem.map(|problem| problem.executed),
+        generation: reply.generation,
+        replayed: reply.standing == Standing::Replayed,
+        guest,
+    }
+}
+
+impl World {
+    /// Sends a call to a node that is up. `then` gets no answer if the connection ends first.
+    pub fn call(
+        &mut self,
+        entry: NodeId,
+        draft: CallDraft,
+        then: Then<Option<Answer>>,
+    ) -> RequestId {
+        let CallDraft { service, key, timeout, target, body } = draft;
+        let id = RequestId(self.next_id());
+        let request = Request {
+            method: "POST".into(),
+            authority: format!("{}.{}.localhost", service.service, service.tenant),
+            target,
+            headers: vec![(guests::CALL_HEADER.into(), id.0.to_string().into())],
+            body,
+        };
+        let capped = timeout.unwrap_or(Duration::MAX).min(self.setup.workload.timeout);
+        let record = history::Call {
+            id: id.0,
+            service: service.clone(),
+            key: key.clone(),
+            request: guests::hash_of(&request),
+            entry: node_index(entry),
+            timeout_ms: longest(capped).as_micros().div_ceil(1000) as u32,
+            start: self.now,
+            end: self.now,
+            ending: Ending::Unanswered,
+        };
+        if let Some(key) = &key {
+            self.clients.keys.entry((service.clone(), key.clone())).or_default();
+        }
+        trace!(self, "client sends call {} to n{}", id.0, entry.0);
+        self.clients.calls.insert(id, OpenCall { record, then });
+        let call = Call { service, key, timeout, request };
+        self.tell(entry, Event::Call { id, call, arrived: self.clock(entry) });
+        id
+    }
+
+    pub fn hang_up(&mut self, entry: NodeId, id: RequestId) {
+        if self.clients.calls.contains_key(&id) {
+            self.end_call(id, Ending::HungUp);
+            self.clients.hung_up.insert(id);
+            self.tell(entry, Event::HungUp { id });
+        }
+    }
+
+    pub fn answer_call(&mut self, entry: NodeId, id: RequestId, fenced: FencedReply) {
+        let Some(open) = self.clients.calls.get(&id) else {
+            if !self.clients.hung_up.remove(&id) {
+                self.fail("AnsweredTwice", format_args!("n{} answered call {}", entry.0, id.0));
+            }
+            return;
+        };
+        let (service, keyed) = (open.record.service.clone(), open.record.key.is_some());
+        let reply = fenced.release(self.clock(entry));
+        let answer = answer_of(&reply);
+        if let Some(guest) = &answer.guest {
+            self.observe_result(entry, &service, guest.nonce, keyed);
+        }
+        for (reached, rare) in [
+            (answer.replayed, Rare::OutcomeReplayed),
+            (keyed && answer.outcome == OutcomeKind::Refusal, Rare::RefusalRecorded),
+            (answer.code == Some(Code::KeyReused), Rare::KeyReused),
+        ] {
+            if reached {
+                self.reach(rare);
+            }
+        }
+        self.end_call(id, Ending::Answered(answer));
+    }
+
+    pub(super) fn disconnect_calls(&mut self, node: NodeId) {
+        let open = self.clients.calls.iter();
+        let on_node = open.filter(|(_, open)| open.record.entry == node_index(node));
+        for id in on_node.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.end_call(id, Ending::Unanswered);
+        }
+    }
+
+    fn end_call(&mut self, id: RequestId, ending: Ending) {
+        let OpenCall { record, then } = self.clients.calls.remove(&id).expect("it is open");
+        trace!(self, "client ends call {}: {ending:?}", id.0);
+        let record = history::Call { end: self.now, ending, ..record };
+        let answer = record.answer().cloned();
+        self.count_ending(match (&answer, &record.ending) {
+            (Some(Answer { code: None, .. }), _) => "call: success".into(),
+            (Some(Answer { code: Some(code), outcome, .. }), _) => {
+                format!("call: {}, {code}", outcome.as_str())
+            }
+            (None, Ending::HungUp) => "call: hung up".into(),
+            (None, _) => "call: its entry stopped".into(),
+        });
+        if let (Some(key), Some(answer)) = (&record.key, &answer)
+            && answer.outcome != OutcomeKind::Undecided
+        {
+            self.clients.keys.insert((record.service.clone(), key.clone()), true);
+        }
+        self.history.push(record.into());
+        self.after(super::REACTION, move |world| then(world, answer));
+    }
+}

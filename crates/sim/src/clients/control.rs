@@ -1,0 +1,197 @@
+//! Control requests, from their sending to what their answers add to the history.
+
+use torpor_check::history::{self, Action, ChangeResult, Lookup, Read};
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::event::{Event, RequestId};
+use torpor_core::map::NodeId;
+use torpor_model::api::{Change, Page, ServiceSummary};
+use torpor_model::{
+    Code, Executed, Generation, GenerationRecord, Instant, Name, Problem, ServiceId,
+};
+
+use super::calls::answer_of;
+use crate::rare::Rare;
+use crate::world::{Then, World};
+
+pub type ControlResult = Result<ControlReply, Problem>;
+
+pub struct OpenRequest {
+    pub(super) request: ControlRequest,
+    entry: NodeId,
+    start: Instant,
+    then: Then<ControlResult>,
+}
+
+impl World {
+    /// Sends a request to a node that is up.
+    pub fn control(
+        &mut self,
+        entry: NodeId,
+        mut request: ControlRequest,
+        then: Then<ControlResult>,
+    ) {
+        if let ControlRequest::Change { unix_ms, .. } = &mut request {
+            *unix_ms = self.machines[entry].clock.unix_ms(self.now);
+        }
+        let id = RequestId(self.next_id());
+        let open = OpenRequest { request: request.clone(), entry, start: self.now, then };
+        self.clients.requests.insert(id, open);
+        self.tell(entry, Event::Control { id, request });
+    }
+
+    pub fn answer_control(&mut self, entry: NodeId, id: RequestId, result: ControlResult) {
+        let Some(OpenRequest { request, start, then, .. }) = self.clients.requests.remove(&id)
+        else {
+            return self.fail("AnsweredTwice", format_args!("n{} answered {id:?}", entry.0));
+        };
+        self.record(request, start, &result);
+        self.after(super::REACTION, move |world| then(world, result));
+    }
+
+    pub(super) fn disconnect_requests(&mut self, node: NodeId) {
+        let on_node = self.clients.requests.iter().filter(|(_, open)| open.entry == node);
+        for id in on_node.map(|(id, _)| *id).collect::<Vec<_>>() {
+            let problem = Code::OutcomeUnavailable.because("the connection ended");
+            self.answer_control(node, id, Err(problem));
+        }
+    }
+
+    fn record(&mut self, request: ControlRequest, start: Instant, result: &ControlResult) {
+        use {ControlReply as Reply, ControlRequest as Request};
+        let (end, code) = (self.now, result.as_ref().err().map(|problem| problem.code));
+        match (request, result) {
+            (Request::Change { service, change, key, if_generation, .. }, _) => {
+                let result = self.judge_change(&service, if_generation, result);
+                let action = self.action_of(&change);
+                self.history
+                    .push(history::Change { service, key, action, start, end, result }.into());
+            }
+            (Request::Upload { service, component, .. }, Ok(Reply::Stored { .. })) => {
+                self.observe_upload(&service, component);
+            }
+            (Request::Service { service }, Ok(Reply::Generation(record))) => {
+                self.record_read(service, None, start, Some(record));
+            }
+            (Request::Service { service }, _) if code == Some(Code::ServiceNotFound) => {
+                self.record_read(service, None, start, None);
+            }
+            (Request::Generation { service, generation }, Ok(Reply::Generation(record))) => {
+                self.record_read(service, Some(generation), start, Some(record));
+            }
+            (Request::Generation { service, generation }, _)
+                if code.is_some_and(|code| code.status() == 404) && self.keeps_all_of(&service) =>
+            {
+                self.record_read(service, Some(generation), start, None);
+            }
+            (Request::History { service, .. }, Ok(Reply::History(page))) => {
+                for record in &page.items {
+                    self.record_read(service.clone(), Some(record.generation), start, Some(record));
+                }
+            }
+            (Request::List { tenant, after, .. }, Ok(Reply::Services(page))) => {
+                self.record_list(&tenant, after.as_ref(), start, page);
+            }
+            (Request::Outcome { service, key }, Ok(Reply::Outcome(reply))) => {
+                let answer = answer_of(reply);
+                self.history.push(Lookup { service, key, start, end, answer }.into());
+            }
+            (Request::PutTenant { .. } | Request::AddToken { .. }, Ok(Reply::Stored { .. }))
+            | (Request::CheckToken { .. }, Ok(Reply::Authorized))
+            | (Request::Node, Ok(Reply::Node(_)))
+            | (Request::Cluster, Ok(Reply::Cluster(_)))
+            | (_, Err(_)) => {}
+            (request, Ok(reply)) => {
+                self.fail("WrongReply", format_args!("{request:?} got {reply:?}"))
+            }
+        }
+    }
+
+    fn judge_change(
+        &mut self,
+        service: &ServiceId,
+        if_generation: Option<Generation>,
+        result: &ControlResult,
+    ) -> ChangeResult {
+        let (judged, ending) = match result {
+            Ok(ControlReply::Acknowledged(it)) => (ChangeResult::Acknowledged(*it), "acknowledged"),
+            Err(Problem { executed: Executed::No, code, .. }) => {
+                (ChangeResult::Rejected(*code), code.as_str())
+            }
+            _ => (ChangeResult::Unknown, "unknown"),
+        };
+        self.count_ending(format!("change: {ending}"));
+        let ChangeResult::Acknowledged(generation) = judged else { return judged };
+        if if_generation.is_some_and(|it| it > Generation(0) && it.next() != generation) {
+            let detail = format_args!("{service} got {generation} after {if_generation:?}");
+            self.fail("IfMatchIgnored", detail);
+        }
+        if self.up_nodes().into_iter().any(|node| !self.machines[node].is_awake()) {
+            self.reach(Rare::AcknowledgedPastFrozen);
+        }
+        let highest = self.clients.acknowledged.entry(service.clone()).or_default();
+        *highest = generation.max(*highest);
+        judged
+    }
+
+    fn action_of(&self, change: &Change) -> Action {
+        match change {
+            Change::Deploy { revision, percent } => {
+                let version = self.components.version(revision.routes[0].component);
+                if *percent < 100 { Action::Canary { version } } else { Action::Deploy { version } }
+            }
+            Change::Rollout { .. } => Action::Rollout,
+            Change::Rollback { to } => Action::Rollback { to: *to },
+            Change::Delete => Action::Delete,
+        }
+    }
+
+    /// The generations of a service that every node's bounds keep.
+    pub fn history_kept(&self) -> u64 {
+        let kept = self.setup.bounds.iter().map(|bounds| bounds.history_generations);
+        kept.min().expect("there is a node").into()
+    }
+
+    /// Whether too few changes were asked for to push a generation out of the service's history.
+    fn keeps_all_of(&self, service: &ServiceId) -> bool {
+        let changes = self.history.iter().filter(
+            |record| matches!(record, history::Record::Change(it) if it.service == *service),
+        );
+        (changes.count() + self.clients.requests.len()) as u64 <= self.history_kept()
+    }
+
+    fn record_read(
+        &mut self,
+        service: ServiceId,
+        asked: Option<Generation>,
+        start: Instant,
+        found: Option<&GenerationRecord>,
+    ) {
+        let release = found.and_then(|record| record.release.as_ref());
+        let version = release.map(|it| self.components.version(it.stable.routes[0].component));
+        let generation = found.map(|record| record.generation);
+        self.history
+            .push(Read { service, asked, start, end: self.now, generation, version }.into());
+    }
+
+    /// A page reads each of the tenant's services in its range, also those that it leaves out.
+    fn record_list(
+        &mut self,
+        tenant: &Name,
+        after: Option<&Name>,
+        start: Instant,
+        page: &Page<ServiceSummary>,
+    ) {
+        let last = page.next.as_ref().and(page.items.last()).map(|item| &item.name);
+        let in_range =
+            self.clients.services.iter().filter(|ServiceId { tenant: owner, service }| {
+                owner == tenant && Some(service) > after && last.is_none_or(|last| service <= last)
+            });
+        for service in in_range {
+            let item = page.items.iter().find(|item| item.name == service.service);
+            let (service, generation) = (service.clone(), item.map(|item| item.generation));
+            let read =
+                Read { service, asked: None, start, end: self.now, generation, version: None };
+            self.history.push(read.into());
+        }
+    }
+}

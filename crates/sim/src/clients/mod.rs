@@ -1,0 +1,89 @@
+//! Clients: what they ask for, and the history of what they were told.
+//!
+//! The way between a client and its entry takes no time, so the history has true times.
+
+mod calls;
+mod control;
+mod workload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use torpor_core::control::ControlRequest;
+use torpor_core::event::RequestId;
+use torpor_core::map::NodeId;
+use torpor_model::{CallKey, Digest, Generation, Name, ServiceId};
+
+pub use self::calls::CallDraft;
+pub use self::control::ControlResult;
+use crate::world::World;
+
+/// From an answer to whatever its client does next, which so comes strictly after it.
+const REACTION: Duration = Duration::from_nanos(1);
+
+#[derive(Default)]
+pub struct Clients {
+    pub services: Vec<ServiceId>,
+    /// The highest generation that each service was acknowledged to have.
+    pub acknowledged: BTreeMap<ServiceId, Generation>,
+    /// Whether each key's outcome was reported.
+    pub keys: BTreeMap<(ServiceId, CallKey), bool>,
+    /// The calls with keys, to be sent again.
+    keyed: Vec<CallDraft>,
+    /// Whether each token was acknowledged.
+    tokens: BTreeMap<(Name, Digest), bool>,
+    calls: BTreeMap<RequestId, calls::OpenCall>,
+    /// Their node may have answered before it heard of that.
+    hung_up: BTreeSet<RequestId>,
+    requests: BTreeMap<RequestId, control::OpenRequest>,
+}
+
+impl Clients {
+    pub fn are_idle(&self) -> bool {
+        self.calls.is_empty() && self.requests.is_empty()
+    }
+
+    /// The code that a node's edge holds for an upload in flight.
+    pub fn uploaded_by(&self, upload: RequestId) -> Option<Digest> {
+        match self.requests.get(&upload)?.request {
+            ControlRequest::Upload { component, .. } => Some(component),
+            _ => None,
+        }
+    }
+}
+
+impl World {
+    /// Names services of two tenants, none of them deployed yet.
+    pub fn name_services(&mut self, count: usize) -> Vec<ServiceId> {
+        let name = |text: String| text.parse().expect("it is a name");
+        let mut service = |_| {
+            let number = self.dice.number(0..=999) * 100_000 + self.next_id();
+            ServiceId {
+                tenant: name(format!("t{}", number % 2)),
+                service: name(format!("s{number}")),
+            }
+        };
+        let named: Vec<ServiceId> = (0..count).map(&mut service).collect();
+        self.clients.services.extend(named.iter().cloned());
+        named
+    }
+
+    pub fn new_key(&mut self) -> CallKey {
+        format!("k{}", self.next_id()).parse().expect("it is a key")
+    }
+
+    /// A node that takes connections, if there is one.
+    pub fn any_entry(&mut self) -> Option<NodeId> {
+        self.dice.choose(&self.up_nodes())
+    }
+
+    /// Ends every request that is open on a node, with no answer.
+    pub fn disconnect_clients(&mut self, node: NodeId) {
+        self.disconnect_calls(node);
+        self.disconnect_requests(node);
+    }
+
+    fn count_ending(&mut self, ending: String) {
+        *self.report.endings.entry(ending).or_default() += 1;
+    }
+}

@@ -1,0 +1,286 @@
+//! What clients think of asking. They never wait for each other, so their requests race.
+
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::map::NodeId;
+use torpor_model::activation::ComponentFacts;
+use torpor_model::api::Change;
+use torpor_model::{
+    Code, Digest, Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits,
+};
+
+use super::CallDraft;
+use crate::dice::{ms, secs, us};
+use crate::guests::VERSION_VARIABLE;
+use crate::rare::Rare;
+use crate::world::World;
+
+/// How often a client sends one call or change again.
+const RETRIES_MAX: u32 = 3;
+
+/// The entries that are called at once after an acknowledgment.
+const PROBES_MAX: usize = 5;
+
+const FACTS: ComponentFacts = ComponentFacts { size_bytes: 8, memory_bytes_min: 1 << 16 };
+
+impl World {
+    /// Keeps clients busy until `end`. What they have begun by then, they finish.
+    pub fn start_workload(&mut self, end: Instant) {
+        let workload = self.setup.workload;
+        self.recur(workload.call_gap, end, World::make_calls);
+        self.recur(workload.change_gap, end, World::make_change);
+        self.recur(workload.read_gap, end, World::make_read);
+    }
+
+    fn any_service(&mut self) -> ServiceId {
+        self.dice.pick(&self.clients.services)
+    }
+
+    /// One of the last few, or else any.
+    fn keyed_call(&mut self) -> Option<CallDraft> {
+        let keyed = &self.clients.keyed;
+        let skipped = if self.dice.percent(60) { keyed.len().saturating_sub(4) } else { 0 };
+        self.dice.choose(&keyed[skipped..])
+    }
+
+    fn make_calls(&mut self) {
+        let burst = self.dice.percent(self.setup.workload.burst_percent);
+        let Some(entry) = self.any_entry() else { return };
+        for _ in 0..if burst { self.dice.number(3..=12) } else { 1 } {
+            let draft = self.draft_call();
+            if draft.key.is_some() && self.dice.percent(20) {
+                let (delay, duplicate) = (self.dice.scale(us(1), ms(300)), draft.clone());
+                self.after(delay, |world| world.call_anywhere(duplicate, 0));
+            }
+            self.call_and_retry(entry, draft, 0);
+        }
+    }
+
+    fn draft_call(&mut self) -> CallDraft {
+        let (workload, service) = (self.setup.workload, self.any_service());
+        let (any, keyed) =
+            (self.dice.scale(ms(5), secs(10)), self.dice.percent(workload.keyed_percent));
+        let hasty = workload.slow_percent > 0 && self.dice.percent(50);
+        let timeout = if hasty { Some(any) } else { self.dice.pick(&[None, Some(secs(5))]) };
+        let body = self.next_id().to_string().into();
+        if keyed
+            && self.dice.percent(25)
+            && let Some(earlier) = self.keyed_call()
+        {
+            let body = if self.dice.percent(25) { body } else { earlier.body };
+            return CallDraft { timeout, body, ..earlier };
+        }
+        let key = keyed.then(|| self.new_key());
+        let draft = CallDraft { service, key, timeout, target: self.draft_target(), body };
+        self.clients.keyed.extend(keyed.then(|| draft.clone()));
+        draft
+    }
+
+    fn draft_target(&mut self) -> String {
+        if self.dice.percent(self.setup.workload.slow_percent) {
+            return format!("/sleep/{}", self.dice.scale(ms(10), secs(4)).as_millis());
+        }
+        if !self.dice.percent(self.setup.workload.unruly_percent) {
+            return "/echo".into();
+        }
+        let too_long = format!("/bytes/{}", limits::KEYED_BODY_BYTES_MAX + 1);
+        let targets =
+            [(20, "/trap"), (20, "/spin"), (20, "/hog"), (20, "/bytes/2000"), (1, &too_long)];
+        self.dice.weighted(&targets).into()
+    }
+
+    fn call_anywhere(&mut self, draft: CallDraft, retries: u32) {
+        if let Some(entry) = self.any_entry() {
+            self.call_and_retry(entry, draft, retries);
+        }
+    }
+
+    /// A key that is left undecided is often sent again, and so is one that was decided just now.
+    fn call_and_retry(&mut self, entry: NodeId, draft: CallDraft, retries: u32) {
+        let again = (draft.key.is_some() && retries < RETRIES_MAX).then(|| draft.clone());
+        let id = self.call(
+            entry,
+            draft,
+            Box::new(move |world, answer| {
+                let open = answer.is_none_or(|it| it.outcome == OutcomeKind::Undecided);
+                if let Some(draft) =
+                    again.filter(|_| world.dice.percent(if open { 50 } else { 15 }))
+                {
+                    let delay = world.dice.scale(us(10), secs(2));
+                    world.after(delay, move |world| world.call_anywhere(draft, retries + 1));
+                }
+            }),
+        );
+        if self.dice.percent(self.setup.workload.hang_up_percent) {
+            let patience = self.dice.scale(us(50), secs(2));
+            self.after(patience, move |world| world.hang_up(entry, id));
+        }
+    }
+
+    /// The upload of a component, and the change that deploys it.
+    pub fn draft_deploy(&mut self, service: &ServiceId, percent: u8) -> (ControlRequest, Change) {
+        // Some components come again, also for another service.
+        let number = if self.dice.percent(20) { self.dice.number(0..=2) } else { self.next_id() };
+        let (component, workload) = (self.components.get(number), self.setup.workload);
+        let mut revision = Revision::of(component);
+        revision.limits.timeout = Span(workload.timeout);
+        revision.limits.key_retention = Span(workload.key_retention);
+        revision.limits.cpu = Span(ms(20));
+        revision.limits.memory = torpor_model::Size(8 << 20);
+        let version = self.components.version(component).to_string();
+        revision.variables.insert(VERSION_VARIABLE.into(), version);
+        let upload = ControlRequest::Upload { service: service.clone(), component, facts: FACTS };
+        (upload, Change::Deploy { revision, percent })
+    }
+
+    pub fn make_change(&mut self) {
+        let service = self.any_service();
+        let known = self.clients.acknowledged.get(&service).copied().unwrap_or_default();
+        let change = match self.dice.number(0..=9) {
+            _ if known == Generation(0) => return self.upload_and_deploy(service, 100),
+            _ if self.dice.percent(self.setup.workload.delete_percent) => Change::Delete,
+            0..=3 => return self.upload_and_deploy(service, 100),
+            4..=5 => return self.upload_and_deploy(service, 50),
+            6..=7 => Change::Rollout { percent: self.dice.pick(&[0, 10, 90, 100]) },
+            _ => Change::Rollback { to: Generation(self.dice.number(1..=known.0)) },
+        };
+        self.submit(service, change);
+    }
+
+    /// A careless client deploys even though its upload failed.
+    fn upload_and_deploy(&mut self, service: ServiceId, percent: u8) {
+        let (upload, change) = self.draft_deploy(&service, percent);
+        let Some(entry) = self.any_entry() else { return };
+        self.control(
+            entry,
+            upload,
+            Box::new(|world, result| {
+                if result.is_ok() || world.dice.percent(30) {
+                    world.submit(service, change);
+                }
+            }),
+        );
+    }
+
+    fn submit(&mut self, service: ServiceId, change: Change) {
+        let known = self.clients.acknowledged.get(&service).copied().unwrap_or_default();
+        let key = self.dice.percent(70).then(|| self.new_key());
+        let if_generation = self.dice.percent(20).then_some(known);
+        let impatient = key.is_some() && self.dice.percent(15);
+        let request = ControlRequest::Change { service, change, key, if_generation, unix_ms: 0 };
+        if impatient {
+            let (delay, twin) = (self.dice.scale(us(10), secs(1)), request.clone());
+            self.after(delay, |world| world.change_and_retry(twin, RETRIES_MAX, false));
+        }
+        self.change_and_retry(request, 0, false);
+    }
+
+    /// A change with a key is repeated while its result is unknown, and sometimes even after that.
+    fn change_and_retry(&mut self, request: ControlRequest, retries: u32, was_unknown: bool) {
+        let ControlRequest::Change { service, key, .. } = request.clone() else { return };
+        let Some(entry) = self.any_entry() else { return };
+        self.control(
+            entry,
+            request.clone(),
+            Box::new(move |world, result| {
+                let unknown = result.as_ref().is_err_and(|it| it.executed != Executed::No);
+                let open = unknown || result.as_ref().is_err_and(|it| it.code.is_transient());
+                if result.is_ok() {
+                    world.probe(&service);
+                }
+                if result.is_ok() && was_unknown {
+                    world.reach(Rare::UnknownChangeResolved);
+                }
+                if key.is_some()
+                    && retries < RETRIES_MAX
+                    && world.dice.percent(if open { 80 } else { 10 })
+                {
+                    let delay = world.dice.scale(us(10), secs(1));
+                    world.after(delay, move |world| {
+                        world.change_and_retry(request, retries + 1, unknown)
+                    });
+                }
+            }),
+        );
+    }
+
+    /// Calls a service the moment after its change was acknowledged, above all where it is hardest.
+    pub fn probe(&mut self, service: &ServiceId) {
+        let mut entries = self.up_nodes();
+        self.dice.shuffle(&mut entries);
+        entries.sort_by_key(|node| self.machines[*node].is_awake());
+        for entry in entries.into_iter().take(PROBES_MAX) {
+            if self.dice.percent(60) {
+                self.call_and_retry(entry, CallDraft::plain(service), 0);
+            }
+            if self.dice.percent(10) {
+                let request = ControlRequest::Service { service: service.clone() };
+                self.control(entry, request, Box::new(|_, _| {}));
+            }
+        }
+    }
+
+    fn make_read(&mut self) {
+        let (service, limit) = (self.any_service(), self.dice.pick(&[1, 2, 100]));
+        let known = self.clients.acknowledged.get(&service).copied().unwrap_or_default();
+        let generation = Generation(self.dice.number(1..=known.0 + 1));
+        let request = match (self.dice.number(0..=9), self.keyed_call()) {
+            (0..=2, Some(CallDraft { service, key: Some(key), .. })) => {
+                ControlRequest::Outcome { service, key }
+            }
+            (0..=4, _) => ControlRequest::Service { service },
+            (5, _) => ControlRequest::Generation { service, generation },
+            (6, _) => {
+                let after = self.dice.pick(&[None, Some(generation)]);
+                ControlRequest::History { service, after, limit }
+            }
+            (7, _) => {
+                let after = self.dice.pick(&[None, Some(service.service)]);
+                ControlRequest::List { tenant: service.tenant, after, limit }
+            }
+            (8, _) => return self.use_token(service),
+            _ => self.dice.pick(&[ControlRequest::Node, ControlRequest::Cluster]),
+        };
+        if let Some(entry) = self.any_entry() {
+            self.control(entry, request, Box::new(|_, _| {}));
+        }
+    }
+
+    /// A token works from its acknowledgment on, and only if somebody added it for that tenant.
+    fn use_token(&mut self, ServiceId { tenant, .. }: ServiceId) {
+        let Some(entry) = self.any_entry() else { return };
+        let token = Digest::of(&self.dice.number(0..=1).to_le_bytes());
+        let name = (tenant.clone(), token);
+        if self.dice.percent(50) {
+            self.clients.tokens.entry(name.clone()).or_default();
+            let put = ControlRequest::PutTenant { tenant: tenant.clone() };
+            self.control(entry, put, Box::new(|_, _| {}));
+            return self.control(
+                entry,
+                ControlRequest::AddToken { tenant, token },
+                Box::new(|world, result| {
+                    world.clients.tokens.extend(result.is_ok().then_some((name, true)));
+                }),
+            );
+        }
+        let acknowledged = self.clients.tokens.get(&name) == Some(&true);
+        self.control(
+            entry,
+            ControlRequest::CheckToken { tenant, token },
+            Box::new(move |world, result| {
+                let wrong = match &result {
+                    Ok(reply) => {
+                        *reply != ControlReply::Authorized
+                            || !world.clients.tokens.contains_key(&name)
+                    }
+                    Err(problem) => {
+                        acknowledged
+                            && [Code::Unauthorized, Code::Forbidden].contains(&problem.code)
+                    }
+                };
+                if wrong {
+                    world.fail("WrongToken", format_args!("{name:?} got {result:?}"));
+                }
+            }),
+        );
+    }
+}

@@ -1,0 +1,277 @@
+//! A machine's disk, under the real store: two files behind a page cache, and the stored code.
+//!
+//! Only a sync makes a write durable. When the power fails, each unsynced write is kept, lost or
+//! torn by sectors, whatever became of the writes before it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use torpor_model::Digest;
+use torpor_store::{BackendError, Part, StorageBackend};
+
+use crate::dice::Dice;
+
+const PAGE_BYTES: usize = 4096;
+const SECTOR_BYTES: usize = 512;
+
+type Page = [u8; PAGE_BYTES];
+
+/// A sparse file. Copies share their pages.
+#[derive(Clone, Debug, Default)]
+struct Image {
+    pages: BTreeMap<usize, Arc<Page>>,
+    len: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct File {
+    durable: Image,
+    cached: Image,
+    /// Each page as it was after each write since the last sync.
+    unsynced: Vec<(usize, Arc<Page>)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Code {
+    /// The components that are here, whole or not.
+    pub present: BTreeSet<Digest>,
+    /// Their native code is unusable, and can be compiled again.
+    pub uncompiled: BTreeSet<Digest>,
+    /// A fault removed or damaged all that was here of these.
+    pub spoiled: BTreeSet<Digest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    PowerFails,
+    SyncFails,
+    Full,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    pub database: File,
+    pub witness: File,
+    pub code: Code,
+    /// What goes wrong, after how many more operations that it applies to.
+    pub trouble: Option<(Trouble, u64)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Disk(Arc<Mutex<Contents>>);
+
+impl Image {
+    fn page(&self, number: usize) -> &Page {
+        self.pages.get(&number).map_or(&[0; PAGE_BYTES], |page| page)
+    }
+
+    fn set_len(&mut self, len: u64) {
+        assert!(len.is_multiple_of(PAGE_BYTES as u64), "the store's files are whole pages");
+        self.pages.split_off(&(len as usize / PAGE_BYTES));
+        self.len = len;
+    }
+
+    /// The number of the first page, if the range lies within the file.
+    fn locate(&self, offset: u64, len: usize) -> io::Result<usize> {
+        assert!(offset.is_multiple_of(PAGE_BYTES as u64), "the store's I/O starts at a page");
+        if offset + len as u64 > self.len {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(offset as usize / PAGE_BYTES)
+    }
+}
+
+impl File {
+    fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        for (number, part) in
+            (self.cached.locate(offset, data.len())?..).zip(data.chunks(PAGE_BYTES))
+        {
+            let mut page = Arc::new(*self.cached.page(number));
+            Arc::make_mut(&mut page)[..part.len()].copy_from_slice(part);
+            self.cached.pages.insert(number, page.clone());
+            self.unsynced.push((number, page));
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self) {
+        self.durable.pages.extend(self.unsynced.drain(..));
+        self.durable.set_len(self.cached.len);
+    }
+
+    /// Empties the page cache, and returns whether a write was lost.
+    fn drop_cache(&mut self, dice: &mut Dice) -> bool {
+        let (kept_percent, tears) = (dice.pick(&[0, 50, 90, 100]), dice.percent(50));
+        let mut lost = false;
+        for (number, written) in self.unsynced.drain(..) {
+            let mut page = *self.durable.page(number);
+            let unit = if tears { SECTOR_BYTES } else { PAGE_BYTES };
+            for (old, new) in page.chunks_mut(unit).zip(written.chunks(unit)) {
+                if dice.percent(kept_percent) {
+                    old.copy_from_slice(new);
+                }
+            }
+            lost |= page != *written;
+            self.durable.pages.insert(number, Arc::new(page));
+        }
+        self.durable.set_len(dice.pick(&[self.durable.len, self.cached.len]));
+        self.cached = self.durable.clone();
+        lost
+    }
+
+    /// Cuts the file short, or spoils a bit, a sector or every page from some point on.
+    pub fn damage(&mut self, dice: &mut Dice) {
+        self.sync();
+        let numbers: Vec<usize> = self.durable.pages.keys().copied().collect();
+        let Some(any) = dice.choose(&numbers) else { return };
+        // The label and redb's header come first.
+        let number = dice.pick(&[any, any, any, 0, 1]).min(any);
+        let mut page = *self.durable.page(number);
+        let used = page.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        let place = dice.number(0..=used as u64) as usize;
+        match dice.number(0..=3) {
+            0 => page[place] ^= 1 << dice.number(0..=7),
+            1 => page[place / SECTOR_BYTES * SECTOR_BYTES..][..SECTOR_BYTES].fill(dice.any() as u8),
+            2 => self.durable.set_len(((number + 1) * PAGE_BYTES) as u64),
+            _ => drop(self.durable.pages.split_off(&number)),
+        }
+        self.durable.pages.insert(number, Arc::new(page));
+        self.cached = self.durable.clone();
+    }
+}
+
+impl Code {
+    pub fn is_whole(&self, component: Digest) -> bool {
+        self.present.contains(&component) && !self.spoiled.contains(&component)
+    }
+
+    pub fn can_run(&self, component: Digest) -> bool {
+        self.is_whole(component) && !self.uncompiled.contains(&component)
+    }
+
+    pub fn store(&mut self, component: Digest) {
+        self.present.insert(component);
+        self.uncompiled.remove(&component);
+        self.spoiled.remove(&component);
+    }
+}
+
+impl Contents {
+    /// Returns whether a write was lost.
+    pub fn drop_cache(&mut self, dice: &mut Dice) -> bool {
+        self.database.drop_cache(dice) | self.witness.drop_cache(dice)
+    }
+
+    fn file(&mut self, part: Part) -> &mut File {
+        match part {
+            Part::Database => &mut self.database,
+            Part::Witness => &mut self.witness,
+        }
+    }
+
+    /// Counts an operation that is open to `danger`, and to a failure of the power.
+    fn attempt(&mut self, danger: Trouble) -> io::Result<()> {
+        match &mut self.trouble {
+            Some((trouble, left)) if [danger, Trouble::PowerFails].contains(trouble) => {
+                let error = || io::Error::other(format!("{trouble:?}"));
+                left.checked_sub(1).map(|fewer| *left = fewer).ok_or_else(error)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Disk {
+    pub fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().expect("a panic ends the run")
+    }
+}
+
+impl torpor_store::Disk for Disk {
+    fn open(&self, part: Part) -> io::Result<Box<dyn StorageBackend>> {
+        self.contents().file(part).sync();
+        Ok(Box::new(Handle(self.clone(), part)))
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        let mut contents = self.contents();
+        contents.attempt(Trouble::SyncFails)?;
+        contents.database = File::default();
+        Ok(())
+    }
+
+    fn has_code(&self, component: Digest) -> bool {
+        self.contents().code.present.contains(&component)
+    }
+}
+
+#[derive(Debug)]
+struct Handle(Disk, Part);
+
+impl Handle {
+    fn change(
+        &self,
+        danger: Trouble,
+        change: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> Result<(), BackendError> {
+        let mut contents = self.0.contents();
+        contents.attempt(danger)?;
+        Ok(change(contents.file(self.1))?)
+    }
+}
+
+impl StorageBackend for Handle {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.contents().file(self.1).cached.len)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        let mut contents = self.0.contents();
+        let image = &contents.file(self.1).cached;
+        for (number, part) in (image.locate(offset, out.len())?..).zip(out.chunks_mut(PAGE_BYTES)) {
+            part.copy_from_slice(&image.page(number)[..part.len()]);
+        }
+        Ok(())
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        self.change(Trouble::Full, |file| {
+            file.cached.set_len(len);
+            Ok(())
+        })
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.change(Trouble::SyncFails, |file| {
+            file.sync();
+            Ok(())
+        })
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.change(Trouble::Full, |file| file.write(offset, data))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_power_loss_spares_synced_writes_and_keeps_loses_or_tears_the_rest() {
+        let mut fates = BTreeSet::new();
+        for seed in 0..100 {
+            let mut file = File::default();
+            file.cached.set_len(2 * PAGE_BYTES as u64);
+            file.write(0, &[1; 2 * PAGE_BYTES]).unwrap();
+            file.sync();
+            file.write(0, &[2; PAGE_BYTES]).unwrap();
+            let lost = file.drop_cache(&mut Dice::new(seed));
+            assert_eq!(file.cached.page(1), &[1; PAGE_BYTES]);
+            assert_eq!(lost, file.cached.page(0).contains(&1));
+            fates.insert(BTreeSet::from(*file.cached.page(0)));
+        }
+        assert_eq!(fates, [[1].into(), [2].into(), [1, 2].into()].into());
+    }
+}

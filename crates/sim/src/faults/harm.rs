@@ -1,0 +1,142 @@
+//! Faults that destroy data, kept within what Torpor promises to survive.
+//!
+//! A node counts as harmed from the loss of its disk until it is ready again, and for as long as
+//! any of its code is spoiled. The harmed are never a quorum of any group.
+
+use std::time::Duration;
+
+use torpor_core::map::NodeId;
+
+use super::{Fault, Faults};
+use crate::dice::{ms, secs};
+use crate::disk::{Contents, File};
+use crate::rare::Rare;
+use crate::trace::trace;
+use crate::world::World;
+
+/// How often a victim is asked whether it is ready.
+const WATCH: Duration = ms(20);
+
+impl Faults {
+    /// Whether the node's store has a reason not to be intact.
+    pub fn has_harmed(&self, node: NodeId) -> bool {
+        self.victims.contains_key(&node)
+    }
+}
+
+impl World {
+    fn may_harm(&self, victim: NodeId) -> bool {
+        let harmed = |node: &&NodeId| {
+            let spoiled = !self.machines[**node].disk.contents().code.spoiled.is_empty();
+            **node == victim || spoiled || self.faults.has_harmed(**node)
+        };
+        self.map.groups_of(victim).all(|group| {
+            let replicas = self.map.replicas(group);
+            replicas.iter().filter(harmed).count() * 2 <= replicas.len()
+        })
+    }
+
+    pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, span: Duration) -> bool {
+        let needs_copy = [Fault::OldDisk, Fault::OldMachine].contains(&fault);
+        if needs_copy && !self.faults.copies.contains_key(&node) {
+            self.copy_disk(fault, node, span);
+            return false;
+        }
+        if !self.may_harm(node) || (fault == Fault::OldMachine && !self.faults.victims.is_empty()) {
+            return false;
+        }
+        if self.faults.victims.insert(node, self.machines[node].starts).is_none() {
+            self.watch(node);
+        }
+        if self.faults.victims.len() > 1 {
+            self.reach(Rare::TwoDisksLost);
+        }
+        match fault {
+            Fault::Wipe => self.wipe(node, span),
+            Fault::DamageStore => self.damage_store(node, span),
+            _ => self.put_back(node, span, fault == Fault::OldMachine),
+        }
+        true
+    }
+
+    /// Keeps a copy, for this fault a little later or for another much later.
+    fn copy_disk(&mut self, fault: Fault, node: NodeId, span: Duration) {
+        let mut copy = Contents { trouble: None, ..self.machines[node].disk.contents().clone() };
+        if self.faults.has_harmed(node) || !copy.code.spoiled.is_empty() {
+            return;
+        }
+        trace!(self, "n{} has its disk copied", node.0);
+        copy.drop_cache(&mut self.dice);
+        self.faults.copies.insert(node, copy);
+        let delay = self.dice.scale(ms(5), secs(6));
+        self.after(delay, move |world| world.strike(fault, node, span));
+    }
+
+    fn wipe(&mut self, node: NodeId, downtime: Duration) {
+        self.stop(node, downtime);
+        let mut contents = self.machines[node].disk.contents();
+        (contents.database, contents.code) = Default::default();
+        if self.dice.percent(30) {
+            // Without its witness, nothing could tell that an earlier copy is old.
+            contents.witness = File::default();
+            self.faults.copies.remove(&node);
+        }
+    }
+
+    /// The node runs on for a while, unless it notices.
+    fn damage_store(&mut self, node: NodeId, downtime: Duration) {
+        if self.machines[node].process.is_none() || self.dice.percent(50) {
+            self.stop(node, downtime);
+        }
+        self.machines[node].disk.contents().database.damage(&mut self.dice);
+        let delay = self.dice.scale(ms(10), secs(1));
+        self.after_in(node, delay, move |world| {
+            let downtime = if world.faults.ended { Duration::ZERO } else { downtime };
+            world.stop(node, downtime);
+        });
+    }
+
+    fn put_back(&mut self, node: NodeId, downtime: Duration, with_witness: bool) {
+        let copy = self.faults.copies.remove(&node).expect("there is a copy");
+        if with_witness {
+            self.heal();
+            self.faults.truce = true;
+        }
+        self.stop(node, downtime.min(secs(3)));
+        let mut contents = self.machines[node].disk.contents();
+        (contents.database, contents.code) = (copy.database, copy.code);
+        if with_witness {
+            contents.witness = copy.witness;
+        }
+    }
+
+    fn watch(&mut self, node: NodeId) {
+        self.after(WATCH, move |world| {
+            if world.machines[node].starts == world.faults.victims[&node] || !world.is_ready(node) {
+                return world.watch(node);
+            }
+            trace!(world, "n{} has recovered from its harm", node.0);
+            world.faults.victims.remove(&node);
+            world.faults.truce = false;
+        });
+    }
+
+    /// Strikes most components: their native code alone, or else both their files.
+    pub(super) fn harm_code(&mut self, node: NodeId) -> bool {
+        let spoils = self.may_harm(node) && self.dice.percent(60);
+        let mut contents = self.machines[node].disk.contents();
+        let code = &mut contents.code;
+        let mut present: Vec<_> = code.present.iter().copied().collect();
+        present.retain(|_| self.dice.percent(70));
+        for component in &present {
+            code.uncompiled.insert(*component);
+            if spoils {
+                code.spoiled.insert(*component);
+            }
+            if spoils && self.dice.percent(50) {
+                code.present.remove(component);
+            }
+        }
+        !present.is_empty()
+    }
+}

@@ -1,0 +1,213 @@
+//! Faults: which there are, when they come, and how they all end.
+
+mod aim;
+mod harm;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use torpor_core::map::NodeId;
+use torpor_core::wire::Lane;
+use torpor_model::Instant;
+
+pub use self::aim::{Ambush, Moment, Topic};
+use crate::dice::{ms, secs};
+use crate::disk::{Contents, Trouble};
+use crate::network::Barrier;
+use crate::rare::State;
+use crate::trace::trace;
+use crate::world::World;
+
+/// The longest that any fault lasts.
+pub const SPAN_MAX: Duration = secs(15);
+
+macro_rules! faults {
+    ($($(#[$doc:meta])* $fault:ident $weight:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Fault { $($(#[$doc])* $fault,)* }
+
+        impl Fault {
+            pub const ALL: &[Fault] = &[$(Fault::$fault,)*];
+
+            fn weight(self) -> u64 {
+                match self { $(Fault::$fault => $weight,)* }
+            }
+        }
+    };
+}
+
+faults! {
+    /// The process dies, and the page cache stays.
+    Crash 4,
+    /// Unsynced writes are lost or torn, and the monotonic clock starts over.
+    PowerLoss 4,
+    /// The same, some way into the next commit or recovery.
+    PowerLossInCommit 3,
+    /// Every machine loses power at once.
+    Blackout 2,
+    /// The node stops, and its cell hosts go on.
+    Freeze 8,
+    FreezeMachine 6,
+    /// The node loses all its peers, in one direction or both.
+    Isolate 6,
+    /// The same on one lane.
+    CutLane 5,
+    /// The node loses one peer.
+    CutLink 3,
+    /// The node and some others lose the rest.
+    Split 4,
+    SlowDisk 3,
+    FailedSync 2,
+    FullDisk 1,
+    WallClockJump 1,
+    KillHost 2,
+    FreezeHost 2,
+    Wipe 4,
+    DamageStore 2,
+    /// The data folder is put back in time, and the witness stays.
+    OldDisk 3,
+    /// The witness goes back too. No other fault comes until the node is ready again.
+    OldMachine 2,
+    DamageCode 2,
+}
+
+#[derive(Default)]
+pub struct Faults {
+    ambushes: Vec<Ambush>,
+    /// Nodes whose disks were destroyed, with their count of starts then, until they are ready.
+    victims: BTreeMap<NodeId, u64>,
+    copies: BTreeMap<NodeId, Contents>,
+    /// No fault comes while this is set.
+    truce: bool,
+    ended: bool,
+}
+
+impl World {
+    /// Injects the setup's faults until `end`.
+    pub fn start_faults(&mut self, end: Instant) {
+        if !self.setup.faults.is_empty() {
+            self.recur(self.setup.fault_gap, end, World::inject);
+        }
+    }
+
+    fn inject(&mut self) {
+        let weighted: Vec<_> = self.setup.faults.iter().map(|it| (it.weight(), *it)).collect();
+        let fault = self.dice.weighted(&weighted);
+        // Most of what can go wrong takes a fault that lasts about a lease, or somewhat longer.
+        let spans = [self.dice.scale(ms(1), SPAN_MAX), self.dice.between(ms(1500), secs(5))];
+        let span = self.dice.pick(&spans);
+        self.aim(fault, span);
+    }
+
+    pub fn strike(&mut self, fault: Fault, node: NodeId, span: Duration) {
+        if self.faults.truce || self.faults.ended {
+            return;
+        }
+        trace!(self, "fault {fault:?} strikes n{} for {span:?}", node.0);
+        if self.carry_out(fault, node, span) {
+            self.count(State::Fault(fault));
+        }
+        // A fault is at its worst when a rollout moves on meanwhile.
+        if self.setup.faults.contains(&fault) && self.dice.percent(40) {
+            let delay = self.dice.scale(ms(1), secs(2));
+            self.after(delay, World::make_change);
+        }
+    }
+
+    /// Returns false where the fault cannot happen now.
+    fn carry_out(&mut self, fault: Fault, node: NodeId, span: Duration) -> bool {
+        let others: Vec<NodeId> = self.nodes().filter(|other| *other != node).collect();
+        match fault {
+            Fault::Crash => self.stop(node, span),
+            Fault::PowerLoss => self.cut_power(node, span),
+            Fault::Blackout => self.nodes().for_each(|node| {
+                let downtime = self.dice.between(span / 4, span);
+                self.cut_power(node, downtime);
+            }),
+            Fault::PowerLossInCommit => self.trouble_disk(node, Trouble::PowerFails, 30, SPAN_MAX),
+            Fault::FailedSync => self.trouble_disk(node, Trouble::SyncFails, 3, SPAN_MAX),
+            Fault::FullDisk => self.trouble_disk(node, Trouble::Full, 20, span),
+            Fault::SlowDisk => self.machines[node].disk_slow_until = self.now + span,
+            Fault::Freeze => self.freeze(node, span, false),
+            Fault::FreezeMachine => self.freeze(node, span, true),
+            Fault::WallClockJump => self.machines[node].clock.jump(&mut self.dice),
+            Fault::Isolate => self.separate([node].into(), &others, None, span),
+            Fault::CutLane => {
+                let lane = self.dice.pick(&Lane::ALL);
+                self.separate([node].into(), &others, Some(lane), span);
+            }
+            Fault::CutLink => {
+                let peer = self.dice.choose(&others);
+                self.separate([node].into(), peer.as_slice(), None, span);
+            }
+            Fault::Split => {
+                let (own, rest): (Vec<_>, Vec<_>) =
+                    others.iter().partition(|_| self.dice.percent(40));
+                self.separate(own.into_iter().chain([node]).collect(), &rest, None, span);
+            }
+            Fault::KillHost | Fault::FreezeHost => return self.strike_host(fault, node, span),
+            Fault::Wipe | Fault::DamageStore | Fault::OldDisk | Fault::OldMachine => {
+                return self.harm_disk(fault, node, span);
+            }
+            Fault::DamageCode => return self.harm_code(node),
+        }
+        true
+    }
+
+    fn trouble_disk(&mut self, node: NodeId, trouble: Trouble, grace_max: u64, span: Duration) {
+        self.machines[node].disk.contents().trouble =
+            Some((trouble, self.dice.number(0..=grace_max)));
+        self.after(span, move |world| world.machines[node].disk.contents().trouble = None);
+    }
+
+    fn separate(
+        &mut self,
+        side: BTreeSet<NodeId>,
+        rest: &[NodeId],
+        lane: Option<Lane>,
+        span: Duration,
+    ) {
+        let mut sides = [side, rest.iter().copied().collect()];
+        self.dice.shuffle(&mut sides);
+        let ([from, to], both_ways, holds) = (sides, self.dice.percent(60), self.dice.percent(35));
+        self.raise(Barrier { from, to, both_ways, lane, holds }, span);
+    }
+
+    /// Prefers a host with calls on it.
+    fn strike_host(&mut self, fault: Fault, node: NodeId, span: Duration) -> bool {
+        if self.machines[node].process.is_none() {
+            return false;
+        }
+        let mut hosts: Vec<_> = self.hosts(node).collect();
+        self.dice.shuffle(&mut hosts);
+        let host = hosts.iter().find(|host| self.host(node, **host).is_busy()).unwrap_or(&hosts[0]);
+        match fault {
+            Fault::KillHost => self.kill_host(node, *host),
+            _ => self.freeze_host(node, *host, span),
+        }
+        true
+    }
+
+    /// Ends the faults that are going on, and starts every node.
+    pub fn heal(&mut self) {
+        trace!(self, "faults heal");
+        self.faults.ambushes.clear();
+        self.lift_all();
+        for node in self.nodes() {
+            self.machines[node].disk.contents().trouble = None;
+            self.machines[node].disk_slow_until = self.now;
+            self.start(node);
+            self.thaw(node);
+            if self.machines[node].process.is_some() {
+                self.hosts(node).for_each(|host| self.thaw_host(node, host));
+            }
+        }
+    }
+
+    pub fn end_faults(&mut self) {
+        self.faults.ended = true;
+        self.setup.faults.clear();
+        self.setup.weather = crate::setup::Weather::FAIR;
+        self.heal();
+    }
+}

@@ -1,0 +1,143 @@
+//! Components, and what their guests do: as modelled here, or for real.
+//!
+//! A model behaves like the probe guest, by the path of its request. Every response gains a header
+//! that tells which component ran for which request, and with it the run's nonce.
+
+use std::cell::LazyCell;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_cell::DeterministicRunner;
+use torpor_check::history::{GuestReply, Run};
+use torpor_core::map::NodeId;
+use torpor_model::activation::{Activation, Ending};
+use torpor_model::call::{Headers, Request, Response};
+use torpor_model::{Code, Digest};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::dice::{ms, us};
+use crate::observer::node_index;
+use crate::trace::trace;
+use crate::world::World;
+
+/// The request header with the client's number for the request.
+pub const CALL_HEADER: &str = "x-call";
+const RUN_HEADER: &str = "x-run";
+
+/// The variable in which a revision repeats the version of its component.
+pub const VERSION_VARIABLE: &str = "version";
+
+const REAL: [&[u8]; 3] = [
+    include_bytes!("../../../guests/probe.wasm"),
+    include_bytes!("../../../examples/hello/hello.wasm"),
+    include_bytes!("../../../examples/hello-p3/hello.wasm"),
+];
+
+thread_local! {
+    /// Outlives a run only so that each component is compiled once.
+    static RUNNER: RefCell<LazyCell<DeterministicRunner>> =
+        RefCell::new(LazyCell::new(DeterministicRunner::new));
+}
+
+/// The components that clients have, each with its version.
+pub struct Components {
+    real: bool,
+    versions: BTreeMap<Digest, u64>,
+}
+
+impl Components {
+    pub fn new(real: bool) -> Components {
+        Components { real, versions: BTreeMap::new() }
+    }
+
+    /// The same number gives the same component. There are only a few real ones.
+    pub fn get(&mut self, number: u64) -> Digest {
+        // Half of them are the probe, because only it can misbehave.
+        let version = if self.real { (number % 4).saturating_sub(1) } else { number };
+        let modelled = version.to_le_bytes();
+        let component = Digest::of(if self.real { REAL[version as usize] } else { &modelled });
+        self.versions.insert(component, version);
+        component
+    }
+
+    pub fn version(&self, component: Digest) -> u64 {
+        self.versions[&component]
+    }
+}
+
+pub fn hash_of(request: &Request) -> u64 {
+    let Request { method, target, body, .. } = request;
+    xxh3_64(&[method.as_bytes(), b" ", target.as_bytes(), b" ", body].concat())
+}
+
+fn header<T: serde::de::DeserializeOwned>(headers: &Headers, name: &str) -> Option<T> {
+    serde_json::from_slice(&headers.iter().find(|header| header.0 == name)?.1).ok()
+}
+
+pub fn call_of(request: &Request) -> u64 {
+    header(&request.headers, CALL_HEADER).expect("a request keeps its headers")
+}
+
+pub fn reply_of(response: &Response) -> Option<GuestReply> {
+    header(&response.headers, RUN_HEADER)
+}
+
+impl World {
+    /// Starts a guest. Returns its run's place in the history, and how and after how long it ends.
+    pub fn run_guest(
+        &mut self,
+        node: NodeId,
+        activation: &Activation,
+    ) -> (usize, Ending, Duration) {
+        let Activation { service, request, lease, .. } = activation;
+        let (version, nonce) = (self.components.version(activation.component), self.next_id());
+        let (now, call) = (self.clock(node), call_of(request));
+        let (mut ending, took) = match self.setup.real_guests {
+            true => RUNNER.with_borrow_mut(|runner| {
+                runner.run(REAL[version as usize], activation, now, self.dice.any())
+            }),
+            false => model(activation, self.dice.scale(us(50), ms(2)), lease.deadline - now),
+        };
+        if let Ending::Answered(response) = &mut ending {
+            let (service, request) = (service.clone(), hash_of(request));
+            let reply = GuestReply { service, version, request, nonce, clock: None };
+            let reply = serde_json::to_vec(&reply).expect("our types encode");
+            response.headers.push((RUN_HEADER.into(), reply.into()));
+        }
+        if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string()) {
+            self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
+        }
+        trace!(self, "n{} starts a guest for call {call}, with the nonce {nonce}", node.0);
+        let run = Run {
+            service: service.clone(),
+            call,
+            holder: node_index(node),
+            generation: lease.generation,
+            nonce,
+            start: self.now,
+            end: self.now,
+        };
+        (self.observe_run_start(node, run), ending, took)
+    }
+}
+
+fn model(activation: &Activation, work: Duration, time_left: Duration) -> (Ending, Duration) {
+    let mut segments = activation.request.target.split('/').skip(1);
+    let (behaviour, number) = (segments.next(), segments.next().and_then(|it| it.parse().ok()));
+    let failed = |code: Code| Ending::Failed(code.because("so the model says"));
+    let answered = |body: Bytes| match body.len() <= activation.response_bytes_max {
+        true => Ending::Answered(Response { status: 200, headers: Vec::new(), body }),
+        false => failed(Code::ResponseTooLarge),
+    };
+    let (ending, took) = match (behaviour, number) {
+        (Some("sleep"), Some(span)) => (answered("slept".into()), work + ms(span)),
+        (Some("bytes"), Some(len)) => (answered(vec![b'x'; len as usize].into()), work),
+        (Some("trap"), _) => (failed(Code::GuestTrapped), work),
+        (Some("hog"), _) => (failed(Code::MemoryExceeded), work),
+        (Some("spin"), _) => (failed(Code::CpuExceeded), activation.limits.cpu.0),
+        _ => (answered(activation.request.body.clone()), work),
+    };
+    if took < time_left { (ending, took) } else { (failed(Code::DeadlineExceeded), time_left) }
+}

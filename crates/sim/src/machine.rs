@@ -1,0 +1,232 @@
+//! A machine, and the life of the node's process on it: start, freeze, thaw and stop.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_check::history::FaultKind;
+use torpor_core::Node;
+use torpor_core::config::{Boot, Config};
+use torpor_core::event::Event;
+use torpor_core::map::NodeId;
+use torpor_model::api::NodeStatus;
+use torpor_model::{Digest, Instant};
+use torpor_store::{Condition, OpenError, Opened, Options, Store};
+
+use crate::clock::Clock;
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::process::Process;
+use crate::rare::Rare;
+use crate::trace::trace;
+use crate::world::World;
+
+pub struct Machine {
+    pub clock: Clock,
+    pub disk: Disk,
+    pub disk_slow_until: Instant,
+    pub process: Option<Process>,
+    /// How many processes have started here.
+    pub starts: u64,
+    restart_at: Instant,
+}
+
+pub struct Machines(pub Vec<Machine>);
+
+impl Index<NodeId> for Machines {
+    type Output = Machine;
+
+    fn index(&self, node: NodeId) -> &Machine {
+        &self.0[usize::from(node.0) - 1]
+    }
+}
+
+impl IndexMut<NodeId> for Machines {
+    fn index_mut(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.0[usize::from(node.0) - 1]
+    }
+}
+
+impl Machine {
+    pub fn new(dice: &mut Dice, drifts: bool) -> Machine {
+        Machine {
+            clock: Clock::running(dice, drifts),
+            disk: Disk::default(),
+            disk_slow_until: Instant(0),
+            process: None,
+            starts: 0,
+            restart_at: Instant(0),
+        }
+    }
+
+    pub fn is_awake(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.thaw_at.is_none())
+    }
+}
+
+impl World {
+    /// The process of a node that is known to have one.
+    pub fn process(&mut self, node: NodeId) -> &mut Process {
+        self.machines[node].process.as_mut().expect("the node is up")
+    }
+
+    /// What the node's clock reads now.
+    pub fn clock(&self, node: NodeId) -> Instant {
+        self.machines[node].clock.read(self.now)
+    }
+
+    /// Includes frozen nodes, which a client cannot tell from others.
+    pub fn up_nodes(&self) -> Vec<NodeId> {
+        self.nodes().filter(|node| self.machines[*node].process.is_some()).collect()
+    }
+
+    pub fn status(&self, node: NodeId) -> Option<NodeStatus> {
+        Some(self.machines[node].process.as_ref()?.node.status(self.clock(node)))
+    }
+
+    pub fn is_ready(&self, node: NodeId) -> bool {
+        self.status(node).is_some_and(|status| status.ready)
+    }
+
+    /// Like `after`, unless the node's present process has ended by then.
+    pub fn after_in(
+        &mut self,
+        node: NodeId,
+        delay: Duration,
+        happening: impl FnOnce(&mut World) + 'static,
+    ) {
+        let starts = self.machines[node].starts;
+        self.after(delay, move |world| {
+            if world.machines[node].starts == starts && world.machines[node].process.is_some() {
+                happening(world);
+            }
+        });
+    }
+
+    /// Starts the node, unless it is up.
+    pub fn start(&mut self, node: NodeId) {
+        if self.machines[node].process.is_some() {
+            return;
+        }
+        let Opened { store, recovered, condition } = match self.open_store(node) {
+            Ok(opened) => opened,
+            Err(OpenError::Disk(error)) => return self.disk_failed(node, &error),
+            Err(error) => return self.fail("StoreRefused", format_args!("n{}: {error}", node.0)),
+        };
+        let boot = Boot(self.dice.any());
+        trace!(
+            self,
+            "n{} starts as {boot:?} at {:?}: {condition}",
+            node.0,
+            self.machines[node].clock.read(self.now)
+        );
+        if self.machines[node].starts > 0 && condition != Condition::Intact {
+            self.reach(Rare::StoreFoundLost);
+            if !self.faults.has_harmed(node) {
+                self.fail("DiskLost", format_args!("n{} kept its disk, but {condition}", node.0));
+            }
+        }
+        let bounds = self.setup.bounds[usize::from(node.0) - 1];
+        let config =
+            Config { node, boot, map: self.map.clone(), bounds, planted: self.plan.planted };
+        let core = Node::new(config, recovered, self.clock(node));
+        self.machines[node].process =
+            Some(Process::new(core, store, bounds, self.machines.0.len()));
+        self.machines[node].starts += 1;
+        self.record_fault(node, FaultKind::Down, false);
+        self.start_hosts(node);
+        self.rouse(node);
+    }
+
+    fn open_store(&mut self, node: NodeId) -> Result<Opened, OpenError> {
+        let mut options = Options::new(Digest::of(b"simulated"), node);
+        options.planted = self.plan.planted;
+        let disk = Arc::new(self.machines[node].disk.clone());
+        match self.machines[node].starts {
+            0 => Store::found(disk, &options, &self.map),
+            _ => Store::open(disk, &options),
+        }
+    }
+
+    /// Kills the node's process, if it has one, and starts another after `downtime`.
+    pub fn stop(&mut self, node: NodeId, downtime: Duration) {
+        if self.machines[node].process.take().is_some() {
+            trace!(self, "n{} stops for {downtime:?}", node.0);
+            self.record_fault(node, FaultKind::Frozen, false);
+            self.record_fault(node, FaultKind::Down, true);
+            self.disconnect_clients(node);
+            self.nodes().for_each(|peer| self.break_link(peer, node));
+        }
+        let restart_at = self.now + downtime;
+        self.machines[node].restart_at = restart_at;
+        self.at(restart_at, move |world| {
+            if world.machines[node].restart_at == restart_at {
+                world.start(node);
+            }
+        });
+    }
+
+    pub fn cut_power(&mut self, node: NodeId, downtime: Duration) {
+        trace!(self, "n{} loses power", node.0);
+        self.stop(node, downtime);
+        self.machines[node].clock.reboot(self.now);
+        self.drop_page_cache(node);
+    }
+
+    pub fn drop_page_cache(&mut self, node: NodeId) {
+        if self.machines[node].disk.contents().drop_cache(&mut self.dice) {
+            self.reach(Rare::UnsyncedWritesLost);
+        }
+    }
+
+    /// Stops the node wherever it is, and its cell hosts too if `whole`. Its clock runs on.
+    pub fn freeze(&mut self, node: NodeId, span: Duration, whole: bool) {
+        if !self.machines[node].is_awake() {
+            return;
+        }
+        trace!(self, "n{} freezes for {span:?}", node.0);
+        let thaw_at = self.now + span;
+        self.process(node).thaw_at = Some(thaw_at);
+        self.record_fault(node, FaultKind::Frozen, true);
+        if whole {
+            self.hosts(node).for_each(|host| self.freeze_host(node, host, span));
+        }
+        self.after_in(node, span, move |world| {
+            if world.process(node).thaw_at == Some(thaw_at) {
+                world.thaw(node);
+            }
+        });
+    }
+
+    /// Sockets, disk and cell hosts are heard in any order, each in an order of its own.
+    pub fn thaw(&mut self, node: NodeId) {
+        let now = self.clock(node);
+        let Some(process) = &mut self.machines[node].process else { return };
+        if process.thaw_at.take().is_none() {
+            return;
+        }
+        let salt = self.dice.any();
+        let source = |event: &Event| match event {
+            Event::Envelope { from: peer, .. } | Event::LinkBroke { peer } => 2 + u64::from(peer.0),
+            Event::Call { .. } | Event::HungUp { .. } | Event::Control { .. } => 0,
+            Event::Written(_) | Event::Read { .. } => 1,
+            _ => 2,
+        };
+        if self.dice.percent(70) {
+            process.inbox.make_contiguous().sort_by_key(|input| {
+                xxhash_rust::xxh3::xxh3_64_with_seed(&source(&input.event).to_le_bytes(), salt)
+            });
+        }
+        // If the edge was frozen as well, it reads the requests only now.
+        if self.dice.percent(70) {
+            for input in &mut process.inbox {
+                if let Event::Call { arrived, .. } = &mut input.event {
+                    *arrived = now;
+                }
+            }
+        }
+        trace!(self, "n{} thaws", node.0);
+        self.record_fault(node, FaultKind::Frozen, false);
+        self.rouse(node);
+    }
+}

@@ -1,0 +1,159 @@
+//! The links between nodes. Every envelope crosses them as bytes.
+//!
+//! A link keeps its order, apart from stragglers and duplicates. Whatever it loses, it reports to
+//! both ends as a real connection would: usually at once, and sometimes seconds later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use torpor_check::history::FaultKind;
+use torpor_core::event::Event;
+use torpor_core::map::NodeId;
+use torpor_core::wire::{self, Envelope, Lane};
+use torpor_model::Instant;
+
+use crate::dice::{ms, secs};
+use crate::observer::Heard;
+use crate::process::Input;
+use crate::trace::trace;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Network {
+    /// When the last envelope in order arrives, for each link.
+    last_arrivals: BTreeMap<(NodeId, NodeId, Lane), Instant>,
+    barriers: BTreeMap<u64, (Barrier, Vec<Packet>)>,
+    /// Who is about to be told that its link to whom broke.
+    breaking: BTreeSet<(NodeId, NodeId)>,
+}
+
+/// Stops what some nodes send to some others.
+#[derive(Clone, Debug)]
+pub struct Barrier {
+    pub from: BTreeSet<NodeId>,
+    pub to: BTreeSet<NodeId>,
+    pub both_ways: bool,
+    /// All lanes, if none.
+    pub lane: Option<Lane>,
+    /// Whether envelopes wait for its end, as in a connection that outlives it.
+    pub holds: bool,
+}
+
+#[derive(Clone)]
+struct Packet {
+    from: NodeId,
+    to: NodeId,
+    lane: Lane,
+    bytes: Vec<u8>,
+    heard: Rc<Heard>,
+}
+
+impl Barrier {
+    fn stops(&self, from: NodeId, to: NodeId, lane: Lane) -> bool {
+        let crosses = |from, to| self.from.contains(&from) && self.to.contains(&to);
+        self.lane.is_none_or(|own| own == lane)
+            && (crosses(from, to) || (self.both_ways && crosses(to, from)))
+    }
+}
+
+impl Network {
+    pub fn stops(&self, from: NodeId, to: NodeId, lane: Lane) -> bool {
+        self.barriers.values().any(|(barrier, _)| barrier.stops(from, to, lane))
+    }
+}
+
+impl World {
+    pub fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, envelope: &Envelope) {
+        let (bytes, heard) = (wire::encode(envelope), self.process(from).heard.clone());
+        assert!(bytes.len() <= wire::ENVELOPE_BYTES_MAX, "an envelope of {} bytes", bytes.len());
+        let (packet, weather) = (Packet { from, to, lane, bytes, heard }, self.setup.weather);
+        if self.dice.percent(weather.loss_percent) {
+            return self.lose(&packet);
+        }
+        if self.dice.percent(weather.duplicate_percent) {
+            self.straggle(packet.clone());
+        }
+        if self.dice.percent(weather.straggler_percent) {
+            return self.straggle(packet);
+        }
+        let arrival = self.now + self.link_delay();
+        let last = self.network.last_arrivals.entry((from, to, lane)).or_default();
+        *last = arrival.max(*last);
+        let arrival = *last;
+        self.at(arrival, |world| world.arrive(packet));
+    }
+
+    pub fn link_delay(&mut self) -> Duration {
+        let longest = self.setup.weather.delay_max;
+        self.dice.between(longest / 8, longest)
+    }
+
+    fn straggle(&mut self, packet: Packet) {
+        let delay = self.dice.scale(ms(1), secs(4));
+        self.after(delay, |world| world.arrive(packet));
+    }
+
+    fn arrive(&mut self, packet: Packet) {
+        let Packet { from, to, lane, .. } = packet;
+        let mut barriers = self.network.barriers.values_mut();
+        match barriers.find(|(barrier, _)| barrier.stops(from, to, lane)) {
+            Some((Barrier { holds: true, .. }, held)) => held.push(packet),
+            None if self.machines[to].process.is_some() => {
+                let envelope = wire::decode(&packet.bytes).expect("a node's envelope decodes");
+                let event = Event::Envelope { from, envelope };
+                self.give(to, Input { event, heard: Some(packet.heard) });
+            }
+            _ => self.lose(&packet),
+        }
+    }
+
+    fn lose(&mut self, Packet { from, to, lane, .. }: &Packet) {
+        trace!(self, "network loses an envelope from n{} to n{} on {lane:?}", from.0, to.0);
+        self.break_link(*from, *to);
+        self.break_link(*to, *from);
+    }
+
+    /// Tells `node`, after a while, that its link to `peer` broke.
+    pub fn break_link(&mut self, node: NodeId, peer: NodeId) {
+        if self.machines[node].process.is_none() || !self.network.breaking.insert((node, peer)) {
+            return;
+        }
+        let late = !self.setup.faults.is_empty() && self.dice.percent(20);
+        let delay = if late { self.dice.scale(ms(50), secs(3)) } else { self.link_delay() };
+        self.after(delay, move |world| {
+            world.network.breaking.remove(&(node, peer));
+            world.tell(node, Event::LinkBroke { peer });
+        });
+    }
+
+    pub fn raise(&mut self, barrier: Barrier, span: Duration) {
+        let id = self.next_id();
+        trace!(self, "network raises barrier {id} for {span:?}: {barrier:?}");
+        self.network.barriers.insert(id, (barrier, Vec::new()));
+        self.record_cuts();
+        self.after(span, move |world| world.lift(id));
+    }
+
+    pub fn lift_all(&mut self) {
+        while let Some(&id) = self.network.barriers.keys().next() {
+            self.lift(id);
+        }
+    }
+
+    fn lift(&mut self, id: u64) {
+        let Some((_, held)) = self.network.barriers.remove(&id) else { return };
+        trace!(self, "network lifts barrier {id}");
+        self.record_cuts();
+        held.into_iter().for_each(|packet| self.arrive(packet));
+    }
+
+    fn record_cuts(&mut self) {
+        for node in self.nodes() {
+            let stopped = |peer| Lane::ALL.iter().all(|lane| self.network.stops(node, peer, *lane));
+            let mut peers = self.nodes().filter(|peer| *peer != node).peekable();
+            let cut = peers.peek().is_some() && peers.all(stopped);
+            self.record_fault(node, FaultKind::Cut, cut);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! The driver of one node, shaped like the server's: a batch of events, a poll, and the effects.
+//!
+//! A fault can strike between any two of these, so a step may be finished seconds after it began.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use torpor_core::Node;
+use torpor_core::config::Bounds;
+use torpor_core::event::{Effect, Event};
+use torpor_core::map::NodeId;
+use torpor_model::Instant;
+use torpor_store::Store;
+
+use crate::dice::us;
+use crate::faults::Moment;
+use crate::hosts::Host;
+use crate::observer::Heard;
+use crate::rare::{Rare, State};
+use crate::trace::trace;
+use crate::world::World;
+
+/// The most that passes from an event or a timer to its step. Events in between form a batch.
+pub const STEP_DELAY_MAX: Duration = us(200);
+
+pub struct Input {
+    pub event: Event,
+    /// For an envelope: what its sender had heard.
+    pub heard: Option<Rc<Heard>>,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub store: Store,
+    pub hosts: Vec<Host>,
+    pub heard: Rc<Heard>,
+    pub inbox: VecDeque<Input>,
+    /// Set while it is frozen.
+    pub thaw_at: Option<Instant>,
+    pub writing: bool,
+    /// When the last read of a snapshot is done, because those keep their order.
+    pub snapshots_idle_at: Instant,
+    outbox: VecDeque<Effect>,
+    /// Whether a step is on the agenda.
+    roused: bool,
+    must_poll: bool,
+    timer: Instant,
+}
+
+impl Process {
+    pub fn new(node: Node, store: Store, bounds: Bounds, nodes: usize) -> Process {
+        Process {
+            node,
+            store,
+            hosts: (0..bounds.hosts).map(|_| Host::new(bounds.cells_per_host)).collect(),
+            heard: Rc::new(Heard::new(nodes)),
+            inbox: VecDeque::new(),
+            thaw_at: None,
+            writing: false,
+            snapshots_idle_at: Instant(0),
+            outbox: VecDeque::new(),
+            roused: false,
+            must_poll: false,
+            timer: Instant::NEVER,
+        }
+    }
+
+    /// What it would do next.
+    fn moment(&self) -> Option<Moment> {
+        let effect = self.outbox.front().map(Moment::of_effect);
+        let event = || self.inbox.front().map(|input| Moment::of_event(&input.event));
+        effect.or_else(event).or(self.must_poll.then_some(Moment::Other))
+    }
+}
+
+impl World {
+    /// Gives the node an event, if it is up.
+    pub fn tell(&mut self, node: NodeId, event: Event) {
+        self.give(node, Input { event, heard: None });
+    }
+
+    /// The same after `delay`, unless the present process has ended by then.
+    pub fn tell_after(&mut self, node: NodeId, delay: Duration, event: Event) {
+        self.after_in(node, delay, move |world| world.tell(node, event));
+    }
+
+    pub fn give(&mut self, node: NodeId, input: Input) {
+        if let Some(process) = &mut self.machines[node].process {
+            process.inbox.push_back(input);
+            self.rouse(node);
+        }
+    }
+
+    pub fn rouse(&mut self, node: NodeId) {
+        let process = self.process(node);
+        process.must_poll = true;
+        if process.thaw_at.is_none() && !process.roused {
+            process.roused = true;
+            let delay = self.dice.between(STEP_DELAY_MAX / 20, STEP_DELAY_MAX);
+            self.after_in(node, delay, move |world| world.step(node));
+        }
+    }
+
+    fn step(&mut self, node: NodeId) {
+        self.process(node).roused = false;
+        while self.machines[node].is_awake() {
+            let Some(moment) = self.process(node).moment() else { return };
+            match self.faults.spring(node, moment, &mut self.dice) {
+                None => self.advance(node),
+                Some(ambush) => {
+                    if ambush.after {
+                        self.advance(node);
+                    }
+                    let effects_wait = !self.process(node).outbox.is_empty();
+                    self.strike(ambush.fault, node, ambush.span);
+                    let process = self.machines[node].process.as_ref();
+                    if effects_wait && process.is_some_and(|it| it.thaw_at.is_some()) {
+                        self.reach(Rare::FrozenBeforeEffect);
+                    }
+                }
+            }
+        }
+    }
+
+    fn advance(&mut self, node: NodeId) {
+        let process = self.process(node);
+        if let Some(effect) = process.outbox.pop_front() {
+            self.perform(node, effect);
+        } else if let Some(input) = process.inbox.pop_front() {
+            self.handle(node, input);
+        } else {
+            self.poll(node);
+        }
+    }
+
+    fn handle(&mut self, node: NodeId, Input { event, heard }: Input) {
+        match &event {
+            Event::Envelope { from, envelope } => {
+                trace!(self, "n{} < n{} #{}", node.0, from.0, envelope.sequence);
+            }
+            event => trace!(self, "n{} < {event:?}", node.0),
+        }
+        self.observe_hearing(node, heard.as_deref());
+        let now = self.clock(node);
+        let process = self.process(node);
+        if let Event::HostUp(host) = event {
+            process.hosts[usize::from(host.0)].attach();
+        }
+        process.node.handle(now, event);
+    }
+
+    fn poll(&mut self, node: NodeId) {
+        self.observe_hearing(node, None);
+        let (true_now, clock) = (self.now, self.machines[node].clock);
+        let process = self.process(node);
+        let mut effects = Vec::from(std::mem::take(&mut process.outbox));
+        process.node.poll(clock.read(true_now), &mut effects);
+        (process.outbox, process.must_poll) = (effects.into(), false);
+        let timer = clock.when(process.node.next_wakeup()).max(true_now);
+        if timer < process.timer {
+            process.timer = timer;
+            self.after_in(node, timer - true_now, move |world| {
+                if world.process(node).timer == timer {
+                    world.process(node).timer = Instant::NEVER;
+                    world.rouse(node);
+                }
+            });
+        }
+    }
+
+    fn perform(&mut self, node: NodeId, effect: Effect) {
+        match &effect {
+            Effect::Send { to, lane, envelope } => {
+                let (sequence, messages) = (envelope.sequence, &envelope.messages);
+                trace!(self, "n{} > n{} #{sequence} {lane:?} {messages:?}", node.0, to.0);
+            }
+            effect => trace!(self, "n{} > {effect:?}", node.0),
+        }
+        self.observe_effect(node, &effect);
+        match effect {
+            Effect::Reply { id, reply } => self.answer_call(node, id, reply),
+            Effect::ControlReply { id, reply } => self.answer_control(node, id, reply),
+            Effect::Send { to, lane, envelope } => self.send(node, to, lane, &envelope),
+            Effect::Write(write) => self.write(node, write),
+            Effect::Read { id, read } => self.read(node, id, read),
+            Effect::ReleaseSnapshot { group, reader } => self.release_snapshot(node, group, reader),
+            Effect::PushCode { upload, to } => self.push_code(node, upload, to),
+            Effect::FetchCode { component, from } => self.fetch_code(node, component, from),
+            Effect::Run { host, activation } => self.run_on_host(node, host, activation),
+            Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),
+            Effect::KillHost(host) => self.kill_attached_host(node, host),
+            Effect::Note { note, .. } => self.count(State::Note(note)),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! One run: a scenario is played, and its history is judged.
+
+use std::cell::RefCell;
+use std::io::{self, Write};
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use torpor_check::Rules;
+use torpor_check::history::FaultKind;
+use torpor_core::config::LEASE;
+
+use crate::clock::{longest, shortest};
+use crate::dice::Dice;
+use crate::process::STEP_DELAY_MAX;
+use crate::trace::{Trace, trace};
+use crate::world::{World, failure};
+use crate::{Plan, Report, scenarios};
+
+thread_local! {
+    /// During a run: its last panic, with the place in the source.
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// Runs one seed, and writes a line per event to `trace`.
+pub fn run(plan: &Plan, trace: Option<Box<dyn Write>>) -> io::Result<Report> {
+    plan.validate().map_err(|invalid| io::Error::new(io::ErrorKind::InvalidInput, invalid))?;
+    let mut dice = Dice::new(plan.seed);
+    let setup = scenarios::setup(plan, &mut dice);
+    let mut world = World::new(*plan, setup, dice, trace.map(Trace::new));
+    trace!(world, "{} {:?}", plan.arguments().join(" "), world.setup);
+    match catching(|| scenarios::play(&mut world)) {
+        Ok(Ok(())) => {}
+        Ok(Err(failure)) => world.add_failure(failure),
+        Err(panic) => world.fail("Panic", panic),
+    }
+    world.judge();
+    Ok(Report {
+        seed: plan.seed,
+        scenario: plan.scenario.to_string(),
+        nodes: world.machines.0.len() as u16,
+        simulated_ms: Duration::from_nanos(world.now.0).as_millis() as u64,
+        reached: world.reached.iter().map(|(state, count)| (state.name(), *count)).collect(),
+        trace_digest: world.trace.map(Trace::finish).transpose()?,
+        replay: format!("torpor {} --trace trace.txt", plan.arguments().join(" ")),
+        ..world.report
+    })
+}
+
+/// Panics outside a run are printed as before.
+fn catching<T>(play: impl FnOnce() -> T) -> Result<T, String> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let outer = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            PANIC.with_borrow_mut(|last| match last {
+                Some(last) => *last = info.to_string().replace('\n', " "),
+                None => outer(info),
+            });
+        }));
+    });
+    PANIC.set(Some(String::new()));
+    let result = panic::catch_unwind(AssertUnwindSafe(play));
+    let last = PANIC.take().unwrap_or_default();
+    result.map_err(|_| last)
+}
+
+impl World {
+    fn judge(&mut self) {
+        // A run that was cut short leaves requests and faults open.
+        let cut_short = !self.report.failures.is_empty();
+        for node in self.nodes() {
+            self.record_fault(node, FaultKind::Slow, cut_short);
+            self.disconnect_clients(node);
+            for kind in [FaultKind::Down, FaultKind::Frozen, FaultKind::Cut, FaultKind::Slow] {
+                self.record_fault(node, kind, false);
+            }
+        }
+        let rules = Rules {
+            lease: longest(LEASE),
+            key_retention: shortest(self.setup.workload.key_retention),
+            allowance: STEP_DELAY_MAX * 2,
+            faults_recorded: true,
+            abandoned_after: longest(LEASE),
+        };
+        for violation in torpor_check::check(&self.history, &rules).examples {
+            self.add_failure(failure(&format!("{:?}", violation.rule), violation));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Many services, most of them dormant.
+
+use std::time::Duration;
+
+use torpor_core::control::ControlRequest;
+use torpor_model::{Code, ServiceId};
+
+use super::{calls, forbid, measure, prepare, succeeded};
+use crate::audit::RECOVERY;
+use crate::clients::CallDraft;
+use crate::dice::{ms, secs};
+use crate::observer::Work;
+use crate::world::{Script, World};
+
+const STORM_SERVICES: usize = 2000;
+const GROWTH_STEPS: [usize; 3] = [30, 300, 3000];
+
+/// Services that are deployed at the same time.
+const BATCH: usize = 250;
+
+const SETTLING: Duration = secs(2);
+const IDLE_SPAN: Duration = secs(3);
+
+fn add_services(world: &mut World, count: usize) -> Script {
+    for batch in world.name_services(count).chunks(BATCH) {
+        for service in batch.iter().cloned() {
+            let (upload, change) = world.draft_deploy(&service, 100);
+            let deploy = ControlRequest::Change {
+                service,
+                change,
+                key: Some(world.new_key()),
+                if_generation: None,
+                unix_ms: 0,
+            };
+            let entry = world.any_entry().expect("the nodes are up");
+            world.control(
+                entry,
+                upload,
+                Box::new(move |world, _| {
+                    world.control(entry, deploy, Box::new(|_, _| {}));
+                }),
+            );
+        }
+        world.wait_for("a batch of deploys", RECOVERY, |world| {
+            batch.iter().all(|it| world.clients.acknowledged.contains_key(it)).then_some(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Calls every service once, each at a random moment of `span`, and waits for the answers.
+fn call_all(world: &mut World, target: &'static str, span: Duration) -> Script {
+    for service in world.clients.services.clone() {
+        let delay = world.dice.between(Duration::ZERO, span);
+        world.after(delay, move |world| call(world, &service, target));
+    }
+    world.run_for(span);
+    world.wait_for("the answers", RECOVERY, |world| world.clients.are_idle().then_some(()))
+}
+
+fn call(world: &mut World, service: &ServiceId, target: &str) {
+    let entry = world.any_entry().expect("the nodes are up");
+    let draft =
+        CallDraft { target: target.into(), timeout: Some(secs(1)), ..CallDraft::plain(service) };
+    world.call(entry, draft, Box::new(|_, _| {}));
+}
+
+pub fn wake_storm(world: &mut World) -> Script {
+    prepare(world)?;
+    add_services(world, STORM_SERVICES)?;
+    world.run_for(secs(1));
+    world.nodes().for_each(|node| world.cut_power(node, ms(100)));
+    world.wait_until_ready()?;
+    world.run_for(secs(1));
+
+    let before = world.observer.work;
+    call_all(world, "/echo", secs(1))?;
+    forbid(world, "a wake failed", |call| !succeeded(call))?;
+    let after = world.observer.work;
+    measure(world, "commits during the wakes", after.writes - before.writes, 0)?;
+    measure(world, "fetches during the wakes", after.fetches - before.fetches, 0)?;
+    let services = world.clients.services.len() as u64;
+    measure(world, "reads during the wakes", after.reads - before.reads, services)?;
+
+    // Now far more than the cells can take.
+    call_all(world, "/sleep/300", ms(10))?;
+    forbid(world, "overload was not refused as such", |call| {
+        !succeeded(call) && call.answer().is_none_or(|it| it.code != Some(Code::Overloaded))
+    })?;
+    let refused = calls(world).filter(|call| !succeeded(call)).count() as u64;
+    measure(world, "calls refused in overload", refused, services - 1)?;
+    measure(world, "elections in overload", world.observer.work.elections - before.elections, 0)
+}
+
+pub fn growth(world: &mut World) -> Script {
+    prepare(world)?;
+    let base = idle_work(world);
+    for size in GROWTH_STEPS {
+        add_services(world, size - world.clients.services.len())?;
+        let work = idle_work(world);
+        // Clocks drift, so the span holds a tick more or less.
+        for (kind, done, most) in [
+            ("envelopes", work.envelopes, base.envelopes * 11 / 10),
+            ("messages", work.messages, base.messages * 11 / 10),
+            ("commits", work.writes, 0),
+            ("reads", work.reads, 0),
+        ] {
+            measure(world, &format!("idle {kind} with {size:4} services"), done, most)?;
+        }
+    }
+    call_all(world, "/echo", secs(2))?;
+    forbid(world, "a dormant service did not answer", |call| !succeeded(call))
+}
+
+fn idle_work(world: &mut World) -> Work {
+    world.run_for(SETTLING);
+    world.observer.work = Work::default();
+    world.run_for(IDLE_SPAN);
+    world.observer.work
+}

@@ -1,0 +1,102 @@
+//! The scripts of the scenarios. Whatever one checks for itself, its history is judged as well.
+
+mod catalog;
+mod outages;
+mod paused_holder;
+
+use std::time::Duration;
+
+use torpor_check::history::{Call, Record};
+use torpor_model::ServiceId;
+
+use crate::dice::{Dice, ms, secs};
+use crate::setup::Setup;
+use crate::world::{Script, World, failure};
+use crate::{Plan, Scenario};
+
+pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
+    let mut calm = |sizes: &[u16]| Setup::calm(plan.nodes.unwrap_or_else(|| dice.pick(sizes)));
+    match plan.scenario {
+        Scenario::Random => Setup::draw(dice, plan.nodes),
+        Scenario::RealGuests => {
+            let nodes = plan.nodes.or_else(|| Some(dice.pick(&[1, 3, 5])));
+            Setup { real_guests: true, duration: secs(5), ..Setup::draw(dice, nodes) }
+        }
+        Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
+        Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
+        Scenario::RestartWhileDown => calm(&[3, 3, 5]),
+        Scenario::KillUnderLoad => calm(&[5]),
+        Scenario::FreezeUnderLoad => calm(&[10]),
+    }
+}
+
+pub fn play(world: &mut World) -> Script {
+    world.nodes().for_each(|node| world.start(node));
+    match world.plan.scenario {
+        Scenario::Random | Scenario::RealGuests => random(world),
+        Scenario::PausedHolder => paused_holder::play(world)?,
+        Scenario::WakeStorm => catalog::wake_storm(world)?,
+        Scenario::CatalogGrowth => catalog::growth(world)?,
+        Scenario::RestartWhileDown => outages::restart_while_down(world)?,
+        Scenario::KillUnderLoad => outages::kill_under_load(world)?,
+        Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,
+    }
+    world.audit()
+}
+
+/// Clients always, and faults sometimes, come before the cluster has had time to form.
+fn random(world: &mut World) {
+    world.name_services(world.setup.workload.services);
+    let grace = world.dice.weighted(&[(1, Duration::ZERO), (6, secs(3))]);
+    let end = world.now + grace + world.setup.duration;
+    world.start_workload(end);
+    for _ in 0..world.setup.workload.services {
+        let delay = world.dice.between(ms(300), secs(1));
+        world.after(delay, World::make_change);
+    }
+    world.run_for(grace);
+    world.start_faults(end);
+    world.run_for(end - world.now);
+}
+
+/// Waits for the cluster to form, and deploys the workload's services.
+fn prepare(world: &mut World) -> Script<Vec<ServiceId>> {
+    world.wait_until_ready()?;
+    let services = world.name_services(world.setup.workload.services);
+    services.iter().try_for_each(|service| world.deploy(service, None))?;
+    Ok(services)
+}
+
+fn calls(world: &World) -> impl Iterator<Item = &Call> {
+    world
+        .history
+        .iter()
+        .filter_map(|it| if let Record::Call(call) = it { Some(call) } else { None })
+}
+
+fn succeeded(call: &Call) -> bool {
+    call.answer().is_some_and(|answer| answer.guest.is_some())
+}
+
+/// Reports a figure, and fails if it is above `most`.
+fn measure(world: &mut World, name: &str, value: u64, most: u64) -> Script {
+    world.report.figures.insert(name.into(), value);
+    match value <= most {
+        true => Ok(()),
+        false => {
+            Err(failure("Scenario", format_args!("{name}: {value}, and at most {most} may be")))
+        }
+    }
+}
+
+fn measure_ms(world: &mut World, name: &str, span: Duration, most: Duration) -> Script {
+    let [value, most] = [span, most].map(|it| it.as_micros().div_ceil(1000) as u64);
+    measure(world, &format!("ms {name}"), value, most)
+}
+
+/// Fails on the first call that `wrong` picks.
+fn forbid(world: &World, what: &str, wrong: impl Fn(&Call) -> bool) -> Script {
+    calls(world)
+        .find(|call| wrong(call))
+        .map_or(Ok(()), |call| Err(failure("Scenario", format_args!("{what}: {call:?}"))))
+}

@@ -1,0 +1,100 @@
+//! Single faults in a healthy cluster, where more is promised than right answers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use torpor_core::config::{LEASE, ROLL_CALL_WAIT};
+use torpor_core::map::NodeId;
+use torpor_model::ServiceId;
+
+use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use crate::dice::{ms, secs};
+use crate::observer::node_index;
+use crate::world::{Script, World};
+
+/// Longer than any scenario.
+const FOR_GOOD: Duration = secs(3600);
+
+/// An election takes longer than this, and so does the slowest modelled wake.
+const UNNOTICED: Duration = ms(600);
+
+/// After this long, nobody sends calls to a frozen node.
+const AVOIDED_AFTER: Duration = ms(300);
+
+/// Deploys the services, starts the load, and returns a service, its leader and another node.
+fn load(world: &mut World, span: Duration) -> Script<(ServiceId, NodeId, NodeId)> {
+    world.setup.workload.call_gap = ms(4);
+    let service = prepare(world)?.remove(0);
+    world.start_workload(world.now + span);
+    let lead_in = world.dice.between(secs(1), secs(2));
+    world.run_for(lead_in);
+    let shard = world.shard_of(&service);
+    let leader = world.wait_for("a leader", LEASE, |world| world.leader_of(shard))?;
+    let other = world.map.replicas(shard).iter().find(|node| **node != leader);
+    Ok((service, leader, *other.expect("there are several replicas")))
+}
+
+pub fn restart_while_down(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    let mut replicas = world.map.replicas(world.shard_of(&service)).to_vec();
+    world.dice.shuffle(&mut replicas);
+    let (down, restarted, steady) = (replicas[0], replicas[1], replicas[2]);
+    world.stop(down, FOR_GOOD);
+    world.deploy(&service, Some(steady))?;
+
+    let downtime = world.dice.scale(ms(10), secs(5));
+    world.cut_power(restarted, downtime);
+    world.run_for(downtime);
+    let (start, bound) = (world.now, ROLL_CALL_WAIT + LEASE * 2);
+    world.wait_for("the restarted node", bound, |world| world.is_ready(restarted).then_some(()))?;
+    measure_ms(world, "until the restarted node is ready", world.now - start, bound)?;
+    world.call_until_success(restarted, &service)?;
+    world.deploy(&service, Some(restarted))
+}
+
+pub fn kill_under_load(world: &mut World) -> Script {
+    let (service, victim, other) = load(world, secs(8))?;
+    let killed_at = world.now;
+    match world.dice.percent(50) {
+        true => world.stop(victim, FOR_GOOD),
+        false => world.cut_power(victim, FOR_GOOD),
+    }
+    world.deploy(&service, Some(other))?;
+    measure_ms(world, "until a change is acknowledged", world.now - killed_at, LEASE * 2)?;
+    world.run_for(secs(8));
+
+    let dispatches = world.observer.dispatches.iter();
+    let on_victim =
+        dispatches.filter(|it| it.holder == victim && it.sent < killed_at + AVOIDED_AFTER);
+    let forwarded: BTreeSet<u64> = on_victim.map(|it| it.call).collect();
+    let on_victim = |call: &&torpor_check::history::Call| {
+        call.entry == node_index(victim) || forwarded.contains(&call.id)
+    };
+    let keys: BTreeSet<_> =
+        calls(world).filter(on_victim).filter_map(|it| it.key.clone()).collect();
+    forbid(world, "a call failed that was not on the killed node", |call| {
+        let reused = call.answer().is_some_and(|it| it.code == Some(torpor_model::Code::KeyReused));
+        let shares_key = call.key.as_ref().is_some_and(|key| keys.contains(key));
+        !(succeeded(call) || reused || shares_key || on_victim(&call))
+    })?;
+    forbid(world, "a call without a key was held up", |call| {
+        call.key.is_none() && succeeded(call) && call.end - call.start > UNNOTICED
+    })?;
+    let failed = calls(world).filter(on_victim).filter(|call| call.answer().is_none()).count();
+    measure(world, "calls lost with their entry", failed as u64, u64::MAX)
+}
+
+pub fn freeze_under_load(world: &mut World) -> Script {
+    world.setup.workload.keyed_percent = 0;
+    let (_, victim, _) = load(world, secs(6))?;
+    let (frozen_at, span) = (world.now, secs(4));
+    world.freeze(victim, span, true);
+    world.run_for(span);
+
+    let dispatches = world.observer.dispatches.iter().filter(|it| it.holder == victim);
+    let last = dispatches.map(|it| it.sent).max().unwrap_or_default();
+    measure_ms(world, "until the frozen node gets its last call", last - frozen_at, AVOIDED_AFTER)?;
+    forbid(world, "a later call through another node failed", |call| {
+        call.start > frozen_at + AVOIDED_AFTER && !succeeded(call)
+    })
+}

@@ -1,0 +1,68 @@
+//! A node is frozen in the middle of its part in a call, once for each part, while a rollout moves
+//! on and clients keep calling it. The checkers judge what comes of the thaw.
+
+use torpor_core::config::LEASE;
+use torpor_core::map::GroupId;
+
+use super::{measure_ms, prepare};
+use crate::audit::RECOVERY;
+use crate::dice::{ms, secs};
+use crate::faults::{Ambush, Fault, Moment, SPAN_MAX, Topic};
+use crate::world::{Script, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Entry,
+    Holder,
+    Leader,
+    LedgerLeader,
+    CellHost,
+}
+
+pub fn play(world: &mut World) -> Script {
+    let workload = &mut world.setup.workload;
+    (workload.services, workload.slow_percent, workload.keyed_percent) = (1, 30, 40);
+    (workload.call_gap, workload.change_gap, workload.timeout) = (ms(50), secs(5), secs(30));
+    let service = prepare(world)?.remove(0);
+    let mut roles = [Role::Entry, Role::Holder, Role::Leader, Role::LedgerLeader, Role::CellHost];
+    world.dice.shuffle(&mut roles);
+    for role in roles {
+        world.start_workload(world.now + SPAN_MAX + secs(3));
+        world.run_for(secs(1));
+        let leader = world.leader_of(world.shard_of(&service));
+        let ambush =
+            Ambush { node: leader.filter(|_| role == Role::Leader), ..ambush(world, role) };
+        world.faults.lay(ambush);
+        let sprung = |world: &mut World| (!world.faults.lie_in_wait()).then_some(world.now);
+        let frozen_at = world.wait_for(format_args!("{ambush:?}"), RECOVERY, sprung)?;
+
+        let entry = world.nodes().find(|node| world.machines[*node].is_awake());
+        world.deploy(&service, entry)?;
+        let name = format!("to acknowledge past a frozen {role:?}");
+        measure_ms(world, &name, world.now - frozen_at, LEASE * 2)?;
+        world.probe(&service);
+
+        world.run_for(frozen_at + SPAN_MAX + secs(2) - world.now);
+        world.wait_until_ready()?;
+    }
+    Ok(())
+}
+
+fn ambush(world: &mut World, role: Role) -> Ambush {
+    use Moment::{GuestEnded, Receives, Replies, Runs, Sends, TakesCall};
+    use Topic::{Ask, Dispatch, Grant, Ledger, Result};
+    let (local, forwarded): (&[Moment], &[Moment]) = match role {
+        Role::Entry => (&[TakesCall, Replies], &[Sends(Dispatch), Receives(Result)]),
+        Role::Holder => (&[Runs, GuestEnded], &[Receives(Dispatch), Sends(Result)]),
+        Role::Leader => (&[Sends(Grant), Moment::Other], &[]),
+        Role::LedgerLeader => (&[Sends(Ledger), Receives(Ask)], &[]),
+        Role::CellHost => (&[Runs], &[]),
+    };
+    let forwards = world.map.replicas(GroupId::ROOT).len() < world.machines.0.len();
+    let moment = world.dice.pick(&[local, if forwards { forwarded } else { &[] }].concat());
+    let (fault, after) = match role {
+        Role::CellHost => (Fault::FreezeHost, true),
+        _ => (world.dice.pick(&[Fault::Freeze, Fault::FreezeMachine]), world.dice.percent(50)),
+    };
+    Ambush { fault, span: SPAN_MAX, moment, after, node: None }
+}

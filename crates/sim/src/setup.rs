@@ -1,0 +1,174 @@
+//! What the seed decides before a run starts.
+//!
+//! Each seed switches most things off and a few to extremes, because a run with a little of
+//! everything never piles up enough of anything.
+
+use std::time::Duration;
+
+use torpor_core::config::Bounds;
+
+use crate::dice::{Dice, ms, secs, us};
+use crate::faults::Fault;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// One for each node.
+    pub bounds: Vec<Bounds>,
+    pub drifts: bool,
+    pub weather: Weather,
+    /// The usual time of a synced commit.
+    pub sync_time: Duration,
+    pub real_guests: bool,
+    pub workload: Workload,
+    pub faults: Vec<Fault>,
+    /// The mean time from one fault to the next.
+    pub fault_gap: Duration,
+    /// How long the workload and the faults go on.
+    pub duration: Duration,
+}
+
+/// What the network does to every envelope.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub delay_max: Duration,
+    pub loss_percent: u32,
+    pub duplicate_percent: u32,
+    /// Envelopes that are held up for as long as seconds, and overtaken.
+    pub straggler_percent: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    pub services: usize,
+    /// Mean times from one request of a kind to the next.
+    pub call_gap: Duration,
+    pub change_gap: Duration,
+    pub read_gap: Duration,
+    pub keyed_percent: u32,
+    /// Calls whose guests take up to seconds.
+    pub slow_percent: u32,
+    /// Calls whose guests trap or break a limit.
+    pub unruly_percent: u32,
+    pub hang_up_percent: u32,
+    pub delete_percent: u32,
+    /// Calls that come with several others at the same moment.
+    pub burst_percent: u32,
+    /// The limits of every revision.
+    pub timeout: Duration,
+    pub key_retention: Duration,
+}
+
+impl Weather {
+    pub const FAIR: Weather =
+        Weather { delay_max: ms(1), loss_percent: 0, duplicate_percent: 0, straggler_percent: 0 };
+
+    fn draw(dice: &mut Dice) -> Weather {
+        Weather {
+            delay_max: dice.pick(&[us(200), ms(1), ms(1), ms(10), ms(40)]),
+            loss_percent: dice.pick(&[0, 0, 0, 0, 1, 3, 10]),
+            duplicate_percent: dice.pick(&[0, 0, 0, 2, 20]),
+            straggler_percent: dice.pick(&[0, 0, 0, 1, 10]),
+        }
+    }
+}
+
+impl Workload {
+    const STEADY: Workload = Workload {
+        services: 4,
+        call_gap: ms(20),
+        change_gap: ms(500),
+        read_gap: ms(500),
+        keyed_percent: 25,
+        slow_percent: 0,
+        unruly_percent: 0,
+        hang_up_percent: 0,
+        delete_percent: 0,
+        burst_percent: 0,
+        timeout: secs(30),
+        key_retention: secs(3600),
+    };
+
+    fn draw(dice: &mut Dice) -> Workload {
+        Workload {
+            services: dice.pick(&[1, 1, 2, 3, 6]),
+            call_gap: dice.pick(&[ms(30), ms(80), ms(200)]),
+            change_gap: dice.pick(&[ms(200), ms(600), secs(2)]),
+            read_gap: dice.pick(&[ms(150), secs(1)]),
+            keyed_percent: dice.pick(&[0, 20, 50, 90]),
+            slow_percent: dice.pick(&[0, 5, 30]),
+            unruly_percent: dice.pick(&[0, 3, 20]),
+            hang_up_percent: dice.pick(&[0, 0, 5, 25]),
+            delete_percent: dice.pick(&[0, 3, 10]),
+            burst_percent: dice.pick(&[0, 2, 8]),
+            timeout: dice.pick(&[secs(3), secs(8), secs(30)]),
+            key_retention: dice.pick(&[secs(1), secs(3), secs(3600), secs(3600)]),
+        }
+    }
+}
+
+impl Setup {
+    /// Default bounds, a fair network, and no faults: where scripted scenarios start.
+    pub fn calm(nodes: u16) -> Setup {
+        Setup {
+            bounds: vec![Bounds::new(2, 64); nodes.into()],
+            drifts: true,
+            weather: Weather::FAIR,
+            sync_time: ms(1),
+            real_guests: false,
+            workload: Workload::STEADY,
+            faults: Vec::new(),
+            fault_gap: secs(1),
+            duration: secs(10),
+        }
+    }
+
+    pub fn draw(dice: &mut Dice, nodes: Option<u16>) -> Setup {
+        let nodes = nodes.unwrap_or_else(|| draw_size(dice));
+        let (shared, alike) = (draw_bounds(dice), dice.percent(70));
+        let fault_percent = dice.pick(&[10, 20, 40, 100]);
+        Setup {
+            bounds: (0..nodes).map(|_| if alike { shared } else { draw_bounds(dice) }).collect(),
+            drifts: dice.percent(70),
+            weather: Weather::draw(dice),
+            sync_time: dice.pick(&[us(200), ms(2), ms(10), ms(30)]),
+            real_guests: false,
+            workload: Workload::draw(dice),
+            faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),
+            fault_gap: dice.pick(&[ms(300), ms(800), secs(2)]),
+            duration: dice.pick(&[secs(5), secs(8), secs(12), secs(20)]),
+        }
+    }
+}
+
+/// Calls cross the network to a node that is not a replica only from ten nodes on.
+fn draw_size(dice: &mut Dice) -> u16 {
+    let large = dice.number(13..=30) as u16;
+    let small = [(20, 1), (20, 2), (200, 3), (10, 4), (110, 5), (6, 7), (3, 9)];
+    dice.weighted(&[&small[..], &[(24, 10), (3, 11), (3, 12), (1, large)]].concat())
+}
+
+fn draw_bounds(dice: &mut Dice) -> Bounds {
+    let usual = Bounds::new(dice.pick(&[1, 1, 2, 3]), dice.pick(&[1, 2, 4, 32]));
+    let tiny_percent = dice.pick(&[0, 25, 25, 70]);
+    macro_rules! either {
+        ($($bound:ident: $tiny:expr,)*) => {
+            Bounds {
+                $($bound: if dice.percent(tiny_percent) { dice.pick(&$tiny) } else { usual.$bound },)*
+                ..usual
+            }
+        };
+    }
+    either! {
+        calls: [1, 3, 8],
+        queue_calls: [1, 2, 4],
+        queue_wait: [ms(20), ms(500), secs(3)],
+        route_cache_bytes: [1, 1000],
+        control_requests: [1, 2, 4],
+        leader_requests: [1, 2, 8],
+        log_entries: [2, 4, 16],
+        log_bytes: [200, 2000],
+        chunk_bytes: [1, 300, 2000],
+        history_generations: [1, 3],
+        ledger_bytes: [300, 3000],
+    }
+}

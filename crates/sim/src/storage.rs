@@ -1,0 +1,138 @@
+//! A node's writes, reads and transfers of code. Each takes time, and happens at one moment of it.
+
+use std::time::Duration;
+
+use torpor_core::disk::{Read, ReadId, Write};
+use torpor_core::event::{Event, RequestId};
+use torpor_core::map::{GroupId, NodeId};
+use torpor_core::state::DiskError;
+use torpor_core::wire::Lane;
+use torpor_model::Digest;
+
+use crate::dice::{ms, secs, us};
+use crate::disk::Trouble;
+use crate::rare::Rare;
+use crate::trace::trace;
+use crate::world::World;
+
+/// The usual time of a read, or of a write without a sync.
+const CACHED_TIME: Duration = us(200);
+
+impl World {
+    /// Half of what an operation takes: the time before it happens, or the time after.
+    fn disk_delay(&mut self, node: NodeId, synced: bool) -> Duration {
+        if self.now < self.machines[node].disk_slow_until {
+            return self.dice.scale(ms(5), secs(2));
+        }
+        let usual = if synced { self.setup.sync_time } else { CACHED_TIME };
+        self.dice.between(usual / 4, usual * 3 / 4)
+    }
+
+    pub fn write(&mut self, node: NodeId, write: Write) {
+        let overlaps = std::mem::replace(&mut self.process(node).writing, true);
+        assert!(!overlaps, "a node has one write at a time");
+        let [before, after] = [(); 2].map(|()| self.disk_delay(node, write.must_sync()));
+        self.after_in(node, before, move |world| match world.process(node).store.write(&write) {
+            Ok(written) => world.after_in(node, after, move |world| {
+                world.process(node).writing = false;
+                world.tell(node, Event::Written(written));
+            }),
+            Err(error) => world.disk_failed(node, &error),
+        });
+    }
+
+    pub fn read(&mut self, node: NodeId, id: ReadId, read: Read) {
+        let [mut before, after] = [(); 2].map(|()| self.disk_delay(node, false));
+        if let Read::Snapshot { .. } = read {
+            before = self.queue_for_snapshots(node, before);
+        }
+        self.after_in(node, before, move |world| match world.process(node).store.read(&read) {
+            Ok(result) => world.tell_after(node, after, Event::Read { id, result }),
+            Err(error) => world.disk_failed(node, &error),
+        });
+    }
+
+    pub fn release_snapshot(&mut self, node: NodeId, group: GroupId, reader: NodeId) {
+        let delay = self.queue_for_snapshots(node, Duration::ZERO);
+        self.after_in(node, delay, move |world| {
+            world.process(node).store.release_snapshot(group, reader);
+        });
+    }
+
+    fn queue_for_snapshots(&mut self, node: NodeId, takes: Duration) -> Duration {
+        let now = self.now;
+        let idle_at = &mut self.process(node).snapshots_idle_at;
+        *idle_at = now.max(*idle_at) + takes;
+        *idle_at - now
+    }
+
+    /// The node stops, as it must, and is started again later.
+    pub fn disk_failed(&mut self, node: NodeId, error: &DiskError) {
+        trace!(self, "n{} must stop: {error}", node.0);
+        let downtime = self.dice.scale(ms(100), secs(3));
+        let trouble = self.machines[node].disk.contents().trouble;
+        match trouble {
+            Some((Trouble::PowerFails, 0)) => {
+                self.reach(Rare::PowerLostInCommit);
+                self.machines[node].disk.contents().trouble = None;
+                return self.cut_power(node, downtime);
+            }
+            Some((Trouble::SyncFails, 0)) => {
+                self.machines[node].disk.contents().trouble = None;
+                self.drop_page_cache(node);
+            }
+            Some((Trouble::Full, 0)) => self.reach(Rare::WriteFailed),
+            _ if self.faults.has_harmed(node) => {}
+            _ => self.fail("DiskLost", format_args!("n{} kept its disk, but {error}", node.0)),
+        }
+        self.stop(node, downtime);
+    }
+
+    pub fn push_code(&mut self, node: NodeId, upload: RequestId, to: NodeId) {
+        let pushed = move |synced| Event::CodePushed { upload, to, synced };
+        match self.clients.uploaded_by(upload) {
+            Some(component) => self.transfer(node, to, (component, to), pushed),
+            None => self.tell(node, pushed(false)),
+        }
+    }
+
+    pub fn fetch_code(&mut self, node: NodeId, component: Digest, from: NodeId) {
+        let fetched = move |synced| Event::CodeFetched { component, synced };
+        if !self.machines[from].disk.contents().code.is_whole(component) {
+            let delay = self.link_delay();
+            return self.tell_after(node, delay, fetched(false));
+        }
+        if from != node {
+            self.reach(Rare::CodeFetchedFromPeer);
+        }
+        self.transfer(node, from, (component, node), fetched);
+    }
+
+    /// Stores a component on one of `node` and `peer`, if they can talk, and reports to `node`.
+    fn transfer(
+        &mut self,
+        node: NodeId,
+        peer: NodeId,
+        (component, receiver): (Digest, NodeId),
+        report: impl FnOnce(bool) -> Event + 'static,
+    ) {
+        let delay = self.link_delay() + self.disk_delay(receiver, true) * 2;
+        self.after_in(node, delay, move |world| {
+            let fits = !matches!(world.machines[receiver].disk.contents().trouble, Some((_, 0)));
+            let stored = fits && world.can_transfer(node, peer);
+            if stored {
+                world.machines[receiver].disk.contents().code.store(component);
+                world.observer.code_stored(receiver, component);
+            }
+            let synced = stored && world.can_transfer(node, peer);
+            let delay = if synced { world.link_delay() } else { world.dice.scale(ms(1), secs(1)) };
+            world.tell_after(node, delay, report(synced));
+        });
+    }
+
+    fn can_transfer(&mut self, node: NodeId, peer: NodeId) -> bool {
+        let stopped = |from, to| self.network.stops(from, to, Lane::Log);
+        let open = self.machines[peer].is_awake() && !stopped(node, peer) && !stopped(peer, node);
+        node == peer || (open && !self.dice.percent(self.setup.weather.loss_percent))
+    }
+}
