@@ -9,7 +9,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use torpor_core::note::Note;
 use torpor_model::Outcome;
-use torpor_model::call::Reply;
+use torpor_model::call::{Reply, Standing};
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -40,6 +40,10 @@ impl Metrics {
             Outcome::Problem(problem) => problem.code.as_str(),
         };
         self.calls.get_or_create(&[("outcome", reply.kind().as_str()), ("code", code)]).inc();
+        // A replay carries the times of the call that ran.
+        if reply.standing == Standing::Replayed {
+            return;
+        }
         if reply.timing.run > Duration::ZERO {
             self.queue.observe(reply.timing.queue.as_secs_f64());
             self.run.observe(reply.timing.run.as_secs_f64());

@@ -10,6 +10,7 @@ use hyper::body::{Body as _, Incoming};
 use torpor_model::{Code, Executed, Problem, Size, Span};
 
 use super::invalid;
+use super::linger::LINGER_MAX;
 use crate::budget::{Budget, tie};
 
 pub(crate) struct Body {
@@ -24,6 +25,15 @@ impl Body {
 
     pub(super) fn is_read(&self) -> bool {
         self.read
+    }
+
+    /// Discards the rest for a while. Dropping it would reset an HTTP/2 stream, and some clients
+    /// then throw away the answer.
+    pub(super) fn linger(mut self) {
+        if !self.read {
+            let discard = async move { while let Some(Ok(_)) = self.incoming.frame().await {} };
+            tokio::spawn(tokio::time::timeout(LINGER_MAX, discard));
+        }
     }
 
     /// The bytes hold their share of `budget` for as long as they live.

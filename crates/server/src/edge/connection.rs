@@ -124,7 +124,9 @@ impl<E: Edge> Connection<E> {
             Ok(()) => self.edge.answer(&head, &mut body).await,
             Err(problem) => self.edge.refuse(&head, problem),
         };
-        if head.version < Version::HTTP_2 && (self.unwelcome || !body.is_read()) {
+        if head.version == Version::HTTP_2 {
+            body.linger();
+        } else if self.unwelcome || !body.is_read() {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         if head.method == Method::HEAD && !answer.body().is_empty() {

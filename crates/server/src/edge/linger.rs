@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Sleep;
 
-const LINGER_MAX: Duration = Duration::from_secs(10);
+pub(super) const LINGER_MAX: Duration = Duration::from_secs(10);
 const DISCARD_BYTES: usize = 16 << 10;
 
 pub(super) struct Lingering {

@@ -7,6 +7,8 @@ mod control;
 mod headers;
 mod linger;
 mod reply;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;

@@ -32,7 +32,7 @@ use crate::net;
 use crate::pool::Pool;
 use crate::setup::credentials::Credentials;
 
-const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const REDIAL_PAUSE: Duration = Duration::from_millis(40);
 /// Handshakes beyond those that all peers together need.
 const HANDSHAKES_SPARE: usize = 64;
 

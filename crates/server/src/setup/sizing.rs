@@ -48,11 +48,9 @@ pub fn machine_cores() -> u16 {
 }
 
 impl Machine {
-    /// Also raises the soft limit on descriptors to the hard one.
+    /// Also makes room for descriptors, which is quick only before there are other threads.
     pub fn measure() -> anyhow::Result<Machine> {
-        let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-        rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-            .context("cannot raise the limit on open files")?;
+        let descriptors = reserve_descriptors().context("cannot raise the limit on open files")?;
         let pid = sysinfo::Pid::from_u32(std::process::id());
         let mut system = System::new()?;
         system.refresh_memory();
@@ -60,11 +58,7 @@ impl Machine {
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);
         let cgroup = system.process(pid).and_then(|process| process.cgroup_limits());
         let memory_bytes = cgroup.map_or(system.total_memory(), |limits| limits.total_memory);
-        Ok(Machine {
-            cores: machine_cores(),
-            memory_bytes: memory_bytes as usize,
-            descriptors: maximum.map_or(usize::MAX, |limit| limit as usize),
-        })
+        Ok(Machine { cores: machine_cores(), memory_bytes: memory_bytes as usize, descriptors })
     }
 
     /// A node that is given some of the cores takes the same share of the memory.
@@ -105,6 +99,17 @@ impl Machine {
             upload_bytes: (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB),
         })
     }
+}
+
+/// Raises the soft limit to the hard one, and returns it.
+fn reserve_descriptors() -> std::io::Result<usize> {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let limit = maximum.map_or(usize::MAX, |limit| limit as usize);
+    // With threads, each doubling of the kernel's table stalls every accept for a grace period.
+    let highest = limit.min(CONNECTIONS_MAX) - 1;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32)?;
+    Ok(limit)
 }
 
 /// The number of hosts nearest to one per core among which `cells` divides exactly.
