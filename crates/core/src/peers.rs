@@ -4,7 +4,7 @@
 //! echoes a stamp from after the last adoption, which a dead boot cannot do. So a peer's boot only
 //! moves forward, however late old envelopes arrive, and nothing meant for one boot reaches the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -16,6 +16,9 @@ use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Message, St
 
 /// A peer that is silent for this long gets no new calls.
 const SILENCE_MAX: Duration = Duration::from_millis(250);
+
+/// An envelope of calls that is overtaken by more than this many is taken for a duplicate.
+const OVERTAKEN_MAX: u64 = 4096;
 
 pub(crate) struct Peers {
     node: NodeId,
@@ -31,7 +34,7 @@ struct Peer {
     /// The newest stamp from this node, whatever its boot.
     to_echo: Option<Stamp>,
     session: Option<Session>,
-    sequence: u64,
+    sequences: [u64; Lane::ALL.len()],
     advertise: bool,
     outbox: [Vec<Message>; Lane::ALL.len()],
 }
@@ -50,7 +53,27 @@ struct Session {
     their_clock_at: Instant,
     advert: Advert,
     advert_sequence: u64,
-    calls_sequence: u64,
+    calls: Arrivals,
+}
+
+/// Which envelopes of one lane have come.
+#[derive(Default)]
+struct Arrivals {
+    highest: u64,
+    overtaken: BTreeSet<u64>,
+}
+
+impl Arrivals {
+    fn is_first(&mut self, sequence: u64) -> bool {
+        if sequence <= self.highest {
+            return self.overtaken.remove(&sequence);
+        }
+        let oldest = sequence.saturating_sub(OVERTAKEN_MAX);
+        self.overtaken.extend(oldest.max(self.highest + 1)..sequence);
+        self.overtaken.extract_if(..oldest, |_| true).for_each(drop);
+        self.highest = sequence;
+        true
+    }
 }
 
 #[derive(Default)]
@@ -80,12 +103,10 @@ impl Session {
 
     fn receive(&mut self, envelope: Envelope, received: &mut Received) {
         let Envelope { sequence, messages, .. } = envelope;
-        // A duplicate of a dispatch would run a call twice.
-        if messages.first().is_some_and(|message| message.lane() == Lane::Calls) {
-            if sequence <= self.calls_sequence {
-                return;
-            }
-            self.calls_sequence = sequence;
+        // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
+        let of_calls = messages.first().is_some_and(|message| message.lane() == Lane::Calls);
+        if of_calls && !self.calls.is_first(sequence) {
+            return;
         }
         for message in messages {
             match message {
@@ -182,7 +203,11 @@ impl Peers {
             for lane in Lane::ALL {
                 let mut queued = std::mem::take(&mut peer.outbox[lane as usize]).into_iter();
                 while queued.len() > 0 {
-                    effects.push(Effect::Send { to, lane, envelope: peer.seal(sent, &mut queued) });
+                    effects.push(Effect::Send {
+                        to,
+                        lane,
+                        envelope: peer.seal(sent, lane, &mut queued),
+                    });
                 }
             }
         }
@@ -273,11 +298,16 @@ impl Peer {
             their_clock_at: now,
             advert: Advert::default(),
             advert_sequence: 0,
-            calls_sequence: 0,
+            calls: Arrivals::default(),
         });
     }
 
-    fn seal(&mut self, sent: Stamp, queued: &mut impl Iterator<Item = Message>) -> Envelope {
+    fn seal(
+        &mut self,
+        sent: Stamp,
+        lane: Lane,
+        queued: &mut impl Iterator<Item = Message>,
+    ) -> Envelope {
         let (mut messages, mut bytes) = (Vec::new(), 0);
         while bytes < ENVELOPE_BYTES_FULL
             && let Some(message) = queued.next()
@@ -285,8 +315,22 @@ impl Peer {
             bytes += wire::size_of(&message);
             messages.push(message);
         }
-        self.sequence += 1;
+        self.sequences[lane as usize] += 1;
         let to = self.session.as_ref().map(|session| session.boot);
-        Envelope { sent, echo: self.to_echo, to, sequence: self.sequence, messages }
+        Envelope { sent, echo: self.to_echo, to, sequence: self.sequences[lane as usize], messages }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overtaken_envelope_counts_once() {
+        let mut arrivals = Arrivals::default();
+        let firsts = [1, 3, 3, 2, 2, 1].map(|sequence| arrivals.is_first(sequence));
+        assert_eq!(firsts, [true, true, false, true, false, false]);
+        assert!(arrivals.is_first(u64::MAX));
+        assert_eq!(arrivals.overtaken.len() as u64, OVERTAKEN_MAX);
     }
 }

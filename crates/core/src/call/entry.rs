@@ -176,12 +176,18 @@ fn send_reply(
     deadline: Deadline,
     io: &mut Io,
 ) {
-    // A refusal promises that there was time to try elsewhere. What a ledger recorded must stand.
-    let unrecorded_refusal =
-        reply.kind() == OutcomeKind::Refusal && reply.standing == Standing::Unkeyed;
-    if unrecorded_refusal && io.now >= deadline.at() {
-        let problem =
-            Code::DeadlineExceeded.because("the deadline passed before the guest started");
+    // A refusal promises that there was time to try elsewhere. A recorded one may not become
+    // another outcome, so it is left for the next request with its key.
+    if reply.kind() == OutcomeKind::Refusal && io.now >= deadline.at() {
+        let problem = match reply.standing {
+            Standing::Unkeyed => {
+                Code::DeadlineExceeded.because("the deadline passed before the guest started")
+            }
+            _ => {
+                reply.standing = Standing::Undecided;
+                Code::OutcomeUnavailable.because("the key's outcome came after the deadline")
+            }
+        };
         reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
     }
     io.effects.push(Effect::Reply { id, reply: FencedReply { reply, valid_until } });

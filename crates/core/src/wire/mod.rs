@@ -53,7 +53,7 @@ pub struct Envelope {
     pub echo: Option<Stamp>,
     /// The boot of the receiver for which the messages are meant.
     pub to: Option<Boot>,
-    /// Rises with each envelope from one boot to one peer.
+    /// Rises with each envelope from one boot to one peer on one lane.
     pub sequence: u64,
     pub messages: Vec<Message>,
 }

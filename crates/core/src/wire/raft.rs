@@ -1,5 +1,7 @@
 //! The `raft` crate's messages in our own encoding, so that no peer's bytes reach its protobuf.
 
+use std::fmt;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -41,7 +43,7 @@ kinds! {
     MsgSnapshot,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaftMessage {
     kind: Kind,
     term: u64,
@@ -53,6 +55,21 @@ pub struct RaftMessage {
     entries: Vec<LogEntry>,
     /// Only an offer: the rows of a snapshot are pulled in chunks.
     snapshot: Option<LogPosition>,
+}
+
+/// Brief, because most lines of a trace hold several.
+impl fmt::Debug for RaftMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let RaftMessage { kind, term, log, commit, .. } = self;
+        write!(f, "{kind:?} term {term} log {}:{} commit {}", log.term, log.index, commit.index)?;
+        if !self.entries.is_empty() {
+            write!(f, " entries {}", self.entries.len())?;
+        }
+        if self.reject {
+            write!(f, " rejected, hint {}", self.reject_hint)?;
+        }
+        self.snapshot.map_or(Ok(()), |position| write!(f, " snapshot {position:?}"))
+    }
 }
 
 impl RaftMessage {
