@@ -31,7 +31,7 @@ const AUDITOR: NodeId = NodeId(0);
 
 impl World {
     pub fn audit(&mut self) -> Script {
-        self.end_faults();
+        self.wind_down();
         self.wait_until_ready()?;
         self.wait_for("the clients' answers", UPLOAD_TIMEOUT + CONTROL_TIMEOUT, |world| {
             world.clients.are_idle().then_some(())
@@ -61,7 +61,8 @@ impl World {
         &mut self,
         mut attempt: impl FnMut(&mut World) -> Script<Result<T, String>>,
     ) -> Script<T> {
-        let end = self.now + RECOVERY;
+        // A leader has no room for changes while it remembers too many that it rejected.
+        let end = self.now + RECOVERY + CONTROL_TIMEOUT;
         loop {
             match attempt(self)? {
                 Ok(done) => return Ok(done),
@@ -189,13 +190,17 @@ impl World {
     }
 
     fn audit_leaks(&mut self) -> Script {
+        // It takes seconds until a leader forgets its rejections, so not every run waits for that.
+        let patient = self.dice.percent(10);
+        let counts = |gauge: &&(&str, usize)| patient || gauge.0 != "leader_requests";
         let held = |world: &mut World, node| {
             let process = world.machines[node].process.as_ref()?;
             let running = process.hosts.iter().any(|host| host.is_busy());
             let status = world.status(node)?;
-            let counts = [status.cells.busy, status.queued_calls, status.wanted_components];
+            let taken = [status.cells.busy, status.queued_calls, status.wanted_components];
             let gauges = process.node.gauges();
-            let holds = running || counts != [0; 3] || gauges.iter().any(|(_, len)| *len > 0);
+            let holds =
+                running || taken != [0; 3] || gauges.iter().filter(counts).any(|(_, len)| *len > 0);
             holds.then(|| format!("{gauges:?} {status:?}"))
         };
         let quiet = self.wait_for("quiet", CONTROL_TIMEOUT + RECOVERY, |world| {

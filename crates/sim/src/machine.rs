@@ -24,11 +24,24 @@ use crate::world::World;
 pub struct Machine {
     pub clock: Clock,
     pub disk: Disk,
-    pub disk_slow_until: Instant,
+    pub disk_lag: Lag,
     pub process: Option<Process>,
     /// How many processes have started here.
     pub starts: u64,
     restart_at: Instant,
+}
+
+/// Something takes this much longer, for a while.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lag {
+    pub by: Duration,
+    pub until: Instant,
+}
+
+impl Lag {
+    pub fn at(self, now: Instant) -> Duration {
+        if now < self.until { self.by } else { Duration::ZERO }
+    }
 }
 
 pub struct Machines(pub Vec<Machine>);
@@ -52,7 +65,7 @@ impl Machine {
         Machine {
             clock: Clock::running(dice, drifts),
             disk: Disk::default(),
-            disk_slow_until: Instant(0),
+            disk_lag: Lag::default(),
             process: None,
             starts: 0,
             restart_at: Instant(0),

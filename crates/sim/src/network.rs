@@ -14,6 +14,7 @@ use torpor_core::wire::{self, Envelope, Lane};
 use torpor_model::Instant;
 
 use crate::dice::{ms, secs};
+use crate::machine::Lag;
 use crate::observer::Heard;
 use crate::process::Input;
 use crate::trace::trace;
@@ -23,6 +24,8 @@ use crate::world::World;
 pub struct Network {
     /// When the last envelope in order arrives, for each link.
     last_arrivals: BTreeMap<(NodeId, NodeId, Lane), Instant>,
+    /// Of all that one node sends or gets on one lane.
+    pub lags: BTreeMap<(NodeId, Lane), Lag>,
     barriers: BTreeMap<u64, (Barrier, Vec<Packet>)>,
     /// Who is about to be told that its link to whom broke.
     breaking: BTreeSet<(NodeId, NodeId)>,
@@ -77,7 +80,8 @@ impl World {
         if self.dice.percent(weather.straggler_percent) {
             return self.straggle(packet);
         }
-        let arrival = self.now + self.link_delay();
+        let lag = |node| self.network.lags.get(&(node, lane)).map(|lag| lag.at(self.now));
+        let arrival = self.now + lag(from).max(lag(to)).unwrap_or_default() + self.link_delay();
         let last = self.network.last_arrivals.entry((from, to, lane)).or_default();
         *last = arrival.max(*last);
         let arrival = *last;
@@ -136,6 +140,7 @@ impl World {
     }
 
     pub fn lift_all(&mut self) {
+        self.network.lags.clear();
         while let Some(&id) = self.network.barriers.keys().next() {
             self.lift(id);
         }

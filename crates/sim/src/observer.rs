@@ -168,6 +168,11 @@ impl World {
                 work.writes += 1;
                 self.observe_write(node, write);
             }
+            Effect::Run { activation, .. } => {
+                if activation.lease.deadline > self.clock(node) + self.setup.workload.timeout {
+                    self.fail("TimeoutIgnored", format_args!("n{} ran {activation:?}", node.0));
+                }
+            }
             Effect::Read { .. } => work.reads += 1,
             Effect::FetchCode { .. } => work.fetches += 1,
             Effect::Note { note: Note::Elected, .. } => work.elections += 1,
@@ -177,7 +182,8 @@ impl World {
 
     fn observe_message(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
-            Message::Dispatch { call, .. } => {
+            Message::Dispatch { id, call, .. } => {
+                self.observe_forwarding(*id);
                 let call = guests::call_of(&call.request);
                 self.observer.dispatches.push(Dispatch { call, holder: to, sent: self.now });
                 self.reach(Rare::Forwarded);

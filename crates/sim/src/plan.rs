@@ -42,6 +42,10 @@ scenarios! {
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",
     KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",
     FreezeUnderLoad "freeze-under-load" 10 "One node freezes under load, and gets no new calls after 300 ms",
+    SlowDisks       "slow-disks"        1 "Every sync takes up to a second or more, and leaders must still be elected",
+    StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
+    SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
+    ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
 }
 
 impl Default for Scenario {

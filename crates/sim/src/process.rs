@@ -137,7 +137,14 @@ impl World {
     fn handle(&mut self, node: NodeId, Input { event, heard }: Input) {
         match &event {
             Event::Envelope { from, envelope } => {
-                trace!(self, "n{} < n{} #{}", node.0, from.0, envelope.sequence);
+                trace!(
+                    self,
+                    "n{} < n{} #{} sent at {}",
+                    node.0,
+                    from.0,
+                    envelope.sequence,
+                    envelope.sent.at.0
+                );
             }
             event => trace!(self, "n{} < {event:?}", node.0),
         }
@@ -173,7 +180,8 @@ impl World {
         match &effect {
             Effect::Send { to, lane, envelope } => {
                 let (sequence, messages) = (envelope.sequence, &envelope.messages);
-                trace!(self, "n{} > n{} #{sequence} {lane:?} {messages:?}", node.0, to.0);
+                let (from, to, at) = (node.0, to.0, envelope.sent.at.0);
+                trace!(self, "n{from} > n{to} #{sequence} sent at {at}: {lane:?} {messages:?}");
             }
             effect => trace!(self, "n{} > {effect:?}", node.0),
         }

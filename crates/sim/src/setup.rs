@@ -135,7 +135,7 @@ impl Setup {
             workload: Workload::draw(dice),
             faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),
             fault_gap: dice.pick(&[ms(300), ms(800), secs(2)]),
-            duration: dice.pick(&[secs(5), secs(8), secs(12), secs(20)]),
+            duration: dice.pick(&[secs(4), secs(6), secs(6), secs(9), secs(18)]),
         }
     }
 }

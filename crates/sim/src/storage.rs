@@ -21,10 +21,11 @@ const CACHED_TIME: Duration = us(200);
 impl World {
     /// Half of what an operation takes: the time before it happens, or the time after.
     fn disk_delay(&mut self, node: NodeId, synced: bool) -> Duration {
-        if self.now < self.machines[node].disk_slow_until {
-            return self.dice.scale(ms(5), secs(2));
-        }
-        let usual = if synced { self.setup.sync_time } else { CACHED_TIME };
+        let lag = self.machines[node].disk_lag.at(self.now);
+        let usual = match synced {
+            true => self.setup.sync_time + lag,
+            false => CACHED_TIME + lag * self.dice.pick(&[0, 1]),
+        };
         self.dice.between(usual / 4, usual * 3 / 4)
     }
 

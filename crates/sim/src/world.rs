@@ -57,6 +57,8 @@ pub struct World {
     pub history: Vec<Record>,
     pub reached: BTreeMap<State, u64>,
     pub report: Report,
+    /// Set for the audit: no new fault comes, and clients begin nothing new.
+    pub winding_down: bool,
     agenda: Agenda<Happening>,
     ids: u64,
     /// A millisecond of true time, and the events in it so far.
@@ -89,6 +91,7 @@ impl World {
             history: Vec::new(),
             reached: BTreeMap::new(),
             report: Report::default(),
+            winding_down: false,
             agenda: Agenda::new(),
             ids: 0,
             pace: (0, 0),
@@ -147,8 +150,10 @@ impl World {
         let next = self.now + self.dice.between(Duration::ZERO, gap * 2);
         if next < end {
             self.at(next, move |world| {
-                happening(world);
-                world.recur(gap, end, happening);
+                if !world.winding_down {
+                    happening(world);
+                    world.recur(gap, end, happening);
+                }
             });
         }
     }

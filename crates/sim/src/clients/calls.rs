@@ -7,7 +7,7 @@ use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
 use torpor_core::map::NodeId;
 use torpor_model::call::{Call, Reply, Request, Standing};
-use torpor_model::{CallKey, Code, Outcome, OutcomeKind, ServiceId};
+use torpor_model::{CallKey, Code, Outcome, OutcomeKind, ServiceId, limits};
 
 use crate::clock::longest;
 use crate::guests;
@@ -35,7 +35,13 @@ impl CallDraft {
 
 pub struct OpenCall {
     record: history::Call,
+    /// The client's own timeout.
+    asked: Duration,
     then: Then<Option<Answer>>,
+}
+
+fn true_ms(timeout: Duration) -> u32 {
+    longest(timeout).as_micros().div_ceil(1000) as u32
 }
 
 pub fn answer_of(reply: &Reply) -> Answer {
@@ -71,14 +77,14 @@ impl World {
             headers: vec![(guests::CALL_HEADER.into(), id.0.to_string().into())],
             body,
         };
-        let capped = timeout.unwrap_or(Duration::MAX).min(self.setup.workload.timeout);
+        let asked = timeout.unwrap_or(limits::TIMEOUT_MAX.0);
         let record = history::Call {
             id: id.0,
             service: service.clone(),
             key: key.clone(),
             request: guests::hash_of(&request),
             entry: node_index(entry),
-            timeout_ms: longest(capped).as_micros().div_ceil(1000) as u32,
+            timeout_ms: true_ms(asked.min(self.setup.workload.timeout)),
             start: self.now,
             end: self.now,
             ending: Ending::Unanswered,
@@ -87,10 +93,18 @@ impl World {
             self.clients.keys.entry((service.clone(), key.clone())).or_default();
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
-        self.clients.calls.insert(id, OpenCall { record, then });
+        self.clients.calls.insert(id, OpenCall { record, asked, then });
         let call = Call { service, key, timeout, request };
         self.tell(entry, Event::Call { id, call, arrived: self.clock(entry) });
         id
+    }
+
+    /// An entry that forwards a call knows only its client's timeout. The service's own is then for
+    /// the holder to enforce, and the observer checks that there.
+    pub fn observe_forwarding(&mut self, id: RequestId) {
+        if let Some(open) = self.clients.calls.get_mut(&id) {
+            open.record.timeout_ms = true_ms(open.asked);
+        }
     }
 
     pub fn hang_up(&mut self, entry: NodeId, id: RequestId) {
@@ -135,7 +149,12 @@ impl World {
     }
 
     fn end_call(&mut self, id: RequestId, ending: Ending) {
-        let OpenCall { record, then } = self.clients.calls.remove(&id).expect("it is open");
+        let OpenCall { mut record, asked, then } =
+            self.clients.calls.remove(&id).expect("it is open");
+        // A key outlasts its service, whose timeout does not.
+        if record.key.is_some() && self.clients.deleted.contains(&record.service) {
+            record.timeout_ms = true_ms(asked);
+        }
         trace!(self, "client ends call {}: {ending:?}", id.0);
         let record = history::Call { end: self.now, ending, ..record };
         let answer = record.answer().cloned();

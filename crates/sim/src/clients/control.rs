@@ -30,7 +30,8 @@ impl World {
         mut request: ControlRequest,
         then: Then<ControlResult>,
     ) {
-        if let ControlRequest::Change { unix_ms, .. } = &mut request {
+        if let ControlRequest::Change { unix_ms, service, change, .. } = &mut request {
+            self.clients.deleted.extend((*change == Change::Delete).then(|| service.clone()));
             *unix_ms = self.machines[entry].clock.unix_ms(self.now);
         }
         let id = RequestId(self.next_id());

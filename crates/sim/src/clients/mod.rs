@@ -28,6 +28,8 @@ pub struct Clients {
     pub acknowledged: BTreeMap<ServiceId, Generation>,
     /// Whether each key's outcome was reported.
     pub keys: BTreeMap<(ServiceId, CallKey), bool>,
+    /// Somebody has asked to delete these.
+    deleted: BTreeSet<ServiceId>,
     /// The calls with keys, to be sent again.
     keyed: Vec<CallDraft>,
     /// Whether each token was acknowledged.
@@ -75,6 +77,11 @@ impl World {
     /// A node that takes connections, if there is one.
     pub fn any_entry(&mut self) -> Option<NodeId> {
         self.dice.choose(&self.up_nodes())
+    }
+
+    /// The same for the workload, which begins nothing new once the run winds down.
+    fn workload_entry(&mut self) -> Option<NodeId> {
+        if self.winding_down { None } else { self.any_entry() }
     }
 
     /// Ends every request that is open on a node, with no answer.

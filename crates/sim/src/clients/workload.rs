@@ -44,7 +44,7 @@ impl World {
 
     fn make_calls(&mut self) {
         let burst = self.dice.percent(self.setup.workload.burst_percent);
-        let Some(entry) = self.any_entry() else { return };
+        let Some(entry) = self.workload_entry() else { return };
         for _ in 0..if burst { self.dice.number(3..=12) } else { 1 } {
             let draft = self.draft_call();
             if draft.key.is_some() && self.dice.percent(20) {
@@ -89,7 +89,7 @@ impl World {
     }
 
     fn call_anywhere(&mut self, draft: CallDraft, retries: u32) {
-        if let Some(entry) = self.any_entry() {
+        if let Some(entry) = self.workload_entry() {
             self.call_and_retry(entry, draft, retries);
         }
     }
@@ -149,7 +149,7 @@ impl World {
     /// A careless client deploys even though its upload failed.
     fn upload_and_deploy(&mut self, service: ServiceId, percent: u8) {
         let (upload, change) = self.draft_deploy(&service, percent);
-        let Some(entry) = self.any_entry() else { return };
+        let Some(entry) = self.workload_entry() else { return };
         self.control(
             entry,
             upload,
@@ -177,7 +177,7 @@ impl World {
     /// A change with a key is repeated while its result is unknown, and sometimes even after that.
     fn change_and_retry(&mut self, request: ControlRequest, retries: u32, was_unknown: bool) {
         let ControlRequest::Change { service, key, .. } = request.clone() else { return };
-        let Some(entry) = self.any_entry() else { return };
+        let Some(entry) = self.workload_entry() else { return };
         self.control(
             entry,
             request.clone(),
@@ -240,14 +240,14 @@ impl World {
             (8, _) => return self.use_token(service),
             _ => self.dice.pick(&[ControlRequest::Node, ControlRequest::Cluster]),
         };
-        if let Some(entry) = self.any_entry() {
+        if let Some(entry) = self.workload_entry() {
             self.control(entry, request, Box::new(|_, _| {}));
         }
     }
 
     /// A token works from its acknowledgment on, and only if somebody added it for that tenant.
     fn use_token(&mut self, ServiceId { tenant, .. }: ServiceId) {
-        let Some(entry) = self.any_entry() else { return };
+        let Some(entry) = self.workload_entry() else { return };
         let token = Digest::of(&self.dice.number(0..=1).to_le_bytes());
         let name = (tenant.clone(), token);
         if self.dice.percent(50) {

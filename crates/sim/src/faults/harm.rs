@@ -91,7 +91,7 @@ impl World {
         self.machines[node].disk.contents().database.damage(&mut self.dice);
         let delay = self.dice.scale(ms(10), secs(1));
         self.after_in(node, delay, move |world| {
-            let downtime = if world.faults.ended { Duration::ZERO } else { downtime };
+            let downtime = if world.winding_down { Duration::ZERO } else { downtime };
             world.stop(node, downtime);
         });
     }

@@ -13,6 +13,7 @@ use torpor_model::Instant;
 pub use self::aim::{Ambush, Moment, Topic};
 use crate::dice::{ms, secs};
 use crate::disk::{Contents, Trouble};
+use crate::machine::Lag;
 use crate::network::Barrier;
 use crate::rare::State;
 use crate::trace::trace;
@@ -56,7 +57,11 @@ faults! {
     CutLink 3,
     /// The node and some others lose the rest.
     Split 4,
-    SlowDisk 3,
+    /// One lane of the node is delayed by up to seconds.
+    SlowLane 3,
+    SlowDisk 4,
+    /// Every disk is slow.
+    SlowDisks 1,
     FailedSync 2,
     FullDisk 1,
     WallClockJump 1,
@@ -79,7 +84,6 @@ pub struct Faults {
     copies: BTreeMap<NodeId, Contents>,
     /// No fault comes while this is set.
     truce: bool,
-    ended: bool,
 }
 
 impl World {
@@ -100,7 +104,7 @@ impl World {
     }
 
     pub fn strike(&mut self, fault: Fault, node: NodeId, span: Duration) {
-        if self.faults.truce || self.faults.ended {
+        if self.faults.truce || self.winding_down {
             return;
         }
         trace!(self, "fault {fault:?} strikes n{} for {span:?}", node.0);
@@ -127,7 +131,15 @@ impl World {
             Fault::PowerLossInCommit => self.trouble_disk(node, Trouble::PowerFails, 30, SPAN_MAX),
             Fault::FailedSync => self.trouble_disk(node, Trouble::SyncFails, 3, SPAN_MAX),
             Fault::FullDisk => self.trouble_disk(node, Trouble::Full, 20, span),
-            Fault::SlowDisk => self.machines[node].disk_slow_until = self.now + span,
+            Fault::SlowDisk => self.machines[node].disk_lag = self.lag(secs(7), span),
+            Fault::SlowDisks => {
+                let lag = self.lag(secs(1), span);
+                self.nodes().for_each(|node| self.machines[node].disk_lag = lag);
+            }
+            Fault::SlowLane => {
+                let (lane, lag) = (self.dice.pick(&Lane::ALL), self.lag(secs(3), span));
+                self.network.lags.insert((node, lane), lag);
+            }
             Fault::Freeze => self.freeze(node, span, false),
             Fault::FreezeMachine => self.freeze(node, span, true),
             Fault::WallClockJump => self.machines[node].clock.jump(&mut self.dice),
@@ -152,6 +164,10 @@ impl World {
             Fault::DamageCode => return self.harm_code(node),
         }
         true
+    }
+
+    fn lag(&mut self, longest: Duration, span: Duration) -> Lag {
+        Lag { by: self.dice.scale(ms(50), longest), until: self.now + span }
     }
 
     fn trouble_disk(&mut self, node: NodeId, trouble: Trouble, grace_max: u64, span: Duration) {
@@ -195,7 +211,7 @@ impl World {
         self.lift_all();
         for node in self.nodes() {
             self.machines[node].disk.contents().trouble = None;
-            self.machines[node].disk_slow_until = self.now;
+            self.machines[node].disk_lag = Lag::default();
             self.start(node);
             self.thaw(node);
             if self.machines[node].process.is_some() {
@@ -204,8 +220,9 @@ impl World {
         }
     }
 
-    pub fn end_faults(&mut self) {
-        self.faults.ended = true;
+    pub fn wind_down(&mut self) {
+        self.winding_down = true;
+        self.setup.sync_time = self.setup.sync_time.min(ms(1));
         self.setup.faults.clear();
         self.setup.weather = crate::setup::Weather::FAIR;
         self.heal();

@@ -3,6 +3,7 @@
 mod catalog;
 mod outages;
 mod paused_holder;
+mod slowness;
 
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
+        Scenario::SlowDisks | Scenario::StalledDisk => calm(&[1, 3, 5]),
+        Scenario::SlowSnapshot | Scenario::ForgottenConfirm => calm(&[3]),
     }
 }
 
@@ -40,6 +43,10 @@ pub fn play(world: &mut World) -> Script {
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,
+        Scenario::SlowDisks => slowness::slow_disks(world)?,
+        Scenario::StalledDisk => slowness::stalled_disk(world)?,
+        Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,
+        Scenario::ForgottenConfirm => slowness::forgotten_confirm(world)?,
     }
     world.audit()
 }

@@ -1,0 +1,111 @@
+//! Disks and links that are slow and stay so. Healing would hide a cluster that only waits for it.
+
+use std::time::Duration;
+
+use torpor_core::map::NodeId;
+use torpor_core::note::Note;
+use torpor_core::wire::Lane;
+use torpor_model::{Instant, ServiceId};
+
+use super::{measure_ms, prepare};
+use crate::audit::RECOVERY;
+use crate::dice::{ms, secs};
+use crate::faults::{Ambush, Fault, Moment, Topic};
+use crate::machine::Lag;
+use crate::rare::State;
+use crate::world::{Script, World, failure};
+
+/// For what takes many slow syncs or slow round trips in a row.
+const PATIENCE: Duration = secs(60);
+
+const CONFIRM_ROUNDS: usize = 6;
+
+/// Deploys one service, and returns it with its shard's leader.
+fn one_service(world: &mut World) -> Script<(ServiceId, NodeId)> {
+    world.setup.workload.services = 1;
+    let service = prepare(world)?.remove(0);
+    let shard = world.shard_of(&service);
+    Ok((service, world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?))
+}
+
+fn wait_for_all(world: &mut World) -> Script {
+    let start = world.now;
+    world.wait_for("every node to be ready", PATIENCE, |world| {
+        world.nodes().all(|node| world.is_ready(node)).then_some(())
+    })?;
+    measure_ms(world, "until every node is ready", world.now - start, PATIENCE)
+}
+
+pub fn slow_disks(world: &mut World) -> Script {
+    let (service, _) = one_service(world)?;
+    let lag = Lag { by: world.dice.between(ms(350), ms(1300)), until: Instant::NEVER };
+    for node in world.nodes() {
+        world.machines[node].disk_lag = lag;
+        world.cut_power(node, ms(100));
+    }
+    wait_for_all(world)?;
+    world.deploy(&service, None)
+}
+
+pub fn stalled_disk(world: &mut World) -> Script {
+    let (service, leader) = one_service(world)?;
+    world.start_workload(world.now + secs(15));
+    world.machines[leader].disk_lag = Lag { by: secs(12), until: world.now + secs(2) };
+    world.run_for(secs(20));
+    world.deploy(&service, Some(leader))
+}
+
+pub fn slow_snapshot(world: &mut World) -> Script {
+    let (service, leader) = one_service(world)?;
+    world.setup.bounds.iter_mut().for_each(|bounds| bounds.log_entries = 16);
+    world.nodes().for_each(|node| world.stop(node, ms(10)));
+    world.wait_until_ready()?;
+    world.setup.workload.call_gap = ms(100);
+    world.start_workload(world.now + secs(30));
+    world.run_for(secs(5));
+
+    let replicas = world.map.replicas(world.shard_of(&service));
+    let victim = *replicas.iter().find(|node| **node != leader).expect("there are several");
+    world.network.lags.insert((victim, Lane::Log), Lag { by: ms(900), until: Instant::NEVER });
+    world.strike(Fault::Wipe, victim, ms(10));
+    let start = world.now;
+    let installed = |world: &mut World| world.reached.get(&State::Note(Note::Rebuilt)).copied();
+    let groups = world.map.groups_of(victim).count() as u64;
+    world
+        .wait_for("the snapshots", secs(20), |world| installed(world).filter(|it| *it >= groups))?;
+    if !world.reached.contains_key(&State::Note(Note::SnapshotInstalled)) {
+        return Err(failure("Scenario", "the node caught up without a snapshot"));
+    }
+    measure_ms(world, "until the node has caught up", world.now - start, secs(20))
+}
+
+/// The replica's next boot is behind what it confirmed, and so is the leader that grants to it.
+pub fn forgotten_confirm(world: &mut World) -> Script {
+    let (service, leader) = one_service(world)?;
+    (world.setup.workload.keyed_percent, world.setup.workload.change_gap) = (0, secs(1));
+    for _ in 0..CONFIRM_ROUNDS {
+        let others = world.map.replicas(world.shard_of(&service)).iter().copied();
+        let victim = world.dice.pick(&others.filter(|node| *node != leader).collect::<Vec<_>>());
+        let end = world.now + secs(6);
+        world.start_workload(end);
+        world.machines[leader].disk_lag = Lag { by: secs(2), until: end };
+        let (moment, node) = (Moment::Sends(Topic::Confirm), Some(victim));
+        world.faults.lay(Ambush {
+            fault: Fault::PowerLoss,
+            span: ms(10),
+            moment,
+            after: true,
+            node,
+        });
+        world.wait_for("a confirmation", PATIENCE, |world| {
+            (!world.faults.lie_in_wait() || world.now >= end).then_some(())
+        })?;
+        // The replica must not learn again that the change is committed.
+        let by = world.dice.scale(ms(100), secs(3));
+        world.machines[victim].disk_lag = Lag { by, until: end };
+        world.run_for(end - world.now);
+        world.heal();
+        world.wait_until_ready()?;
+    }
+    Ok(())
+}
