@@ -82,11 +82,16 @@ impl CodeFiles {
         }
         self.lock_when_not_writing(bundle.digest).insert(bundle.digest);
         let [component, native] = self.paths(bundle.digest);
+        let had_component = component.exists();
         let written = write_through(&self.temp_dir, &component, &bundle.component)
             .and_then(|()| write_through(&self.temp_dir, &native, &bundle.artifact));
         if written.is_err() {
             // If it was renamed but not synced, it would pass for durable.
             let _absent = fs::remove_file(native);
+            // Half a bundle would only take the room that the store needs.
+            if !had_component {
+                let _absent = fs::remove_file(component);
+            }
         }
         self.lock().remove(&bundle.digest);
         self.written.notify_all();

@@ -177,8 +177,13 @@ impl Client {
             .uri(format!("https://peer/{digest}"))
             .header(COMPONENT_BYTES_HEADER, body.first_ref().len())
             .body(Body::new(body))?;
-        Ok(self.0.send_request(request).await?)
+        self.0.send_request(request).await.map_err(link_broke)
     }
+}
+
+/// Hyper's own words for this speak only of its insides.
+fn link_broke(_: hyper::Error) -> anyhow::Error {
+    anyhow::anyhow!("the transfer was broken off")
 }
 
 fn nothing() -> Chain<Bytes, Bytes> {
@@ -199,7 +204,7 @@ async fn receive(
     let claim = room.claim(length).await;
     let mut bytes = Vec::with_capacity(length);
     while let Some(frame) = body.frame().await {
-        bytes.extend_from_slice(frame?.data_ref().map_or(&[], |data| data));
+        bytes.extend_from_slice(frame.map_err(link_broke)?.data_ref().map_or(&[], |data| data));
     }
     ensure!(bytes.len() == length, "it was cut short");
     let mut component = tie(bytes, claim);

@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures_util::future::{select_all, try_join_all};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 use torpor_core::event::Event;
 use torpor_core::map::{Member, NodeId};
 use torpor_core::wire::{Envelope, Lane};
@@ -33,6 +34,8 @@ use crate::pool::Pool;
 use crate::setup::credentials::Credentials;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
+/// How often the log says why a peer cannot be reached.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Handshakes beyond those that all peers together need.
 const HANDSHAKES_SPARE: usize = 64;
 
@@ -110,18 +113,17 @@ impl Links {
 
     async fn keep_dialling(self: Arc<Self>, peer: NodeId) {
         let Member { name, peer: address, .. } = &self.peers[&peer].member;
-        let mut last_failure = String::new();
+        let mut next_complaint = Instant::now();
         loop {
             match self.dial_all(peer).await {
                 Ok(streams) => {
                     let Err(error) = self.session(peer, streams).await;
                     self.report_end(peer, error).await;
-                    last_failure.clear();
                 }
-                Err(error) if error.to_string() == last_failure => {}
+                Err(_) if Instant::now() < next_complaint => {}
                 Err(error) => {
-                    last_failure = error.to_string();
-                    tracing::info!("cannot reach {name} at {address}: {last_failure}");
+                    next_complaint = Instant::now() + COMPLAINT_INTERVAL;
+                    tracing::info!("cannot reach {name} at {address}: {error}");
                 }
             }
             tokio::time::sleep(REDIAL_PAUSE).await;

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use torpor_model::Name;
 
+use super::sizing::{hosts_for, machine_cores};
 use crate::durable::{folder_of, write_durably};
 
 pub const DEFAULT_DOMAIN: &str = "localhost";
@@ -54,9 +55,12 @@ impl NodeConfig {
         read().with_context(|| format!("cannot use the node's file {}", path.display()))
     }
 
+    /// Refuses what [`NodeConfig::load`] would.
+    ///
     /// Writes paths under the file's folder as relative ones, so that the folder can be moved.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let write = || {
+            self.validate()?;
             let folder = std::path::absolute(folder_of(path))?;
             let mut config = self.clone();
             for path in config.paths() {
@@ -88,6 +92,9 @@ impl NodeConfig {
         let cores_fit = self.cores.is_none_or(|cores| (1..=CORES_MAX).contains(&cores));
         ensure!(cores_fit, "cores must be from 1 to {CORES_MAX}");
         ensure!(self.cells != Some(0), "cells must be at least 1");
+        if let Some(cells) = self.cells {
+            hosts_for(cells, self.cores.unwrap_or_else(machine_cores))?;
+        }
         Ok(())
     }
 }
@@ -131,6 +138,7 @@ mod tests {
         for (text, cause) in [
             (format!("{FILE}core = 2"), "unknown field `core`"),
             (format!("{FILE}cores = 0"), "cores must be from 1"),
+            (format!("{FILE}cores = 2\ncells = 1031"), "1031 cells do not divide"),
             (format!("{FILE}domain = 'a..b'"), "the domain \"a..b\""),
             (format!("{FILE}[peers]\nn2 = 'host'"), "peers.n2 is \"host\""),
             (FILE.replace("/var/witness", "n1/witness"), "witness must lie outside"),

@@ -13,7 +13,7 @@ use torpor_model::Name;
 
 use super::config::{NodeConfig, check_address};
 use super::credentials::{Authority, Charter, read_file};
-use super::{sizing, token};
+use super::token;
 use crate::driver::disk::found_store;
 use crate::durable::{create_folder, remove_folder, sync_folder, write_durably};
 
@@ -132,8 +132,7 @@ impl Founding {
         for founder in &self.members {
             self.config(founder, Path::new("")).validate()?;
         }
-        self.cells
-            .map_or(Ok(()), |cells| sizing::hosts_for(cells, self.cores.unwrap_or(1)).map(drop))
+        Ok(())
     }
 
     fn config(&self, founder: &Founder, dir: &Path) -> NodeConfig {

@@ -1,0 +1,33 @@
+# Peer links
+
+## The problem
+
+The core sends on three lanes, so that bulk never delays a heartbeat, and code travels beside them. It must hear
+`LinkBroke` at both ends whenever envelopes may have been lost, or a forwarded call waits for its deadline. But
+`LinkBroke` also fails every call between the two nodes, so a needless one is a visible error.
+
+## Options
+
+These were compared by argument. Only the chosen one was built.
+
+| Option | Why not |
+|---|---|
+| Each lane connects by itself | A restarted peer is heard on the control lane while another lane is still down. Calls sent to it are dropped, and the late lane's `LinkBroke` fails calls that were fine. |
+| Each node dials its own outgoing lanes | Twice the sockets, and the same gap between the two directions. |
+| One multiplexed connection | One lost packet of a snapshot delays the heartbeats behind it. |
+| Break the connection when a send queue overflows | Turns overload on the log lane into lost heartbeats. |
+
+## The choice
+
+A pair's five connections are one session, which is up only when all of them are. The member with the lower ID
+dials. An overflow is announced in the lane itself, by a frame with no envelope.
+
+A dead connection is found by pings and 2 s of silence. Each attempt to connect lasts 500 ms, less than the
+kernel's first retransmission, so a healed network is found without its backoff.
+
+With 30 nodes on one machine, a node held 182 descriptors, 145 of them for peers, and 20 threads.
+
+## What was guessed wrong
+
+Logging a failed dial only when its error changed looked quiet. Behind a relay, a dead peer gives two errors in
+turn, and one 45 s run with faults logged 642 such lines. The log now gives the reason once in 30 s.
