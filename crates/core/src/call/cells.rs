@@ -228,6 +228,10 @@ impl Cells {
 
     pub fn host_down(&mut self, host: HostId, io: &mut Io) {
         self.hosts.set_up(host, false);
+        // Orders that the driver has not had yet would reach the replacement.
+        io.effects.retain(|effect| {
+            !matches!(effect, Effect::Run { host: to, .. } | Effect::KillHost(to) if *to == host)
+        });
         let lost: Vec<_> = self.activations.extract_if(.., |_, (on, _)| *on == host).collect();
         if !lost.is_empty() {
             io.note(Note::HostLost, None);

@@ -72,8 +72,12 @@ impl Rejoin {
         self.answers.len() + 1 == self.replicas
     }
 
+    fn lost_count(&self) -> usize {
+        self.answers.len() - self.intact().count() + usize::from(self.lost)
+    }
+
     fn too_many_lost(&self) -> bool {
-        self.answers.len() - self.intact().count() + usize::from(self.lost) >= self.quorum()
+        self.lost_count() >= self.quorum()
     }
 
     /// Returns a note once the wait for a hopeless group is over.
@@ -94,7 +98,8 @@ impl Rejoin {
         if self.clearance.is_some()
             && let Some(earlier) = self.answers.get(&from).filter(|earlier| !earlier.present.lost)
         {
-            if present.lost {
+            // Its log is gone. Unless a quorum's are, all of it that committed is on the other disks.
+            if present.lost && self.lost_count() + 1 >= self.quorum() {
                 return;
             }
             // The floor must not run away under load, nor stay at a tail that a crash took.
@@ -197,6 +202,18 @@ mod tests {
         assert!(!rejoin.is_done(at(2, 7), at(2, 6), true));
         assert!(!rejoin.is_done(at(2, 7), at(2, 7), false));
         assert!(rejoin.is_done(at(2, 7), at(2, 7), true));
+    }
+
+    #[test]
+    fn the_floor_does_not_wait_for_a_log_that_was_lost_since() {
+        let mut rejoin = Rejoin::new(false, 3);
+        hear(&mut rejoin, 2, at(3, 10), false);
+        hear(&mut rejoin, 3, at(3, 12), false);
+        assert!(rejoin.clear(None).is_some());
+        hear(&mut rejoin, 3, at(0, 0), true);
+        assert!(rejoin.may_vote_for(at(3, 10)));
+        hear(&mut rejoin, 2, at(0, 0), true);
+        assert!(!rejoin.may_vote_for(at(3, 9)));
     }
 
     #[test]
