@@ -33,9 +33,7 @@ impl World {
     pub fn audit(&mut self) -> Script {
         self.wind_down();
         self.wait_until_ready()?;
-        self.wait_for("the clients' answers", UPLOAD_TIMEOUT + CONTROL_TIMEOUT, |world| {
-            world.clients.are_idle().then_some(())
-        })?;
+        self.wait_for_answers()?;
         let mut services = self.clients.services.clone();
         self.dice.shuffle(&mut services);
         services.iter().take(SERVICES_MAX).try_for_each(|service| self.audit_service(service))?;
@@ -44,6 +42,12 @@ impl World {
         self.audit_keys()?;
         self.audit_replicas()?;
         self.audit_leaks()
+    }
+
+    pub fn wait_for_answers(&mut self) -> Script {
+        self.wait_for("the clients' answers", UPLOAD_TIMEOUT + CONTROL_TIMEOUT, |world| {
+            world.clients.are_idle().then_some(())
+        })
     }
 
     pub fn wait_until_ready(&mut self) -> Script {

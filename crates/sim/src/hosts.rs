@@ -203,7 +203,7 @@ impl World {
         run: Duration,
     ) {
         if let Some(place) = self.host(node, host).busy.remove(&id).flatten() {
-            self.observe_run_end(node, place);
+            self.observe_run_end(place);
         }
         self.tell_after(
             node,

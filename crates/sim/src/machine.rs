@@ -25,6 +25,8 @@ pub struct Machine {
     pub clock: Clock,
     pub disk: Disk,
     pub disk_lag: Lag,
+    /// When the slowest operation that was begun so far is done.
+    pub disk_idle_at: Instant,
     pub process: Option<Process>,
     /// How many processes have started here.
     pub starts: u64,
@@ -40,7 +42,7 @@ pub struct Lag {
 
 impl Lag {
     pub fn at(self, now: Instant) -> Duration {
-        if now < self.until { self.by } else { Duration::ZERO }
+        self.by.min(self.until - now)
     }
 }
 
@@ -66,6 +68,7 @@ impl Machine {
             clock: Clock::running(dice, drifts),
             disk: Disk::default(),
             disk_lag: Lag::default(),
+            disk_idle_at: Instant(0),
             process: None,
             starts: 0,
             restart_at: Instant(0),

@@ -42,6 +42,8 @@ scenarios! {
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",
     KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",
     FreezeUnderLoad "freeze-under-load" 10 "One node freezes under load, and gets no new calls after 300 ms",
+    QuorumLost      "quorum-lost"       1 "Most disks of a shard are wiped, and it refuses instead of going back in time",
+    ReplacedHost    "replaced-host"     1 "A cell host dies and is replaced within one step of its node",
     SlowDisks       "slow-disks"        1 "Every sync takes up to a second or more, and leaders must still be elected",
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",

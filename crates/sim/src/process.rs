@@ -149,6 +149,7 @@ impl World {
             event => trace!(self, "n{} < {event:?}", node.0),
         }
         self.observe_hearing(node, heard.as_deref());
+        self.observe_event(node, &event);
         let now = self.clock(node);
         let process = self.process(node);
         if let Event::HostUp(host) = event {

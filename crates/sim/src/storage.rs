@@ -26,6 +26,8 @@ impl World {
             true => self.setup.sync_time + lag,
             false => CACHED_TIME + lag * self.dice.pick(&[0, 1]),
         };
+        let idle_at = &mut self.machines[node].disk_idle_at;
+        *idle_at = (self.now + usual * 3 / 2).max(*idle_at);
         self.dice.between(usual / 4, usual * 3 / 4)
     }
 

@@ -37,6 +37,7 @@ pub struct OpenCall {
     record: history::Call,
     /// The client's own timeout.
     asked: Duration,
+    deployed: bool,
     then: Then<Option<Answer>>,
 }
 
@@ -78,6 +79,7 @@ impl World {
             body,
         };
         let asked = timeout.unwrap_or(limits::TIMEOUT_MAX.0);
+        let deployed = self.clients.acknowledged.contains_key(&service);
         let record = history::Call {
             id: id.0,
             service: service.clone(),
@@ -93,7 +95,7 @@ impl World {
             self.clients.keys.entry((service.clone(), key.clone())).or_default();
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
-        self.clients.calls.insert(id, OpenCall { record, asked, then });
+        self.clients.calls.insert(id, OpenCall { record, asked, deployed, then });
         let call = Call { service, key, timeout, request };
         self.tell(entry, Event::Call { id, call, arrived: self.clock(entry) });
         id
@@ -122,15 +124,15 @@ impl World {
             }
             return;
         };
-        let (service, keyed) = (open.record.service.clone(), open.record.key.is_some());
+        let (service, key) = (open.record.service.clone(), open.record.key.clone());
         let reply = fenced.release(self.clock(entry));
         let answer = answer_of(&reply);
         if let Some(guest) = &answer.guest {
-            self.observe_result(entry, &service, guest.nonce, keyed);
+            self.observe_result(&service, key.as_ref(), guest.nonce);
         }
         for (reached, rare) in [
             (answer.replayed, Rare::OutcomeReplayed),
-            (keyed && answer.outcome == OutcomeKind::Refusal, Rare::RefusalRecorded),
+            (key.is_some() && answer.outcome == OutcomeKind::Refusal, Rare::RefusalRecorded),
             (answer.code == Some(Code::KeyReused), Rare::KeyReused),
         ] {
             if reached {
@@ -149,10 +151,10 @@ impl World {
     }
 
     fn end_call(&mut self, id: RequestId, ending: Ending) {
-        let OpenCall { mut record, asked, then } =
+        let OpenCall { mut record, asked, deployed, then } =
             self.clients.calls.remove(&id).expect("it is open");
-        // A key outlasts its service, whose timeout does not.
-        if record.key.is_some() && self.clients.deleted.contains(&record.service) {
+        // A key is looked up even while there is no service, and so no timeout of a service.
+        if record.key.is_some() && (!deployed || self.clients.deleted.contains(&record.service)) {
             record.timeout_ms = true_ms(asked);
         }
         trace!(self, "client ends call {}: {ending:?}", id.0);

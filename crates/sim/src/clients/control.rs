@@ -129,6 +129,7 @@ impl World {
         if self.up_nodes().into_iter().any(|node| !self.machines[node].is_awake()) {
             self.reach(Rare::AcknowledgedPastFrozen);
         }
+        self.observe_acknowledgment(service, generation);
         let highest = self.clients.acknowledged.entry(service.clone()).or_default();
         *highest = generation.max(*highest);
         judged

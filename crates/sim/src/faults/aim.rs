@@ -126,7 +126,7 @@ impl Moment {
             Other,
         ];
         let own = dice.pick(&own);
-        dice.weighted(&[(1, Sends(topic)), (1, Receives(topic)), (2, own)])
+        dice.weighted(&[(1, Sends(topic)), (1, Receives(topic)), (2, own), (1, Replies)])
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use torpor_core::map::NodeId;
+use torpor_core::map::{GroupId, NodeId};
 
 use super::{Fault, Faults};
 use crate::dice::{ms, secs};
@@ -57,6 +57,16 @@ impl World {
             _ => self.put_back(node, span, fault == Fault::OldMachine),
         }
         true
+    }
+
+    /// Goes beyond what is promised: the group must refuse from now on.
+    pub fn wipe_quorum(&mut self, group: GroupId) {
+        let mut replicas = self.map.replicas(group).to_vec();
+        self.dice.shuffle(&mut replicas);
+        for &node in &replicas[..replicas.len() / 2 + 1] {
+            self.faults.victims.insert(node, self.machines[node].starts);
+            self.wipe(node, ms(100));
+        }
     }
 
     /// Keeps a copy, for this fault a little later or for another much later.

@@ -46,6 +46,8 @@ faults! {
     PowerLossInCommit 3,
     /// Every machine loses power at once.
     Blackout 2,
+    /// The same, and the node stays away for longer than a roll call waits.
+    BlackoutWithAbsentee 1,
     /// The node stops, and its cell hosts go on.
     Freeze 8,
     FreezeMachine 6,
@@ -128,6 +130,10 @@ impl World {
                 let downtime = self.dice.between(span / 4, span);
                 self.cut_power(node, downtime);
             }),
+            Fault::BlackoutWithAbsentee => {
+                others.iter().for_each(|other| self.cut_power(*other, span / 8));
+                self.cut_power(node, SPAN_MAX);
+            }
             Fault::PowerLossInCommit => self.trouble_disk(node, Trouble::PowerFails, 30, SPAN_MAX),
             Fault::FailedSync => self.trouble_disk(node, Trouble::SyncFails, 3, SPAN_MAX),
             Fault::FullDisk => self.trouble_disk(node, Trouble::Full, 20, span),
@@ -226,5 +232,7 @@ impl World {
         self.setup.faults.clear();
         self.setup.weather = crate::setup::Weather::FAIR;
         self.heal();
+        let disks_idle_at = self.machines.0.iter().map(|machine| machine.disk_idle_at).max();
+        self.run_for(disks_idle_at.unwrap_or_default() - self.now);
     }
 }

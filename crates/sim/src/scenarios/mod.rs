@@ -28,7 +28,10 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
-        Scenario::SlowDisks | Scenario::StalledDisk => calm(&[1, 3, 5]),
+        Scenario::SlowDisks
+        | Scenario::StalledDisk
+        | Scenario::ReplacedHost
+        | Scenario::QuorumLost => calm(&[1, 3, 5]),
         Scenario::SlowSnapshot | Scenario::ForgottenConfirm => calm(&[3]),
     }
 }
@@ -43,12 +46,19 @@ pub fn play(world: &mut World) -> Script {
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,
+        Scenario::ReplacedHost => outages::replaced_host(world)?,
+        Scenario::QuorumLost => drop(prepare(world)?),
         Scenario::SlowDisks => slowness::slow_disks(world)?,
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
         Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,
         Scenario::ForgottenConfirm => slowness::forgotten_confirm(world)?,
     }
-    world.audit()
+    world.audit()?;
+    let random = world.plan.scenario == Scenario::Random;
+    if world.plan.scenario == Scenario::QuorumLost || (random && world.dice.percent(1)) {
+        outages::lose_quorum(world)?;
+    }
+    Ok(())
 }
 
 /// Clients always, and faults sometimes, come before the cluster has had time to form.

@@ -8,9 +8,10 @@ use torpor_core::map::NodeId;
 use torpor_model::ServiceId;
 
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
 use crate::observer::node_index;
-use crate::world::{Script, World};
+use crate::world::{Script, World, failure};
 
 /// Longer than any scenario.
 const FOR_GOOD: Duration = secs(3600);
@@ -20,6 +21,8 @@ const UNNOTICED: Duration = ms(600);
 
 /// After this long, nobody sends calls to a frozen node.
 const AVOIDED_AFTER: Duration = ms(300);
+
+const REPLACEMENT_ROUNDS: usize = 8;
 
 /// Deploys the services, starts the load, and returns a service, its leader and another node.
 fn load(world: &mut World, span: Duration) -> Script<(ServiceId, NodeId, NodeId)> {
@@ -97,4 +100,38 @@ pub fn freeze_under_load(world: &mut World) -> Script {
     forbid(world, "a later call through another node failed", |call| {
         call.start > frozen_at + AVOIDED_AFTER && !succeeded(call)
     })
+}
+
+/// The node takes a call, its host's death and the replacement in one batch of events.
+pub fn replaced_host(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    let node = world.map.replicas(world.shard_of(&service))[0];
+    for _ in 0..REPLACEMENT_ROUNDS {
+        world.call_until_success(node, &service)?;
+        world.freeze(node, ms(300), false);
+        world.call(node, CallDraft::plain(&service), Box::new(|_, _| {}));
+        world.hosts(node).for_each(|host| world.kill_host(node, host));
+        world.run_for(secs(1));
+    }
+    Ok(())
+}
+
+/// Lasts longer than a roll call waits, after which a replica that took chances would answer.
+pub fn lose_quorum(world: &mut World) -> Script {
+    let service = world.clients.services[0].clone();
+    world.wipe_quorum(world.shard_of(&service));
+    world.run_for(LEASE * 2);
+    let (since, known) = (world.now, world.clients.acknowledged.get(&service).copied());
+    world.winding_down = false;
+    world.start_workload(since + ROLL_CALL_WAIT);
+    world.run_for(ROLL_CALL_WAIT + secs(1));
+    world.winding_down = true;
+    world.wait_for_answers()?;
+    forbid(world, "a shard without a quorum answered", |call| {
+        call.service == service && call.start > since && succeeded(call)
+    })?;
+    match world.clients.acknowledged.get(&service).copied() == known {
+        true => Ok(()),
+        false => Err(failure("Scenario", "a shard without a quorum acknowledged a change")),
+    }
 }

@@ -50,7 +50,7 @@ pub fn slow_disks(world: &mut World) -> Script {
 pub fn stalled_disk(world: &mut World) -> Script {
     let (service, leader) = one_service(world)?;
     world.start_workload(world.now + secs(15));
-    world.machines[leader].disk_lag = Lag { by: secs(12), until: world.now + secs(2) };
+    world.machines[leader].disk_lag = Lag { by: secs(12), until: world.now + secs(12) };
     world.run_for(secs(20));
     world.deploy(&service, Some(leader))
 }

@@ -1,15 +1,10 @@
 //! What only an observer who sees everything can check. It shares no logic with the core.
-//!
-//! Leases are judged by causality alone. However they are granted, one that is good now was
-//! confirmed by a quorum less than a lease ago, and word of that must have reached whoever relies
-//! on it. So each node carries a vector of the latest true times from which it has heard, directly
-//! or through others, and envelopes pass it on.
+
+mod leases;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
-use torpor_check::history::{self, FaultKind, Record, Run};
-use torpor_core::config::LEASE;
+use torpor_check::history::{self, FaultKind};
 use torpor_core::disk::{LogEntry, Write};
 use torpor_core::event::Effect;
 use torpor_core::map::{GroupId, NodeId};
@@ -17,24 +12,10 @@ use torpor_core::note::Note;
 use torpor_core::wire::Message;
 use torpor_model::{Digest, Instant, ServiceId};
 
-use crate::clock::longest;
+pub use self::leases::Heard;
 use crate::guests;
 use crate::rare::Rare;
 use crate::world::World;
-
-/// For each node, the latest moment of its own that can have influenced this one.
-#[derive(Clone)]
-pub struct Heard(Vec<Instant>);
-
-impl Heard {
-    pub fn new(nodes: usize) -> Heard {
-        Heard(vec![Instant(0); nodes])
-    }
-
-    fn of(&self, node: NodeId) -> Instant {
-        self.0[node_index(node) as usize]
-    }
-}
 
 /// What all nodes together have asked of their drivers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,9 +48,7 @@ pub struct Observer {
     /// Every node that has ever synced a component.
     stored: BTreeMap<Digest, BTreeSet<NodeId>>,
     /// By nonce.
-    holders: BTreeMap<u64, NodeId>,
-    /// The nonces of runs that ended when their holder can have had no lease.
-    ended_unleased: BTreeSet<u64>,
+    runs: BTreeMap<u64, leases::Fenced>,
 }
 
 /// The checkers count nodes from zero.
@@ -92,55 +71,6 @@ impl World {
         } else if let Some(start) = self.observer.unwell.remove(&key) {
             let fault = history::Fault { node: node_index(node), kind, start, end: self.now };
             self.history.push(fault.into());
-        }
-    }
-
-    pub fn observe_hearing(&mut self, node: NodeId, told: Option<&Heard>) {
-        let now = self.now;
-        let Heard(heard) = Rc::make_mut(&mut self.process(node).heard);
-        for (own, told) in heard.iter_mut().zip(told.into_iter().flat_map(|told| &told.0)) {
-            *own = (*own).max(*told);
-        }
-        heard[node_index(node) as usize] = now;
-    }
-
-    /// Whether `node` can know of a lease on the service's shard that `holder` has now.
-    fn can_know_of_lease(&mut self, node: NodeId, holder: NodeId, service: &ServiceId) -> bool {
-        let (shard, heard) = (self.shard_of(service), self.process(node).heard.clone());
-        let is_recent = |node: NodeId| self.now - heard.of(node) <= longest(LEASE);
-        let replicas = self.map.replicas(shard);
-        let recent = replicas.iter().filter(|replica| is_recent(**replica)).count();
-        is_recent(holder) && recent * 2 > replicas.len()
-    }
-
-    /// Returns the run's place in the history.
-    pub fn observe_run_start(&mut self, node: NodeId, run: Run) -> usize {
-        if !self.can_know_of_lease(node, node, &run.service) {
-            self.fail("RanWithoutLease", format_args!("n{} started {run:?}", node.0));
-        }
-        self.observer.holders.insert(run.nonce, node);
-        self.history.push(run.into());
-        self.history.len() - 1
-    }
-
-    pub fn observe_run_end(&mut self, node: NodeId, place: usize) {
-        let Record::Run(run) = &mut self.history[place] else { unreachable!("a run is there") };
-        run.end = self.now;
-        let (service, nonce) = (run.service.clone(), run.nonce);
-        if !self.can_know_of_lease(node, node, &service) {
-            self.observer.ended_unleased.insert(nonce);
-        }
-    }
-
-    /// A guest's result is on its way from `entry` to a client. That of a call with a key was
-    /// fenced when it was recorded, which may be long ago.
-    pub fn observe_result(&mut self, entry: NodeId, service: &ServiceId, nonce: u64, keyed: bool) {
-        let holder = self.observer.holders[&nonce];
-        if self.observer.ended_unleased.contains(&nonce)
-            || !(keyed || self.can_know_of_lease(entry, holder, service))
-        {
-            let detail = format_args!("n{} released run {nonce} of n{}", entry.0, holder.0);
-            self.fail("ReleasedWithoutLease", detail);
         }
     }
 

@@ -1,0 +1,153 @@
+//! Leases, judged by causality alone.
+//!
+//! However leases are granted, one that is good now was confirmed by a quorum less than a lease ago,
+//! and word of that must have reached its holder. So each node carries the latest true times from
+//! which it has heard of every other, directly or not, and its envelopes pass them on.
+
+use std::rc::Rc;
+
+use torpor_check::history::{Record, Run};
+use torpor_core::config::LEASE;
+use torpor_core::disk::{Read, ReadResult};
+use torpor_core::event::Event;
+use torpor_core::map::{Hash, NodeId};
+use torpor_core::state::{Command, Found, Query};
+use torpor_core::wire::{GroupMessage, LeaderMessage, Message, Op};
+use torpor_model::activation::{Ending, Finished};
+use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
+
+use super::node_index;
+use crate::clock::longest;
+use crate::guests;
+use crate::world::World;
+
+/// For each node, the latest moment of its own that can have influenced this one.
+#[derive(Clone)]
+pub struct Heard(Vec<Instant>);
+
+/// What is known of a run's lease.
+pub(super) struct Fenced {
+    holder: NodeId,
+    /// The latest that its lease can end, as of when its holder took the result.
+    good_until: Instant,
+    taken_in_time: bool,
+    /// Whether the result reached another node's ledger by then.
+    offered_in_time: bool,
+}
+
+impl Heard {
+    pub fn new(nodes: usize) -> Heard {
+        Heard(vec![Instant(0); nodes])
+    }
+}
+
+/// The nonce of the result that a message offers to a ledger.
+fn offered(message: &Message) -> Option<u64> {
+    let Message::Group(_, GroupMessage::Lead(LeaderMessage::Ask(ask))) = message else {
+        return None;
+    };
+    let Op::Command(Command::Finish(finish), _) = &ask.op else { return None };
+    let Outcome::Success(response) = &finish.recorded.outcome else { return None };
+    Some(guests::reply_of(response)?.nonce)
+}
+
+impl World {
+    /// The node takes a step, knowing what it was `told`.
+    pub fn observe_hearing(&mut self, node: NodeId, told: Option<&Heard>) {
+        let now = self.now;
+        let Heard(heard) = Rc::make_mut(&mut self.process(node).heard);
+        for (own, told) in heard.iter_mut().zip(told.into_iter().flat_map(|told| &told.0)) {
+            *own = (*own).max(*told);
+        }
+        heard[node_index(node) as usize] = now;
+    }
+
+    /// The latest end of any lease on the service's shard that `holder` can know of.
+    fn lease_bound(&self, holder: NodeId, service: &ServiceId) -> Instant {
+        let heard = &self.machines[holder].process.as_ref().expect("the holder is up").heard;
+        let replicas = self.map.replicas(self.shard_of(service)).iter();
+        let mut times: Vec<_> = replicas.map(|node| heard.0[node_index(*node) as usize]).collect();
+        times.sort();
+        times[(times.len() - 1) / 2] + longest(LEASE)
+    }
+
+    /// Returns the run's place in the history.
+    pub fn observe_run_start(&mut self, holder: NodeId, run: Run) -> usize {
+        if self.now > self.lease_bound(holder, &run.service) {
+            self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
+        }
+        let fenced =
+            Fenced { holder, good_until: Instant(0), taken_in_time: false, offered_in_time: false };
+        self.observer.runs.insert(run.nonce, fenced);
+        self.history.push(run.into());
+        self.history.len() - 1
+    }
+
+    pub fn observe_run_end(&mut self, place: usize) {
+        let Record::Run(run) = &mut self.history[place] else { unreachable!("a run is there") };
+        run.end = self.now;
+    }
+
+    pub fn observe_event(&mut self, node: NodeId, event: &Event) {
+        match event {
+            Event::Finished(_, Finished { ending: Ending::Answered(response), .. }) => {
+                let guest = guests::reply_of(response).expect("every response names its run");
+                let (now, bound) = (self.now, self.lease_bound(node, &guest.service));
+                let run = self.fenced(guest.nonce);
+                (run.good_until, run.taken_in_time) = (bound, now <= bound);
+            }
+            Event::Envelope { envelope, .. } => {
+                for nonce in envelope.messages.iter().filter_map(offered) {
+                    let now = self.now;
+                    let run = self.fenced(nonce);
+                    run.offered_in_time |= now <= run.good_until;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// At an acknowledgment, no node that may answer for the service is behind it.
+    pub fn observe_acknowledgment(&mut self, service: &ServiceId, generation: Generation) {
+        let group = self.shard_of(service);
+        let query =
+            Query::Generations { service: service.clone(), from: Generation(u64::MAX), limit: 1 };
+        let read = Read::Query { group, query };
+        let is_behind = |node: &&NodeId| {
+            let replicas = self.status(**node).map(|status| status.replicas).unwrap_or_default();
+            let leased = replicas.iter().any(|it| it.group == group.0 && it.holds_route_lease);
+            let holder = self.machines[**node].process.as_ref().filter(|_| leased);
+            // A read would trip over damage that the node itself has not met yet.
+            let sound = holder.filter(|_| !self.faults.has_harmed(**node));
+            matches!(
+                sound.map(|process| process.store.read(&read)),
+                Some(Ok(ReadResult::Query(Found::Generations(newest))))
+                    if newest.iter().all(|it| it.record.generation < generation)
+            )
+        };
+        if let Some(node) = self.map.replicas(group).iter().find(is_behind) {
+            let detail = format!("n{} holds a lease and lacks {generation} of {service}", node.0);
+            self.fail("AcknowledgedEarly", detail);
+        }
+    }
+
+    fn fenced(&mut self, nonce: u64) -> &mut Fenced {
+        self.observer.runs.get_mut(&nonce).expect("every nonce has its run")
+    }
+
+    /// A guest's result is on its way to a client. With a key, its last fence was the ledger's.
+    pub fn observe_result(&mut self, service: &ServiceId, key: Option<&CallKey>, nonce: u64) {
+        let run = &self.observer.runs[&nonce];
+        let in_time = key.map_or(self.now <= run.good_until, |key| {
+            // Nothing crosses the wire while the holder leads the ledger itself.
+            let ledger = self.map.shard_of(Hash::of_call(service, key));
+            let mut leaders = self.observer.leaders.range((ledger, 0)..=(ledger, u64::MAX));
+            let local = self.machines.0.len() == 1 || leaders.any(|(_, node)| *node == run.holder);
+            run.offered_in_time || (local && run.taken_in_time)
+        });
+        if !in_time {
+            let detail = format!("run {nonce} of n{} reached a client", run.holder.0);
+            self.fail("ReleasedWithoutLease", detail);
+        }
+    }
+}
