@@ -128,7 +128,12 @@ fn locate(text: &str, span: Option<Range<usize>>, message: &str) -> anyhow::Erro
     let index = before.matches('\n').count();
     let line: String =
         text.lines().nth(index).unwrap_or("").chars().take(QUOTED_CHARS_MAX).collect();
-    anyhow!("line {}: {message}\n    {line}", index + 1)
+    // Text pasted from a web page holds these, and looks right.
+    let lookalike = |it: &char| !it.is_ascii() && (it.is_whitespace() || "“”‘’".contains(*it));
+    let hint = line.chars().find(lookalike).map_or(String::new(), |it| {
+        format!("\nThis line holds U+{:04X}, which is not a plain space or quote.", u32::from(it))
+    });
+    anyhow!("line {}: {message}\n    {line}{hint}", index + 1)
 }
 
 /// Rewords serde's "unknown field `a`, expected one of `b`, `c`".
@@ -182,6 +187,12 @@ mod tests {
         assert!(parse(&utf16).unwrap_err().contains("UTF-16"));
         assert!(parse([&[0xff, 0xfe], &utf16[..]].concat()).unwrap_err().contains("UTF-16"));
         assert!(parse(b"name = 'a'\n# caf\xe9").unwrap_err().contains("line 2 is not UTF-8"));
+    }
+
+    #[test]
+    fn a_pasted_space_or_quote_is_named() {
+        assert!(parse("name =\u{a0}'a'").unwrap_err().contains("U+00A0"));
+        assert!(parse("name = “a”").unwrap_err().contains("U+201C"));
     }
 
     #[test]

@@ -37,8 +37,12 @@ pub struct Settings {
 
 impl Settings {
     pub fn client(&self) -> anyhow::Result<Client> {
-        let token = std::env::var_os(TOKEN_VARIABLE).filter(|token| !token.is_empty());
+        let token = std::env::var_os(TOKEN_VARIABLE);
         let token = token.map(|token| token.to_string_lossy().trim().to_owned());
+        // A script that failed to get its tenant's token must not carry on with the operator's.
+        if token.as_deref() == Some("") {
+            anyhow::bail!(Exit::Usage.because(format_args!("{TOKEN_VARIABLE} is set, but empty")));
+        }
         if token.is_some() && !self.server.is_empty() {
             return Client::new(self.server.clone(), token);
         }

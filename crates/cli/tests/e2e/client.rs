@@ -1,0 +1,141 @@
+//! The verbs against a scripted server, for the answers that a real cluster gives only by accident.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::mpsc::{self, Receiver};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Ran, run};
+
+/// A status and a body, or None to hang up.
+type Step = Option<(u16, Value)>;
+
+fn problem(status: u16, code: &str, executed: &str) -> Step {
+    Some((status, json!({"code": code, "detail": "scripted \u{1b}[2J", "executed": executed})))
+}
+
+fn page(items: Value, next: Option<&str>) -> Step {
+    Some((200, json!({"items": items, "next": next})))
+}
+
+/// Answers one request per step. Returns its address, and the requests in lower case.
+fn serve(script: Vec<Step>) -> (String, Receiver<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (requests, received) = mpsc::sync_channel(script.len());
+    std::thread::spawn(move || {
+        for (step, stream) in script.into_iter().zip(listener.incoming()) {
+            let mut stream = BufReader::new(stream.unwrap());
+            let mut request = String::new();
+            while !request.ends_with("\r\n\r\n") && stream.read_line(&mut request).unwrap() > 0 {}
+            if request.starts_with("POST") {
+                let mut body = Vec::new();
+                stream.read_until(b'}', &mut body).unwrap();
+                request += str::from_utf8(&body).unwrap();
+            }
+            requests.send(request.to_lowercase()).unwrap();
+            let Some((status, body)) = step else { continue };
+            write!(stream.get_mut(), "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}")
+                .unwrap();
+        }
+    });
+    (address, received)
+}
+
+fn scripted(arguments: &[&str], script: Vec<Step>) -> (Ran, Vec<String>) {
+    let (address, requests) = serve(script);
+    let ran = Cluster::unfounded(0).cli(&[arguments, &["--server", &address]].concat());
+    (ran, requests.try_iter().collect())
+}
+
+fn key(request: &str) -> &str {
+    request.lines().find(|line| line.starts_with("idempotency-key: ")).unwrap()
+}
+
+#[test]
+fn a_change_is_repeated_under_one_fresh_key_until_it_is_acknowledged() {
+    let acknowledged = || Some((200, json!({"generation": 7})));
+    let script = vec![None, problem(503, "overloaded", "no"), acknowledged()];
+    let (ran, requests) = scripted(&["delete", "a"], script);
+    assert_eq!(ran.ok(), "default/a deleted: generation 7\n");
+    assert_eq!(requests.iter().map(|it| key(it)).collect::<Vec<_>>(), [key(&requests[0]); 3]);
+    assert_ne!(key(&scripted(&["delete", "a"], vec![acknowledged()]).1[0]), key(&requests[0]));
+}
+
+#[test]
+fn a_change_that_is_only_ever_refused_exits_3() {
+    let (ran, requests) = scripted(&["delete", "a"], vec![problem(503, "overloaded", "no"); 10]);
+    assert_eq!(requests.len(), 6);
+    ran.fails(3, "scripted \\u{1b}[2J (overloaded)");
+}
+
+#[test]
+fn after_an_unknown_attempt_no_refusal_settles_a_change() {
+    let maybe = problem(503, "outcome_unavailable", "maybe");
+    let refusals = vec![problem(503, "overloaded", "no"); 5];
+    for script in [
+        vec![None, problem(412, "generation_mismatch", "no")],
+        vec![Some((502, json!("from a proxy"))), problem(404, "service_not_found", "no")],
+        [vec![maybe], refusals].concat(),
+    ] {
+        scripted(&["delete", "a"], script).0.fails(5, "`torpor history a --tenant default`");
+    }
+}
+
+#[test]
+fn a_bare_rollback_skips_deletes_across_pages_and_guards_what_it_saw() {
+    let revision = torpor_model::Revision::of(torpor_model::Digest::of(b""));
+    let record = |generation: u64, live: bool| {
+        let release = live.then(|| json!({"stable": revision}));
+        json!({"generation": generation, "cause": "deploy", "created_unix_ms": 0, "release": release})
+    };
+    let script = vec![
+        page(json!([record(9, true), record(8, false)]), Some("8")),
+        page(json!([record(7, true), record(6, true)]), None),
+        problem(412, "generation_mismatch", "no"),
+    ];
+    let (ran, requests) = scripted(&["rollback", "a"], script);
+    ran.fails(4, "generation_mismatch");
+    assert!(requests[1].contains("/generations?after=8 "), "{requests:?}");
+    assert!(
+        requests[2].contains("if-match: \"9\"") && requests[2].ends_with(r#"{"rollback_to":7}"#)
+    );
+}
+
+#[test]
+fn the_cluster_files_token_goes_only_to_the_servers_that_it_lists() {
+    let folder = Cluster::unfounded(0);
+    let (listed, to_listed) = serve(vec![page(json!([]), None)]);
+    let (other, to_other) = serve(vec![problem(401, "unauthorized", "no")]);
+    let node =
+        json!({"name": "n1", "calls": "", "control": listed, "pid": 0, "data": "", "command": []});
+    fs::create_dir(folder.path(".torpor")).unwrap();
+    folder.cli(&["list"]).fails(3, "is not ready");
+    let file = json!({"token": "secret", "nodes": [node]}).to_string();
+    fs::write(folder.path(".torpor/cluster.json"), file).unwrap();
+
+    folder.cli(&["list", "--server", &format!("http://{listed}/")]).ok();
+    assert!(to_listed.recv().unwrap().contains("authorization: bearer secret"));
+    folder.cli(&["list", "--server", &other]).fails(1, "set TORPOR_TOKEN");
+    assert!(!to_other.recv().unwrap().contains("secret"));
+}
+
+#[test]
+fn a_closed_pipe_is_no_error() {
+    let (address, _requests) = serve(vec![page(json!([]), None)]);
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let folder = Cluster::unfounded(0);
+    let ran = run(folder.command(&["list", "--server", &address]).stdout(writer));
+    assert_eq!((ran.code, ran.stderr.as_str()), (Some(0), ""));
+}
+
+#[test]
+fn a_command_without_a_service_says_how_to_name_one() {
+    let folder = Cluster::unfounded(0);
+    folder.cli(&["status"]).fails(2, "name a service");
+    folder.cli(&["deploy"]).fails(2, "no torpor.toml here");
+    folder.cli(&["delete", "a", "--name", "b"]).fails(2, "not both");
+}

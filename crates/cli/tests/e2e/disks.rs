@@ -1,0 +1,115 @@
+//! A node that comes back with the wrong disk catches up before it answers or votes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use torpor_model::Digest;
+
+use crate::harness::{Cluster, HELLO, HELLO_P3, files_under, repo, wait_until};
+
+/// Lets `spoil` at the last node's disk, which it is given with a copy from before a rollout.
+fn recovers_from(spoil: impl FnOnce(&Path, Vec<(PathBuf, Vec<u8>)>)) {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("old");
+    cluster.kill(2);
+    let copy = |path: PathBuf| (path.clone(), fs::read(path).unwrap());
+    let old = files_under(cluster.data(2)).into_iter().map(copy).collect();
+    cluster.restart(2);
+    cluster.wait_ready(2);
+    assert_eq!(cluster.deploy("hello", HELLO_P3, "variables.greeting = 'new'"), 2);
+
+    cluster.kill(2);
+    spoil(cluster.data(2), old);
+    cluster.restart(2);
+    wait_until("the node to listen", || cluster.control(2, "/healthz").once().is_ok());
+    cluster.assert_hello(2..3, 2, "new");
+    cluster.wait_ready(2);
+
+    // From here on nothing commits without that node, and it needs the old code as well.
+    cluster.kill(0);
+    assert_eq!(cluster.change(&["rollback"]), 3);
+    cluster.kill(1);
+    cluster.restart(0);
+    cluster.wait_ready(2);
+    cluster.assert_hello(2..3, 3, "old");
+}
+
+fn empty(dir: &Path) {
+    fs::remove_dir_all(dir).unwrap();
+    fs::create_dir(dir).unwrap();
+}
+
+/// Flips a bit in every 512 bytes.
+fn damage(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes.iter_mut().skip(100).step_by(512).for_each(|byte| *byte ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn an_empty_disk() {
+    recovers_from(|data, _| empty(data));
+}
+
+#[test]
+fn an_old_disk() {
+    recovers_from(|data, old| {
+        empty(data);
+        for (path, bytes) in old {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_damaged_disk() {
+    recovers_from(|data, _| files_under(data).iter().for_each(|path| damage(path)));
+}
+
+#[test]
+fn damaged_code_is_repaired_and_never_run() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("intact");
+    let component = fs::read(repo(HELLO)).unwrap();
+    let digest = Digest::of(&component);
+    let code = wait_for_code(&cluster, digest);
+    cluster.kill(2);
+    code.iter().for_each(|path| damage(path));
+    cluster.restart(2);
+    cluster.wait_ready(2);
+
+    let sound = |path: &PathBuf| {
+        let bytes = fs::read(path).unwrap_or_default();
+        bytes == component || torpor_cell::artifact::verify(&bytes, digest).is_ok()
+    };
+    wait_until("the code to be repaired", || {
+        cluster.assert_hello(2..3, 1, "intact");
+        code.iter().all(sound)
+    });
+}
+
+/// The last node's component and its native code. An upload waits only for a quorum.
+fn wait_for_code(cluster: &Cluster, digest: Digest) -> Vec<PathBuf> {
+    let is_code = |path: &PathBuf| path.file_stem().is_some_and(|stem| *stem == *digest.hex());
+    crate::harness::wait_for("code to reach every replica", || {
+        let code: Vec<_> = files_under(cluster.data(2)).into_iter().filter(is_code).collect();
+        (code.len() == 2).then_some(code)
+    })
+}
+
+#[test]
+fn up_reopens_a_cluster_with_one_empty_disk_and_names_the_nodes_when_most_are() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("kept");
+    cluster.down();
+    empty(cluster.data(0));
+    cluster.up(&[]);
+    cluster.assert_hello(0..3, 1, "kept");
+
+    cluster.down();
+    empty(cluster.data(0));
+    empty(cluster.data(1));
+    cluster.cli(&["up", "--wait", "6s"]).fails(1, "not ready after 6s\n  n1: ");
+    assert!(!cluster.path(".torpor/cluster.json").exists());
+}

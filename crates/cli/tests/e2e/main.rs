@@ -1,0 +1,17 @@
+//! The `torpor` binary as its users meet it: real processes, sockets and disks, all on loopback.
+//!
+//! One test program for all subjects, so that they share one limit on the nodes that run at once.
+
+mod access;
+mod bad_input;
+mod calls;
+mod changes;
+mod client;
+mod disks;
+mod founding;
+mod guests;
+mod harness;
+mod keys;
+mod main_job;
+mod processes;
+mod simulator;

@@ -1,0 +1,85 @@
+//! A node's children: replaced when they fail, and never left behind.
+
+use crate::harness::process::{self, Signal};
+use crate::harness::{Answer, Cluster, PROBE, wait_for, wait_until};
+
+/// Fills both hosts' cells, signals one host, and checks that only its calls fail.
+fn lose_a_cell_host(signal: Signal) {
+    let cluster = Cluster::start_with(1, &["--cores", "2", "--cells", "4"]);
+    cluster.deploy("probe", PROBE, "");
+    let hosts = process::children(cluster.pid(0), "cell-host");
+    assert_eq!(hosts.len(), 2);
+
+    let sleep = || cluster.call(0, "probe", "/sleep/8000");
+    let sleepers = [(); 4].map(|()| sleep()).map(|ask| std::thread::spawn(move || ask.send()));
+    cluster.wait_busy(0, 4);
+    process::signal(hosts[0], signal);
+
+    let answers: [Answer; 4] = sleepers.map(|sleeper| sleeper.join().unwrap());
+    let (slept, lost): (Vec<_>, Vec<_>) = answers.iter().partition(|answer| answer.status == 200);
+    assert_eq!((slept.len(), lost.len()), (2, 2), "{answers:?}");
+    for answer in lost {
+        answer.problem(502, "lease_lost");
+    }
+
+    process::wait_gone(&hosts[..1]);
+    wait_until("a new cell host", || process::children(cluster.pid(0), "cell-host").len() == 2);
+    assert!(process::is_alive(hosts[1]));
+    let _sleepers = [(); 4].map(|()| sleep()).map(|ask| std::thread::spawn(move || ask.once()));
+    cluster.wait_busy(0, 4);
+}
+
+#[test]
+fn a_killed_cell_host_is_replaced_and_fails_only_its_own_calls() {
+    lose_a_cell_host(Signal::KILL);
+}
+
+#[test]
+fn a_frozen_cell_host_is_replaced_and_fails_only_its_own_calls() {
+    lose_a_cell_host(Signal::STOP);
+}
+
+fn family(cluster: &Cluster, node: usize) -> Vec<u32> {
+    let children = process::children(cluster.pid(node), "internal");
+    assert!(!children.is_empty());
+    [children, vec![cluster.pid(node)]].concat()
+}
+
+#[test]
+fn children_die_with_their_node_which_up_reports_and_leaves_dead() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("one");
+    let family = family(&cluster, 0);
+    process::signal(family[0], Signal::STOP);
+    cluster.kill(0);
+    process::wait_gone(&family);
+
+    wait_for("up to report it", || cluster.up_output().find("n1 ended"));
+    assert_eq!(cluster.deploy_hello("two"), 2);
+    let up = cluster.up.as_mut().unwrap();
+    assert_eq!((up.ended(), process::children(up.pid(), "node").len()), (None, 2));
+    wait_until("the status to show it", || {
+        cluster
+            .cli(&["cluster", "status"])
+            .ok()
+            .lines()
+            .any(|it| it.starts_with("n1") && it.ends_with("silent"))
+    });
+
+    cluster.restart(0);
+    cluster.wait_ready(0);
+    cluster.assert_hello(0..3, 2, "two");
+}
+
+#[test]
+fn no_process_outlives_up_however_it_ends() {
+    let mut cluster = Cluster::unfounded(2);
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        cluster.up(&["--nodes", "2", "--port", "0", "--cores", "1"]);
+        let everybody = [family(&cluster, 0), family(&cluster, 1)].concat();
+        process::signal(cluster.pid(1), Signal::STOP);
+        let status = cluster.up.take().unwrap().stop(signal);
+        assert_eq!(status.success(), signal != Signal::KILL);
+        process::wait_gone(&everybody);
+    }
+}
