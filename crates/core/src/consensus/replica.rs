@@ -44,7 +44,8 @@ pub(crate) struct Replica {
     offers: Offers,
     /// The disk has stopped answering, so this replica neither leads nor takes in more.
     stalled: bool,
-    ticks: u64,
+    /// The term as of the last tick, and for how many ticks it had lasted.
+    term_age: (u64, usize),
     /// The last term that was seen to have a leader.
     led_term: u64,
 }
@@ -90,7 +91,7 @@ impl Replica {
             pull: None,
             offers: Offers::default(),
             stalled: false,
-            ticks: 0,
+            term_age: (recovered.vote.term, 0),
             led_term: recovered.vote.term,
         }
     }
@@ -125,7 +126,8 @@ impl Replica {
         if stalled && self.leads() {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
-        self.ticks += 1;
+        let (term, ticks) = self.term_age;
+        self.term_age = (self.term(), if term == self.term() { ticks + 1 } else { 0 });
         if self.leader().is_some() {
             self.led_term = self.term();
         }
@@ -163,7 +165,7 @@ impl Replica {
         self.rejoin.as_ref().is_none_or(|rejoin| rejoin.may_stand(self.last()))
             && !self.stalled
             && self.writer.is_synced()
-            && self.ticks.is_multiple_of(1 << doublings)
+            && self.term_age.1 + ELECTION_TICKS >= ELECTION_TICKS << doublings
     }
 
     /// A new boot may have lost what the last one acknowledged.
