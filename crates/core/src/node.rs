@@ -289,7 +289,7 @@ impl Node {
     fn is_ready(&self, now: Instant) -> bool {
         let serves = |id| id == GroupId::ROOT || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
-            && self.groups.iter().all(|(id, group)| group.replica.votes() && serves(*id))
+            && self.groups.iter().all(|(id, group)| group.replica.is_ready() && serves(*id))
     }
 
     fn advert(&self) -> Advert {

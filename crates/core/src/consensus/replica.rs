@@ -116,6 +116,11 @@ impl Replica {
         self.rejoin.is_none()
     }
 
+    /// Whether it votes, and would still count as whole after a crash. Only then may the next disk go.
+    pub fn is_ready(&self) -> bool {
+        self.votes() && !self.writer.is_marking_whole()
+    }
+
     fn last(&self) -> LogPosition {
         let log = &self.raft.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }

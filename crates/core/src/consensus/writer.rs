@@ -26,6 +26,7 @@ pub(super) struct Held {
 
 pub(super) struct InFlight {
     must_sync: bool,
+    whole: bool,
     pub held: Held,
     pub staged: bool,
     pub install: Option<LogPosition>,
@@ -51,6 +52,11 @@ impl Writer {
     pub fn is_installing(&self) -> bool {
         self.next.install.is_some()
             || self.in_flight.as_ref().is_some_and(|write| write.install.is_some())
+    }
+
+    /// Whether the disk has yet to learn that it is no longer lost.
+    pub fn is_marking_whole(&self) -> bool {
+        self.next.whole || self.in_flight.as_ref().is_some_and(|write| write.whole)
     }
 
     pub fn is_synced(&self) -> bool {
@@ -80,6 +86,7 @@ impl Writer {
         let write = std::mem::take(&mut self.next);
         self.in_flight = Some(InFlight {
             must_sync: write.must_sync(),
+            whole: write.whole,
             held: std::mem::take(&mut self.held),
             staged: write.stage.is_some(),
             install: write.install,
