@@ -8,7 +8,7 @@ use std::time::Duration;
 use torpor_core::config::Bounds;
 
 use crate::dice::{Dice, ms, secs, us};
-use crate::faults::Fault;
+use crate::faults::{Fault, SPAN_MAX};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -23,6 +23,8 @@ pub struct Setup {
     pub faults: Vec<Fault>,
     /// The mean time from one fault to the next.
     pub fault_gap: Duration,
+    /// Short faults leave room for many rounds of harm and recovery.
+    pub fault_span_max: Duration,
     /// How long the workload and the faults go on.
     pub duration: Duration,
 }
@@ -118,6 +120,7 @@ impl Setup {
             workload: Workload::STEADY,
             faults: Vec::new(),
             fault_gap: secs(1),
+            fault_span_max: SPAN_MAX,
             duration: secs(10),
         }
     }
@@ -126,6 +129,14 @@ impl Setup {
         let nodes = nodes.unwrap_or_else(|| draw_size(dice));
         let (shared, alike) = (draw_bounds(dice), dice.percent(70));
         let fault_percent = dice.pick(&[10, 20, 40, 100]);
+        let (fault_gap, fault_span_max) = dice.pick(&[
+            (ms(100), ms(400)),
+            (ms(250), ms(1500)),
+            (ms(300), SPAN_MAX),
+            (ms(700), SPAN_MAX),
+            (ms(700), SPAN_MAX),
+            (ms(1500), SPAN_MAX),
+        ]);
         Setup {
             bounds: (0..nodes).map(|_| if alike { shared } else { draw_bounds(dice) }).collect(),
             drifts: dice.percent(70),
@@ -134,7 +145,8 @@ impl Setup {
             real_guests: false,
             workload: Workload::draw(dice),
             faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),
-            fault_gap: dice.pick(&[ms(300), ms(800), secs(2)]),
+            fault_gap,
+            fault_span_max,
             duration: dice.pick(&[secs(4), secs(6), secs(6), secs(9), secs(18)]),
         }
     }

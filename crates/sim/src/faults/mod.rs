@@ -100,7 +100,9 @@ impl World {
         let weighted: Vec<_> = self.setup.faults.iter().map(|it| (it.weight(), *it)).collect();
         let fault = self.dice.weighted(&weighted);
         // Most of what can go wrong takes a fault that lasts about a lease, or somewhat longer.
-        let spans = [self.dice.scale(ms(1), SPAN_MAX), self.dice.between(ms(1500), secs(5))];
+        let longest = self.setup.fault_span_max;
+        let telling = longest.min(secs(5));
+        let spans = [self.dice.scale(ms(1), longest), self.dice.between(telling / 3, telling)];
         let span = self.dice.pick(&spans);
         self.aim(fault, span);
     }

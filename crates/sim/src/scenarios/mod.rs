@@ -26,6 +26,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
+        Scenario::DiskAfterDisk => calm(&[2, 3]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
@@ -48,6 +49,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,
         Scenario::ReplacedHost => outages::replaced_host(world)?,
         Scenario::QuorumLost => drop(prepare(world)?),
+        Scenario::DiskAfterDisk => outages::disk_after_disk(world)?,
         Scenario::SlowDisks => slowness::slow_disks(world)?,
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
         Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,
@@ -64,7 +66,7 @@ pub fn play(world: &mut World) -> Script {
 /// Clients always, and faults sometimes, come before the cluster has had time to form.
 fn random(world: &mut World) {
     world.name_services(world.setup.workload.services);
-    let grace = world.dice.weighted(&[(1, Duration::ZERO), (6, secs(3))]);
+    let grace = world.dice.weighted(&[(1, Duration::ZERO), (6, ms(1500))]);
     let end = world.now + grace + world.setup.duration;
     world.start_workload(end);
     for _ in 0..world.setup.workload.services {

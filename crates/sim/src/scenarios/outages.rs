@@ -8,8 +8,10 @@ use torpor_core::map::NodeId;
 use torpor_model::ServiceId;
 
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use crate::audit::RECOVERY;
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
+use crate::faults::Fault;
 use crate::observer::node_index;
 use crate::world::{Script, World, failure};
 
@@ -112,6 +114,21 @@ pub fn replaced_host(world: &mut World) -> Script {
         world.call(node, CallDraft::plain(&service), Box::new(|_, _| {}));
         world.hosts(node).for_each(|host| world.kill_host(node, host));
         world.run_for(secs(1));
+    }
+    Ok(())
+}
+
+/// What an operator does who replaces every disk and trusts `/readyz`, at the worst moment.
+pub fn disk_after_disk(world: &mut World) -> Script {
+    world.setup.sync_time = ms(300);
+    prepare(world)?;
+    for node in world.nodes() {
+        world.strike(Fault::Wipe, node, ms(10));
+        world.run_for(ms(20));
+        world.wait_for("the rebuild", RECOVERY, |world| {
+            (!world.faults.has_harmed(node)).then_some(())
+        })?;
+        world.nodes().for_each(|node| world.cut_power(node, ms(10)));
     }
     Ok(())
 }

@@ -57,7 +57,9 @@ pub fn stalled_disk(world: &mut World) -> Script {
 
 pub fn slow_snapshot(world: &mut World) -> Script {
     let (service, leader) = one_service(world)?;
-    world.setup.bounds.iter_mut().for_each(|bounds| bounds.log_entries = 16);
+    for bounds in &mut world.setup.bounds {
+        (bounds.log_entries, bounds.chunk_bytes) = (16, 4000);
+    }
     world.nodes().for_each(|node| world.stop(node, ms(10)));
     world.wait_until_ready()?;
     world.setup.workload.call_gap = ms(100);
