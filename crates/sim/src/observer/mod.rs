@@ -10,6 +10,7 @@ use torpor_core::event::Effect;
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::note::Note;
 use torpor_core::wire::Message;
+use torpor_model::activation::Activation;
 use torpor_model::{Digest, Instant, ServiceId};
 
 pub use self::leases::Heard;
@@ -98,15 +99,17 @@ impl World {
                 work.writes += 1;
                 self.observe_write(node, write);
             }
-            Effect::Run { activation, .. } => {
-                if activation.lease.deadline > self.clock(node) + self.setup.workload.timeout {
-                    self.fail("TimeoutIgnored", format_args!("n{} ran {activation:?}", node.0));
-                }
-            }
+            Effect::Run { activation, .. } => self.observe_order(node, activation),
             Effect::Read { .. } => work.reads += 1,
             Effect::FetchCode { .. } => work.fetches += 1,
             Effect::Note { note: Note::Elected, .. } => work.elections += 1,
             _ => {}
+        }
+    }
+
+    fn observe_order(&mut self, node: NodeId, activation: &Activation) {
+        if activation.lease.deadline > self.clock(node) + self.setup.workload.timeout {
+            self.fail("TimeoutIgnored", format_args!("n{} ran {activation:?}", node.0));
         }
     }
 
