@@ -1,0 +1,36 @@
+//! Each planted bug must be caught by a checker, and not merely by a panic or a lack of progress.
+
+use torpor_core::planted::{Bug, Planted};
+use torpor_sim::{Plan, Scenario, run};
+
+/// At least ten times what the rarest bug takes on average, as seeds change meaning with the code.
+const SEEDS_MAX: u64 = 1000;
+
+const NOT_CHECKERS: [&str; 4] = ["Panic", "NoProgress", "Leak", "Scenario"];
+
+fn assert_caught(bug: Bug) {
+    // The random scenario catches these too, and takes longer.
+    let scenario = match bug {
+        Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
+        _ => Scenario::Random,
+    };
+    let caught = (0..SEEDS_MAX).find_map(|seed| {
+        let plan = Plan { seed, scenario, nodes: Some(3), planted: Planted::with(bug) };
+        let failures = run(&plan, None).unwrap().failures;
+        let found = failures.into_iter().find(|it| !NOT_CHECKERS.contains(&it.rule.as_str()))?;
+        Some((plan, found))
+    });
+    let (plan, failure) = caught.unwrap_or_else(|| panic!("no checker caught {bug:?}"));
+    println!("{bug:?}: seed {} of {scenario} breaks {}", plan.seed, failure.rule);
+    let sound = run(&Plan { planted: Planted::default(), ..plan }, None).unwrap();
+    assert!(sound.held(), "the seed fails without {bug:?} too: {sound}");
+}
+
+#[test]
+fn every_planted_bug_is_caught() {
+    std::thread::scope(|scope| {
+        for &bug in Bug::ALL {
+            scope.spawn(move || assert_caught(bug));
+        }
+    });
+}

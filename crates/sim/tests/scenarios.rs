@@ -1,0 +1,79 @@
+//! Every scenario holds, replays byte for byte, and says so when it is misused.
+
+use std::cell::RefCell;
+use std::io::{self, Write};
+use std::rc::Rc;
+
+use torpor_core::planted::{Bug, Planted};
+use torpor_sim::{Plan, Scenario, Summary, Sweep, run, sweep};
+
+fn sweep_of(plan: Plan, seeds: u64, replays: u64) -> Summary {
+    sweep(&Sweep { plan, seeds: 0..seeds, replays, ..Sweep::default() }, &|_, _| {}).unwrap()
+}
+
+#[test]
+fn random_seeds_hold_and_replay() {
+    let summary = sweep_of(Plan::default(), 60, 8);
+    assert!(summary.held(), "{summary}");
+    assert_eq!((summary.seeds, summary.replayed), (60, 8));
+    assert!(summary.endings["call: success"] > 1000, "{summary}");
+    assert!(summary.endings["change: acknowledged"] > 100, "{summary}");
+}
+
+#[test]
+fn every_scenario_holds() {
+    for &scenario in Scenario::ALL {
+        // These depend on timing that the seed picks, and are cheap.
+        let chancy = [Scenario::SlowDisks, Scenario::StalledDisk, Scenario::ForgottenConfirm];
+        let seeds = if chancy.contains(&scenario) { 8 } else { 2 };
+        let replays = u64::from(scenario == Scenario::RealGuests);
+        let summary = sweep_of(Plan { scenario, ..Plan::default() }, seeds, replays);
+        assert!(summary.held(), "{scenario}: {summary}");
+        assert!(summary.endings["call: success"] > 0, "{scenario}: {summary}");
+    }
+}
+
+#[derive(Clone, Default)]
+struct Shared(Rc<RefCell<Vec<u8>>>);
+
+impl Write for Shared {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.borrow_mut().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_trace_depends_on_its_seed_and_does_not_change_the_run() {
+    let plan = |seed| Plan { seed, nodes: Some(3), ..Plan::default() };
+    let traced = |seed| {
+        let trace = Shared::default();
+        (run(&plan(seed), Some(Box::new(trace.clone()))).unwrap(), trace.0.take())
+    };
+    let (mut report, trace) = traced(1);
+    assert!(trace == traced(1).1 && trace != traced(2).1);
+    assert!(report.trace_digest.take().is_some());
+    assert_eq!(report, run(&plan(1), None).unwrap());
+}
+
+#[test]
+fn a_failing_sweep_prints_a_replay_command() {
+    let plan =
+        Plan { nodes: Some(3), planted: Planted::with(Bug::NoHolderWait), ..Plan::default() };
+    let summary = sweep_of(plan, 6, 0);
+    let command =
+        format!("torpor sim run --seed {} --scenario random --nodes 3", summary.failed[0].seed);
+    assert!(!summary.held() && summary.to_string().contains(&command), "{summary}");
+}
+
+#[test]
+fn a_bad_plan_is_told_its_fault() {
+    let plan = Plan { scenario: Scenario::PausedHolder, nodes: Some(2), ..Plan::default() };
+    let error = run(&plan, None).unwrap_err().to_string();
+    assert!(error.contains("paused-holder needs 3 to"), "{error}");
+    assert!("storm".parse::<Scenario>().unwrap_err().0.contains("wake-storm"));
+    assert!(sweep(&Sweep::default(), &|_, _| {}).is_err());
+}
