@@ -80,7 +80,7 @@ impl Changer {
             count += 1;
             if clock::now() - reported > PROGRESS_INTERVAL {
                 reported = clock::now();
-                eprintln!("  {count} of {}", plan.services.len());
+                eprintln!("  {}%", 100 * count / plan.services.len());
             }
         }
         Ok(())

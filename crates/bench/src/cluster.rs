@@ -148,7 +148,8 @@ impl Cluster {
     pub fn borrow(file: &Path, description: &Description) -> Result<Cluster> {
         let mut cluster = Cluster::default();
         cluster.file = file.canonicalize()?;
-        cluster.adopt(description).context("pass --no-restart to leave the nodes alone")?;
+        let advice = || format!("{file:?} is out of date; correct its pids, or pass --no-restart");
+        cluster.adopt(description).with_context(advice)?;
         Ok(cluster)
     }
 

@@ -160,10 +160,11 @@ pub fn fault_costs(observed: &Observed, graded: &[Graded]) -> Vec<FaultCost> {
 
     let cost = |fault: &&Fault| {
         let next = faults.iter().map(|it| it.start).find(|start| *start > fault.end);
-        let within = |start, end| fault.start <= end && start < next.unwrap_or(Instant::NEVER);
-        let others = failed.iter().filter(|it| it.entry != fault.node && within(it.start, it.end));
+        // What ends after the next fault has begun is charged to that one.
+        let within = |end| (fault.start..next.unwrap_or(Instant::NEVER)).contains(&end);
+        let others = failed.iter().filter(|it| it.entry != fault.node && within(it.end));
         let (during, after): (Vec<&&Call>, Vec<_>) = others.partition(|it| it.start <= fault.end);
-        let waits = changes.clone().filter(|it| within(it.start, it.end));
+        let waits = changes.clone().filter(|it| within(it.end));
         let last_sent = during.iter().map(|call| call.start).max();
         FaultCost {
             node: fault.node,

@@ -56,11 +56,14 @@ pub struct Load {
     pub start: Instant,
 }
 
+/// In the trace's order.
+pub type Calls = (Vec<Record>, Vec<Sample>);
+
 type Batch = Vec<(Order, Sample)>;
 
 impl Load {
-    /// Blocks until every call has ended. Returns them in the trace's order.
-    pub fn run(self) -> Result<(Vec<Record>, Vec<Sample>)> {
+    /// Blocks until every call has ended.
+    pub fn run(self) -> Result<Calls> {
         let load = Arc::new(self);
         let start_sender = |_| {
             let (to, from) = mpsc::channel(BATCHES_AHEAD);

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tempfile::{NamedTempFile, TempDir};
-use tokio::task::block_in_place;
 use torpor_check::history::{Fault, FaultKind};
 use torpor_model::Instant;
 
@@ -84,7 +83,7 @@ impl Node {
         self.process.as_ref().is_some_and(|process| !process.has_exited())
     }
 
-    /// Does each action at its time, and at `end` undoes whatever is left.
+    /// Does each action at its time, and at `end` undoes whatever is left. Blocks its thread.
     pub async fn play(
         &mut self,
         actions: &[(Duration, FaultAction)],
@@ -94,15 +93,13 @@ impl Node {
         for &(at, action) in actions {
             self.watch_start(start + at, around).await;
             clock::sleep_until(start + at).await;
-            block_in_place(|| self.apply(action, around))?;
+            self.apply(action, around)?;
         }
         self.watch_start(end, around).await;
         clock::sleep_until(end).await;
-        block_in_place(|| {
-            let revival = if self.is_running() { FaultAction::Thaw } else { FaultAction::Restart };
-            self.apply(FaultAction::Heal, around)?;
-            self.apply(revival, around)
-        })?;
+        let revival = if self.is_running() { FaultAction::Thaw } else { FaultAction::Restart };
+        self.apply(FaultAction::Heal, around)?;
+        self.apply(revival, around)?;
         self.watch_start(clock::now() + PATIENCE, around).await;
         Ok(())
     }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::block_in_place;
 use torpor_check::Rules;
 use torpor_check::history::Record;
 
@@ -21,8 +22,8 @@ use crate::clock;
 use crate::cluster::{Cluster, Description};
 use crate::control::Control;
 use crate::figures::Observed;
-use crate::load::{Caller, Load, Sample};
-use crate::node::Surroundings;
+use crate::load::{Caller, Calls, Load, Sample};
+use crate::node::{Node, Surroundings};
 use crate::plan::Plan;
 use crate::relay::Network;
 use crate::report::Report;
@@ -231,8 +232,7 @@ async fn observe(
     eprintln!("replaying {} calls over {:.1?}", plan.calls, plan.duration);
     let cpu_before = cluster.cpu()?;
     let start = clock::now() + LEAD_TIME;
-    let end = start + plan.duration;
-    control.expect_faults_until(end);
+    control.expect_faults_until(start + plan.duration);
     let load = Load {
         trace,
         plan: plan.clone(),
@@ -242,15 +242,9 @@ async fn observe(
         start,
     };
     let around = Surroundings { entries: &entries, control: &control, network: &network };
-    let nodes = cluster.nodes.iter_mut().zip(&plan.faults);
-    let (calls, mut problems, played) = tokio::join!(
-        tokio::task::spawn_blocking(|| load.run()),
-        changer.play(plan, start),
-        join_all(nodes.map(|(node, faults)| node.play(faults, (start, end), &around))),
-    );
-    played.into_iter().collect::<Result<()>>().context("injecting a fault")?;
+    let (calls, mut problems) = play(load, &changer, &mut cluster.nodes, &around)?;
     let cpu = cluster.cpu()?.zip(cpu_before).map(|(after, before)| after.saturating_sub(before));
-    let (mut records, samples) = calls??;
+    let (mut records, samples) = calls;
 
     eprintln!("auditing");
     problems.extend(settle().await.context("after the trace").err());
@@ -272,6 +266,36 @@ async fn observe(
     }
     let acknowledged = log.acknowledged;
     Ok(Observed { records, samples, acknowledged, problems, start, set_up, cpu, restarted })
+}
+
+/// Each node's faults get a thread, so that a slow one delays neither another nor a change.
+fn play(
+    load: Load,
+    changer: &Changer,
+    nodes: &mut [Node],
+    around: &Surroundings,
+) -> Result<(Calls, Vec<anyhow::Error>)> {
+    let (runtime, plan, start) = (&Handle::current(), load.plan.clone(), load.start);
+    let span = (start, start + plan.duration);
+    let traffic = async {
+        let (calls, problems) =
+            tokio::join!(runtime.spawn_blocking(|| load.run()), changer.play(&plan, start));
+        Ok((calls??, problems))
+    };
+    block_in_place(|| {
+        std::thread::scope(|scope| {
+            let mut injectors = Vec::new();
+            for (node, faults) in nodes.iter_mut().zip(&plan.faults) {
+                let inject = until_interrupted(node.play(faults, span, around));
+                injectors.push(scope.spawn(|| runtime.block_on(inject)));
+            }
+            let played = runtime.block_on(until_interrupted(traffic))?;
+            for injector in injectors {
+                injector.join().expect("a fault does not panic").context("injecting a fault")?;
+            }
+            Ok(played)
+        })
+    })
 }
 
 /// The trace's calls come first, in its order. The audit's own calls are left out.
