@@ -50,7 +50,19 @@ behind it is old. The plain version of this has a hole:
 So every open first raises the witness to the database, then spends one number on a commit that promises nothing. For
 an old database, that same commit marks every group as lost. The count carries on across a wipe.
 
-Not detected: a witness that is removed or put back together with the data.
+We first held that a missing witness proves nothing, and trusted the disk. An audit of real clusters lost
+acknowledged deploys that way twice, each time with the one informed peer away for 15 s:
+
+- A backup of the data folder was put on a new machine, which had no witness.
+- A machine was replaced, so that its new witness counted from zero. Later an old copy of its data was put back, and was
+  *ahead* of the witness.
+
+Now a database is trusted only if it is level with its witness or one ahead, and a new witness starts at a random count.
+Without a witness, a replica is not marked lost, since a witness volume that fails to mount on every node would then
+end the cluster. It only gives up the timeout of [rejoining](rejoining.md), and waits for a leader or for all its peers.
+The simulator missed both cases because its faults were written around the same assumption.
+
+Not detected: a witness that is put back together with the data.
 
 ## Closing
 

@@ -37,11 +37,21 @@ pub struct Recovered {
     pub wanted_count: u64,
 }
 
+/// How far a replica's disk can be believed, from least to most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trust {
+    /// It is known to have forgotten something: it was emptied, damaged or put back in time.
+    #[default]
+    Lost,
+    /// Its witness is gone, so only its peers can tell whether it is old.
+    Unwitnessed,
+    Whole,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecoveredGroup {
-    /// The disk is known to have forgotten something: it was emptied, damaged or put back in time.
-    /// Stays set across restarts until a write says `whole`.
-    pub lost: bool,
+    /// Never rises, across any number of restarts, until a write says `whole`.
+    pub trust: Trust,
     pub vote: Vote,
     /// The entry before the first of `log`.
     pub compacted: LogPosition,
@@ -71,7 +81,7 @@ pub struct GroupWrite {
     pub apply: Vec<LogEntry>,
     /// Drops the log up to and including this applied entry.
     pub compact: Option<LogPosition>,
-    /// Clears `lost`.
+    /// The replica has caught up, and is trusted again.
     pub whole: bool,
 }
 

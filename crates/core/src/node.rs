@@ -10,7 +10,7 @@ use crate::call::{CallId, Cells, Entry, Keyed, Resolver};
 use crate::config::{Config, TICK};
 use crate::consensus::Replica;
 use crate::control::{Control, ControlReply, ControlRequest};
-use crate::disk::{ReadId, ReadResult, Recovered, RecoveredGroup, Write, Written};
+use crate::disk::{ReadId, ReadResult, Recovered, Write, Written};
 use crate::event::{Effect, Event};
 use crate::group::Group;
 use crate::io::{Io, Reader, Signal};
@@ -44,8 +44,7 @@ impl Node {
         let io = Io::new(config, now);
         let (mut groups, mut leases) = (BTreeMap::new(), RouteLeases::default());
         for id in io.config.map.groups_of(io.config.node) {
-            let lost = || RecoveredGroup { lost: true, ..RecoveredGroup::default() };
-            let replica = Replica::new(id, recovered.groups.remove(&id).unwrap_or_else(lost), &io);
+            let replica = Replica::new(id, recovered.groups.remove(&id).unwrap_or_default(), &io);
             if id != GroupId::ROOT {
                 leases.add(id, replica.applied());
             }

@@ -155,7 +155,7 @@ impl World {
     }
 
     fn open_store(&mut self, node: NodeId) -> Result<Opened, OpenError> {
-        let mut options = Options::new(Digest::of(b"simulated"), node);
+        let mut options = Options::new(Digest::of(b"simulated"), node, self.dice.any());
         options.planted = self.plan.planted;
         let disk = Arc::new(self.machines[node].disk.clone());
         match self.machines[node].starts {

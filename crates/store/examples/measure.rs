@@ -26,7 +26,7 @@ fn main() -> Outcome {
     let services = arguments.next().map_or(Ok(SERVICES), |count| count.parse())?;
     let open = || -> Outcome<Store> {
         let disk = RealDisk::new(&folder.join("data"), &folder.join("witness"), |_| true)?;
-        Ok(Store::open(Arc::new(disk), &Options::new(Digest::of(b"measure"), NodeId(1)))?.store)
+        Ok(Store::open(Arc::new(disk), &Options::new(Digest::of(b"measure"), NodeId(1), 0))?.store)
     };
 
     let store = open()?;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use redb::WriteTransaction;
 use serde::{Deserialize, Serialize};
 use torpor_core::disk::{
-    GroupWrite, LogEntry, LogPosition, Recovered, RecoveredGroup, Stage, Vote,
+    GroupWrite, LogEntry, LogPosition, Recovered, RecoveredGroup, Stage, Trust, Vote,
 };
 use torpor_core::map::GroupId;
 use torpor_core::planted::Planted;
@@ -27,7 +27,7 @@ pub(crate) const COMMITS_KEY: &[u8] = &[];
 /// The default is a group that the store does not know, and so is lost.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Record {
-    whole: bool,
+    trust: Trust,
     vote: Vote,
     compacted: LogPosition,
     pub applied: LogPosition,
@@ -81,7 +81,9 @@ impl<'a> Commit<'a> {
             self.drop_entries(group, record.compacted.index + 1, position.index)?;
             record.compacted = position;
         }
-        record.whole |= write.whole;
+        if write.whole {
+            record.trust = Trust::Whole;
+        }
         self.meta.put(&record_key(group), &encode(&record))?;
         Ok(applied)
     }
@@ -140,24 +142,26 @@ impl<'a> Commit<'a> {
         self.log.delete_range((Included(&log_key(group, first)), Included(&log_key(group, last))))
     }
 
-    /// Reads every group back and checks all its values. If the disk is `old`, marks each as lost.
-    pub fn recover(&mut self, old: bool) -> Result<Recovered, DiskError> {
+    /// Reads every group back and checks all its values. Trusts none further than `trust`.
+    pub fn recover(&mut self, trust: Trust) -> Result<Recovered, DiskError> {
         let rows: Vec<_> = self.meta.range((Excluded(COMMITS_KEY), Unbounded))?.collect();
         let mut groups = BTreeMap::new();
         for row in rows {
             let row = row?;
             let group = GroupId(u32::from_be_bytes(row.key[..].try_into().map_err(damaged)?));
             let mut record: Record = decode(&row.value)?;
-            if old {
-                record.whole = false;
+            if trust < record.trust {
+                record.trust = trust;
                 self.meta.put(&row.key, &encode(&record))?;
             }
             // A value that was spoilt in memory passes redb's check, and would stop the node again
-            // after every restart.
-            Name::Rows(group).write(self.txn)?.range(ALL)?.try_for_each(|row| row.map(drop))?;
+            // after every restart. And code may have been deleted since its row was written.
+            for row in Name::Rows(group).write(self.txn)?.range(ALL)? {
+                self.want_code_of(&row?.key, group)?;
+            }
             let log = self.entries(group, &record)?;
-            let Record { whole, vote, compacted, applied, .. } = record;
-            groups.insert(group, RecoveredGroup { lost: !whole, vote, compacted, log, applied });
+            let Record { trust, vote, compacted, applied, .. } = record;
+            groups.insert(group, RecoveredGroup { trust, vote, compacted, log, applied });
         }
         self.forget_obtained()?;
         Ok(Recovered { groups, wanted_count: self.wanted.count()? })
@@ -169,6 +173,13 @@ impl<'a> Commit<'a> {
             self.log.load(&log_key(group, index))?.ok_or_else(missing)
         };
         (record.compacted.index + 1..=record.last_index).map(load).collect()
+    }
+
+    fn want_code_of(&mut self, key: &[u8], group: GroupId) -> Result<(), DiskError> {
+        match state::code_named_by(key).filter(|component| !self.disk.has_code(*component)) {
+            Some(component) => self.wanted.put(&component.0, &encode(&group)),
+            None => Ok(()),
+        }
     }
 
     /// Stops wanting the code that has arrived: the write that said so may not have been durable.
@@ -206,11 +217,7 @@ impl Rows for GroupRows<'_, '_> {
 
 impl RowsMut for GroupRows<'_, '_> {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
-        if let Some(component) = state::code_named_by(key)
-            && !self.commit.disk.has_code(component)
-        {
-            self.commit.wanted.put(&component.0, &encode(&self.group))?;
-        }
+        self.commit.want_code_of(key, self.group)?;
         self.table.put(key, value)
     }
 

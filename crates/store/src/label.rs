@@ -84,7 +84,7 @@ mod tests {
 
     #[test]
     fn the_largest_label_fits_and_a_newer_format_is_refused() {
-        let options = Options::new(Digest([0xff; 32]), NodeId(u16::MAX));
+        let options = Options::new(Digest([0xff; 32]), NodeId(u16::MAX), 0);
         let label = Label { format: u32::MAX, commits: u64::MAX, ..Label::new(&options) };
         let file = InMemoryBackend::new();
         file.set_len(PAGE_BYTES).unwrap();

@@ -1,8 +1,8 @@
 //! Founding a store, and deciding how far an existing one can be trusted.
 //!
 //! Nothing is written until both files are known to be this node's. Every open then makes one
-//! durable commit, numbered above the database and the witness alike. If the database is old, that
-//! same commit marks its groups as lost, so no crash can leave it both unmarked and up to date.
+//! durable commit, numbered above the witness. If the witness does not vouch for the database, that
+//! same commit marks its groups, so no crash can leave it both unmarked and up to date.
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use redb::StorageBackend;
-use torpor_core::disk::{Recovered, Write};
+use torpor_core::disk::{Recovered, Trust, Write};
 use torpor_core::map::{ClusterMap, NodeId};
 use torpor_core::planted::Planted;
 use torpor_core::state::DiskError;
@@ -24,20 +24,24 @@ use crate::table::Name;
 use crate::witness::Witness;
 
 const CACHE_BYTES: usize = 32 << 20;
+/// Leaves a new witness as many commits again to count.
+const FIRST_COUNT_MAX: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// Unique to the cluster, and the same for all its life.
     pub cluster: Digest,
     pub node: NodeId,
+    /// Drawn at random for each open.
+    pub entropy: u64,
     /// Beyond it, pages that were not used lately are read from the disk again.
     pub cache_bytes: usize,
     pub planted: Planted,
 }
 
 impl Options {
-    pub fn new(cluster: Digest, node: NodeId) -> Options {
-        Options { cluster, node, cache_bytes: CACHE_BYTES, planted: Planted::default() }
+    pub fn new(cluster: Digest, node: NodeId, entropy: u64) -> Options {
+        Options { cluster, node, entropy, cache_bytes: CACHE_BYTES, planted: Planted::default() }
     }
 }
 
@@ -54,10 +58,9 @@ pub enum Condition {
     Fresh,
     Intact,
     /// The data is kept, and every group is lost.
-    Old {
-        commits: u64,
-        witnessed: u64,
-    },
+    Old,
+    /// The data is kept, but no group relies on it until its peers have been heard.
+    Unwitnessed,
     /// The database was set aside for this cause, and the disk is lost.
     Damaged(String),
 }
@@ -67,9 +70,9 @@ impl fmt::Display for Condition {
         match self {
             Condition::Fresh => f.write_str("the store is new"),
             Condition::Intact => f.write_str("the store is intact"),
-            Condition::Old { commits, witnessed } => write!(
-                f,
-                "the store is an old copy, at commit {commits} of {witnessed}, and must catch up"
+            Condition::Old => f.write_str("the store is an old copy, and must catch up"),
+            Condition::Unwitnessed => f.write_str(
+                "the witness is missing, so the store waits for its peers to vouch for it",
             ),
             Condition::Damaged(cause) => {
                 write!(f, "the store was damaged ({}) and is set aside", cause.escape_debug())
@@ -108,7 +111,7 @@ impl Store {
         }
         let Opened { store, condition, .. } = Store::open(disk, options)?;
         store.write(&Write::founding(map, options.node))?;
-        let recovered = store.database.commit(None, |commit| commit.recover(false))?;
+        let recovered = store.database.commit(None, |commit| commit.recover(Trust::Whole))?;
         Ok(Opened { store, recovered, condition })
     }
 
@@ -159,22 +162,26 @@ impl Opening<'_> {
 
     fn recover(&mut self, file: Box<dyn StorageBackend>) -> Attempt {
         let database = Database::open(&self.disk, file, self.options)?;
-        let commits = match Name::Meta.read(&database.read()?)? {
+        let commits: u64 = match Name::Meta.read(&database.read()?)? {
             Some(meta) => meta.load(COMMITS_KEY)?.ok_or_else(|| damaged("it has no count"))?,
             None => 0,
         };
-        let witnessed = self.witness.commits();
-        let condition = match commits {
-            0 => Condition::Fresh,
-            _ if commits < witnessed => Condition::Old { commits, witnessed },
-            _ => Condition::Intact,
+        let (condition, trust) = match (commits, self.witness.commits()) {
+            (0, _) => (Condition::Fresh, Trust::Lost),
+            (_, 0) => (Condition::Unwitnessed, Trust::Unwitnessed),
+            (_, witnessed) if commits.wrapping_sub(witnessed) > 1 => (Condition::Old, Trust::Lost),
+            _ => (Condition::Intact, Trust::Whole),
         };
         // A crash can leave a copy one commit ahead of the witness, and never more if the witness
         // catches up first. The commit below promises nothing, and uses up that copy's number.
-        self.witness.raise(commits)?;
-        let number = self.witness.commits() + 1;
-        let recovered =
-            database.commit(Some(number), |commit| commit.recover(commits < witnessed))?;
+        if condition == Condition::Intact {
+            self.witness.raise(commits)?;
+        }
+        let number = 1 + match self.witness.commits() {
+            0 => self.options.entropy % FIRST_COUNT_MAX,
+            witnessed => witnessed,
+        };
+        let recovered = database.commit(Some(number), |commit| commit.recover(trust))?;
         self.witness.raise(number)?;
         Ok((database, recovered, condition))
     }

@@ -154,7 +154,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (data, witness) = (folder.path().join("data"), folder.path().join("witness"));
         let disk = Arc::new(RealDisk::new(&data, &witness, |_| true).unwrap());
-        let open = || Store::open(disk.clone(), &Options::new(Digest([0; 32]), NodeId(1))).unwrap();
+        let open =
+            || Store::open(disk.clone(), &Options::new(Digest([0; 32]), NodeId(1), 0)).unwrap();
         let (store, group) = (open().store, GroupId::ROOT);
         let groups = [(group, GroupWrite::default())].into();
         store.write(&Write { groups, obtained: Vec::new() }).unwrap();

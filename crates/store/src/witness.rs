@@ -2,8 +2,10 @@
 //! back in time.
 //!
 //! A commit is witnessed after it is durable and before anybody hears of it. So a database that is
-//! behind its witness has forgotten something, and no crash can make it look that way. Writes
-//! alternate between two slots, so that a torn one leaves the count before it.
+//! neither level with its witness nor one ahead is not the one that the witness last saw, and no
+//! crash can make it look that way. A new witness starts at a random count, so that no copy from the
+//! time of an earlier one fits it. Writes alternate between two slots, so that a torn one leaves the
+//! count before it.
 
 use redb::StorageBackend;
 use torpor_core::state::DiskError;
@@ -36,7 +38,7 @@ impl Witness {
         Ok(witness)
     }
 
-    /// Zero if the witness is missing or unreadable, which proves nothing.
+    /// Zero if the witness is missing or unreadable.
     pub fn commits(&self) -> u64 {
         self.label.commits
     }

@@ -10,13 +10,13 @@
 //!   committed entry is then on a disk that answered, and so is each term that was voted in.
 //! - The leader commits an entry without this replica. A candidate that holds a forgotten vote lacks
 //!   that entry, so it can no longer gather a quorum.
-//! - Nothing proves the disk old, and a quorum has waited `ROLL_CALL_WAIT` for the rest. This alone
+//! - Its witness vouches for the disk, and a quorum has waited `ROLL_CALL_WAIT` for the rest. This alone
 //!   takes something on trust, and without it one node down and one restart would stop a group of 3.
 
 use std::collections::BTreeMap;
 
 use crate::config::{ROLL_CALL_WAIT, TICK};
-use crate::disk::LogPosition;
+use crate::disk::{LogPosition, Trust};
 use crate::map::NodeId;
 use crate::note::Note;
 use crate::wire::Present;
@@ -26,7 +26,7 @@ const WAIT_TICKS: u32 = (ROLL_CALL_WAIT.as_millis() / TICK.as_millis()) as u32;
 const RECENT_TICKS: u32 = 10;
 
 pub(super) struct Rejoin {
-    lost: bool,
+    trust: Trust,
     replicas: usize,
     answers: BTreeMap<NodeId, Answer>,
     quorum_ticks: u32,
@@ -48,12 +48,16 @@ enum Clearance {
 }
 
 impl Rejoin {
-    pub fn new(lost: bool, replicas: usize) -> Rejoin {
-        Rejoin { lost, replicas, answers: BTreeMap::new(), quorum_ticks: 0, clearance: None }
+    pub fn new(trust: Trust, replicas: usize) -> Rejoin {
+        Rejoin { trust, replicas, answers: BTreeMap::new(), quorum_ticks: 0, clearance: None }
+    }
+
+    pub fn trust(&self) -> Trust {
+        self.trust
     }
 
     pub fn is_lost(&self) -> bool {
-        self.lost
+        self.trust == Trust::Lost
     }
 
     pub fn is_silent(&self) -> bool {
@@ -73,7 +77,7 @@ impl Rejoin {
     }
 
     fn lost_count(&self) -> usize {
-        self.answers.len() - self.intact().count() + usize::from(self.lost)
+        self.answers.len() - self.intact().count() + usize::from(self.is_lost())
     }
 
     fn too_many_lost(&self) -> bool {
@@ -119,7 +123,7 @@ impl Rejoin {
             None if self.all_answered() && !self.too_many_lost() => {
                 (Note::ClearedByRollCall, Clearance::RollCall { needed })
             }
-            None if !self.lost && self.quorum_ticks >= WAIT_TICKS => {
+            None if self.trust == Trust::Whole && self.quorum_ticks >= WAIT_TICKS => {
                 (Note::ClearedByTimeout, Clearance::RollCall { needed })
             }
             None => return None,
@@ -135,7 +139,8 @@ impl Rejoin {
         }
         // The best log may end in entries that never committed. If its replica then stays away, a
         // disk that seems whole stops waiting for it, as it would have in the roll call.
-        let counted = self.intact().filter(|answer| self.lost || answer.age_ticks < WAIT_TICKS);
+        let patient = self.trust < Trust::Whole;
+        let counted = self.intact().filter(|answer| patient || answer.age_ticks < WAIT_TICKS);
         Some(counted.map(|answer| answer.present.log).max().unwrap_or_default())
     }
 
@@ -144,7 +149,8 @@ impl Rejoin {
     }
 
     pub fn may_vote_for(&self, candidate: LogPosition) -> bool {
-        (!self.lost || self.is_needed()) && self.floor().is_some_and(|floor| candidate >= floor)
+        (!self.is_lost() || self.is_needed())
+            && self.floor().is_some_and(|floor| candidate >= floor)
     }
 
     /// A replica may stand for election if it could vote for a log like its own.
@@ -154,7 +160,7 @@ impl Rejoin {
 
     pub fn is_done(&self, log: LogPosition, applied: LogPosition, has_code: bool) -> bool {
         let reached = |position| self.floor().is_some_and(|floor| position >= floor);
-        if self.lost { reached(applied) && has_code } else { reached(log) }
+        if self.is_lost() { reached(applied) && has_code } else { reached(log) }
     }
 }
 
@@ -172,7 +178,7 @@ mod tests {
 
     #[test]
     fn a_disk_that_seems_whole_votes_only_for_the_best_log_it_heard_of() {
-        let mut rejoin = Rejoin::new(false, 3);
+        let mut rejoin = Rejoin::new(Trust::Whole, 3);
         hear(&mut rejoin, 2, at(3, 10), false);
         assert_eq!(rejoin.clear(None), None);
         hear(&mut rejoin, 3, at(3, 12), false);
@@ -183,8 +189,11 @@ mod tests {
 
     #[test]
     fn only_a_disk_that_seems_whole_stops_waiting() {
-        for (lost, cleared) in [(false, Some((Note::ClearedByTimeout, 4))), (true, None)] {
-            let mut rejoin = Rejoin::new(lost, 3);
+        let by_timeout = Some((Note::ClearedByTimeout, 4));
+        for (trust, cleared) in
+            [(Trust::Whole, by_timeout), (Trust::Unwitnessed, None), (Trust::Lost, None)]
+        {
+            let mut rejoin = Rejoin::new(trust, 3);
             for _ in 0..WAIT_TICKS {
                 assert_eq!(rejoin.clear(None), None);
                 hear(&mut rejoin, 2, at(3, 10), false);
@@ -196,7 +205,7 @@ mod tests {
 
     #[test]
     fn a_lost_disk_needs_its_state_and_code_before_it_votes() {
-        let mut rejoin = Rejoin::new(true, 3);
+        let mut rejoin = Rejoin::new(Trust::Lost, 3);
         assert_eq!(rejoin.clear(Some(at(2, 7))), Some((Note::ClearedByLeader, 2)));
         assert!(!rejoin.may_vote_for(at(9, 99)));
         assert!(!rejoin.is_done(at(2, 7), at(2, 6), true));
@@ -206,7 +215,7 @@ mod tests {
 
     #[test]
     fn the_floor_does_not_wait_for_a_log_that_was_lost_since() {
-        let mut rejoin = Rejoin::new(false, 3);
+        let mut rejoin = Rejoin::new(Trust::Whole, 3);
         hear(&mut rejoin, 2, at(3, 10), false);
         hear(&mut rejoin, 3, at(3, 12), false);
         assert!(rejoin.clear(None).is_some());
@@ -218,16 +227,16 @@ mod tests {
 
     #[test]
     fn a_quorum_of_lost_disks_never_clears() {
-        let mut rejoin = Rejoin::new(true, 3);
+        let mut rejoin = Rejoin::new(Trust::Lost, 3);
         hear(&mut rejoin, 2, at(0, 0), true);
         hear(&mut rejoin, 3, at(3, 12), false);
         assert_eq!(rejoin.clear(None), None);
-        assert_eq!(Rejoin::new(true, 1).clear(None), None);
+        assert_eq!(Rejoin::new(Trust::Lost, 1).clear(None), None);
     }
 
     #[test]
     fn a_pair_survives_one_lost_disk() {
-        let mut rejoin = Rejoin::new(true, 2);
+        let mut rejoin = Rejoin::new(Trust::Lost, 2);
         hear(&mut rejoin, 2, at(3, 12), false);
         assert!(rejoin.clear(None).is_some());
         assert!(rejoin.may_vote_for(at(3, 12)));

@@ -12,7 +12,7 @@ use super::snapshot::{Offers, Pull};
 use super::writer::{Held, Writer};
 use super::{Raft, node_of, send};
 use crate::config::Bounds;
-use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Vote};
+use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Trust, Vote};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
@@ -80,7 +80,7 @@ impl Replica {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&config, Log::new(voters, &recovered), &logger).expect("valid");
         raft.raft.election_elapsed = ELECTION_TICKS;
-        let rejoin = Rejoin::new(recovered.lost, voters.len());
+        let rejoin = Rejoin::new(recovered.trust, voters.len());
         Replica {
             group,
             raft,
@@ -306,7 +306,7 @@ impl Replica {
         }
         let (last, applied) = (self.last(), self.applied);
         let done = self.rejoin.take_if(|rejoin| rejoin.is_done(last, applied, has_code));
-        if done.is_some_and(|rejoin| rejoin.is_lost()) {
+        if done.is_some_and(|rejoin| rejoin.trust() < Trust::Whole) {
             self.writer.next.whole = true;
             io.note(Note::Rebuilt, self.group);
         }

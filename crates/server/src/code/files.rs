@@ -83,8 +83,9 @@ impl CodeFiles {
         self.lock_when_not_writing(bundle.digest).insert(bundle.digest);
         let [component, native] = self.paths(bundle.digest);
         let had_component = component.exists();
-        let written = write_through(&self.temp_dir, &component, &bundle.component)
-            .and_then(|()| write_through(&self.temp_dir, &native, &bundle.artifact));
+        let written = self
+            .write(&component, &bundle.component)
+            .and_then(|()| self.write(&native, &bundle.artifact));
         if written.is_err() {
             // If it was renamed but not synced, it would pass for durable.
             let _absent = fs::remove_file(native);
@@ -96,6 +97,13 @@ impl CodeFiles {
         self.lock().remove(&bundle.digest);
         self.written.notify_all();
         written.with_context(|| format!("cannot write to {}", self.dir.display()))
+    }
+
+    /// A repair must also work where whole folders were deleted.
+    fn write(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        create_folder(&self.temp_dir)?;
+        create_folder(folder_of(path))?;
+        write_through(&self.temp_dir, path, bytes)
     }
 
     fn paths(&self, digest: Digest) -> [PathBuf; 2] {

@@ -19,6 +19,7 @@ use super::Inputs;
 use crate::code::CodeFiles;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Charter;
+use crate::setup::token;
 
 pub(crate) fn open_store(
     config: &NodeConfig,
@@ -42,7 +43,8 @@ pub(crate) fn found_store(
 }
 
 fn options(charter: &Charter, node: NodeId) -> Options {
-    Options::new(Digest::of(charter.cluster_id.as_str().as_bytes()), node)
+    let cluster = Digest::of(charter.cluster_id.as_str().as_bytes());
+    Options::new(cluster, node, u64::from_le_bytes(token::random()))
 }
 
 enum Job {

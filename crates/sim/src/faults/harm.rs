@@ -87,9 +87,7 @@ impl World {
         let mut contents = self.machines[node].disk.contents();
         (contents.database, contents.code) = Default::default();
         if self.dice.percent(30) {
-            // Without its witness, nothing could tell that an earlier copy is old.
             contents.witness = File::default();
-            self.faults.copies.remove(&node);
         }
     }
 
@@ -117,6 +115,8 @@ impl World {
         (contents.database, contents.code) = (copy.database, copy.code);
         if with_witness {
             contents.witness = copy.witness;
+        } else if self.dice.percent(25) {
+            contents.witness = File::default();
         }
     }
 

@@ -28,7 +28,10 @@ fn founding_starts_every_group_whole() {
     let opened = Store::found(FaultyDisk::default().shared(), &options(), &map()).unwrap();
     assert_eq!(opened.condition, Condition::Fresh);
     assert_eq!(content(&opened), expected(&[])[0]);
-    assert_eq!(opened.recovered.groups.values().filter(|group| !group.lost).count(), 2);
+    assert_eq!(
+        opened.recovered.groups.values().filter(|group| group.trust == Trust::Whole).count(),
+        2
+    );
 }
 
 #[test]

@@ -29,8 +29,11 @@ fn used_pages(bytes: &[u8]) -> impl Iterator<Item = usize> {
 /// Whether the damage was noticed. If it was not, it must be harmless.
 fn is_lost_or_right(opened: &Opened, right: &Content) -> bool {
     match opened.condition {
+        Condition::Unwitnessed => panic!("only the database was damaged"),
         Condition::Intact => assert_eq!(content(opened), *right),
-        Condition::Old { .. } => assert!(opened.recovered.groups.values().all(|group| group.lost)),
+        Condition::Old => {
+            assert!(opened.recovered.groups.values().all(|group| group.trust == Trust::Lost))
+        }
         Condition::Fresh | Condition::Damaged(_) => assert!(opened.recovered.groups.is_empty()),
     }
     opened.store.write(&vote(9)).unwrap();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+pub use torpor_core::disk::Trust;
 use torpor_core::disk::{
     Chunk, GroupWrite, LogEntry, LogPosition, Read, ReadResult, RecoveredGroup, Stage, Vote, Write,
 };
@@ -19,7 +20,7 @@ pub const SHARD: GroupId = GroupId(1);
 pub const UNKNOWN: GroupId = GroupId(7);
 
 pub fn options() -> Options {
-    Options::new(Digest::of(b"cluster"), NODE)
+    Options::new(Digest::of(b"cluster"), NODE, 1 << 40)
 }
 
 pub fn map() -> ClusterMap {
@@ -127,7 +128,7 @@ pub fn expected(writes: &[Write]) -> Vec<Content> {
     let (mut content, mut staged) = (Content::new(), BTreeMap::new());
     let mut step = |write: &Write| {
         for (group, write) in &write.groups {
-            let unknown = (RecoveredGroup { lost: true, ..Default::default() }, MapRows::default());
+            let unknown = (RecoveredGroup::default(), MapRows::default());
             let (held, rows) = content.entry(*group).or_insert(unknown);
             carry_out(write, held, rows, staged.entry(*group).or_default());
         }
@@ -161,7 +162,9 @@ fn carry_out(
     }
     group.compacted = write.compact.unwrap_or(group.compacted);
     group.log.retain(|kept| kept.position.index > group.compacted.index);
-    group.lost &= !write.whole;
+    if write.whole {
+        group.trust = Trust::Whole;
+    }
 }
 
 pub fn chunk(
@@ -189,8 +192,8 @@ pub fn content(opened: &Opened) -> Content {
     groups.map(|(id, group)| (id, (group, rows_of(&opened.store, id).unwrap()))).collect()
 }
 
-pub fn all_lost(mut content: Content) -> Content {
-    content.values_mut().for_each(|(group, _)| group.lost = true);
+pub fn distrusted(mut content: Content, trust: Trust) -> Content {
+    content.values_mut().for_each(|(group, _)| group.trust = group.trust.min(trust));
     content
 }
 

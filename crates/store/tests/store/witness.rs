@@ -1,7 +1,7 @@
 //! Databases that are put back in time.
 
 use torpor_core::disk::GroupWrite;
-use torpor_store::{Condition, Store};
+use torpor_store::{Condition, Options, Store};
 
 use crate::faults::at_every_call;
 use crate::faulty::{Fault, FaultyDisk, File, Unsynced};
@@ -20,22 +20,22 @@ fn is_old(disk: &FaultyDisk, copy: &File) -> bool {
     let disk = disk.fork();
     disk.state().database = copy.clone();
     let opened = disk.reopen();
-    matches!(opened.condition, Condition::Old { .. })
-        && opened.recovered.groups.values().all(|group| group.lost)
+    matches!(opened.condition, Condition::Old)
+        && opened.recovered.groups.values().all(|group| group.trust == Trust::Lost)
 }
 
 #[test]
 fn an_old_copy_keeps_its_data_and_stays_lost_until_each_group_is_whole() {
     let (disk, copy, before) = with_old_copy();
     disk.state().database = copy;
-    let mut expected = all_lost(before);
+    let mut expected = distrusted(before, Trust::Lost);
     let opened = disk.reopen();
-    assert!(matches!(opened.condition, Condition::Old { .. }));
+    assert!(matches!(opened.condition, Condition::Old));
     assert_eq!(content(&opened), expected);
     opened.store.write(&to(SHARD, GroupWrite { whole: true, ..GroupWrite::default() })).unwrap();
     drop(opened);
 
-    expected.get_mut(&SHARD).unwrap().0.lost = false;
+    expected.get_mut(&SHARD).unwrap().0.trust = Trust::Whole;
     let opened = disk.reopen();
     assert_eq!(opened.condition, Condition::Intact);
     assert_eq!(content(&opened), expected);
@@ -48,7 +48,7 @@ fn no_crash_while_opening_an_old_copy_hides_its_age() {
     let open = |disk: &FaultyDisk| Store::open(disk.shared(), &options()).is_ok();
     at_every_call(&disk, Fault::Crash, open, |_, disk| {
         assert!(is_old(&disk, &copy));
-        assert_eq!(content(&disk.reopen()), all_lost(before.clone()));
+        assert_eq!(content(&disk.reopen()), distrusted(before.clone(), Trust::Lost));
     });
 }
 
@@ -80,15 +80,33 @@ fn a_commit_that_was_never_witnessed_cannot_pass_for_a_later_one() {
 }
 
 #[test]
-fn a_missing_or_unreadable_witness_proves_nothing_and_is_written_again() {
+fn a_missing_or_unreadable_witness_leaves_a_lasting_doubt_and_is_written_again() {
     for bytes in [Vec::new(), vec![0xa5; 10], vec![0xa5; 8192]] {
         let (disk, copy, before) = with_old_copy();
         disk.state().database = copy.clone();
         disk.state().witness.bytes = bytes;
         let opened = disk.reopen();
-        assert_eq!((&opened.condition, content(&opened)), (&Condition::Intact, before));
+        let doubted = distrusted(before, Trust::Unwitnessed);
+        assert_eq!(
+            (&opened.condition, content(&opened)),
+            (&Condition::Unwitnessed, doubted.clone())
+        );
+        assert_eq!(content(&disk.fork().reopen()), doubted);
         opened.store.write(&vote(10)).unwrap();
         disk.power_cycle(Unsynced::Lost);
         assert!(is_old(&disk, &copy));
+    }
+}
+
+#[test]
+fn a_copy_from_the_time_of_an_earlier_witness_is_old() {
+    for entropy in [0, u64::MAX] {
+        let (disk, copy, _) = with_old_copy();
+        (disk.state().database, disk.state().witness) = Default::default();
+        let store = Store::open(disk.shared(), &Options { entropy, ..options() }).unwrap().store;
+        for term in 1..40 {
+            assert!(is_old(&disk, &copy));
+            store.write(&vote(term)).unwrap();
+        }
     }
 }
