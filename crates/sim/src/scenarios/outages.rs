@@ -59,6 +59,11 @@ pub fn restart_while_down(world: &mut World) -> Script {
 
 pub fn kill_under_load(world: &mut World) -> Script {
     let (service, victim, other) = load(world, secs(8))?;
+    for entry in world.nodes() {
+        let in_flight = CallDraft { target: "/sleep/50".into(), ..CallDraft::plain(&service) };
+        world.call(entry, in_flight, Box::new(|_, _| {}));
+    }
+    world.run_for(ms(20));
     let killed_at = world.now;
     match world.dice.percent(50) {
         true => world.stop(victim, FOR_GOOD),
@@ -91,7 +96,9 @@ pub fn kill_under_load(world: &mut World) -> Script {
 
 pub fn freeze_under_load(world: &mut World) -> Script {
     world.setup.workload.keyed_percent = 0;
-    let (_, victim, _) = load(world, secs(6))?;
+    load(world, secs(6))?;
+    let latest = |world: &mut World| world.observer.dispatches.last().map(|it| it.holder);
+    let victim = world.wait_for("a forwarded call", LEASE, latest)?;
     let (frozen_at, span) = (world.now, secs(4));
     world.freeze(victim, span, true);
     world.run_for(span);
