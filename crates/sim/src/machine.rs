@@ -136,7 +136,8 @@ impl World {
             node.0,
             self.machines[node].clock.read(self.now)
         );
-        if self.machines[node].starts > 0 && condition != Condition::Intact {
+        let excused = self.faults.unwitnessed.remove(&node) && condition == Condition::Unwitnessed;
+        if self.machines[node].starts > 0 && condition != Condition::Intact && !excused {
             self.reach(Rare::StoreFoundLost);
             if !self.faults.has_harmed(node) {
                 self.fail("DiskLost", format_args!("n{} kept its disk, but {condition}", node.0));

@@ -98,10 +98,23 @@ impl World {
         }
         self.machines[node].disk.contents().database.damage(&mut self.dice);
         let delay = self.dice.scale(ms(10), secs(1));
-        self.after_in(node, delay, move |world| {
-            let downtime = if world.winding_down { Duration::ZERO } else { downtime };
-            world.stop(node, downtime);
-        });
+        self.after_in(node, delay, move |world| world.stop(node, downtime));
+    }
+
+    /// Stops the nodes that still run on a damaged store, which would otherwise stop in the audit.
+    pub(super) fn stop_damaged(&mut self) {
+        for (node, starts) in self.faults.victims.clone() {
+            if self.machines[node].starts == starts {
+                self.stop(node, Duration::ZERO);
+            }
+        }
+    }
+
+    /// No data goes with it, so any number of nodes may lose theirs.
+    pub(super) fn lose_witness(&mut self, node: NodeId, downtime: Duration) {
+        self.stop(node, downtime);
+        self.machines[node].disk.contents().witness = File::default();
+        self.faults.unwitnessed.insert(node);
     }
 
     fn put_back(&mut self, node: NodeId, downtime: Duration, with_witness: bool) {

@@ -6,6 +6,7 @@ mod harm;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use torpor_core::config::LEASE;
 use torpor_core::map::NodeId;
 use torpor_core::wire::Lane;
 use torpor_model::Instant;
@@ -75,6 +76,7 @@ faults! {
     OldDisk 3,
     /// The witness goes back too. No other fault comes until the node is ready again.
     OldMachine 2,
+    LoseWitness 1,
     DamageCode 2,
 }
 
@@ -83,6 +85,8 @@ pub struct Faults {
     ambushes: Vec<Ambush>,
     /// Nodes whose disks were destroyed, with their count of starts then, until they are ready.
     victims: BTreeMap<NodeId, u64>,
+    /// Nodes that have not started since they lost their witness.
+    pub unwitnessed: BTreeSet<NodeId>,
     copies: BTreeMap<NodeId, Contents>,
     /// No fault comes while this is set.
     truce: bool,
@@ -103,7 +107,9 @@ impl World {
         let longest = self.setup.fault_span_max;
         let telling = longest.min(secs(5));
         let spans = [self.dice.scale(ms(1), longest), self.dice.between(telling / 3, telling)];
-        let span = self.dice.pick(&spans);
+        // An allowance for drift matters only to a fault that ends just as a lease does.
+        let marginal = self.dice.between(LEASE * 7 / 8, LEASE * 33 / 32).min(longest);
+        let span = if self.dice.percent(15) { marginal } else { self.dice.pick(&spans) };
         self.aim(fault, span);
     }
 
@@ -169,6 +175,7 @@ impl World {
             Fault::Wipe | Fault::DamageStore | Fault::OldDisk | Fault::OldMachine => {
                 return self.harm_disk(fault, node, span);
             }
+            Fault::LoseWitness => self.lose_witness(node, span),
             Fault::DamageCode => return self.harm_code(node),
         }
         true
@@ -233,6 +240,7 @@ impl World {
         self.setup.sync_time = self.setup.sync_time.min(ms(1));
         self.setup.faults.clear();
         self.setup.weather = crate::setup::Weather::FAIR;
+        self.stop_damaged();
         self.heal();
         let disks_idle_at = self.machines.0.iter().map(|machine| machine.disk_idle_at).max();
         self.run_for(disks_idle_at.unwrap_or_default() - self.now);
