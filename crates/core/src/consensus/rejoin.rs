@@ -22,7 +22,7 @@ use crate::note::Note;
 use crate::wire::Present;
 
 /// Waits are counted in ticks, so that time spent frozen is not taken for time spent asking.
-const WAIT_TICKS: u32 = (ROLL_CALL_WAIT.as_millis() / TICK.as_millis()) as u32;
+pub(super) const WAIT_TICKS: u32 = (ROLL_CALL_WAIT.as_millis() / TICK.as_millis()) as u32;
 const RECENT_TICKS: u32 = 10;
 
 pub(super) struct Rejoin {
@@ -133,7 +133,7 @@ impl Rejoin {
         Some((note, terms.chain(vouched.map(|position| position.term)).max().unwrap_or(0)))
     }
 
-    fn floor(&self) -> Option<LogPosition> {
+    pub fn floor(&self) -> Option<LogPosition> {
         if let Clearance::Vouched(position) = self.clearance? {
             return Some(position);
         }

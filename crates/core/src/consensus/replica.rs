@@ -7,7 +7,7 @@ use raft::eraftpb::{self, Entry, MessageType};
 use raft::{INVALID_ID, SnapshotStatus, StateRole};
 
 use super::log::Log;
-use super::rejoin::Rejoin;
+use super::rejoin::{Rejoin, WAIT_TICKS};
 use super::snapshot::{Offers, Pull};
 use super::writer::{Held, Writer};
 use super::{Raft, node_of, send};
@@ -40,6 +40,9 @@ pub(crate) struct Replica {
     applied: LogPosition,
     /// None once this replica is a full voter.
     rejoin: Option<Rejoin>,
+    /// A disk that seemed whole may be old, and lack code that it helped make durable. After
+    /// rejoining: the floor to apply, and the ticks left to wait for code, which may be gone for good.
+    settling: Option<(LogPosition, u32)>,
     pull: Option<Pull>,
     offers: Offers,
     /// The disk has stopped answering, so this replica neither leads nor takes in more.
@@ -88,6 +91,7 @@ impl Replica {
             vote: recovered.vote,
             applied: recovered.applied,
             rejoin: (!io.planted(Bug::VoteWithLostDisk)).then_some(rejoin),
+            settling: None,
             pull: None,
             offers: Offers::default(),
             stalled: false,
@@ -118,7 +122,7 @@ impl Replica {
 
     /// Whether it votes, and would still count as whole after a crash. Only then may the next disk go.
     pub fn is_ready(&self) -> bool {
-        self.votes() && !self.writer.is_marking_whole()
+        self.votes() && self.settling.is_none() && !self.writer.is_marking_whole()
     }
 
     fn last(&self) -> LogPosition {
@@ -128,6 +132,7 @@ impl Replica {
 
     pub fn tick(&mut self, stalled: bool, io: &mut Io) {
         self.stalled = stalled;
+        self.settling.iter_mut().for_each(|(_, ticks)| *ticks = ticks.saturating_sub(1));
         if stalled && self.leads() {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
@@ -306,6 +311,9 @@ impl Replica {
         }
         let (last, applied) = (self.last(), self.applied);
         let done = self.rejoin.take_if(|rejoin| rejoin.is_done(last, applied, has_code));
+        let floor = done.as_ref().and_then(Rejoin::floor);
+        self.settling = floor.map(|floor| (floor, WAIT_TICKS)).or(self.settling);
+        self.settling.take_if(|(floor, ticks)| applied >= *floor && (has_code || *ticks == 0));
         if done.is_some_and(|rejoin| rejoin.trust() < Trust::Whole) {
             self.writer.next.whole = true;
             io.note(Note::Rebuilt, self.group);
