@@ -143,6 +143,7 @@ impl World {
                 self.fail("DiskLost", format_args!("n{} kept its disk, but {condition}", node.0));
             }
         }
+        self.observe_start(node, !matches!(condition, Condition::Intact | Condition::Unwitnessed));
         let bounds = self.setup.bounds[usize::from(node.0) - 1];
         let config =
             Config { node, boot, map: self.map.clone(), bounds, planted: self.plan.planted };

@@ -45,6 +45,7 @@ scenarios! {
     QuorumLost      "quorum-lost"       1 "Most disks of a shard are wiped, and it refuses instead of going back in time",
     ReplacedHost    "replaced-host"     1 "A cell host dies and is replaced within one step of its node",
     DiskAfterDisk   "disk-after-disk"   2 "Each disk is wiped, in a power cut, the moment that the last one's node is ready",
+    MachineAfterMachine "machine-after-machine" 2 "Each machine is put back to before an upload, the moment that the last one is ready",
     SlowDisks       "slow-disks"        1 "Every sync takes up to a second or more, and leaders must still be elected",
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",

@@ -11,6 +11,7 @@ use torpor_model::Digest;
 
 use crate::dice::{ms, secs, us};
 use crate::disk::Trouble;
+use crate::faults::Fault;
 use crate::rare::Rare;
 use crate::trace::trace;
 use crate::world::World;
@@ -45,7 +46,11 @@ impl World {
     }
 
     pub fn read(&mut self, node: NodeId, id: ReadId, read: Read) {
-        let [mut before, after] = [(); 2].map(|()| self.disk_delay(node, false));
+        let [mut before, mut after] = [(); 2].map(|()| self.disk_delay(node, false));
+        // A reader's thread can stall with its result in hand, while writes go on.
+        if self.setup.faults.contains(&Fault::SlowDisk) && self.dice.percent(20) {
+            after += self.dice.between(ms(1), ms(400));
+        }
         if let Read::Snapshot { .. } = read {
             before = self.queue_for_snapshots(node, before);
         }

@@ -39,7 +39,12 @@ impl World {
     pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, span: Duration) -> bool {
         let needs_copy = [Fault::OldDisk, Fault::OldMachine].contains(&fault);
         if needs_copy && !self.faults.copies.contains_key(&node) {
-            self.copy_disk(fault, node, span);
+            self.copy_disk(node);
+            // The copy is for this fault a little later, or for another that comes first.
+            if self.faults.copies.contains_key(&node) {
+                let delay = self.dice.scale(ms(5), secs(6));
+                self.after(delay, move |world| world.strike(fault, node, span));
+            }
             return false;
         }
         if !self.may_harm(node) || (fault == Fault::OldMachine && !self.faults.victims.is_empty()) {
@@ -69,8 +74,8 @@ impl World {
         }
     }
 
-    /// Keeps a copy, for this fault a little later or for another much later.
-    fn copy_disk(&mut self, fault: Fault, node: NodeId, span: Duration) {
+    /// Keeps a copy of a disk, unless it is harmed.
+    pub fn copy_disk(&mut self, node: NodeId) {
         let mut copy = Contents { trouble: None, ..self.machines[node].disk.contents().clone() };
         if self.faults.has_harmed(node) || !copy.code.spoiled.is_empty() {
             return;
@@ -78,8 +83,6 @@ impl World {
         trace!(self, "n{} has its disk copied", node.0);
         copy.drop_cache(&mut self.dice);
         self.faults.copies.insert(node, copy);
-        let delay = self.dice.scale(ms(5), secs(6));
-        self.after(delay, move |world| world.strike(fault, node, span));
     }
 
     fn wipe(&mut self, node: NodeId, downtime: Duration) {
@@ -139,6 +142,7 @@ impl World {
                 return world.watch(node);
             }
             trace!(world, "n{} has recovered from its harm", node.0);
+            world.observe_recovery(node);
             world.faults.victims.remove(&node);
             world.faults.truce = false;
         });

@@ -19,6 +19,7 @@ use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
 use super::node_index;
 use crate::clock::longest;
 use crate::guests;
+use crate::process::STEP_DELAY_MAX;
 use crate::world::World;
 
 /// For each node, the latest moment of its own that can have influenced this one.
@@ -75,6 +76,12 @@ impl World {
     pub fn observe_run_start(&mut self, holder: NodeId, run: Run) -> usize {
         if self.now > self.lease_bound(holder, &run.service) {
             self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
+        }
+        if let Some(&(entry, since)) = self.observer.abandoning.get(&run.call)
+            && self.process(holder).heard.0[node_index(entry) as usize] + longest(LEASE) > self.now
+        {
+            let unheard = &mut self.observer.abandoned_unheard_max;
+            *unheard = (self.now - since + STEP_DELAY_MAX).max(*unheard);
         }
         let fenced =
             Fenced { holder, good_until: Instant(0), taken_in_time: false, offered_in_time: false };

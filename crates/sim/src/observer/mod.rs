@@ -3,6 +3,7 @@
 mod leases;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use torpor_check::history::{self, FaultKind};
 use torpor_core::disk::{LogEntry, Write};
@@ -42,11 +43,18 @@ pub struct Observer {
     pub dispatches: Vec<Dispatch>,
     /// Every upload that was acknowledged, with its shard.
     pub uploads: BTreeSet<(GroupId, Digest)>,
+    /// The longest that a guest started after its call was given up, with word of that still on its
+    /// way and its holder otherwise in touch with the entry. No holder can do better.
+    pub abandoned_unheard_max: Duration,
+    /// For each call: the entry that gave it up, and when, until its holder is told.
+    abandoning: BTreeMap<u64, (NodeId, Instant)>,
     /// The start of each fault that is still going on.
     unwell: BTreeMap<(NodeId, u8), Instant>,
     committed: BTreeMap<(GroupId, u64), LogEntry>,
     leaders: BTreeMap<(GroupId, u64), NodeId>,
-    /// Every node that has ever synced a component.
+    /// The acknowledged code that each node must have again before it is ready, having lost its disk.
+    owed: BTreeMap<NodeId, Vec<Digest>>,
+    /// The nodes that synced each component, less those that were rebuilt without it.
     stored: BTreeMap<Digest, BTreeSet<NodeId>>,
     /// By nonce.
     runs: BTreeMap<u64, leases::Fenced>,
@@ -58,6 +66,13 @@ pub fn node_index(node: NodeId) -> history::Node {
 }
 
 impl Observer {
+    /// A message has reached its node, which may be too frozen to read it.
+    pub fn arrived(&mut self, message: &Message) {
+        if let Message::Abandon { id } = message {
+            self.abandoning.remove(&id.0);
+        }
+    }
+
     pub fn code_stored(&mut self, node: NodeId, component: Digest) {
         self.stored.entry(component).or_default().insert(node);
     }
@@ -85,6 +100,28 @@ impl World {
             self.fail("CodeNotDurable", detail);
         }
         self.observer.uploads.insert((shard, component));
+    }
+
+    pub fn observe_start(&mut self, node: NodeId, lost_disk: bool) {
+        let uploads = self.observer.uploads.iter();
+        let own = uploads.filter(|(shard, _)| self.map.replicas(*shard).contains(&node));
+        match lost_disk {
+            true => self.observer.owed.insert(node, own.map(|(_, component)| *component).collect()),
+            false => self.observer.owed.remove(&node),
+        };
+    }
+
+    /// The node is ready after harm, so the next disk may go.
+    pub fn observe_recovery(&mut self, node: NodeId) {
+        let Some(owed) = self.observer.owed.remove(&node) else { return };
+        let code = self.machines[node].disk.contents().code.clone();
+        let lacks = |it: &Digest| !code.present.contains(it) && !code.spoiled.contains(it);
+        for (_, nodes) in self.observer.stored.iter_mut().filter(|(it, _)| lacks(it)) {
+            nodes.remove(&node);
+        }
+        if let Some(component) = owed.into_iter().find(lacks) {
+            self.fail("CodeNotDurable", format_args!("n{} is ready without {component:?}", node.0));
+        }
     }
 
     pub fn observe_effect(&mut self, node: NodeId, effect: &Effect) {
@@ -121,6 +158,7 @@ impl World {
                 self.observer.dispatches.push(Dispatch { call, holder: to, sent: self.now });
                 self.reach(Rare::Forwarded);
             }
+            Message::Abandon { id } => _ = self.observer.abandoning.insert(id.0, (from, self.now)),
             Message::Advert(advert) => {
                 for &(group, term) in &advert.leads {
                     let first = *self.observer.leaders.entry((group, term)).or_insert(from);

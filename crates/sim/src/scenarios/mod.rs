@@ -26,7 +26,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
-        Scenario::DiskAfterDisk => calm(&[2, 3]),
+        Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
@@ -50,6 +50,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::ReplacedHost => outages::replaced_host(world)?,
         Scenario::QuorumLost => drop(prepare(world)?),
         Scenario::DiskAfterDisk => outages::disk_after_disk(world)?,
+        Scenario::MachineAfterMachine => outages::machine_after_machine(world)?,
         Scenario::SlowDisks => slowness::slow_disks(world)?,
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
         Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,

@@ -131,13 +131,28 @@ pub fn disk_after_disk(world: &mut World) -> Script {
     prepare(world)?;
     for node in world.nodes() {
         world.strike(Fault::Wipe, node, ms(10));
-        world.run_for(ms(20));
-        world.wait_for("the rebuild", RECOVERY, |world| {
-            (!world.faults.has_harmed(node)).then_some(())
-        })?;
+        wait_for_recovery(world, node)?;
         world.nodes().for_each(|node| world.cut_power(node, ms(10)));
     }
     Ok(())
+}
+
+/// The same with whole machines put back in time, each to before an upload.
+pub fn machine_after_machine(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    world.nodes().for_each(|node| world.copy_disk(node));
+    world.deploy(&service, None)?;
+    // Fetching the code now takes longer than a watchful operator does.
+    world.setup.sync_time = ms(300);
+    for node in world.nodes() {
+        world.strike(Fault::OldMachine, node, ms(10));
+        wait_for_recovery(world, node)?;
+    }
+    Ok(())
+}
+
+fn wait_for_recovery(world: &mut World, node: NodeId) -> Script {
+    world.wait_for("a recovery", RECOVERY, |world| (!world.faults.has_harmed(node)).then_some(()))
 }
 
 /// Lasts longer than a roll call waits, after which a replica that took chances would answer.
