@@ -18,6 +18,8 @@ pub struct Setup {
     pub weather: Weather,
     /// The usual time of a synced commit.
     pub sync_time: Duration,
+    /// What its size adds to each transfer of a component.
+    pub code_time: Duration,
     pub real_guests: bool,
     pub workload: Workload,
     pub faults: Vec<Fault>,
@@ -116,6 +118,7 @@ impl Setup {
             drifts: true,
             weather: Weather::FAIR,
             sync_time: ms(1),
+            code_time: Duration::ZERO,
             real_guests: false,
             workload: Workload::STEADY,
             faults: Vec::new(),
@@ -142,6 +145,7 @@ impl Setup {
             drifts: dice.percent(70),
             weather: Weather::draw(dice),
             sync_time: dice.pick(&[us(200), ms(2), ms(10), ms(30)]),
+            code_time: dice.pick(&[ms(0), ms(0), ms(30), ms(400)]),
             real_guests: false,
             workload: Workload::draw(dice),
             faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),

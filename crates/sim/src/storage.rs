@@ -124,10 +124,13 @@ impl World {
         (component, receiver): (Digest, NodeId),
         report: impl FnOnce(bool) -> Event + 'static,
     ) {
-        let delay = self.link_delay() + self.disk_delay(receiver, true) * 2;
+        let delay = self.setup.code_time + self.link_delay() + self.disk_delay(receiver, true) * 2;
         self.after_in(node, delay, move |world| {
             let fits = !matches!(world.machines[receiver].disk.contents().trouble, Some((_, 0)));
-            let stored = fits && world.can_transfer(node, peer);
+            // An upload comes from its client, and anything else from a disk that must last as long.
+            let fetches = receiver == node && peer != node;
+            let sent = !fetches || world.machines[peer].disk.contents().code.is_whole(component);
+            let stored = sent && fits && world.can_transfer(node, peer);
             if stored {
                 world.machines[receiver].disk.contents().code.store(component);
                 world.observer.code_stored(receiver, component);

@@ -4,7 +4,7 @@ use torpor_core::planted::{Bug, Planted};
 use torpor_sim::{Plan, Scenario, run};
 
 /// At least ten times what the rarest bug takes on average, as seeds change meaning with the code.
-const SEEDS_MAX: u64 = 1000;
+const SEEDS_MAX: u64 = 2000;
 
 const NOT_CHECKERS: [&str; 4] = ["Panic", "NoProgress", "Leak", "Scenario"];
 

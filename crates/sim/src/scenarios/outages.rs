@@ -142,12 +142,13 @@ pub fn machine_after_machine(world: &mut World) -> Script {
     let service = prepare(world)?.remove(0);
     world.nodes().for_each(|node| world.copy_disk(node));
     world.deploy(&service, None)?;
-    // Fetching the code now takes longer than a watchful operator does.
-    world.setup.sync_time = ms(300);
+    // Fetching the code now takes longer than rejoining does.
+    world.setup.code_time = secs(3);
     for node in world.nodes() {
         world.strike(Fault::OldMachine, node, ms(10));
         wait_for_recovery(world, node)?;
     }
+    world.setup.code_time = Duration::ZERO;
     Ok(())
 }
 
