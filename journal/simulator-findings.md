@@ -1,0 +1,47 @@
+# What the simulator found
+
+All times here are simulated. No seed is given, because seeds change meaning with the code.
+
+## Bugs in the nodes
+
+| Symptom | Cause | Fix | Kept as |
+|---|---|---|---|
+| A forwarded call with no timeout of its own got no answer for over 70 s. 17 of the first 1,200 seeds. | The duplicate filter took an envelope that another had overtaken for a duplicate, and dropped it. No link had broken, so nobody gave up on the call. | Each lane is numbered by itself, and a late envelope counts once. | `an_overtaken_envelope_counts_once` |
+| A refusal of a keyed call came up to 13 ms after its deadline. 3 of 1,200. | The entry waits 20 ms past the deadline for its holder, and passed on a recorded refusal whenever it came. | It answers `outcome_unavailable`. The next request with the key gets the refusal. | The random sweep |
+| A node aborted with "each run finishes once", or a host got more calls than it has cells. 2 of 6,000. | One batch of events held a call, its host's death and the replacement. The order to run was still among the node's effects, and so reached the replacement, after the node had written the call off. | A host's death drops the orders that are not handed over yet. | `replaced-host` |
+| A group had no leader for 10 s, with all its nodes up. 2 of 6,000. | A rejoining replica voted only for a log as long as the best that it had heard of. That log ended in uncommitted entries, and its disk was then lost. The replica ignored the news. | A lost disk's log leaves the floor, unless that would make a quorum of lost disks. | `the_floor_does_not_wait_for_a_log_that_was_lost_since` |
+| A group had no leader for over 10 s after the faults had healed. 1 of 20,000. | After six failed terms the backoff made *every* timeout 16 times as long, and the only replica with a long enough log had to wait its turn. | The backoff is one wait at the start of each term, of at most 7.5 s. | The random sweep; `slow-disks` shows that the backoff still does its job |
+| A group of two refused for ever, though its disks were destroyed one after the other. 1 of 1,000 seeds with two nodes. | A rebuilt node said that it was ready one write before its disk said that it was whole. A power cut in between made it lost again, and by then the next disk had gone. | Ready waits for that write. | `disk-after-disk` |
+| The code of an acknowledged deploy was gone from every disk. 1 of 3,000. | A machine that is put back in time with its witness looks whole, and only a lost disk waited for its code. It was ready before it had fetched what it had helped make durable, and then the next machine was put back. | Every restarted replica is ready only once it has applied its floor and has its code. It waits at most 10 s for code, which may be gone for good. | `machine-after-machine` |
+
+## Bugs that a review found first
+
+Four were found by reading, before the simulator ran. Its faults then gained slow lanes and steadily slow
+disks, and each bug got a scenario. With the fixes taken out again, of 24 seeds:
+
+| Bug | Scenario | Seeds that fail |
+|---|---|---|
+| A holder's confirmation outlived its boot | `forgotten-confirm` | 10 |
+| Elections never ended on slow disks | `slow-disks` | 12 |
+| A lone node stood for election with unsynced entries | `stalled-disk` | 3 |
+| A slow first chunk restarted a snapshot for ever | `slow-snapshot` | 22 |
+
+The random scenario could not have found the second or the fourth: it heals before it asks for progress.
+
+## Limits of the design that it showed
+
+- **An entry that forwards a call cannot enforce the service's timeout**, because it has no route. With a
+  3 s service and no timeout from the client, answers came after as much as 5 s under faults.
+  If only the lane for calls hangs, while heartbeats pass and the connection does not
+  break, such a call waits for the longest timeout that any service may have.
+- **Rejected changes take a leader's room for 10 s each.** With room for one request, a single wrong `If-Match`
+  held up every change to that shard for that long. With the default bound it takes 1,600 rejections a second.
+
+## Checks that were wrong
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| Every call ends by its service's timeout | See above. Also, a key is looked up while its service does not exist. | Such calls are held to their client's timeout, and every holder to the service's. |
+| A new deploy is acknowledged within 10 s of the healing | One attempt may itself wait 10 s for room at the leader. | 20 s, and clients stop retrying at the healing. |
+| Every node is ready within 10 s of the healing | Slow disks were not healed: a sync that had begun could take 10 s more, and a snapshot of one row per 30 ms sync took longer still. | The 10 s start when the disks are well. |
+| No guest starts more than a lease after its call was given up | Twice in 25,000 seeds the word to abandon a keyed call was lost, the broken link was reported seconds late, and the holder was in touch with the entry all along. It could not know, and the client had been told `undecided`. | The bound stretches only for a call whose word has not arrived, on a holder that has heard from its entry within a lease. |
