@@ -13,11 +13,11 @@ macro_rules! broken {
 }
 pub(crate) use broken;
 
-fn ms(milliseconds: u64) -> Instant {
+pub fn ms(milliseconds: u64) -> Instant {
     Instant(milliseconds * 1_000_000)
 }
 
-fn service() -> ServiceId {
+pub fn service() -> ServiceId {
     ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() }
 }
 

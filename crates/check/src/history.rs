@@ -5,6 +5,7 @@
 //! component of one service, which that component also reports when it runs.
 
 use serde::{Deserialize, Serialize};
+use torpor_model::schedule::ScheduleStatus;
 use torpor_model::{CallKey, Code, Executed, Generation, Instant, OutcomeKind, ServiceId};
 
 /// A node, counted from 0.
@@ -19,6 +20,8 @@ pub enum Record {
     Lookup(Lookup),
     Run(Run),
     Fault(Fault),
+    FiringRun(FiringRun),
+    ScheduleRead(ScheduleRead),
 }
 
 macro_rules! records {
@@ -30,7 +33,7 @@ macro_rules! records {
         }
     )*};
 }
-records!(Call, Change, Read, Lookup, Run, Fault);
+records!(Call, Change, Read, Lookup, Run, Fault, FiringRun, ScheduleRead);
 
 /// One request to a call listener.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,6 +196,27 @@ pub struct Run {
     pub start: Instant,
     /// No later than the guest's end: `start` if that is not known.
     pub end: Instant,
+}
+
+/// A guest that really started for a schedule's tick. It is recorded in place of a `Run`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FiringRun {
+    #[serde(flatten)]
+    pub service: ServiceId,
+    pub cron: String,
+    pub path: String,
+    pub tick_unix_ms: u64,
+    pub generation: Generation,
+    pub start: Instant,
+}
+
+/// A `GET S/schedules` that answered 200.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleRead {
+    #[serde(flatten)]
+    pub service: ServiceId,
+    pub start: Instant,
+    pub schedules: Vec<ScheduleStatus>,
 }
 
 /// A time in which one node was unwell.

@@ -15,6 +15,7 @@ mod freshness;
 pub mod history;
 mod outcomes;
 mod runs;
+mod schedules;
 mod service;
 mod stale_results;
 mod verdict;
@@ -58,7 +59,8 @@ impl Default for Rules {
 pub fn check(history: &[Record], rules: &Rules) -> Verdict {
     let mut verdict = Verdict::default();
     let faults = Faults::new(history);
-    let runs_recorded = history.iter().any(|record| matches!(record, Record::Run(_)));
+    let runs_recorded =
+        history.iter().any(|record| matches!(record, Record::Run(_) | Record::FiringRun(_)));
     for (id, service) in service::split(history) {
         let findings = &mut verdict.about(id);
         let catalog = Catalog::new(&service);
@@ -67,6 +69,7 @@ pub fn check(history: &[Record], rules: &Rules) -> Verdict {
         freshness::check(&service, &catalog, findings);
         outcomes::check(&service, rules, findings);
         stale_results::check(&service, &faults, rules, findings);
+        schedules::check(&service, &catalog, rules, runs_recorded, findings);
         if runs_recorded {
             runs::check(&service, &catalog, rules, findings);
         }

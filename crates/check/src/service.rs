@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use indexmap::IndexMap;
 use torpor_model::{CallKey, Instant, OutcomeKind, ServiceId};
 
-use crate::history::{Answer, Call, Change, Lookup, Read, Record, Run};
+use crate::history::{Answer, Call, Change, FiringRun, Lookup, Read, Record, Run, ScheduleRead};
 
 #[derive(Default)]
 pub struct Service<'a> {
@@ -14,6 +14,8 @@ pub struct Service<'a> {
     pub reads: Vec<&'a Read>,
     pub lookups: Vec<&'a Lookup>,
     pub runs: Vec<&'a Run>,
+    pub firing_runs: Vec<&'a FiringRun>,
+    pub schedule_reads: Vec<&'a ScheduleRead>,
     pub keys: BTreeMap<&'a CallKey, Key<'a>>,
 }
 
@@ -92,6 +94,8 @@ pub fn split(history: &[Record]) -> impl Iterator<Item = (&ServiceId, Service<'_
             Record::Read(it) => all.entry(&it.service).or_default().reads.push(it),
             Record::Lookup(it) => all.entry(&it.service).or_default().lookups.push(it),
             Record::Run(it) => all.entry(&it.service).or_default().runs.push(it),
+            Record::FiringRun(it) => all.entry(&it.service).or_default().firing_runs.push(it),
+            Record::ScheduleRead(it) => all.entry(&it.service).or_default().schedule_reads.push(it),
             Record::Fault(_) => {}
         }
     }

@@ -42,6 +42,8 @@ pub enum Rule {
     RunUnexplained,
     /// A guest started long after its caller was answered.
     RanAbandoned,
+    /// A schedule's tick has no outcome and is not reported as missed, or is counted twice.
+    TickUnaccounted,
     LateAnswer,
     NoAnswer,
 }
@@ -54,7 +56,7 @@ impl Rule {
             MalformedAnswer | ForeignAnswer | StaleGeneration | LostGeneration
             | PhantomGeneration | WrongVersion | GenerationReused | ChangeRepeated => 1,
             TwoOutcomes | KeyConfused | NonceRepeated | StaleResult | RanTwice | RunUnexplained
-            | RanAbandoned => 2,
+            | RanAbandoned | TickUnaccounted => 2,
             LateAnswer | NoAnswer => 3,
         }
     }

@@ -43,6 +43,8 @@ enum Verb {
     Status(verbs::status::Arguments),
     /// List a service's generations, newest first
     History(verbs::history::Arguments),
+    /// Show a service's schedules, with their recent outcomes and missed ticks
+    Schedules(verbs::schedules::Arguments),
     /// Call a service and print the body of its answer
     Call(verbs::call::Arguments),
     /// Show the recorded outcome of a call with a key
@@ -79,6 +81,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::List => block_on(verbs::list::run(settings)),
         Verb::Status(arguments) => block_on(verbs::status::run(arguments, settings)),
         Verb::History(arguments) => block_on(verbs::history::run(arguments, settings)),
+        Verb::Schedules(arguments) => block_on(verbs::schedules::run(arguments, settings)),
         Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
         Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),

@@ -3,6 +3,8 @@
 //! A driver may be slow to carry out any effect, and may die before it does. Safety never depends
 //! on how soon an effect happens or an event arrives.
 
+use std::time::Duration;
+
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::call::{Call, Reply};
 use torpor_model::{Code, Digest, Instant, Problem};
@@ -13,7 +15,7 @@ use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::wire::{Envelope, Lane};
 
-/// The driver's name for a call or a control request, never used twice within a boot.
+/// The driver's name for a call or a control request, below 2^63 and never used twice in a boot.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
 )]
@@ -48,6 +50,9 @@ pub enum Event {
     LinkBroke {
         peer: NodeId,
     },
+
+    /// The time since the Unix epoch, however wrong. Give it at the start and once per `TICK`.
+    WallClock(Duration),
 
     Written(Written),
     Read {
@@ -116,6 +121,8 @@ pub enum Effect {
         component: Digest,
         from: NodeId,
     },
+    /// These will soon run here, so their code is worth having in memory. May be ignored.
+    ReadCodeAhead(Vec<Digest>),
 
     /// Gets `Event::Finished`, or `Event::HostDown`.
     Run {

@@ -6,18 +6,20 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use torpor_model::call::Call;
 use torpor_model::{Digest, Instant, ServiceId};
 
 use crate::asks::{Asker, Asks};
 use crate::call::{CallId, Conclusion, Held, Job};
 use crate::config::Config;
 use crate::disk::{Read, ReadId};
-use crate::event::Effect;
+use crate::event::{Effect, FencedReply, RequestId};
 use crate::leader::Requester;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::peers::Peers;
 use crate::planted::Bug;
+use crate::schedule::WallClocks;
 use crate::wire::{AskId, GroupMessage, LeaderMessage, Message, Op};
 
 pub(crate) enum Signal {
@@ -31,6 +33,14 @@ pub(crate) enum Signal {
     Admit(Job),
     /// A keyed call has ended, and its outcome is to be recorded.
     Record(CallId, Conclusion),
+    /// A schedule's tick is due.
+    Fire {
+        id: RequestId,
+        call: Call,
+        holder: NodeId,
+    },
+    /// The entry's reply to that.
+    Fired(RequestId, FencedReply),
     LeaseLapsed(GroupId),
     CodeUnusable(Digest, GroupId),
     CodeRepaired {
@@ -45,12 +55,14 @@ pub(crate) enum Reader {
     Leader { group: GroupId, term: u64, requester: Requester },
     Snapshot { group: GroupId, reader: NodeId, after: Option<Bytes> },
     Repair,
+    Due { group: GroupId, term: u64 },
 }
 
 pub(crate) struct Io {
     pub now: Instant,
     pub config: Config,
     pub peers: Peers,
+    pub wall_clocks: WallClocks,
     pub asks: Asks,
     pub effects: Vec<Effect>,
     pub signals: VecDeque<Signal>,
@@ -64,6 +76,7 @@ impl Io {
             now,
             peers: Peers::new(&config),
             config,
+            wall_clocks: WallClocks::default(),
             asks: Asks::default(),
             effects: Vec::new(),
             signals: VecDeque::new(),
@@ -95,6 +108,13 @@ impl Io {
             self.signal(Signal::Loopback(message));
         } else {
             self.peers.send(to, message);
+        }
+    }
+
+    pub fn share_wall_clock(&mut self) {
+        let Some(unix) = self.wall_clocks.read(self.config.node, self.now) else { return };
+        for member in &self.config.map.members {
+            self.peers.send(member.id, Message::WallClock(unix));
         }
     }
 

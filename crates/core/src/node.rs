@@ -19,6 +19,7 @@ use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::repair::Repair;
+use crate::state::Found;
 use crate::wire::{Advert, Envelope, Message};
 
 /// A disk that takes this long over one write is treated as stuck.
@@ -84,6 +85,7 @@ impl Node {
                 io.peers.link_broke(peer, io.now);
                 self.part_with(peer);
             }
+            Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
             Event::Written(written) => self.written(written),
             Event::Read { id, result } => self.read(id, result),
             Event::CodePushed { upload, to, synced } => self.control.pushed(upload, to, synced, io),
@@ -130,7 +132,9 @@ impl Node {
     pub fn next_wakeup(&self) -> Instant {
         let calls = [self.entry.next_due(), self.resolver.next_due(), self.keyed.next_due()];
         let others = [self.cells.next_due(), self.control.next_due()];
-        calls.into_iter().chain(others).fold(self.next_tick, Instant::min)
+        let leaders =
+            self.groups.values().filter_map(|group| Some(group.leader.as_ref()?.next_due()));
+        calls.into_iter().chain(others).chain(leaders).fold(self.next_tick, Instant::min)
     }
 
     fn set_time(&mut self, now: Instant) {
@@ -149,6 +153,7 @@ impl Node {
         self.repair.tick(io);
         io.resend_asks();
         io.peers.beat();
+        io.share_wall_clock();
         for peer in io.peers.take_departed(io.now) {
             self.part_with(peer);
         }
@@ -164,6 +169,15 @@ impl Node {
                 Signal::Recall(held, problem) => self.keyed.recall(held, problem, io),
                 Signal::Admit(job) => self.cells.admit(job, leases, io),
                 Signal::Record(id, conclusion) => self.keyed.record(id, conclusion, io),
+                Signal::Fire { id, call, holder } => self.entry.fire(id, call, holder, io),
+                Signal::Fired(id, reply) => {
+                    // A scheduler ends with its term, and its firings are then recorded as lost.
+                    let leaders = self.groups.values_mut().filter_map(|it| it.leader.as_mut());
+                    let mut firings = leaders.map(|leader| &mut leader.scheduler.firings);
+                    if let Some(firings) = firings.find(|firings| firings.is_calling(id)) {
+                        firings.replied(id, reply, io);
+                    }
+                }
                 Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
                 Signal::CodeUnusable(component, group) => self.repair.hurry(component, group, io),
                 Signal::CodeRepaired { component, whole } => {
@@ -217,6 +231,8 @@ impl Node {
             }
             Message::Abandon { id } => self.abandon(call_id(id)),
             Message::Disown { id } => self.entry.lose(id, io),
+            Message::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),
+            Message::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
         }
     }
 
@@ -280,6 +296,12 @@ impl Node {
                     group.replica.send_chunk(reader, after, chunk, io);
                 }
             }
+            (Reader::Due { group, term }, ReadResult::Query(Found::Due(page))) => {
+                let leader = self.groups.get_mut(&group).and_then(|group| group.leader.as_mut());
+                if let Some(leader) = leader.filter(|leader| leader.term == term) {
+                    leader.scheduler.read_ahead.page(group, page, io);
+                }
+            }
             (Reader::Repair, ReadResult::Wanted(wanted)) => self.repair.page(wanted, io),
             (_, result) => unreachable!("{result:?} is not what was read"),
         }
@@ -323,7 +345,7 @@ impl Node {
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 8] {
+    pub fn gauges(&self) -> [(&'static str, usize); 9] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         [
             ("entry_calls", self.entry.len()),
@@ -333,6 +355,7 @@ impl Node {
             ("control_requests", self.control.len()),
             ("asks", self.io.asks.len()),
             ("reads", self.io.reads.len()),
+            ("firings", leaders.clone().map(|leader| leader.scheduler.firings.len()).sum()),
             ("leader_requests", leaders.map(|leader| leader.requests()).sum()),
         ]
     }

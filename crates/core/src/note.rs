@@ -40,6 +40,8 @@ notes! {
     LedgerFull "refused a key because the ledger is full",
     QueueFull "refused a call because the queue is full",
     QueueExpired "refused a call that waited too long for a cell",
+    FiringRetried "will try a refused firing again",
+    ClockSetBack "takes its schedules back, because the wall clocks were set back",
     CodeRepaired "replaced missing or damaged code",
     HostLost "a cell host died with calls on it",
     HostKilled "killed a cell host that stopped answering",
@@ -60,6 +62,7 @@ impl Note {
                 | LedgerFull
                 | QueueFull
                 | QueueExpired
+                | FiringRetried
                 | CodeRepaired
                 | ChangeReplayed
                 | HolderOutlived

@@ -46,6 +46,10 @@ bugs! {
     AckBeforeSync,
     /// Code is recorded once one replica has it.
     CodeWithoutQuorum,
+    /// A new leader fires the ticks that its predecessor claimed.
+    FireInheritedClaims,
+    /// Schedules that follow a clock back fire the same ticks again.
+    RewindRefires,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

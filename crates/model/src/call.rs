@@ -14,6 +14,8 @@ pub mod header {
     pub const OUTCOME: &str = "torpor-outcome";
     pub const GENERATION: &str = "torpor-generation";
     pub const REPLAYED: &str = "torpor-replayed";
+    pub const SCHEDULE: &str = "torpor-schedule";
+    pub const TICK: &str = "torpor-tick";
     pub const SERVER_TIMING: &str = "server-timing";
 }
 
@@ -29,7 +31,7 @@ pub struct Call {
     pub request: Request,
 }
 
-/// What the guest is given: no `Host`, hop-by-hop or `Torpor-*` header is left in it.
+/// What the guest is given: no `Host`, hop-by-hop or `Torpor-*` header of a client's is left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub method: String,
@@ -38,6 +40,14 @@ pub struct Request {
     pub target: String,
     pub headers: Headers,
     pub body: Bytes,
+}
+
+impl Request {
+    /// For a firing, the expression of its schedule. No client's request has this header.
+    pub fn schedule(&self) -> Option<&[u8]> {
+        let (_, cron) = self.headers.first().filter(|(name, _)| name == header::SCHEDULE)?;
+        Some(cron)
+    }
 }
 
 /// What the guest gave. The edge removes the headers that a guest may not set.

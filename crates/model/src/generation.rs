@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::ROUTES_MAX;
 use crate::text::{Invalid, quote};
-use crate::{Digest, Limits, Name};
+use crate::{Digest, Limits, Name, Schedule};
 
 /// Starts at 1 and only rises, also across rollback and delete. Zero stands for "none yet".
 #[derive(
@@ -31,7 +31,7 @@ impl fmt::Display for Generation {
 pub struct GenerationRecord {
     pub generation: Generation,
     pub cause: Cause,
-    /// By the wall clock of the node that took the request. For people only: nothing depends on it.
+    /// By the wall clocks of the shard's replicas. New schedules start from it.
     pub created_unix_ms: u64,
     /// None once the service is deleted.
     pub release: Option<Release>,
@@ -62,6 +62,9 @@ pub struct Canary {
 }
 
 impl Release {
+    /// The lot that no canary takes.
+    pub const STABLE_LOT: u64 = 99;
+
     /// The revision for a call that drew `lot`, a uniformly random number.
     pub fn revision(&self, lot: u64) -> &Revision {
         match &self.canary {
@@ -95,13 +98,6 @@ pub struct Capabilities {
     pub allowed_outbound_hosts: Vec<String>,
     pub allowed_services: Vec<Name>,
     pub key_value_stores: Vec<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Schedule {
-    pub cron: String,
-    pub path: String,
 }
 
 impl Revision {
@@ -141,10 +137,7 @@ impl Revision {
         if self.capabilities != Capabilities::default() {
             return Err(Invalid("this version of Torpor cannot grant capabilities".into()));
         }
-        if !self.schedules.is_empty() {
-            return Err(Invalid("this version of Torpor cannot run schedules".into()));
-        }
-        Ok(())
+        crate::schedule::validate(self)
     }
 
     fn validate_routes(&self) -> Result<(), Invalid> {

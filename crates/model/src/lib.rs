@@ -7,20 +7,24 @@ pub mod activation;
 pub mod api;
 pub mod call;
 pub mod cluster_file;
+pub mod cron;
 mod digest;
 mod generation;
 pub mod limits;
 mod name;
 mod outcome;
+pub mod schedule;
 mod text;
 mod time;
 
+pub use cron::Cron;
 pub use digest::Digest;
 pub use generation::{
-    Canary, Capabilities, Cause, Generation, GenerationRecord, Release, Revision, Route, Schedule,
+    Canary, Capabilities, Cause, Generation, GenerationRecord, Release, Revision, Route,
 };
 pub use limits::{Limits, Size, Span};
 pub use name::{CallKey, Name, ServiceId};
 pub use outcome::{Code, Executed, Outcome, OutcomeKind, Problem};
+pub use schedule::Schedule;
 pub use text::Invalid;
 pub use time::Instant;

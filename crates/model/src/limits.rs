@@ -18,10 +18,14 @@ pub const KEY_BYTES_MAX: usize = 255;
 /// The JSON of one change, which bounds a revision.
 pub const CHANGE_BYTES_MAX: usize = 64 * KIB;
 pub const ROUTES_MAX: usize = 32;
+pub const SCHEDULES_MAX: usize = 16;
+pub const SCHEDULE_PATH_BYTES_MAX: usize = KIB;
 pub const PAGE_ITEMS_MAX: usize = 1000;
 
 pub const MEMORY_MAX: Size = Size(1024 * MIB as u64);
 pub const TIMEOUT_MAX: Span = Span(Duration::from_secs(15 * 60));
+/// For a schedule's jitter, and for its grace.
+pub const SCHEDULE_DELAY_MAX: Span = Span(Duration::from_secs(3600));
 pub const KEY_RETENTION_MAX: Span = Span(Duration::from_secs(30 * 24 * 3600));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use torpor_store::{Condition, Opened};
 use tracing::level_filters::LevelFilter;
 
 use crate::budget::Budget;
-use crate::code::{CodeFiles, CodeService};
+use crate::code::{CodeFiles, CodeService, ReadAhead};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
 use crate::edge::{self, CallEdge, ControlEdge, Health};
@@ -74,13 +74,20 @@ fn serve(
     let metrics = Arc::new(Metrics::new());
     let compiler = start_compiler(sizing, &core_config.bounds)?;
     let hosts = Hosts::start(hosts_config(sizing, &files)?, inputs.hosts.clone())?;
+    let read_ahead = ReadAhead::start(files.dir())?;
     let code = Arc::new(CodeService::new(credentials.node, files, compiler, control.handle())?);
     let links = inside(&peers, || {
         Links::start(credentials, &config.peers, peer_listener, inputs.clone(), code.clone())
     })?;
     let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
-    let outputs =
-        Outputs { links: links.clone(), disk, hosts, code: code.clone(), metrics: metrics.clone() };
+    let outputs = Outputs {
+        links: links.clone(),
+        disk,
+        hosts,
+        code: code.clone(),
+        read_ahead,
+        metrics: metrics.clone(),
+    };
     let core = driver::start(core_config, opened.recovered, inputs.clone(), inbox, outputs)?;
 
     let bodies = Budget::new(sizing.body_bytes);

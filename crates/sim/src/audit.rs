@@ -8,6 +8,7 @@ use torpor_core::config::{CONTROL_TIMEOUT, ROLL_CALL_WAIT, UPLOAD_TIMEOUT};
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::disk::{Chunk, Read, ReadResult};
 use torpor_core::map::{GroupId, NodeId};
+use torpor_model::api::Change;
 use torpor_model::{Code, Generation, OutcomeKind, ServiceId, limits};
 
 use crate::clients::{CallDraft, ControlResult};
@@ -34,6 +35,7 @@ impl World {
         self.wind_down();
         self.wait_until_ready()?;
         self.wait_for_answers()?;
+        self.audit_schedules()?;
         let mut services = self.clients.services.clone();
         self.dice.shuffle(&mut services);
         services.iter().take(SERVICES_MAX).try_for_each(|service| self.audit_service(service))?;
@@ -98,7 +100,16 @@ impl World {
 
     /// Uploads and deploys a new component, which must be acknowledged.
     pub fn deploy(&mut self, service: &ServiceId, entry: Option<NodeId>) -> Script {
-        let (upload, change) = self.draft_deploy(service, 100);
+        let draft = self.draft_deploy(service, 100);
+        self.deploy_draft(service, entry, draft)
+    }
+
+    pub fn deploy_draft(
+        &mut self,
+        service: &ServiceId,
+        entry: Option<NodeId>,
+        (upload, change): (ControlRequest, Change),
+    ) -> Script {
         let (key, service) = (Some(self.new_key()), service.clone());
         let change =
             ControlRequest::Change { service, change, key, if_generation: None, unix_ms: 0 };

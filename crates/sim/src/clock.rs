@@ -34,6 +34,7 @@ pub struct Clock {
     /// What it counts while a million units of true time pass.
     rate: u64,
     wall_error_ms: i64,
+    jumped: bool,
 }
 
 impl Clock {
@@ -43,7 +44,7 @@ impl Clock {
         let any = dice.number(slowest..=fastest);
         let rate = if drifts { dice.pick(&[slowest, fastest, any]) } else { MILLION };
         let uptime = dice.scale(secs(1), UPTIME_MAX / 1000) * dice.pick(&[1, 1000]);
-        Clock { origin: (Instant(0), Instant(0) + uptime), rate, wall_error_ms: 0 }
+        Clock { origin: (Instant(0), Instant(0) + uptime), rate, wall_error_ms: 0, jumped: false }
     }
 
     pub fn reboot(&mut self, now: Instant) {
@@ -67,7 +68,19 @@ impl Clock {
     /// Sets the wall clock wrong by up to a year, in either direction.
     pub fn jump(&mut self, dice: &mut Dice) {
         let error_ms = dice.scale(secs(1), secs(365 * 24 * 3600)).as_millis() as i64;
-        self.wall_error_ms = error_ms * dice.pick(&[-1, 1]);
+        self.set_wall_error(error_ms * dice.pick(&[-1, 1]));
+    }
+
+    pub fn set_wall_error(&mut self, error_ms: i64) {
+        (self.wall_error_ms, self.jumped) = (error_ms, true);
+    }
+
+    pub fn put_right(&mut self) {
+        self.wall_error_ms = 0;
+    }
+
+    pub fn has_jumped(&self) -> bool {
+        self.jumped
     }
 }
 

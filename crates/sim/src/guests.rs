@@ -93,7 +93,7 @@ impl World {
     ) -> (usize, Ending, Duration) {
         let Activation { service, request, lease, .. } = activation;
         let (version, nonce) = (self.components.version(activation.component), self.next_id());
-        let (now, call) = (self.clock(node), call_of(request));
+        let now = self.clock(node);
         let (mut ending, took) = match self.setup.real_guests {
             true => RUNNER.with_borrow_mut(|runner| {
                 runner.run(REAL[version as usize], activation, now, self.dice.any())
@@ -109,6 +109,10 @@ impl World {
         if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string()) {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
         }
+        if let Some(run) = self.firing_run(activation) {
+            return (self.observe_run_start(node, service, nonce, run), ending, took);
+        }
+        let call = call_of(request);
         trace!(self, "n{} starts a guest for call {call}, with the nonce {nonce}", node.0);
         let run = Run {
             service: service.clone(),
@@ -119,7 +123,7 @@ impl World {
             start: self.now,
             end: self.now,
         };
-        (self.observe_run_start(node, run), ending, took)
+        (self.observe_run_start(node, service, nonce, run.into()), ending, took)
     }
 }
 

@@ -21,6 +21,7 @@ mod rare;
 mod report;
 mod run;
 mod scenarios;
+mod schedules;
 mod setup;
 mod storage;
 mod sweep;

@@ -153,6 +153,7 @@ impl World {
         self.machines[node].starts += 1;
         self.record_fault(node, FaultKind::Down, false);
         self.start_hosts(node);
+        self.tell_wall_clock(node);
         self.rouse(node);
     }
 

@@ -50,6 +50,7 @@ scenarios! {
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
     ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
+    Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",
 }
 
 impl Default for Scenario {

@@ -196,6 +196,7 @@ impl World {
             Effect::ReleaseSnapshot { group, reader } => self.release_snapshot(node, group, reader),
             Effect::PushCode { upload, to } => self.push_code(node, upload, to),
             Effect::FetchCode { component, from } => self.fetch_code(node, component, from),
+            Effect::ReadCodeAhead(_) => {}
             Effect::Run { host, activation } => self.run_on_host(node, host, activation),
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),
             Effect::KillHost(host) => self.kill_attached_host(node, host),

@@ -27,6 +27,9 @@ rare! {
     OutcomeReplayed,
     RefusalRecorded,
     KeyReused,
+    /// A firing was recorded as lost with its leader.
+    FiringLost,
+    TickMissed,
     StartedTooLate,
     RunCancelled,
     CodeUnusable,

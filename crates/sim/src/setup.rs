@@ -57,6 +57,8 @@ pub struct Workload {
     pub delete_percent: u32,
     /// Calls that come with several others at the same moment.
     pub burst_percent: u32,
+    /// The chance that a revision has each of a few schedules.
+    pub scheduled_percent: u32,
     /// The limits of every revision.
     pub timeout: Duration,
     pub key_retention: Duration,
@@ -88,6 +90,7 @@ impl Workload {
         hang_up_percent: 0,
         delete_percent: 0,
         burst_percent: 0,
+        scheduled_percent: 0,
         timeout: secs(30),
         key_retention: secs(3600),
     };
@@ -104,6 +107,7 @@ impl Workload {
             hang_up_percent: dice.pick(&[0, 0, 5, 25]),
             delete_percent: dice.pick(&[0, 3, 10]),
             burst_percent: dice.pick(&[0, 2, 8]),
+            scheduled_percent: dice.pick(&[0, 0, 30, 80]),
             timeout: dice.pick(&[secs(3), secs(8), secs(30)]),
             key_retention: dice.pick(&[secs(1), secs(3), secs(3600), secs(3600)]),
         }

@@ -12,6 +12,7 @@ fn assert_caught(bug: Bug) {
     // The random scenario catches these too, and takes longer.
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
+        Bug::RewindRefires => Scenario::Schedules,
         _ => Scenario::Random,
     };
     let caught = (0..SEEDS_MAX).find_map(|seed| {

@@ -11,6 +11,7 @@ pub mod node;
 pub mod outcome;
 pub mod rollback;
 pub mod rollout;
+pub mod schedules;
 pub mod sim;
 pub mod status;
 pub mod tenant;

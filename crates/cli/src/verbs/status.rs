@@ -24,6 +24,12 @@ fn describe(f: &mut fmt::Formatter, id: &ServiceId, record: &GenerationRecord) -
     let Some(Release { stable, canary }) = &record.release else { return Ok(()) };
     writeln!(f, "stable, {}% of calls", 100 - canary.as_ref().map_or(0, |it| it.percent))?;
     describe_revision(f, stable)?;
+    for schedule in &stable.schedules {
+        writeln!(f, "  schedule  {}", super::schedules::summary(schedule))?;
+    }
+    if !stable.schedules.is_empty() {
+        writeln!(f, "            `torpor schedules {}` shows their outcomes", id.service)?;
+    }
     let Some(canary) = canary else { return Ok(()) };
     writeln!(f, "canary, {}% of calls", canary.percent)?;
     describe_revision(f, &canary.revision)

@@ -14,4 +14,5 @@ mod harness;
 mod keys;
 mod main_job;
 mod processes;
+mod schedules;
 mod simulator;

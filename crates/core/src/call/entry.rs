@@ -9,11 +9,12 @@ use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem};
 
 use super::{Deadline, ROUTE_WAIT, rejection};
 use crate::event::{Effect, FencedReply, RequestId};
-use crate::io::Io;
+use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
 use crate::map::{Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
+use crate::schedule::is_firing;
 use crate::timed::Timed;
 use crate::wire::Message;
 
@@ -73,14 +74,7 @@ impl Entry {
         let keyed = call.key.is_some();
         let holder = choose_holder(Hash::of_service(&call.service), leases, io);
         match holder.filter(|_| io.now < deadline.at()) {
-            Some(holder) => {
-                let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
-                let accept_by = io.peers.translate(holder, accept_by, io.now);
-                let waited = io.now - deadline.arrived;
-                io.send(holder, Message::Dispatch { id, call: unplaced.call, waited, accept_by });
-                let dispatched = Dispatched { holder, keyed, deadline };
-                self.dispatched.insert(id, deadline.at() + DEADLINE_GRACE, dispatched);
-            }
+            Some(holder) => self.dispatch(id, unplaced.call, deadline, holder, io),
             None if io.now < give_up => {
                 self.unplaced.insert(id, give_up.min(io.now + PLACE_EVERY), unplaced);
             }
@@ -89,6 +83,29 @@ impl Entry {
                 reject(id, Code::RouteUnavailable.because(detail), keyed, deadline, io);
             }
         }
+    }
+
+    /// Takes a schedule's firing, which its scheduler has bounded and placed.
+    pub fn fire(&mut self, id: RequestId, call: Call, holder: NodeId, io: &mut Io) {
+        let deadline = Deadline::new(&call, io.now);
+        self.dispatch(id, call, deadline, holder, io);
+    }
+
+    fn dispatch(
+        &mut self,
+        id: RequestId,
+        call: Call,
+        deadline: Deadline,
+        holder: NodeId,
+        io: &mut Io,
+    ) {
+        let keyed = call.key.is_some();
+        let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
+        let accept_by = io.peers.translate(holder, accept_by, io.now);
+        let waited = io.now - deadline.arrived;
+        io.send(holder, Message::Dispatch { id, call, waited, accept_by });
+        let dispatched = Dispatched { holder, keyed, deadline };
+        self.dispatched.insert(id, deadline.at() + DEADLINE_GRACE, dispatched);
     }
 
     pub fn result(
@@ -190,5 +207,9 @@ fn send_reply(
         };
         reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
     }
-    io.effects.push(Effect::Reply { id, reply: FencedReply { reply, valid_until } });
+    let reply = FencedReply { reply, valid_until };
+    match is_firing(id) {
+        true => io.signal(Signal::Fired(id, reply)),
+        false => io.effects.push(Effect::Reply { id, reply }),
+    }
 }

@@ -8,11 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::Call;
-use torpor_model::{Code, Generation, GenerationRecord, Instant, Problem, ServiceId};
+use torpor_model::{
+    Code, Digest, Generation, GenerationRecord, Instant, Problem, Release, ServiceId,
+};
 
 use super::route_cache::{Route, RouteCache};
 use super::{CallId, Deadline, Held, Job, ROUTE_WAIT};
 use crate::disk::{Read, ReadId};
+use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
 use crate::lease::RouteLeases;
 use crate::map::{GroupId, Hash, NodeId};
@@ -75,10 +78,24 @@ impl Resolver {
             let problem = Code::Overloaded.because("too many calls wait for their routes");
             return held.reject(problem, io);
         }
-        let service = &held.call.service;
-        let start = || Lookup { read: read_route(service, io), calls: Vec::new() };
-        self.lookups.entry(service.clone()).or_insert_with(start).calls.push(id);
+        self.look_up(&held.call.service, io).calls.push(id);
         self.waiting.insert(id, held.deadline.refuse_by().min(io.now + ROUTE_WAIT), held);
+    }
+
+    /// Reads what these services' next calls will need. It leaves half its room to calls.
+    pub fn read_ahead(&mut self, soon: Vec<(ServiceId, Digest)>, io: &mut Io) {
+        io.effects.push(Effect::ReadCodeAhead(soon.iter().map(|(_, code)| *code).collect()));
+        for (service, _) in soon {
+            if self.cache.get(&service).is_none() && self.lookups.len() < io.config.bounds.calls / 2
+            {
+                self.look_up(&service, io);
+            }
+        }
+    }
+
+    fn look_up(&mut self, service: &ServiceId, io: &mut Io) -> &mut Lookup {
+        let start = || Lookup { read: read_route(service, io), calls: Vec::new() };
+        self.lookups.entry(service.clone()).or_insert_with(start)
     }
 
     pub fn read(
@@ -162,7 +179,15 @@ fn pin(mut held: Held, route: Route, leases: &RouteLeases, io: &mut Io) {
         let problem = state::not_found(service);
         return unrouted(held, problem, io);
     };
-    let lot = Hash(io.config.boot.0).mix(io.number());
+    let (schedules, request) = (&release.stable.schedules, &held.call.request);
+    let lot = match request.schedule() {
+        None => Hash(io.config.boot.0).mix(io.number()),
+        Some(cron) if schedules.iter().any(|it| it.is_named(cron, &request.target)) => {
+            Release::STABLE_LOT
+        }
+        // The route lease thus ends a schedule at the acknowledgment, even if a tick was claimed.
+        Some(_) => return held.reject(Code::NotFound.because("the schedule is gone"), io),
+    };
     let revision = release.revision(lot);
     let Some(component) = revision.component(&held.call.request.target) else {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));

@@ -3,6 +3,7 @@
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::{Change, ClusterStatus, NodeStatus, Page, ServiceSummary};
 use torpor_model::call::Reply;
+use torpor_model::schedule::ScheduleStatus;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
 
 /// Each variant names the [`ControlReply`] that it gets when it succeeds.
@@ -29,6 +30,8 @@ pub enum ControlRequest {
     List { tenant: Name, after: Option<Name>, limit: usize },
     /// `Outcome`.
     Outcome { service: ServiceId, key: CallKey },
+    /// `Schedules`.
+    Schedules { service: ServiceId },
     /// `Stored`.
     PutTenant { tenant: Name },
     /// `Stored`. `token` is the digest of the token.
@@ -50,6 +53,7 @@ pub enum ControlReply {
     History(Page<GenerationRecord>),
     Services(Page<ServiceSummary>),
     Outcome(Reply),
+    Schedules(Vec<ScheduleStatus>),
     Authorized,
     Node(NodeStatus),
     Cluster(ClusterStatus),

@@ -55,6 +55,9 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Outcome { service, key } => {
             (Hash::of_call(&service, &key), Op::Query(Query::Call { service, key }))
         }
+        ControlRequest::Schedules { service } => {
+            (Hash::of_service(&service), Op::Query(Query::Schedules { service }))
+        }
         ControlRequest::PutTenant { tenant } => {
             (Hash::of_tenant(&tenant), Op::Command(Command::PutTenant { tenant }, Guard::None))
         }
@@ -108,6 +111,9 @@ pub(super) fn reply(
         }
         (ControlRequest::Outcome { .. }, _) => {
             Err(Code::NotFound.because("no outcome is recorded under this key"))
+        }
+        (ControlRequest::Schedules { service }, Found::Schedules { items, .. }) => {
+            items.map(ControlReply::Schedules).ok_or_else(|| state::not_found(service))
         }
         (request, Found::Generations(stored)) => {
             let records = stored.into_iter().map(|stored| Arc::unwrap_or_clone(stored.record));

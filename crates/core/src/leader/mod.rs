@@ -23,6 +23,7 @@ use crate::io::{Io, Reader};
 use crate::lease::Grantor;
 use crate::map::{GroupId, NodeId};
 use crate::planted::Bug;
+use crate::schedule::{Scheduler, Step};
 use crate::state::{self, Applied, Command, GroupClock, Query};
 use crate::wire::{GroupMessage, LeaderMessage, Message};
 
@@ -35,6 +36,7 @@ pub(crate) struct Leader {
     grantor: Grantor,
     claims: Claims,
     requests: Requests,
+    pub scheduler: Scheduler,
 
     /// Proposed together at the end of the step.
     unproposed: Vec<(Bytes, Purpose)>,
@@ -57,6 +59,7 @@ enum Purpose {
 enum Chore {
     Sweep,
     Vouch(NodeId, Boot),
+    Schedules(Step),
 }
 
 enum Confirmable {
@@ -83,6 +86,7 @@ impl Leader {
             grantor: Grantor::new(presumed, elected),
             claims: Claims::new(io.now),
             requests: Requests::default(),
+            scheduler: Scheduler::new(group),
             unproposed: Vec::new(),
             proposed: BTreeMap::new(),
             chores: BTreeSet::new(),
@@ -118,8 +122,24 @@ impl Leader {
     pub fn tick(&mut self, io: &Io) {
         self.claims.tick(io.now);
         self.requests.tick(io.now);
+        self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {
             self.start_chore(Chore::Sweep, &Command::Sweep, io);
+        }
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.scheduler.next_due(|step| self.chores.contains(&Chore::Schedules(step)))
+    }
+
+    fn run_schedules(&mut self, io: &mut Io) {
+        self.scheduler.poll(self.term, io);
+        for step in [Step::Advance, Step::Record] {
+            if !self.chores.contains(&Chore::Schedules(step))
+                && let Some(command) = self.scheduler.command(step, io)
+            {
+                self.start_chore(Chore::Schedules(step), &Command::Schedules(command), io);
+            }
         }
     }
 
@@ -139,6 +159,7 @@ impl Leader {
 
     /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
     pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
+        self.run_schedules(io);
         if !self.unproposed.is_empty() {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
             match replica.propose(entries) {
@@ -195,7 +216,16 @@ impl Leader {
         if applied.route.is_some() {
             self.route_index = position.index;
         }
-        match self.proposed.remove(&position.index).expect("this leader proposed it") {
+        let purpose = self.proposed.remove(&position.index).expect("this leader proposed it");
+        if let Some(outlook) = applied.schedules {
+            let step = if let Purpose::Chore(Chore::Schedules(step)) = purpose {
+                Some(step)
+            } else {
+                None
+            };
+            self.scheduler.applied(step, *outlook, io);
+        }
+        match purpose {
             Purpose::Request(requester) => self.found(requester, applied.found, io),
             Purpose::Chore(chore) => {
                 self.chores.remove(&chore);

@@ -10,6 +10,7 @@ use crate::io::Io;
 use crate::map::NodeId;
 use crate::note::Note;
 use crate::planted::Bug;
+use crate::schedule::WallTime;
 use crate::state::{CallRecord, Command, Finish, Found, Query, Token};
 use crate::timed::Timed;
 use crate::wire::{Ask, AskId, Guard, Message, Op};
@@ -123,6 +124,11 @@ impl Leader {
                     let detail = "the result reached the ledger after its lease had ended";
                     finish.recorded = Code::LeaseLost.because(detail).into();
                 }
+            }
+            // Schedules start from this time, so one node's wrong clock must not set it.
+            (Command::Change(change), _) => {
+                change.unix_ms =
+                    WallTime::of(self.group, io).map_or(change.unix_ms, WallTime::unix_ms);
             }
             (_, Guard::Synced(synced)) => {
                 let current =

@@ -8,6 +8,7 @@ mod catalog;
 mod expiry;
 mod ledger;
 mod rows;
+pub(crate) mod schedules;
 mod tenants;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
+use torpor_model::schedule::ScheduleStatus;
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
 pub use self::catalog::{ChangeCommand, Receipt, StoredGeneration};
@@ -25,6 +27,7 @@ pub use self::expiry::{GroupClock, GroupTime};
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
+use self::schedules::{Due, Outlook, Place, ScheduleCommand};
 use crate::disk::LogEntry;
 use crate::map::ClusterMap;
 
@@ -50,6 +53,7 @@ pub enum Command {
         tenant: Name,
         token: Digest,
     },
+    Schedules(ScheduleCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +78,15 @@ pub enum Query {
         tenant: Name,
         token: Digest,
     },
+    Schedules {
+        service: ServiceId,
+    },
+    /// A page of the index of due times.
+    Due {
+        from: Place,
+        until_ms: u64,
+        limit: usize,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -94,13 +107,19 @@ pub enum Found {
     Generations(Vec<StoredGeneration>),
     Services(Vec<(ServiceSummary, u64)>),
     Call(CallRecord),
+    /// None if there is no such service. `index` is the entry that made its generation.
+    Schedules {
+        items: Option<Vec<ScheduleStatus>>,
+        index: u64,
+    },
+    Due(Vec<Due>),
 }
 
 impl Found {
     /// The newest route change that this reveals. Telling a client of a change acknowledges it.
     pub(crate) fn route_index(&self) -> Option<u64> {
         match self {
-            Found::Changed { index, .. } => Some(*index),
+            Found::Changed { index, .. } | Found::Schedules { index, .. } => Some(*index),
             Found::Generations(stored) => stored.iter().map(|stored| stored.index).max(),
             Found::Services(listed) => listed.iter().map(|(_, index)| *index).max(),
             _ => None,
@@ -114,6 +133,7 @@ pub struct Applied {
     /// The service whose route this entry changed, and its new generation.
     pub(crate) route: Option<(ServiceId, Arc<GenerationRecord>)>,
     pub(crate) clock: GroupClock,
+    pub(crate) schedules: Option<Box<Outlook>>,
 }
 
 /// The data of a log entry.
@@ -134,7 +154,7 @@ pub fn apply(
     };
     let mut clock = GroupClock::load(rows)?;
     clock.now = clock.now.max(time);
-    let mut route = None;
+    let (mut route, mut outlook) = (None, None);
     let found = match command {
         Command::Mark => Found::Nothing,
         Command::Sweep => clock.sweep(rows).map(|()| Found::Nothing)?,
@@ -145,6 +165,9 @@ pub fn apply(
         Command::Change(change) => {
             let found;
             (found, route) = change.apply(rows, &mut clock, entry.position.index)?;
+            if let Some((service, record)) = &route {
+                outlook = schedules::replace(rows, service, record)?;
+            }
             found
         }
         Command::Begin(begin) => begin.apply(rows, &mut clock)?,
@@ -153,9 +176,13 @@ pub fn apply(
         Command::AddToken { tenant, token } => {
             put_new(rows, tenants::token_key(&tenant, token), &())?
         }
+        Command::Schedules(command) => {
+            outlook = Some(command.apply(rows, planted)?);
+            Found::Nothing
+        }
     };
     clock.store(rows)?;
-    Ok(Applied { found, route, clock })
+    Ok(Applied { found, route, clock, schedules: outlook.map(Box::new) })
 }
 
 pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
@@ -174,6 +201,8 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
             Some(()) => Found::Stored { created: false },
             None => Found::Nothing,
         },
+        Query::Schedules { service } => schedules::statuses(rows, service)?,
+        Query::Due { from, until_ms, limit } => schedules::due(rows, *from, *until_ms, *limit)?,
     })
 }
 

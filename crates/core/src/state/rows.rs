@@ -49,6 +49,9 @@ pub(super) enum Space {
     Expiry = 9,
     Tenant = 10,
     Token = 11,
+    Schedule = 12,
+    Due = 13,
+    Timeline = 14,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

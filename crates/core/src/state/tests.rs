@@ -1,3 +1,5 @@
+mod schedules;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
@@ -53,10 +55,14 @@ fn deploy(code: &str, percent: u8) -> Change {
 
 impl Group {
     fn run(&mut self, command: Command) -> Found {
+        self.apply(command).found
+    }
+
+    fn apply(&mut self, command: Command) -> Applied {
         self.index += 1;
         let position = LogPosition { term: 1, index: self.index };
         let entry = LogEntry { position, data: encode(self.time, &command) };
-        apply(self, &entry, Default::default()).unwrap().found
+        apply(self, &entry, Default::default()).unwrap()
     }
 
     fn upload(&mut self, name: &str, code: &str, memory_bytes_min: u64) {

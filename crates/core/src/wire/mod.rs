@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Instant, limits};
+use torpor_model::{Digest, Instant, ServiceId, limits};
 
 pub use self::raft::RaftMessage;
 use crate::config::Boot;
@@ -93,6 +93,10 @@ pub enum Message {
         asked: Instant,
         index: u64,
     },
+    /// The sender's time since the Unix epoch. Sent on every tick.
+    WallClock(Duration),
+    /// These services will soon fire at the receiver, each with this component.
+    ReadAhead(Vec<(ServiceId, Digest)>),
 }
 
 /// A message for one replica.
@@ -197,7 +201,7 @@ impl Message {
             | Message::Disown { .. } => Lane::Calls,
             Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
             Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,
-            Message::Answer { .. } => Lane::Log,
+            Message::Answer { .. } | Message::ReadAhead(_) => Lane::Log,
             _ => Lane::Control,
         }
     }

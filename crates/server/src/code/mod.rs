@@ -4,6 +4,7 @@
 //! Hashing and file work run on a fixed pool, and transfers on the control runtime.
 
 mod files;
+mod read_ahead;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use torpor_core::map::NodeId;
 use torpor_model::{Code, Digest, Problem};
 
 pub(crate) use self::files::CodeFiles;
+pub(crate) use self::read_ahead::ReadAhead;
 use self::transfer::Client;
 use crate::budget::{Budget, tie};
 use crate::pool::Pool;

@@ -10,11 +10,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::SystemTime;
 
 use tokio::sync::oneshot;
 use torpor_cell::{HostEvent, Hosts, now};
 use torpor_core::Node;
-use torpor_core::config::Config;
+use torpor_core::config::{Config, TICK};
 use torpor_core::disk::Recovered;
 use torpor_core::event::{Effect, Event, FencedReply, RequestId};
 use torpor_core::map::{GroupId, NodeId};
@@ -23,7 +24,7 @@ use torpor_core::note::Note;
 use self::disk::DiskThreads;
 use self::inputs::ControlResult;
 pub(crate) use self::inputs::{Inbox, Input, Inputs, LaneInput, inputs};
-use crate::code::{Bundle, CodeService};
+use crate::code::{Bundle, CodeService, ReadAhead};
 use crate::links::Links;
 use crate::metrics::Metrics;
 
@@ -33,6 +34,7 @@ pub(crate) struct Outputs {
     pub disk: DiskThreads,
     pub hosts: Hosts,
     pub code: Arc<CodeService>,
+    pub read_ahead: ReadAhead,
     pub metrics: Arc<Metrics>,
 }
 
@@ -81,7 +83,13 @@ pub(crate) fn start(
 impl Driver {
     async fn run(&mut self, mut inbox: Inbox, mut stopped: oneshot::Receiver<()>) {
         let (mut batch, mut effects) = (Vec::new(), Vec::new());
+        let mut wall_clock_due = now();
         loop {
+            if now() >= wall_clock_due {
+                wall_clock_due = now() + TICK;
+                let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                self.node.handle(now(), Event::WallClock(unix));
+            }
             self.node.poll(now(), &mut effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));
             tokio::select! {
@@ -160,6 +168,7 @@ impl Driver {
                 let fetch = code.clone().fetch(from, component);
                 self.report(async move { Event::CodeFetched { component, synced: fetch.await } });
             }
+            Effect::ReadCodeAhead(components) => self.outputs.read_ahead.ask(components),
             Effect::Run { host, activation } => hosts.run(host, activation),
             Effect::Cancel { host, id } => hosts.cancel(host, id),
             Effect::KillHost(host) => hosts.kill(host),

@@ -92,6 +92,9 @@ impl World {
             (Request::List { tenant, after, .. }, Ok(Reply::Services(page))) => {
                 self.record_list(&tenant, after.as_ref(), start, page);
             }
+            (Request::Schedules { service }, Ok(Reply::Schedules(statuses))) => {
+                self.record_schedules(service, start, statuses);
+            }
             (Request::Outcome { service, key }, Ok(Reply::Outcome(reply))) => {
                 let answer = answer_of(reply);
                 self.history.push(Lookup { service, key, start, end, answer }.into());

@@ -29,6 +29,7 @@ impl World {
         self.recur(workload.call_gap, end, World::make_calls);
         self.recur(workload.change_gap, end, World::make_change);
         self.recur(workload.read_gap, end, World::make_read);
+        self.watch_schedules(end);
     }
 
     fn any_service(&mut self) -> ServiceId {
@@ -128,6 +129,7 @@ impl World {
         revision.limits.memory = torpor_model::Size(8 << 20);
         let version = self.components.version(component).to_string();
         revision.variables.insert(VERSION_VARIABLE.into(), version);
+        self.draft_schedules(&mut revision);
         let upload = ControlRequest::Upload { service: service.clone(), component, facts: FACTS };
         (upload, Change::Deploy { revision, percent })
     }

@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use torpor_check::history::{Record, Run};
+use torpor_check::history::Record;
 use torpor_core::config::LEASE;
 use torpor_core::disk::{Read, ReadResult};
 use torpor_core::event::Event;
@@ -73,11 +73,18 @@ impl World {
     }
 
     /// Returns the run's place in the history.
-    pub fn observe_run_start(&mut self, holder: NodeId, run: Run) -> usize {
-        if self.now > self.lease_bound(holder, &run.service) {
+    pub fn observe_run_start(
+        &mut self,
+        holder: NodeId,
+        service: &ServiceId,
+        nonce: u64,
+        run: Record,
+    ) -> usize {
+        if self.now > self.lease_bound(holder, service) {
             self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
         }
-        if let Some(&(entry, since)) = self.observer.abandoning.get(&run.call)
+        if let Record::Run(run) = &run
+            && let Some(&(entry, since)) = self.observer.abandoning.get(&run.call)
             && self.process(holder).heard.0[node_index(entry) as usize] + longest(LEASE) > self.now
         {
             let unheard = &mut self.observer.abandoned_unheard_max;
@@ -85,14 +92,15 @@ impl World {
         }
         let fenced =
             Fenced { holder, good_until: Instant(0), taken_in_time: false, offered_in_time: false };
-        self.observer.runs.insert(run.nonce, fenced);
-        self.history.push(run.into());
+        self.observer.runs.insert(nonce, fenced);
+        self.history.push(run);
         self.history.len() - 1
     }
 
     pub fn observe_run_end(&mut self, place: usize) {
-        let Record::Run(run) = &mut self.history[place] else { unreachable!("a run is there") };
-        run.end = self.now;
+        if let Record::Run(run) = &mut self.history[place] {
+            run.end = self.now;
+        }
     }
 
     pub fn observe_event(&mut self, node: NodeId, event: &Event) {

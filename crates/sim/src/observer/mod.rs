@@ -152,7 +152,7 @@ impl World {
 
     fn observe_message(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
-            Message::Dispatch { id, call, .. } => {
+            Message::Dispatch { id, call, .. } if call.request.schedule().is_none() => {
                 self.observe_forwarding(*id);
                 let call = guests::call_of(&call.request);
                 self.observer.dispatches.push(Dispatch { call, holder: to, sent: self.now });

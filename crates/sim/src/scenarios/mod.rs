@@ -3,6 +3,7 @@
 mod catalog;
 mod outages;
 mod paused_holder;
+mod schedules;
 mod slowness;
 
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
+        Scenario::Schedules => calm(&[3]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
@@ -42,6 +44,7 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Random | Scenario::RealGuests => random(world),
         Scenario::PausedHolder => paused_holder::play(world)?,
+        Scenario::Schedules => schedules::play(world)?,
         Scenario::WakeStorm => catalog::wake_storm(world)?,
         Scenario::CatalogGrowth => catalog::growth(world)?,
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,

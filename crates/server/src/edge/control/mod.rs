@@ -102,6 +102,7 @@ impl ControlEdge {
                 ControlRequest::Generation { service, generation }
             }
             Route::Outcome(service, key) => ControlRequest::Outcome { service, key },
+            Route::Schedules(service) => ControlRequest::Schedules { service },
             Route::Change(service) => {
                 change(head, service, parse::change(&self.read_json(body).await?)?)?
             }

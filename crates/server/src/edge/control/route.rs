@@ -24,6 +24,7 @@ pub(super) enum Route {
     Change(ServiceId),
     Generation(ServiceId, Generation),
     Outcome(ServiceId, CallKey),
+    Schedules(ServiceId),
 }
 
 impl Route {
@@ -46,6 +47,7 @@ impl Route {
             | Route::History(service)
             | Route::Change(service)
             | Route::Generation(service, _)
+            | Route::Schedules(service)
             | Route::Outcome(service, _) => Some(service),
             _ => None,
         }
@@ -99,6 +101,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                     let invalid = || Invalid("a generation is a whole number".into());
                     Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
                 }
+                ("GET", ["schedules"]) => Route::Schedules(id()?),
                 // A key may hold slashes, and not every client encodes them.
                 ("GET", ["calls", key @ ..]) if !key.is_empty() => {
                     Route::Outcome(id()?, key.join("/").parse()?)
@@ -146,7 +149,9 @@ mod tests {
     fn a_tenant_reaches_only_its_own_services() {
         let admitted =
             |request, tenant: &str| route(request).unwrap().admit(&tenant.parse().unwrap()).is_ok();
-        for own in ["DELETE /S", "GET /S/calls/k", "GET /v1/tenants/acme/services"] {
+        for own in
+            ["DELETE /S", "GET /S/calls/k", "GET /S/schedules", "GET /v1/tenants/acme/services"]
+        {
             assert!(admitted(own, "acme") && !admitted(own, "other"), "{own}");
         }
         for request in ["POST /v1/tenants/acme/tokens", "PUT /v1/tenants/acme", "GET /metrics"] {

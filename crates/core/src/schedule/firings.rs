@@ -1,0 +1,192 @@
+//! Claimed ticks, from their claim until their outcome is recorded.
+//!
+//! A firing is an ordinary call through this node's entry. It is made again only after a reply
+//! which proves that the guest did not run.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_model::call::{Call, Reply, Request, header};
+use torpor_model::schedule::{Firing, FiringTiming, format_tick};
+use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind};
+
+use super::{WallTime, holder, holders};
+use crate::event::{FencedReply, RequestId};
+use crate::io::{Io, Signal};
+use crate::map::{GroupId, Hash};
+use crate::note::Note;
+use crate::state::schedules::{Due, Ended, Place};
+use crate::timed::Timed;
+
+/// Set in the IDs of firings, and in none that a driver gives.
+const FIRING_BIT: u64 = 1 << 63;
+/// One shard's firings may take one part in this many of the calls that a node's entry holds.
+const ENTRY_PARTS: usize = 4;
+/// A burst waits here and not in the holders' queues, where it would be refused.
+const WINDOW_CALLS: usize = 256;
+/// A call leaves the window after this long, so that slow guests do not hold up other services.
+const WINDOW_STAY: Duration = Duration::from_millis(25);
+/// Doubles with each refusal, up to the next.
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(1);
+const REFUSALS_MAX: u8 = 15;
+const DETAIL_BYTES_MAX: usize = 160;
+
+pub(crate) fn is_firing(id: RequestId) -> bool {
+    id.0 & FIRING_BIT != 0
+}
+
+#[derive(Default)]
+pub(crate) struct Firings {
+    waiting: Timed<RequestId, Box<Claimed>>,
+    /// The entry ends each of these by its deadline.
+    calling: BTreeMap<RequestId, Box<Claimed>>,
+    window: Timed<RequestId, ()>,
+    pub(super) ended: VecDeque<Ended>,
+}
+
+struct Claimed {
+    due: Due,
+    due_at: Instant,
+    expires_at: Instant,
+    called_at: Instant,
+    /// The record of the latest attempt.
+    firing: Option<Firing>,
+}
+
+impl Firings {
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.calling.len() + self.ended.len()
+    }
+
+    pub(super) fn room(&self, io: &Io) -> usize {
+        io.config.bounds.calls.div_ceil(ENTRY_PARTS).saturating_sub(self.len())
+    }
+
+    pub(super) fn next_due(&self) -> Instant {
+        let full = self.window.len() >= WINDOW_CALLS;
+        self.waiting.next_due().max(if full { self.window.next_due() } else { Instant(0) })
+    }
+
+    pub(super) fn add(&mut self, due: Due, time: WallTime, io: &mut Io) {
+        let (due_at, expires_at) = (time.instant(due.due_ms), time.instant(due.expires_ms));
+        let claimed = Claimed { due, due_at, expires_at, called_at: io.now, firing: None };
+        self.wait(Box::new(claimed), due_at, io);
+    }
+
+    fn wait(&mut self, claimed: Box<Claimed>, until: Instant, io: &mut Io) {
+        self.waiting.insert(RequestId(io.number() | FIRING_BIT), until, claimed);
+    }
+
+    pub(super) fn poll(&mut self, group: GroupId, io: &mut Io) {
+        if io.now < self.next_due() {
+            return;
+        }
+        while self.window.pop_due(io.now).is_some() {}
+        let holders = holders(group, io);
+        while self.window.len() < WINDOW_CALLS
+            && let Some((id, mut claimed)) = self.waiting.pop_due(io.now)
+        {
+            if io.now > claimed.expires_at {
+                self.end(*claimed);
+                continue;
+            }
+            claimed.called_at = io.now;
+            match holder(Hash::of_service(&claimed.due.service), claimed.refusals(), &holders) {
+                Some(holder) => {
+                    io.signal(Signal::Fire { id, call: claimed.call(), holder });
+                    self.window.insert(id, io.now + WINDOW_STAY, ());
+                    self.calling.insert(id, claimed);
+                }
+                None => {
+                    let problem = Code::RouteUnavailable.because("no replica took calls just then");
+                    self.conclude(claimed, Reply::unrecorded(problem, false), io);
+                }
+            }
+        }
+    }
+
+    /// Its schedule is gone, so every further attempt would be refused.
+    pub(super) fn withdraw(&mut self, place: Place) {
+        for id in self.waiting.keys_where(|_, claimed| claimed.due.place == place) {
+            self.waiting.remove(id);
+        }
+        let calling = self.calling.values_mut().filter(|claimed| claimed.due.place == place);
+        calling.for_each(|claimed| claimed.expires_at = Instant(0));
+    }
+
+    pub fn is_calling(&self, id: RequestId) -> bool {
+        self.calling.contains_key(&id)
+    }
+
+    pub fn replied(&mut self, id: RequestId, reply: FencedReply, io: &mut Io) {
+        self.window.remove(id);
+        let claimed = self.calling.remove(&id).expect("it is calling");
+        self.conclude(claimed, reply.release(io.now), io);
+    }
+
+    fn conclude(&mut self, mut claimed: Box<Claimed>, reply: Reply, io: &mut Io) {
+        let refused = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
+        let refusals = claimed.refusals();
+        claimed.firing = Some(claimed.record(reply, io.now));
+        let again_at = io.now + RETRY_AFTER_MAX.min(RETRY_AFTER * (1 << refusals));
+        if refused && refusals < REFUSALS_MAX && again_at <= claimed.expires_at {
+            io.note(Note::FiringRetried, None);
+            return self.wait(claimed, again_at, io);
+        }
+        self.end(*claimed);
+    }
+
+    fn end(&mut self, Claimed { due, firing, .. }: Claimed) {
+        self.ended.push_back(Ended { service: due.service, place: due.place, firing });
+    }
+}
+
+impl Claimed {
+    fn refusals(&self) -> u8 {
+        self.firing.as_ref().map_or(0, |firing| firing.refusals + 1)
+    }
+
+    fn call(&self) -> Call {
+        let Due { service, cron, path, timeout, tick_ms, .. } = &self.due;
+        let request = Request {
+            method: "POST".into(),
+            authority: [service.service.as_str(), service.tenant.as_str()].join("."),
+            target: path.clone(),
+            headers: vec![
+                (header::SCHEDULE.into(), cron.clone().into()),
+                (header::TICK.into(), format_tick(*tick_ms).into()),
+            ],
+            body: Bytes::new(),
+        };
+        Call { service: service.clone(), key: None, timeout: Some(*timeout), request }
+    }
+
+    fn record(&self, reply: Reply, now: Instant) -> Firing {
+        let us = |span: Duration| span.as_micros() as u64;
+        let timing = FiringTiming {
+            late_us: us(self.called_at - self.due_at + reply.timing.queue),
+            wake_us: reply.timing.wake.map(us),
+            run_us: us(reply.timing.run),
+            overhead_us: us(now - reply.timing.run - self.due_at),
+        };
+        let (outcome, status, problem) = match reply.outcome {
+            Outcome::Success(response) => (OutcomeKind::Success, response.status, None),
+            Outcome::Problem(mut problem) => {
+                problem.detail.truncate(problem.detail.floor_char_boundary(DETAIL_BYTES_MAX));
+                (problem.code.kind(), problem.code.status(), Some(problem))
+            }
+        };
+        Firing {
+            tick_unix_ms: self.due.tick_ms,
+            due_unix_ms: self.due.due_ms,
+            outcome,
+            status,
+            problem,
+            generation: reply.generation,
+            refusals: self.refusals(),
+            timing: Some(timing),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The scheduler: what a shard's leader does about the shard's schedules, for one term.
+//!
+//! ```text
+//! read ahead ──► claim (one entry per batch) ──► fire (ordinary calls) ──► record (one entry per batch)
+//! ```
+//!
+//! It holds only the ticks that it has claimed, and has one timer for all the rest. It claims nothing
+//! until it has recorded the claims of earlier leaders as lost, because those may have run.
+
+mod firings;
+mod read_ahead;
+mod wall;
+
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use self::firings::Firings;
+pub(crate) use self::firings::is_firing;
+use self::read_ahead::ReadAhead;
+pub(crate) use self::wall::{WallClocks, WallTime};
+use crate::io::Io;
+use crate::map::{GroupId, Hash, NodeId};
+use crate::note::Note;
+use crate::state::schedules::{BATCH_MAX, Outlook, ScheduleCommand};
+
+/// A claim is proposed this long before a tick is due, so that its commit delays nothing. It is also
+/// how early a change of leader can lose a tick that had not started.
+const CLAIM_AHEAD_MS: u64 = 100;
+/// After a claim of this many ticks, the next is made further ahead. A storm's records keep the disks
+/// busy, and its claims must not wait behind them.
+const STORM_TICKS: usize = 64;
+const STORM_CLAIM_AHEAD_MS: u64 = 1000;
+/// Outcomes in one entry. Each rewrites a page of its own, while all other writes wait.
+const RECORD_FIRINGS_MAX: usize = 256;
+/// Schedules wait for a clock that went back by less than this, and follow one that went further.
+const SET_BACK_MIN_MS: u64 = 60_000;
+/// Readings that were delayed look like clocks set back, but do not last.
+const SET_BACK_TICKS: u32 = 20;
+/// How long outcomes are gathered, unless a batch is full or claims wait for room.
+const RECORD_AFTER: Duration = Duration::from_millis(50);
+
+/// The scheduler has at most one command of each of these on its way through the log.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Step {
+    /// Recovers, claims or rewinds.
+    Advance,
+    Record,
+}
+
+pub(crate) struct Scheduler {
+    group: GroupId,
+    /// As of the last applied entry.
+    outlook: Outlook,
+    recovered: bool,
+    /// For how many ticks the clocks have been far behind the schedules.
+    behind_ticks: u32,
+    /// When to look at the outlook again.
+    advance_at: Instant,
+    claim_ahead_ms: u64,
+    /// The time by which the last claim was made, which also times its firings.
+    claimed_at: Option<WallTime>,
+    record_at: Instant,
+    /// How many of the ended firings are in the record that was last proposed.
+    recording: usize,
+    pub firings: Firings,
+    pub read_ahead: ReadAhead,
+}
+
+impl Scheduler {
+    pub fn new(group: GroupId) -> Scheduler {
+        Scheduler {
+            group,
+            outlook: Outlook::default(),
+            // The root has no services.
+            recovered: group == GroupId::ROOT,
+            behind_ticks: 0,
+            advance_at: Instant(0),
+            claim_ahead_ms: CLAIM_AHEAD_MS,
+            claimed_at: None,
+            record_at: Instant::NEVER,
+            recording: 0,
+            firings: Firings::default(),
+            read_ahead: ReadAhead::default(),
+        }
+    }
+
+    /// `busy` says which steps are on their way. Their end is an event, and needs no timer.
+    pub fn next_due(&self, busy: impl Fn(Step) -> bool) -> Instant {
+        let steps = [(Step::Advance, self.advance_at), (Step::Record, self.record_at)];
+        let idle = steps.into_iter().filter(|(step, _)| !busy(*step)).map(|(_, at)| at);
+        idle.fold(self.firings.next_due().min(self.read_ahead.next_due()), Instant::min)
+    }
+
+    pub fn tick(&mut self, io: &Io) {
+        self.advance_at = io.now;
+        let time = WallTime::of(self.group, io);
+        let behind =
+            time.is_some_and(|it| it.latest_ms + SET_BACK_MIN_MS < self.outlook.reached_ms);
+        self.behind_ticks = if behind { self.behind_ticks.saturating_add(1) } else { 0 };
+    }
+
+    pub fn poll(&mut self, term: u64, io: &mut Io) {
+        self.firings.poll(self.group, io);
+        self.read_ahead.poll(self.group, term, self.outlook.next, io);
+        if !self.firings.ended.is_empty() {
+            let urgent =
+                self.firings.ended.len() >= RECORD_FIRINGS_MAX || self.firings.room(io) == 0;
+            let wait = if urgent { Duration::ZERO } else { RECORD_AFTER };
+            self.record_at = self.record_at.min(io.now + wait);
+        }
+    }
+
+    /// The command to propose for a step that has none on its way. If the proposal is dropped, it
+    /// is made again later.
+    pub fn command(&mut self, step: Step, io: &mut Io) -> Option<ScheduleCommand> {
+        let at = if step == Step::Advance { &mut self.advance_at } else { &mut self.record_at };
+        if io.now < *at {
+            return None;
+        }
+        *at = Instant::NEVER;
+        match step {
+            Step::Advance => self.advance(io),
+            Step::Record => {
+                let ended = &self.firings.ended;
+                self.recording = ended.len().min(RECORD_FIRINGS_MAX);
+                Some(ScheduleCommand::Record(ended.range(..self.recording).cloned().collect()))
+            }
+        }
+    }
+
+    fn advance(&mut self, io: &mut Io) -> Option<ScheduleCommand> {
+        if !self.recovered {
+            return Some(ScheduleCommand::Recover);
+        }
+        let time = WallTime::of(self.group, io)?;
+        if self.outlook.rewinding || self.behind_ticks >= SET_BACK_TICKS {
+            if self.outlook.has_claims {
+                return None;
+            }
+            if std::mem::take(&mut self.behind_ticks) > 0 {
+                io.note(Note::ClockSetBack, self.group);
+            }
+            return Some(ScheduleCommand::Rewind { to_ms: time.latest_ms });
+        }
+        let (now_ms, ahead_ms) = (time.unix_ms(), self.claim_ahead_ms);
+        let claim_ms = self.outlook.next?.unix_ms.saturating_sub(ahead_ms);
+        if now_ms < claim_ms {
+            self.advance_at = time.instant(claim_ms);
+            return None;
+        }
+        let limit = self.firings.room(io).min(BATCH_MAX);
+        // A little more than must be, so that ticks close together share an entry.
+        let until_ms = now_ms + ahead_ms + ahead_ms / 4;
+        self.claimed_at = Some(time);
+        (limit > 0).then_some(ScheduleCommand::Claim { now_ms, until_ms, limit })
+    }
+
+    /// Takes the result of a step, or without one, of a change to some service's schedules.
+    pub fn applied(&mut self, step: Option<Step>, mut outlook: Outlook, io: &mut Io) {
+        if step == Some(Step::Record) {
+            self.firings.ended.drain(..self.recording);
+            self.record_at = Instant::NEVER;
+        }
+        if step == Some(Step::Advance) {
+            let storm = outlook.claimed.len() >= STORM_TICKS;
+            self.claim_ahead_ms = if storm { STORM_CLAIM_AHEAD_MS } else { CLAIM_AHEAD_MS };
+        }
+        self.recovered |= step.is_some() && !outlook.has_claims;
+        outlook.withdrawn.iter().for_each(|place| self.firings.withdraw(*place));
+        for due in std::mem::take(&mut outlook.claimed) {
+            self.firings.add(due, self.claimed_at.expect("it made the claim"), io);
+        }
+        (self.outlook, self.advance_at) = (outlook, io.now);
+    }
+}
+
+/// The replicas that take a shard's calls just now.
+fn holders(group: GroupId, io: &Io) -> Vec<NodeId> {
+    let serves = |node: &NodeId| {
+        io.peers.is_responsive(*node, io.now)
+            && io.peers.advert(*node, io.now).is_some_and(|it| it.serves.contains(&group))
+    };
+    io.config.map.replicas(group).iter().copied().filter(serves).collect()
+}
+
+/// Where a firing runs: at its service's home, whichever node leads, and after each refusal at the
+/// next of `holders`.
+fn holder(service: Hash, refusals: u8, holders: &[NodeId]) -> Option<NodeId> {
+    let home = (0..holders.len()).max_by_key(|index| service.mix(holders[*index].0.into()))?;
+    Some(holders[(home + usize::from(refusals)) % holders.len()])
+}

@@ -1,0 +1,65 @@
+//! The wall clocks of this node and its peers, and the time that a group's replicas agree on.
+//!
+//! A wall clock may be wrong by any amount. No minority of them can move a group's time forward, or
+//! have it set back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::Instant;
+use torpor_model::cron::UNIX_SECONDS_MAX;
+
+use crate::config::LEASE;
+use crate::io::Io;
+use crate::map::{GroupId, NodeId};
+
+/// A peer's reading is late by its transit. So this node's own is preferred, if it is this close.
+const AGREEMENT: Duration = Duration::from_millis(250);
+
+/// The latest reading of each member: its time since the Unix epoch, and when that arrived.
+#[derive(Default)]
+pub(crate) struct WallClocks(BTreeMap<NodeId, (Duration, Instant)>);
+
+#[derive(Clone, Copy)]
+pub(crate) struct WallTime {
+    /// A quorum of clocks has reached it.
+    pub unix: Duration,
+    /// A quorum of clocks has not passed it.
+    pub latest_ms: u64,
+    at: Instant,
+}
+
+impl WallClocks {
+    pub fn set(&mut self, node: NodeId, unix: Duration, now: Instant) {
+        self.0.insert(node, (unix.min(Duration::from_secs(UNIX_SECONDS_MAX)), now));
+    }
+
+    pub fn read(&self, node: NodeId, now: Instant) -> Option<Duration> {
+        let (unix, at) = self.0.get(&node).filter(|(_, at)| now - *at < LEASE)?;
+        Some(*unix + (now - *at))
+    }
+}
+
+impl WallTime {
+    /// None until a quorum of the group's replicas has been heard.
+    pub fn of(group: GroupId, io: &Io) -> Option<WallTime> {
+        let (map, read) = (&io.config.map, |node| io.wall_clocks.read(node, io.now));
+        let mut readings: Vec<_> = map.replicas(group).iter().copied().filter_map(read).collect();
+        readings.sort_unstable();
+        let latest = *readings.get(map.quorum(group) - 1)?;
+        let reached = readings[readings.len() - map.quorum(group)];
+        let own = read(io.config.node).filter(|own| own.abs_diff(reached) < AGREEMENT);
+        let latest_ms = latest.as_millis() as u64;
+        Some(WallTime { unix: own.unwrap_or(reached), latest_ms, at: io.now })
+    }
+
+    pub fn unix_ms(self) -> u64 {
+        self.unix.as_millis() as u64
+    }
+
+    /// When it was or will be `unix_ms`, if no clock is set in between.
+    pub fn instant(self, unix_ms: u64) -> Instant {
+        let then = Duration::from_millis(unix_ms);
+        self.at + then.saturating_sub(self.unix) - self.unix.saturating_sub(then)
+    }
+}

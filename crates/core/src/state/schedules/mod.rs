@@ -1,0 +1,280 @@
+//! A shard's schedules: a row for each, and an index that holds each one's next tick by due time.
+//!
+//! The index entries up to the timeline's cursor are *claimed*: the leader that moved the cursor over
+//! them may fire them, and no other ever will. An entry leaves the index only with its outcome or as
+//! missed, and its successor is put after the cursor. So each tick is claimed at most once, and is
+//! accounted for exactly once.
+
+mod progress;
+mod timeline;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::schedule::{Firing, MissCause, ScheduleStatus};
+use torpor_model::{Code, Digest, Generation, GenerationRecord, Problem, Schedule, ServiceId};
+
+use self::progress::Progress;
+use self::timeline::Timeline;
+use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::{Found, catalog};
+use crate::planted::{Bug, Planted};
+
+/// Schedules that one entry works on, which bounds the time that applying it takes.
+pub(crate) const BATCH_MAX: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScheduleCommand {
+    /// Records a batch of what earlier leaders claimed as lost.
+    Recover,
+    /// Claims up to `limit` ticks that are due by `until_ms`, or reports them as missed.
+    Claim {
+        now_ms: u64,
+        until_ms: u64,
+        limit: usize,
+    },
+    Record(Vec<Ended>),
+    /// Takes a batch of schedules back to an earlier time. Nothing may be claimed.
+    Rewind {
+        to_ms: u64,
+    },
+}
+
+/// From a schedule's service, expression and path. Tenants cannot make two collide.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ScheduleId([u8; 16]);
+
+/// A place in the index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// The due time, unless the cursor had passed that already.
+    pub(crate) unix_ms: u64,
+    id: ScheduleId,
+}
+
+/// An entry of the index, with all that firing it takes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Due {
+    pub(crate) place: Place,
+    pub(crate) service: ServiceId,
+    pub(crate) cron: String,
+    pub(crate) path: String,
+    pub(crate) component: Digest,
+    pub(crate) timeout: Duration,
+    pub(crate) tick_ms: u64,
+    pub(crate) due_ms: u64,
+    /// When its grace ends.
+    pub(crate) expires_ms: u64,
+}
+
+/// What became of a claimed tick. Without a firing, it was missed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ended {
+    pub(crate) service: ServiceId,
+    pub(crate) place: Place,
+    pub(crate) firing: Option<Firing>,
+}
+
+/// What the leader must know after an entry that touched schedules.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Outlook {
+    /// By this very entry.
+    pub claimed: Vec<Due>,
+    /// Claimed ticks whose schedules this entry removed.
+    pub withdrawn: Vec<Place>,
+    /// Whether any claimed tick still lacks its outcome.
+    pub has_claims: bool,
+    /// The first entry after the cursor.
+    pub next: Option<Place>,
+    /// The latest time that the schedules have acted on.
+    pub reached_ms: u64,
+    pub rewinding: bool,
+}
+
+impl ScheduleId {
+    fn of(service: &ServiceId, schedule: &Schedule) -> ScheduleId {
+        let names = [service.tenant.as_str(), service.service.as_str()];
+        let parts = [names[0], names[1], schedule.cron.as_str(), &schedule.path];
+        let digest = Digest::of_parts(&parts.map(str::as_bytes));
+        ScheduleId(*digest.0.first_chunk().expect("a digest is longer"))
+    }
+
+    fn key(self, service: &ServiceId) -> Key {
+        Key::of_service(Space::Schedule, service).bytes(&self.0)
+    }
+}
+
+impl Place {
+    fn key(self) -> Key {
+        Key::new(Space::Due).number(self.unix_ms).bytes(&self.id.0)
+    }
+
+    fn key_after(self) -> Key {
+        self.key().bytes(&[0])
+    }
+}
+
+impl Due {
+    /// The record of a firing that ended with `problem`, as far as the index knows it.
+    pub(crate) fn failed(&self, problem: Problem) -> Firing {
+        Firing {
+            tick_unix_ms: self.tick_ms,
+            due_unix_ms: self.due_ms,
+            outcome: problem.code.kind(),
+            status: problem.code.status(),
+            problem: Some(problem),
+            generation: None,
+            refusals: 0,
+            timing: None,
+        }
+    }
+}
+
+/// The index from `start` on, as far as it is due by `until_ms`.
+fn index(rows: &impl Rows, start: Key, until_ms: u64, limit: usize) -> Result<Vec<Due>, DiskError> {
+    start.scan(rows, &Key::new(Space::Due).number(until_ms.saturating_add(1)), limit)
+}
+
+pub(super) fn due(
+    rows: &impl Rows,
+    from: Place,
+    until_ms: u64,
+    limit: usize,
+) -> Result<Found, DiskError> {
+    index(rows, from.key(), until_ms, limit).map(Found::Due)
+}
+
+pub(super) fn statuses(rows: &impl Rows, service: &ServiceId) -> Result<Found, DiskError> {
+    let current = catalog::generations(rows, service, Generation(u64::MAX), 1)?.pop();
+    let Some(current) = current else { return Ok(Found::Schedules { items: None, index: 0 }) };
+    let status = |schedule| -> Result<ScheduleStatus, DiskError> {
+        Ok(Progress::load(rows, service, ScheduleId::of(service, schedule))?.into_status())
+    };
+    let release = current.record.release.as_ref();
+    let items = release.map(|it| it.stable.schedules.iter().map(status).collect()).transpose()?;
+    Ok(Found::Schedules { items, index: current.index })
+}
+
+/// Gives `service` the schedules of its new generation. One that it had before keeps its place.
+pub(super) fn replace(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    record: &GenerationRecord,
+) -> Result<Option<Outlook>, DiskError> {
+    let all = Key::of_service(Space::Schedule, service);
+    let mut old: Vec<Progress> = all.scan(rows, &all.end(), usize::MAX)?;
+    let stable = record.release.as_ref().map(|release| &release.stable);
+    if old.is_empty() && stable.is_none_or(|stable| stable.schedules.is_empty()) {
+        return Ok(None);
+    }
+    let mut timeline = Timeline::load(rows)?;
+    for (stable, schedule) in stable.iter().flat_map(|it| it.schedules.iter().map(move |s| (it, s)))
+    {
+        let id = ScheduleId::of(service, schedule);
+        let mut progress = match old.iter().position(|progress| progress.place().id == id) {
+            Some(index) => old.swap_remove(index),
+            None => Progress::start(service, id, schedule, record, &mut timeline),
+        };
+        progress.revise(schedule, stable);
+        progress.store(rows)?;
+    }
+    let withdrawn = old.iter().map(Progress::place).filter(|it| *it <= timeline.cursor).collect();
+    old.into_iter().try_for_each(|progress| progress.delete(rows))?;
+    Ok(Some(Outlook { withdrawn, ..timeline.store(rows)? }))
+}
+
+impl ScheduleCommand {
+    pub(super) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        planted: Planted,
+    ) -> Result<Outlook, DiskError> {
+        let (mut timeline, mut claimed) = (Timeline::load(rows)?, Vec::new());
+        match self {
+            ScheduleCommand::Recover if planted.has(Bug::FireInheritedClaims) => {
+                timeline.cursor = Place::default();
+            }
+            ScheduleCommand::Recover => {
+                for due in timeline.claims(rows, BATCH_MAX)? {
+                    let lost =
+                        Code::LeaseLost.because("the shard's leader changed during the firing");
+                    let firing = Some(due.failed(lost));
+                    record(
+                        rows,
+                        Ended { service: due.service, place: due.place, firing },
+                        &timeline,
+                    )?;
+                }
+            }
+            ScheduleCommand::Claim { now_ms, until_ms, limit } if timeline.rewind.is_none() => {
+                let batch = index(rows, timeline.cursor.key_after(), until_ms, limit)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline)?;
+            }
+            ScheduleCommand::Record(batch) => {
+                batch.into_iter().try_for_each(|ended| record(rows, ended, &timeline))?;
+            }
+            ScheduleCommand::Rewind { to_ms } if timeline.claims(rows, 1)?.is_empty() => {
+                rewind(rows, to_ms, &mut timeline, planted)?;
+            }
+            ScheduleCommand::Claim { .. } | ScheduleCommand::Rewind { .. } => {}
+        }
+        Ok(Outlook { claimed, ..timeline.store(rows)? })
+    }
+}
+
+fn claim(
+    rows: &mut impl RowsMut,
+    batch: Vec<Due>,
+    now_ms: u64,
+    timeline: &mut Timeline,
+) -> Result<Vec<Due>, DiskError> {
+    batch.last().into_iter().for_each(|last| timeline.move_cursor(last.place, now_ms));
+    let mut claimed = Vec::with_capacity(batch.len());
+    for due in batch {
+        let barred_until_ms = timeline.barred_until_ms(due.tick_ms);
+        if barred_until_ms.is_none() && now_ms <= due.expires_ms {
+            claimed.push(due);
+            continue;
+        }
+        let mut progress = Progress::load(rows, &due.service, due.place.id)?;
+        match barred_until_ms {
+            Some(until_ms) => progress.miss(until_ms, MissCause::ClockSetBack),
+            None => progress.miss(progress.expired_until_ms(now_ms), MissCause::TooLate),
+        }
+        progress.advance(rows, timeline)?;
+    }
+    timeline.spend(&claimed);
+    Ok(claimed)
+}
+
+fn record(rows: &mut impl RowsMut, ended: Ended, timeline: &Timeline) -> Result<(), DiskError> {
+    // Its schedule may have been removed since the claim, and even added again.
+    let progress = ended.place.id.key(&ended.service).get::<Progress>(rows)?;
+    let Some(mut progress) = progress.filter(|it| it.place() == ended.place) else { return Ok(()) };
+    match ended.firing {
+        Some(firing) => progress.fire(firing),
+        None => progress.miss(0, MissCause::TooLate),
+    }
+    progress.advance(rows, timeline)
+}
+
+fn rewind(
+    rows: &mut impl RowsMut,
+    to_ms: u64,
+    timeline: &mut Timeline,
+    planted: Planted,
+) -> Result<(), DiskError> {
+    let (to_ms, start) = timeline.rewind.take().unwrap_or_else(|| {
+        timeline.set_back(to_ms, planted);
+        (to_ms, Key::new(Space::Schedule).0)
+    });
+    let batch = rows.scan(&start, &Key::new(Space::Schedule).end().0, BATCH_MAX + 1)?;
+    timeline.rewind = batch.get(BATCH_MAX).map(|next| (to_ms, next.key.to_vec()));
+    for row in batch.iter().take(BATCH_MAX) {
+        let mut progress: Progress = rows::decode(&row.value)?;
+        if progress.rewind(to_ms) {
+            progress.advance(rows, timeline)?;
+        }
+    }
+    Ok(())
+}

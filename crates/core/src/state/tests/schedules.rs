@@ -1,0 +1,162 @@
+use torpor_model::schedule::{MissCause, Missed, ScheduleEvent};
+use torpor_model::{Schedule, Span};
+
+use super::*;
+use crate::state::schedules::{BATCH_MAX, Ended};
+
+const MINUTE_MS: u64 = 60_000;
+const YEAR_MS: u64 = 365 * 24 * 60 * MINUTE_MS;
+
+fn every_minute(path: &str) -> Schedule {
+    Schedule::new("* * * * *".parse().unwrap(), path)
+}
+
+fn missed(first_unix_ms: u64, last_unix_ms: u64, cause: MissCause) -> ScheduleEvent {
+    let count = (last_unix_ms - first_unix_ms) / MINUTE_MS + 1;
+    ScheduleEvent::Missed(Missed { count, first_unix_ms, last_unix_ms, cause })
+}
+
+impl Group {
+    fn schedule(&mut self, name: &str, schedules: &[Schedule], percent: u8) {
+        self.upload(name, "code", 0);
+        let revision =
+            Revision { schedules: schedules.to_vec(), ..Revision::of(Digest::of(b"code")) };
+        self.try_change(name, Change::Deploy { revision, percent }, self.index, None).unwrap();
+    }
+
+    fn step(&mut self, command: ScheduleCommand) -> Outlook {
+        *self.apply(Command::Schedules(command)).schedules.unwrap()
+    }
+
+    fn claim(&mut self, now_ms: u64) -> Vec<Due> {
+        self.step(ScheduleCommand::Claim { now_ms, until_ms: now_ms, limit: usize::MAX }).claimed
+    }
+
+    fn record(&mut self, claimed: &[Due]) {
+        let ended = |due: &Due| {
+            let firing = Some(due.failed(Code::GuestTrapped.because("")));
+            Ended { service: due.service.clone(), place: due.place, firing }
+        };
+        self.step(ScheduleCommand::Record(claimed.iter().map(ended).collect()));
+    }
+
+    /// Claims and records until nothing is due, and returns the ticks that fired.
+    fn fire(&mut self, now_ms: u64) -> Vec<u64> {
+        let mut ticks = Vec::new();
+        loop {
+            let claim = ScheduleCommand::Claim { now_ms, until_ms: now_ms + 99, limit: BATCH_MAX };
+            let Outlook { claimed, next, .. } = self.step(claim);
+            self.record(&claimed);
+            ticks.extend(claimed.iter().map(|due| due.tick_ms));
+            if claimed.is_empty() && next.is_none_or(|next| next.unix_ms > now_ms + 99) {
+                return ticks;
+            }
+        }
+    }
+
+    fn statuses(&self) -> Vec<ScheduleStatus> {
+        match query(self, &Query::Schedules { service: service("s") }).unwrap() {
+            Found::Schedules { items, .. } => items.unwrap_or_default(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn with_schedule() -> Group {
+        let mut group = Group::default();
+        group.schedule("s", &[every_minute("/")], 100);
+        group
+    }
+}
+
+#[test]
+fn a_claimed_tick_is_not_claimed_again_and_a_new_leader_records_it_as_lost() {
+    let mut group = Group::with_schedule();
+    assert_eq!(group.claim(MINUTE_MS - 1), []);
+    let claimed = group.claim(MINUTE_MS);
+    assert_eq!((claimed.len(), group.claim(2 * MINUTE_MS)), (1, vec![]));
+
+    assert!(!group.step(ScheduleCommand::Recover).has_claims);
+    group.record(&claimed);
+    let [ScheduleEvent::Fired(firing)] = &group.statuses()[0].recent[..] else { panic!() };
+    assert_eq!(firing.problem.as_ref().unwrap().code, Code::LeaseLost);
+    assert_eq!(group.fire(2 * MINUTE_MS), [2 * MINUTE_MS]);
+}
+
+#[test]
+fn a_deploy_keeps_the_place_of_an_unchanged_schedule_and_a_canary_changes_none() {
+    let mut group = Group::with_schedule();
+    let claimed = group.claim(MINUTE_MS);
+    group.schedule("s", &[every_minute("/new"), every_minute("/")], 100);
+    group.schedule("s", &[], 50);
+    assert_eq!(group.claim(MINUTE_MS), []);
+    group.record(&claimed);
+    let progress =
+        |status: &ScheduleStatus| (status.since.0, status.fired, status.next_tick_unix_ms);
+    let statuses: Vec<_> = group.statuses().iter().map(progress).collect();
+    assert_eq!(statuses, [(2, 0, 2 * MINUTE_MS), (1, 1, 2 * MINUTE_MS)]);
+
+    group.change(Change::Rollout { percent: 100 }).unwrap();
+    assert_eq!(group.fire(2 * MINUTE_MS), []);
+}
+
+#[test]
+fn a_delete_leaves_no_row_and_a_rollback_repeats_no_tick() {
+    let mut group = Group::with_schedule();
+    let claimed = group.claim(MINUTE_MS);
+    group.change(Change::Delete).unwrap();
+    let spaces = [Space::Schedule as u8, Space::Due as u8];
+    assert!(!group.rows.keys().any(|key| spaces.contains(&key[0])));
+
+    group.change(Change::Rollback { to: Generation(1) }).unwrap();
+    group.record(&claimed);
+    assert_eq!((group.fire(MINUTE_MS), group.fire(2 * MINUTE_MS)), (vec![], vec![2 * MINUTE_MS]));
+}
+
+#[test]
+fn an_outage_is_one_event_and_the_history_is_bounded() {
+    let mut group = Group::with_schedule();
+    assert_eq!(group.fire(YEAR_MS + 1), [YEAR_MS]);
+    assert_eq!(
+        group.statuses()[0].recent[1..],
+        [missed(MINUTE_MS, YEAR_MS - MINUTE_MS, MissCause::TooLate)]
+    );
+
+    (1..100).for_each(|minute| _ = group.fire(YEAR_MS + minute * MINUTE_MS));
+    assert_eq!((group.statuses()[0].recent.len(), group.statuses()[0].fired), (16, 100));
+}
+
+#[test]
+fn jitter_spreads_services_evenly_and_stays_before_the_next_tick() {
+    let mut group = Group::default();
+    let schedule = Schedule { jitter: Span(Duration::from_secs(3600)), ..every_minute("/") };
+    (0..1000).for_each(|n| group.schedule(&format!("s{n}"), std::slice::from_ref(&schedule), 100));
+    for quarter in 1..=4 {
+        let count = group.claim(MINUTE_MS + quarter * MINUTE_MS / 4 - 1).len();
+        assert!((200..300).contains(&count), "{count}");
+    }
+    assert_eq!(group.claim(YEAR_MS), []);
+}
+
+#[test]
+fn schedules_come_back_from_a_wrong_future_and_pass_over_what_fired_there() {
+    let mut group = Group::with_schedule();
+    (0..BATCH_MAX).for_each(|n| group.schedule(&format!("s{n}"), &[every_minute("/")], 100));
+    group.fire(MINUTE_MS);
+    (0..20).for_each(|minute| _ = group.fire(YEAR_MS + minute * MINUTE_MS + 1));
+
+    assert!(group.step(ScheduleCommand::Rewind { to_ms: MINUTE_MS }).rewinding);
+    assert!(!group.step(ScheduleCommand::Rewind { to_ms: 0 }).rewinding);
+    assert_eq!(group.fire(2 * MINUTE_MS), [2 * MINUTE_MS; BATCH_MAX + 1]);
+
+    (0..20).for_each(|minute| assert_eq!(group.fire(YEAR_MS + minute * MINUTE_MS + 1), []));
+    let passed_over = missed(YEAR_MS, YEAR_MS + 19 * MINUTE_MS, MissCause::ClockSetBack);
+    assert_eq!(group.statuses()[0].recent[0], passed_over);
+    assert_eq!(group.fire(YEAR_MS + 20 * MINUTE_MS).len(), BATCH_MAX + 1);
+}
+
+#[test]
+fn a_wrong_future_is_remembered_even_if_nothing_fired_there() {
+    let claim = ScheduleCommand::Claim { now_ms: YEAR_MS, until_ms: YEAR_MS, limit: 1 };
+    let outlook = Group::with_schedule().step(claim);
+    assert_eq!((outlook.claimed, outlook.reached_ms), (vec![], YEAR_MS));
+}
