@@ -21,6 +21,8 @@ pub struct ActivationId(pub u64);
 pub struct ActivationLease {
     pub id: ActivationId,
     pub generation: Generation,
+    /// The call is refused unless its host gives it a first turn, to load or to run, before this.
+    pub turn_by: Instant,
     /// The guest may not start at or after this: its route may be stale, or its caller gone.
     pub start_by: Instant,
     pub deadline: Instant,
@@ -42,6 +44,8 @@ pub struct Activation {
 pub struct Finished {
     pub id: ActivationId,
     pub ending: Ending,
+    /// How long the call waited in its host for a first turn.
+    pub waited: Duration,
     /// The time that loading the code took, if it was not loaded already.
     pub wake: Option<Duration>,
     pub run: Duration,
