@@ -14,7 +14,7 @@ use crate::config::Config;
 use crate::disk::{Read, ReadId};
 use crate::event::Effect;
 use crate::leader::Requester;
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::peers::Peers;
 use crate::planted::Bug;
@@ -76,6 +76,11 @@ impl Io {
     pub fn number(&mut self) -> u64 {
         self.numbers += 1;
         self.numbers
+    }
+
+    /// A number that is as good as random, and the same in each replay.
+    pub fn lot(&mut self) -> u64 {
+        Hash(self.config.boot.0).mix(self.number())
     }
 
     pub fn planted(&self, bug: Bug) -> bool {

@@ -20,6 +20,7 @@ pub mod note;
 mod peers;
 pub mod planted;
 mod repair;
+mod shares;
 pub mod state;
 mod timed;
 pub mod wire;

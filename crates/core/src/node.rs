@@ -73,7 +73,9 @@ impl Node {
         }
         let (io, leases) = (&mut self.io, &self.leases);
         match event {
-            Event::Call { id, call, arrived } => self.entry.call(id, call, arrived, leases, io),
+            Event::Call { id, call, arrived } => {
+                self.entry.call(id, call, arrived, &self.cells, leases, io);
+            }
             Event::HungUp { id } => self.entry.hung_up(id, io),
             Event::Control { id, request: ControlRequest::Node } => {
                 let reply = Ok(ControlReply::Node(self.status(now)));
@@ -111,7 +113,7 @@ impl Node {
             self.cells.poll(leases, io);
             self.keyed.poll(io);
             self.resolver.poll(io);
-            self.entry.poll(leases, io);
+            self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
             let has_code = self.repair.wanted_count == 0;
             self.groups.values_mut().for_each(|group| group.poll(has_code, io));
@@ -161,7 +163,7 @@ impl Node {
             let (io, leases) = (&mut self.io, &self.leases);
             match signal {
                 Signal::Loopback(message) => self.receive(self.io.config.node, message),
-                Signal::Claim(job) => self.keyed.claim(job, &self.cells, io),
+                Signal::Claim(job) => self.keyed.claim(job, &mut self.cells, io),
                 Signal::Recall(held, problem) => self.keyed.recall(held, problem, io),
                 Signal::Admit(job) => self.cells.admit(job, leases, io),
                 Signal::Record(id, conclusion) => self.keyed.record(id, conclusion, io),
@@ -300,6 +302,7 @@ impl Node {
             leads: self.groups.iter().filter_map(leads).collect(),
             serves: self.groups.keys().copied().filter(serves).collect(),
             ready: self.is_ready(now),
+            load: self.cells.load(),
         }
     }
 

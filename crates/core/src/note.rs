@@ -38,7 +38,8 @@ notes! {
     ClaimExpired "closed a claim whose holder fell silent",
     FinishFenced "recorded a late result as lost",
     LedgerFull "refused a key because the ledger is full",
-    QueueFull "refused a call because the queue is full",
+    LedgerBusy "refused a key because commits are falling behind",
+    QueueFull "refused a call because its tenant's queue is full or stands",
     QueueExpired "refused a call that waited too long for a cell",
     CodeRepaired "replaced missing or damaged code",
     HostLost "a cell host died with calls on it",
@@ -58,6 +59,7 @@ impl Note {
                 | ClaimExpired
                 | FinishFenced
                 | LedgerFull
+                | LedgerBusy
                 | QueueFull
                 | QueueExpired
                 | CodeRepaired

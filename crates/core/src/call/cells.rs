@@ -1,8 +1,9 @@
 //! Admission, and the life of an activation lease.
 //!
-//! A job starts at once, waits in a queue bounded in length and time, or is refused. Its result
-//! counts only if the route lease that it was pinned under has run without a gap. A cell is free
-//! again only when its host says so, however early the call was answered.
+//! A job starts at once, waits for a bounded time, or is refused. Cells are shared between tenants
+//! here; each host shares its own CPU and memory, and may still refuse. A result counts only if the
+//! route lease that the job was pinned under has run without a gap. A cell is free again only when
+//! its host says so, however early the call was answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,9 +14,11 @@ use torpor_model::activation::{
 use torpor_model::api::CellCounts;
 use torpor_model::call::{Reply, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
-use torpor_model::{Code, Digest, Instant, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, Digest, Instant, Name, Outcome, OutcomeKind, Problem};
 
 use super::hosts::Hosts;
+use super::queue::{Queue, Ticket};
+use super::spill::Pressure;
 use super::{CallId, Conclusion, Job};
 use crate::config::Bounds;
 use crate::event::Effect;
@@ -24,19 +27,24 @@ use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
+use crate::shares::OfTenant;
 use crate::timed::Timed;
+use crate::wire::Load;
 
 /// Code that is still unusable after this many repairs will not be mended by another.
 const REPAIRS_MAX: u8 = 2;
+/// A line stands once its first call has waited this part of the longest wait.
+const STANDING_PARTS: u32 = 4;
 
 pub(crate) struct Cells {
     hosts: Hosts,
     jobs: Timed<CallId, Admitted>,
-    /// By ticket, which is the order of arrival.
-    queue: BTreeMap<u64, CallId>,
+    queue: Queue,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its job may be gone already.
-    activations: BTreeMap<ActivationId, (HostId, CallId)>,
+    activations: BTreeMap<ActivationId, (HostId, CallId, Name)>,
+    pressure: Pressure,
+    load: Load,
 }
 
 struct Admitted {
@@ -47,8 +55,8 @@ struct Admitted {
 
 #[derive(Clone, Copy)]
 enum Stage {
-    Queued { ticket: u64 },
-    Running { host: HostId, activation: ActivationId, since: Instant },
+    Queued { ticket: Ticket },
+    Running { host: HostId, activation: ActivationId, entered: Instant, since: Instant },
     AwaitingCode,
 }
 
@@ -57,9 +65,11 @@ impl Cells {
         Cells {
             hosts: Hosts::new(bounds),
             jobs: Timed::default(),
-            queue: BTreeMap::new(),
+            queue: Queue::default(),
             awaiting_code: BTreeSet::new(),
             activations: BTreeMap::new(),
+            pressure: Pressure::default(),
+            load: Load::default(),
         }
     }
 
@@ -88,14 +98,30 @@ impl Cells {
         self.hosts.any_responsive()
     }
 
-    /// Why `job` would be refused now, if it would.
-    pub fn refusal(&self, job: &Job, io: &mut Io) -> Option<Problem> {
-        let starts = self.queue.is_empty() && self.hosts.choose(job.component).is_some();
-        if starts || self.queue.len() < io.config.bounds.queue_calls {
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    /// Whether a new call would start at once, when this node's entry has `given` it calls already.
+    pub fn has_cell_for(&self, tenant: &Name, given: u32) -> bool {
+        // Some of those may still be on their way here, through a read or a claim.
+        let coming = (given as usize).saturating_sub(self.jobs.len());
+        self.queue.may_start(tenant, self.hosts.free_cells().saturating_sub(coming))
+    }
+
+    /// Why `job` is refused, if it can neither start nor wait.
+    pub fn refusal(&mut self, job: &Job, io: &mut Io) -> Option<Problem> {
+        let (tenant, Bounds { queue_calls, queue_wait, .. }) =
+            (job.held.tenant(), io.config.bounds);
+        let patience = (queue_wait / STANDING_PARTS).min(job.held.deadline.refuse_by() - io.now);
+        if self.has_cell_for(tenant, 0)
+            || self.queue.may_wait(tenant, queue_calls, patience, io.now)
+        {
             return None;
         }
         io.note(Note::QueueFull, None);
-        Some(Code::Overloaded.because("every cell is busy, and the queue for them is full"))
+        self.pressure.observe(queue_wait);
+        Some(Code::Overloaded.because("no cell will come free in time for this tenant"))
     }
 
     pub fn admit(&mut self, job: Job, leases: &RouteLeases, io: &mut Io) {
@@ -103,19 +129,27 @@ impl Cells {
     }
 
     fn enter(&mut self, job: Job, repairs: u8, leases: &RouteLeases, io: &mut Io) {
-        if let Some(host) = self.hosts.choose(job.component).filter(|_| self.queue.is_empty()) {
-            return self.start(job, repairs, host, leases, io);
+        if self.has_cell_for(job.held.tenant(), 0) {
+            return self.start(job, repairs, io.now, leases, io);
         }
         if let Some(problem) = self.refusal(&job, io) {
             return refuse(job, problem, io);
         }
-        let (id, ticket) = (job.held.id, io.number());
+        let (id, ticket) = (job.held.id, (io.now, io.number()));
         let due = job.held.deadline.refuse_by().min(io.now + io.config.bounds.queue_wait);
-        self.queue.insert(ticket, id);
+        self.queue.join(job.held.tenant(), ticket, id);
         self.jobs.insert(id, due, Admitted { job, stage: Stage::Queued { ticket }, repairs });
     }
 
-    fn start(&mut self, job: Job, repairs: u8, host: HostId, leases: &RouteLeases, io: &mut Io) {
+    /// The job has waited for a cell since `entered`. What is left of its wait is its host's to use.
+    fn start(
+        &mut self,
+        job: Job,
+        repairs: u8,
+        entered: Instant,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         let Some(lease_ends) = leases.ends(job.lease, io.now) else {
             return refuse(job, Code::RouteUnavailable.because(LAPSED), io);
         };
@@ -129,9 +163,10 @@ impl Cells {
             return refuse(job, too_late(), io);
         }
         let (activation, revision) = (ActivationId(io.number()), job.revision());
-        let generation = job.record.generation;
+        let (generation, host) = (job.record.generation, self.hosts.choose(job.component));
+        let turn_by = job.held.deadline.refuse_by().min(entered + io.config.bounds.queue_wait);
         let run = Activation {
-            lease: ActivationLease { id: activation, generation, start_by, deadline },
+            lease: ActivationLease { id: activation, generation, turn_by, start_by, deadline },
             service: job.held.call.service.clone(),
             component: job.component,
             limits: revision.limits,
@@ -141,8 +176,9 @@ impl Cells {
         };
         io.effects.push(Effect::Run { host, activation: run });
         self.hosts.occupy(host);
-        self.activations.insert(activation, (host, id));
-        let stage = Stage::Running { host, activation, since: io.now };
+        self.queue.occupy(job.held.tenant());
+        self.activations.insert(activation, (host, id, job.held.tenant().clone()));
+        let stage = Stage::Running { host, activation, entered, since: io.now };
         self.jobs.insert(id, deadline, Admitted { job, stage, repairs });
     }
 
@@ -150,7 +186,7 @@ impl Cells {
     fn leave(&mut self, admitted: &Admitted, io: &mut Io) {
         let job = &admitted.job;
         match admitted.stage {
-            Stage::Queued { ticket } => _ = self.queue.remove(&ticket),
+            Stage::Queued { ticket } => self.queue.leave(job.held.tenant(), ticket),
             Stage::AwaitingCode => _ = self.awaiting_code.remove(&(job.component, job.held.id)),
             Stage::Running { host, activation: id, .. } if self.activations.contains_key(&id) => {
                 io.effects.push(Effect::Cancel { host, id });
@@ -166,8 +202,10 @@ impl Cells {
     }
 
     pub fn finished(&mut self, finished: Finished, leases: &RouteLeases, io: &mut Io) {
-        let (host, id) = self.activations.remove(&finished.id).expect("each run finishes once");
+        let (host, id, tenant) =
+            self.activations.remove(&finished.id).expect("each run finishes once");
         self.hosts.vacate(host);
+        self.queue.vacate(&tenant);
         let Some(admitted) = self.take(id, io) else { return };
         let outcome = match finished.ending {
             Ending::Answered(response) => Outcome::Success(response),
@@ -176,9 +214,13 @@ impl Cells {
             Ending::CodeUnusable => return self.await_code(admitted, io),
             Ending::Cancelled => unreachable!("a job is removed when it is cancelled"),
         };
-        let timing = Timing { wake: finished.wake, run: finished.run, ..admitted.timing(io.now) };
+        let queue = admitted.timing(io.now).queue + finished.waited;
+        let timing = Timing { queue, wake: finished.wake, run: finished.run };
+        let refused = outcome.kind() == OutcomeKind::Refusal;
+        let waited = admitted.waited_for_cell() + finished.waited;
+        self.pressure.observe(if refused { io.config.bounds.queue_wait } else { waited });
         let (outcome, valid_until) = match leases.ends(admitted.job.lease, io.now) {
-            _ if outcome.kind() == OutcomeKind::Refusal => (outcome, Instant::NEVER),
+            _ if refused => (outcome, Instant::NEVER),
             Some(lease_ends) => (outcome, lease_ends),
             None => (Code::LeaseLost.because(LAPSED).into(), Instant::NEVER),
         };
@@ -228,11 +270,12 @@ impl Cells {
 
     pub fn host_down(&mut self, host: HostId, io: &mut Io) {
         self.hosts.set_up(host, false);
-        let lost: Vec<_> = self.activations.extract_if(.., |_, (on, _)| *on == host).collect();
+        let lost: Vec<_> = self.activations.extract_if(.., |_, (on, ..)| *on == host).collect();
         if !lost.is_empty() {
             io.note(Note::HostLost, None);
         }
-        for (_, (_, id)) in lost {
+        for (_, (_, id, tenant)) in lost {
+            self.queue.vacate(&tenant);
             if let Some(admitted) = self.take(id, io) {
                 admitted.end(Code::LeaseLost.because("the call's cell host died"), io);
             }
@@ -266,6 +309,8 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
+        let free_cells = self.hosts.free_cells() as u32;
+        self.load = Load { free_cells, spare_percent: self.pressure.tick() };
     }
 
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
@@ -278,21 +323,30 @@ impl Cells {
                 Stage::AwaitingCode => no_code(),
                 Stage::Queued { .. } => {
                     io.note(Note::QueueExpired, None);
+                    self.pressure.observe(io.config.bounds.queue_wait);
                     Code::Overloaded.because("no cell came free in time")
                 }
             };
             admitted.end(problem, io);
         }
-        while let Some((_, &id)) = self.queue.first_key_value()
-            && let Some(host) = self.hosts.choose(self.jobs.get(id).expect("queued").job.component)
-        {
-            let Admitted { job, repairs, .. } = self.take(id, io).expect("queued");
-            self.start(job, repairs, host, leases, io);
+        while let Some(id) = self.queue.next(self.hosts.free_cells()) {
+            let Admitted { job, repairs, stage } = self.take(id, io).expect("it is queued");
+            let Stage::Queued { ticket: (entered, _) } = stage else {
+                unreachable!("it is queued")
+            };
+            self.start(job, repairs, entered, leases, io);
         }
     }
 }
 
 impl Admitted {
+    fn waited_for_cell(&self) -> Duration {
+        let Stage::Running { entered, since, .. } = self.stage else {
+            unreachable!("it has a cell")
+        };
+        since - entered
+    }
+
     fn timing(&self, now: Instant) -> Timing {
         let started = if let Stage::Running { since, .. } = self.stage { since } else { now };
         Timing { queue: started - self.job.held.deadline.arrived, wake: None, run: now - started }

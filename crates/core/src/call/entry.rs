@@ -2,20 +2,22 @@
 //!
 //! A call that was dispatched is never sent anywhere else, because it may have run.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply, Standing};
-use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
 
-use super::{Deadline, ROUTE_WAIT, rejection};
+use super::spill::choose_holder;
+use super::{Cells, Deadline, ROUTE_WAIT, rejection};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::Io;
 use crate::lease::RouteLeases;
 use crate::map::{Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
-use crate::timed::Timed;
-use crate::wire::Message;
+use crate::shares::{OfTenant, Shared};
+use crate::wire::{Load, Message};
 
 /// How often a call without a holder looks for one.
 const PLACE_EVERY: Duration = Duration::from_millis(20);
@@ -26,8 +28,10 @@ const DEADLINE_GRACE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Entry {
-    unplaced: Timed<RequestId, Unplaced>,
-    dispatched: Timed<RequestId, Dispatched>,
+    unplaced: Shared<RequestId, Unplaced>,
+    dispatched: Shared<RequestId, Dispatched>,
+    /// How many of those each holder has. Its advert may be too old to show them.
+    at_holders: BTreeMap<NodeId, u32>,
 }
 
 struct Unplaced {
@@ -37,9 +41,22 @@ struct Unplaced {
 }
 
 struct Dispatched {
+    tenant: Name,
     holder: NodeId,
     keyed: bool,
     deadline: Deadline,
+}
+
+impl OfTenant for Unplaced {
+    fn tenant(&self) -> &Name {
+        &self.call.service.tenant
+    }
+}
+
+impl OfTenant for Dispatched {
+    fn tenant(&self) -> &Name {
+        &self.tenant
+    }
 }
 
 impl Entry {
@@ -56,29 +73,42 @@ impl Entry {
         id: RequestId,
         call: Call,
         arrived: Instant,
+        cells: &Cells,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
         let deadline = Deadline::new(&call, arrived);
-        if self.len() >= io.config.bounds.calls {
+        let (tenant, bound) = (&call.service.tenant, io.config.bounds.calls);
+        if !self.dispatched.has_room(tenant, bound.saturating_sub(self.unplaced.len()))
+            || !self.unplaced.has_room(tenant, bound)
+        {
             let problem = Code::Overloaded.because("this node has too many calls in flight");
             return reject(id, problem, call.key.is_some(), deadline, io);
         }
         let give_up = deadline.refuse_by().min(io.now + ROUTE_WAIT);
-        self.place(id, Unplaced { call, deadline, give_up }, leases, io);
+        self.place(id, Unplaced { call, deadline, give_up }, cells, leases, io);
     }
 
-    fn place(&mut self, id: RequestId, unplaced: Unplaced, leases: &RouteLeases, io: &mut Io) {
+    fn place(
+        &mut self,
+        id: RequestId,
+        unplaced: Unplaced,
+        cells: &Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         let Unplaced { ref call, deadline, give_up } = unplaced;
         let keyed = call.key.is_some();
-        let holder = choose_holder(Hash::of_service(&call.service), leases, io);
+        let holder = self.choose(call, cells, leases, io);
+        let tenant = call.service.tenant.clone();
         match holder.filter(|_| io.now < deadline.at()) {
             Some(holder) => {
                 let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
                 let accept_by = io.peers.translate(holder, accept_by, io.now);
                 let waited = io.now - deadline.arrived;
                 io.send(holder, Message::Dispatch { id, call: unplaced.call, waited, accept_by });
-                let dispatched = Dispatched { holder, keyed, deadline };
+                let dispatched = Dispatched { tenant, holder, keyed, deadline };
+                *self.at_holders.entry(holder).or_default() += 1;
                 self.dispatched.insert(id, deadline.at() + DEADLINE_GRACE, dispatched);
             }
             None if io.now < give_up => {
@@ -91,6 +121,33 @@ impl Entry {
         }
     }
 
+    fn choose(
+        &self,
+        call: &Call,
+        cells: &Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) -> Option<NodeId> {
+        let (service, lot, node) = (Hash::of_service(&call.service), io.lot(), io.config.node);
+        let group = io.config.map.shard_of(service);
+        let has_cell = |holder: NodeId, load: Load| {
+            let given = self.at_holders.get(&holder).copied().unwrap_or(0);
+            match holder == node {
+                true => cells.has_cell_for(&call.service.tenant, given),
+                false => given < load.free_cells,
+            }
+        };
+        choose_holder(service, group, leases.current(group, io.now).is_some(), has_cell, lot, io)
+    }
+
+    fn take(&mut self, id: RequestId) -> Option<Dispatched> {
+        self.dispatched.remove(id).inspect(|dispatched| self.count_out(dispatched))
+    }
+
+    fn count_out(&mut self, dispatched: &Dispatched) {
+        *self.at_holders.get_mut(&dispatched.holder).expect("it was counted") -= 1;
+    }
+
     pub fn result(
         &mut self,
         from: NodeId,
@@ -99,7 +156,7 @@ impl Entry {
         valid_until: Instant,
         io: &mut Io,
     ) {
-        let Some(dispatched) = self.dispatched.remove(id) else { return };
+        let Some(dispatched) = self.take(id) else { return };
         assert_eq!(from, dispatched.holder, "only the holder knows of a call");
         let valid_until =
             if io.planted(Bug::NoReceiverFence) { Instant::NEVER } else { valid_until };
@@ -111,16 +168,17 @@ impl Entry {
 
     pub fn hung_up(&mut self, id: RequestId, io: &mut Io) {
         self.unplaced.remove(id);
-        if let Some(dispatched) = self.dispatched.remove(id) {
+        if let Some(dispatched) = self.take(id) {
             io.send(dispatched.holder, Message::Abandon { id });
         }
     }
 
-    pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
+    pub fn poll(&mut self, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
         while let Some((id, unplaced)) = self.unplaced.pop_due(io.now) {
-            self.place(id, unplaced, leases, io);
+            self.place(id, unplaced, cells, leases, io);
         }
         while let Some((id, dispatched)) = self.dispatched.pop_due(io.now) {
+            self.count_out(&dispatched);
             let problem = Code::DeadlineExceeded.because("no result came before the deadline");
             dispatched.abandon(id, problem, io);
         }
@@ -134,7 +192,7 @@ impl Entry {
     }
 
     pub fn lose(&mut self, id: RequestId, io: &mut Io) {
-        if let Some(dispatched) = self.dispatched.remove(id) {
+        if let Some(dispatched) = self.take(id) {
             io.note(Note::HolderLost, None);
             let problem = Code::LeaseLost.because("contact with the call's holder was lost");
             dispatched.abandon(id, problem, io);
@@ -148,21 +206,6 @@ impl Dispatched {
         let reply = Reply::unrecorded(problem, self.keyed);
         send_reply(id, reply, Instant::NEVER, self.deadline, io);
     }
-}
-
-/// This node if it can, as a hop costs more than a wake. Otherwise the service's home: the first
-/// replica that can, in an order of the service's own, so that its code is warm in one place.
-fn choose_holder(service: Hash, leases: &RouteLeases, io: &Io) -> Option<NodeId> {
-    let (node, group) = (io.config.node, io.config.map.shard_of(service));
-    let serves = |replica: &NodeId| {
-        io.peers.is_responsive(*replica, io.now)
-            && io.peers.advert(*replica, io.now).is_some_and(|it| it.serves.contains(&group))
-    };
-    let local = leases.current(group, io.now).map(|_| node);
-    let others = io.config.map.replicas(group).iter().copied().filter(|replica| *replica != node);
-    let home = || others.filter(serves).max_by_key(|replica| service.mix(replica.0.into()));
-    // A node whose cell hosts all seem stuck does not advertise, but is still better than nobody.
-    local.filter(serves).or_else(home).or(local)
 }
 
 fn reject(id: RequestId, problem: Problem, keyed: bool, deadline: Deadline, io: &mut Io) {

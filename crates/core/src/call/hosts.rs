@@ -78,19 +78,26 @@ impl Hosts {
         }
     }
 
-    /// The host with a free cell that should run `component`.
-    pub fn choose(&self, component: Digest) -> Option<HostId> {
+    fn usable(&self) -> impl Iterator<Item = (usize, &Host)> {
         // When every host is late, the machine is more likely slow than all of them stuck.
         let picky = self.any_responsive();
-        let usable = |index: &usize| {
-            let host = &self.hosts[*index];
-            host.up && host.busy < self.cells_per_host && (host.is_responsive() || !picky)
-        };
+        let usable = move |host: &Host| host.up && (host.is_responsive() || !picky);
+        self.hosts.iter().enumerate().filter(move |(_, host)| usable(host))
+    }
+
+    pub fn free_cells(&self) -> usize {
+        self.usable().map(|(_, host)| (self.cells_per_host - host.busy) as usize).sum()
+    }
+
+    /// The host that should run `component`. There must be a free cell.
+    pub fn choose(&self, component: Digest) -> HostId {
         let count = self.hosts.len();
         let own = (component.prefix() % count as u64) as usize;
-        let cost = |index: &usize| self.hosts[*index].busy + u32::from(*index != own) * SPILL_CELLS;
-        let chosen = (own..count).chain(0..own).filter(usable).min_by_key(cost)?;
-        Some(HostId(chosen as u16))
+        let cost = |(index, host): &(usize, &Host)| {
+            (host.busy + u32::from(*index != own) * SPILL_CELLS, (index + count - own) % count)
+        };
+        let free = self.usable().filter(|(_, host)| host.busy < self.cells_per_host);
+        HostId(free.min_by_key(cost).expect("a cell is free").0 as u16)
     }
 
     pub fn occupy(&mut self, id: HostId) {

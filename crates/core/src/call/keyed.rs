@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
-use torpor_model::{CallKey, Code, Digest, Instant, OutcomeKind, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Digest, Instant, Name, OutcomeKind, Problem, ServiceId};
 
 use super::{CallId, Cells, Conclusion, Deadline, Held, Job, rejection};
 use crate::asks::Asker;
@@ -14,8 +14,8 @@ use crate::config::LEASE;
 use crate::io::{Io, Signal};
 use crate::map::{GroupId, Hash, NodeId};
 use crate::planted::Bug;
+use crate::shares::{OfTenant, Shared};
 use crate::state::{Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token};
-use crate::timed::Timed;
 use crate::wire::{AskId, Guard, LeaderMessage, Op};
 
 /// The guest stops this long before the deadline, so that even a timeout is recorded in time.
@@ -30,7 +30,7 @@ const RECALL_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Keyed {
-    calls: Timed<CallId, KeyedCall>,
+    calls: Shared<CallId, KeyedCall>,
 }
 
 struct KeyedCall {
@@ -69,7 +69,7 @@ impl Keyed {
     }
 
     fn open(&self, held: &Held, io: &mut Io) -> Option<KeyedCall> {
-        if self.calls.len() >= io.config.bounds.calls {
+        if !self.calls.has_room(held.tenant(), io.config.bounds.calls) {
             held.reject(Code::Overloaded.because("too many calls with a key are in flight"), io);
             return None;
         }
@@ -90,7 +90,7 @@ impl Keyed {
         })
     }
 
-    pub fn claim(&mut self, mut job: Job, cells: &Cells, io: &mut Io) {
+    pub fn claim(&mut self, mut job: Job, cells: &mut Cells, io: &mut Io) {
         let Some(mut call) = self.open(&job.held, io) else { return };
         let refusal = cells.refusal(&job, io);
         if let Some(problem) = refusal.clone().filter(|_| io.planted(Bug::LocalFinalRefusal)) {
@@ -239,6 +239,12 @@ impl Keyed {
                 Stage::Running => unreachable!("the cells time a running call"),
             }
         }
+    }
+}
+
+impl OfTenant for KeyedCall {
+    fn tenant(&self) -> &Name {
+        &self.service.tenant
     }
 }
 

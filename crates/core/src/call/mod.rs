@@ -11,14 +11,16 @@ mod cells;
 mod entry;
 mod hosts;
 mod keyed;
+mod queue;
 mod resolver;
 mod route_cache;
+mod spill;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Digest, GenerationRecord, Instant, Problem, Revision};
+use torpor_model::{Digest, GenerationRecord, Instant, Name, Problem, Revision};
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::entry::Entry;
@@ -29,6 +31,7 @@ use crate::event::RequestId;
 use crate::io::Io;
 use crate::lease::LeaseRun;
 use crate::map::NodeId;
+use crate::shares::OfTenant;
 use crate::wire::Message;
 
 /// The longest that a call waits for a holder, or for its route to be read.
@@ -138,6 +141,12 @@ impl CallId {
     /// Concludes with a reply that cannot go stale.
     fn reply(self, reply: Reply, io: &mut Io) {
         self.conclude(Conclusion { reply, valid_until: Instant::NEVER }, io);
+    }
+}
+
+impl OfTenant for Held {
+    fn tenant(&self) -> &Name {
+        &self.call.service.tenant
     }
 }
 

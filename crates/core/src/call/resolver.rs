@@ -18,15 +18,15 @@ use crate::lease::RouteLeases;
 use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
+use crate::shares::{OfTenant, Shared};
 use crate::state::{self, Found, Query};
-use crate::timed::Timed;
 
 #[derive(Default)]
 pub(crate) struct Resolver {
     cache: RouteCache,
     /// However many calls wait for a service, it is read once.
     lookups: BTreeMap<ServiceId, Lookup>,
-    waiting: Timed<CallId, Held>,
+    waiting: Shared<CallId, Held>,
 }
 
 struct Lookup {
@@ -71,7 +71,8 @@ impl Resolver {
         if let Some(route) = self.cache.get(&held.call.service) {
             return pin(held, route, leases, io);
         }
-        if self.waiting.len().max(self.lookups.len()) >= io.config.bounds.calls {
+        let bound = io.config.bounds.calls;
+        if !self.waiting.has_room(held.tenant(), bound) || self.lookups.len() >= bound {
             let problem = Code::Overloaded.because("too many calls wait for their routes");
             return held.reject(problem, io);
         }
@@ -162,7 +163,7 @@ fn pin(mut held: Held, route: Route, leases: &RouteLeases, io: &mut Io) {
         let problem = state::not_found(service);
         return unrouted(held, problem, io);
     };
-    let lot = Hash(io.config.boot.0).mix(io.number());
+    let lot = io.lot();
     let revision = release.revision(lot);
     let Some(component) = revision.component(&held.call.request.target) else {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));

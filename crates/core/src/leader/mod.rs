@@ -38,7 +38,8 @@ pub(crate) struct Leader {
 
     /// Proposed together at the end of the step.
     unproposed: Vec<(Bytes, Purpose)>,
-    proposed: BTreeMap<u64, Purpose>,
+    /// By index, each with the time of its proposal.
+    proposed: BTreeMap<u64, (Instant, Purpose)>,
     /// Chores in `unproposed` or `proposed`, so that each is done once at a time.
     chores: BTreeSet<Chore>,
 
@@ -142,7 +143,10 @@ impl Leader {
         if !self.unproposed.is_empty() {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
             match replica.propose(entries) {
-                Some(first) => self.proposed.extend((first..).zip(purposes)),
+                Some(first) => {
+                    self.proposed
+                        .extend((first..).zip(purposes.into_iter().map(|it| (io.now, it))));
+                }
                 None => purposes.into_iter().for_each(|purpose| self.drop_proposal(purpose)),
             }
         }
@@ -195,7 +199,7 @@ impl Leader {
         if applied.route.is_some() {
             self.route_index = position.index;
         }
-        match self.proposed.remove(&position.index).expect("this leader proposed it") {
+        match self.proposed.remove(&position.index).expect("this leader proposed it").1 {
             Purpose::Request(requester) => self.found(requester, applied.found, io),
             Purpose::Chore(chore) => {
                 self.chores.remove(&chore);

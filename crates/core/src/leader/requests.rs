@@ -1,6 +1,7 @@
 //! How a leader takes asks from other nodes, and when it may answer them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
 
@@ -10,9 +11,15 @@ use crate::io::Io;
 use crate::map::NodeId;
 use crate::note::Note;
 use crate::planted::Bug;
+use crate::shares::Tally;
 use crate::state::{CallRecord, Command, Finish, Found, Query, Token};
 use crate::timed::Timed;
 use crate::wire::{Ask, AskId, Guard, Message, Op};
+
+/// The ledger is behind when a commit takes this long with this many calls waiting. Either alone may
+/// be only a slow disk, or a burst that one commit will take.
+const BEHIND_WAIT: Duration = Duration::from_millis(20);
+const BEHIND_CALLS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Requester {
@@ -25,6 +32,8 @@ pub(crate) struct Requester {
 pub(super) struct Requests {
     /// A repeat of one of these is ignored.
     open: BTreeMap<Requester, Subject>,
+    /// Those of them that are about calls.
+    calls: Tally,
     /// Answers that reveal a route change, by that change's index, until it may be acknowledged.
     unacknowledged: BTreeMap<(u64, Requester), Found>,
     /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
@@ -48,8 +57,17 @@ impl Requests {
         self.open.len() + self.rejected.len()
     }
 
+    fn remember(&mut self, requester: Requester, subject: Subject) {
+        if let Subject::Call { service, .. } = &subject {
+            self.calls.add(&service.tenant);
+        }
+        self.open.insert(requester, subject);
+    }
+
     pub fn forget(&mut self, requester: Requester) {
-        self.open.remove(&requester);
+        if let Some(Subject::Call { service, .. }) = self.open.remove(&requester) {
+            self.calls.remove(&service.tenant);
+        }
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -92,7 +110,7 @@ impl Leader {
             }
             return;
         }
-        self.requests.open.insert(requester, Subject::of(&ask.op));
+        self.requests.remember(requester, Subject::of(&ask.op));
         match ask.op {
             Op::Query(query) => self.confirm_first(Confirmable::Query(requester, query)),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {
@@ -102,14 +120,26 @@ impl Leader {
         }
     }
 
-    fn has_room(&self, op: &Op, io: &Io) -> bool {
+    fn has_room(&self, op: &Op, io: &mut Io) -> bool {
         let bound = io.config.bounds.leader_requests;
         match op {
             // Work that is already done is never turned away. The holders' bounds bound it.
             Op::Command(Command::Finish(_), _) => true,
             Op::Command(Command::Change(_), _) => self.requests.len() < bound,
+            Op::Command(Command::Begin(begin), _)
+                if self.is_behind(io.now)
+                    && self.requests.calls.holds_average_or_more(&begin.service.tenant) =>
+            {
+                io.note(Note::LedgerBusy, self.group);
+                false
+            }
             _ => self.requests.open.len() < bound,
         }
+    }
+
+    fn is_behind(&self, now: Instant) -> bool {
+        let oldest = self.proposed.first_key_value().map_or(now, |(_, (at, _))| *at);
+        now - oldest > BEHIND_WAIT && self.requests.calls.total() >= BEHIND_CALLS
     }
 
     fn check(&mut self, command: &mut Command, guard: Guard, io: &mut Io) -> Result<(), Problem> {

@@ -140,6 +140,15 @@ pub struct Advert {
     /// The shards whose calls it takes.
     pub serves: Vec<GroupId>,
     pub ready: bool,
+    pub load: Load,
+}
+
+/// How busy a node was at its last tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub free_cells: u32,
+    /// The share of its calls that should go to other replicas, if any is better off.
+    pub spare_percent: u8,
 }
 
 /// A replica's answer to a roll call.
