@@ -67,7 +67,13 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
     let (id, never) = (ActivationId(0), Instant::NEVER);
     let (method, authority) = ("GET".into(), "s.t.localhost".into());
     Ok(Activation {
-        lease: ActivationLease { id, generation: Generation(1), start_by: never, deadline: never },
+        lease: ActivationLease {
+            id,
+            generation: Generation(1),
+            turn_by: never,
+            start_by: never,
+            deadline: never,
+        },
         service: ServiceId { tenant: "t".parse()?, service: "s".parse()? },
         component,
         limits: Limits::default(),

@@ -23,12 +23,14 @@ use crate::artifact;
 use crate::wire::Wire;
 
 /// Covers every message on a child's socket. The executable may be replaced while a node runs.
-const PROTOCOL_VERSION: u32 = 1;
+const PROTOCOL_VERSION: u32 = 2;
 const START_TIME_MAX: Duration = Duration::from_secs(60);
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
 /// How many tasks a child runs before it looks at its socket and timers again.
 const TASKS_PER_TURN: u32 = 16;
+/// For reads that have to wait for the disk. They end when they have been idle for a while.
+const READER_THREADS_MAX: usize = 4;
 
 /// A command line that leads to [`crate::cell_host_main`] or [`crate::compiler_main`].
 #[derive(Clone, Debug)]
@@ -173,6 +175,7 @@ pub(crate) fn run<Settings: DeserializeOwned>(
     socket.local_addr().context("this command is only for a node to start")?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .event_interval(TASKS_PER_TURN)
+        .max_blocking_threads(READER_THREADS_MAX)
         .enable_all()
         .build()?;
     let served = runtime.block_on(async {

@@ -18,7 +18,7 @@ use wasmtime::Store;
 
 use crate::compiler::build::build;
 use crate::engine;
-use crate::guest::{self, Handler, Linker, Machine, State, Wait};
+use crate::guest::{self, Budget, Handler, Linker, Machine, State, Wait};
 
 /// A guest yields after this much fuel, and each step costs `STEP`, however early it yields.
 const FUEL_PER_STEP: u64 = 50_000;
@@ -70,7 +70,8 @@ impl DeterministicRunner {
             .build()
             .expect("a runtime without drivers asks nothing of the system");
         let call = runtime.spawn(async move {
-            let ending = guest::run(running.clone(), &handler, activation).await;
+            let ending =
+                guest::run(running.clone(), &Budget::new(u64::MAX), &handler, activation).await;
             (ending, running.now() - start)
         });
         runtime.block_on(call).expect("a guest cannot panic its host")
@@ -157,9 +158,5 @@ impl Machine for VirtualMachine {
         step();
         self.advance(self.now() + STEP);
         STEP
-    }
-
-    fn give_way(&self, _used: Duration) -> Wait<'_> {
-        Box::pin(tokio::task::yield_now())
     }
 }

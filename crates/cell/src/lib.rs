@@ -1,4 +1,4 @@
-//! Where guests are compiled and run. It knows nothing of tenants, routes or admission.
+//! Where guests are compiled and run. It knows nothing of the cluster.
 //!
 //! A node holds a [`Compiler`] and [`Hosts`], each a fixed set of child processes. The compiler
 //! turns a component into an [`artifact`], the node stores it, and a host loads it and gives each

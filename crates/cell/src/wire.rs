@@ -41,6 +41,22 @@ impl Wire {
         length.copy_from_slice(&(body.len() as u32).to_le_bytes());
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.outgoing.len()
+    }
+
+    /// Writes as much as the socket takes without waiting.
+    pub fn send_now(&mut self) -> io::Result<()> {
+        if !self.outgoing.is_empty() {
+            match self.socket.try_write(&self.outgoing) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                written => self.outgoing.advance(written?),
+            }
+            release(&mut self.outgoing);
+        }
+        Ok(())
+    }
+
     /// Safe to cancel. The other side's exit is an error of kind `UnexpectedEof`.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {

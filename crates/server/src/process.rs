@@ -129,7 +129,11 @@ fn start_compiler(sizing: Sizing, bounds: &Bounds) -> anyhow::Result<Compiler> {
 fn hosts_config(sizing: Sizing, files: &CodeFiles) -> anyhow::Result<HostsConfig> {
     let dir = files.dir().to_owned();
     let config = HostsConfig::new(child("cell-host")?, sizing.hosts, sizing.cells_per_host, dir);
-    Ok(HostsConfig { cache_bytes_max: sizing.code_cache_bytes_per_host as u64, ..config })
+    Ok(HostsConfig {
+        cache_bytes_max: sizing.code_cache_bytes_per_host as u64,
+        memory_bytes_max: sizing.guest_bytes_per_host as u64,
+        ..config
+    })
 }
 
 fn announce(config: &NodeConfig, sizing: Sizing) {
@@ -141,6 +145,7 @@ fn announce(config: &NodeConfig, sizing: Sizing) {
         cell_hosts = sizing.hosts,
         cells_per_host = sizing.cells_per_host,
         code_cache_mib_per_host = sizing.code_cache_bytes_per_host >> 20,
+        guest_mib_per_host = sizing.guest_bytes_per_host >> 20,
         compilers = sizing.compilers,
         call_threads = sizing.call_threads,
         call_connections = sizing.call_connections,

@@ -19,20 +19,22 @@ use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p2::bindings::http::types::Scheme;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
+use super::linker::Export;
+use super::memory::{Holding, host_is_short};
 use super::state::Body;
 use super::{Handler, State};
 
 /// The `: ` and the line end of a header, as HTTP/1.1 sends it.
 const HEADER_FRAMING_BYTES: usize = 4;
 
-pub(super) struct Exchange {
+pub(super) struct Exchange<'a> {
     request: http::Request<Body>,
-    collector: Collector,
+    collector: Collector<'a>,
 }
 
-impl Exchange {
+impl<'a> Exchange<'a> {
     /// `wasi:http` forbids a `host` field, so the guest finds the host name in the authority.
-    pub fn new(request: Request, body_bytes_max: usize) -> Result<Exchange> {
+    pub fn new(request: Request, body_bytes_max: usize, holding: &'a Holding) -> Result<Self> {
         let uri = Uri::builder().scheme("http").authority(request.authority);
         let uri = uri.path_and_query(request.target).build()?;
         let mut builder = http::Request::builder().method(request.method.as_str()).uri(uri);
@@ -41,14 +43,15 @@ impl Exchange {
         }
         let body = Full::new(request.body).map_err(|never| match never {}).boxed_unsync();
         let request = builder.body(body)?;
-        let collector = Collector { body_bytes_max, head_only: request.method() == Method::HEAD };
+        let collector =
+            Collector { body_bytes_max, head_only: request.method() == Method::HEAD, holding };
         Ok(Exchange { request, collector })
     }
 
     pub async fn run(self, store: &mut Store<State>, handler: &Handler) -> Result<Response> {
-        match handler {
-            Handler::P2(proxy) => self.run_p2(store, proxy).await,
-            Handler::P3(service) => self.run_p3(store, service).await,
+        match &handler.export {
+            Export::P2(proxy) => self.run_p2(store, proxy).await,
+            Export::P3(service) => self.run_p3(store, service).await,
         }
     }
 
@@ -106,12 +109,13 @@ pub(super) fn headers_too_large() -> Problem {
 }
 
 #[derive(Clone, Copy)]
-struct Collector {
+struct Collector<'a> {
+    holding: &'a Holding,
     body_bytes_max: usize,
     head_only: bool,
 }
 
-impl Collector {
+impl Collector<'_> {
     /// Trailers are dropped.
     async fn collect(self, response: http::Response<Body>) -> Result<Response> {
         let (head, mut frames) = response.into_parts();
@@ -129,6 +133,9 @@ impl Collector {
             match frame.map(|frame| frame.into_data().unwrap_or_default()) {
                 Ok(data) if body.len() + data.len() > self.body_bytes_max => {
                     return Err(self.body_too_large().into());
+                }
+                Ok(data) if !self.holding.take(data.len() as u64) => {
+                    return Err(host_is_short().into());
                 }
                 Ok(data) => body.extend_from_slice(&data),
                 Err(_) => {

@@ -6,13 +6,20 @@ use wasmtime::{Engine, Result, bail};
 use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
+use super::memory::Initial;
 use super::{State, clocks};
 
 pub(crate) struct Linker(wasmtime::component::Linker<State>);
 
 /// A linked component, ready to be instantiated any number of times.
 #[derive(Clone)]
-pub(crate) enum Handler {
+pub(crate) struct Handler {
+    pub(super) export: Export,
+    pub(super) initial: Initial,
+}
+
+#[derive(Clone)]
+pub(super) enum Export {
     P2(ProxyPre<State>),
     P3(ServicePre<State>),
 }
@@ -36,11 +43,12 @@ impl Linker {
     pub fn link(&self, component: &Component) -> Result<Handler> {
         let linked = self.0.instantiate_pre(component);
         let linked = linked.context("the component has an import that Torpor does not provide")?;
+        let initial = Initial::of(component).context("the component imports a core module")?;
         if let Ok(proxy) = ProxyPre::new(linked.clone()) {
-            return Ok(Handler::P2(proxy));
+            return Ok(Handler { export: Export::P2(proxy), initial });
         }
         if let Ok(service) = ServicePre::new(linked) {
-            return Ok(Handler::P3(service));
+            return Ok(Handler { export: Export::P3(service), initial });
         }
         bail!(
             "the component has no HTTP handler: it must export wasi:http/incoming-handler@0.2 \
@@ -51,9 +59,9 @@ impl Linker {
 
 impl Handler {
     pub fn engine(&self) -> &Engine {
-        match self {
-            Handler::P2(proxy) => proxy.engine(),
-            Handler::P3(service) => service.engine(),
+        match &self.export {
+            Export::P2(proxy) => proxy.engine(),
+            Export::P3(service) => service.engine(),
         }
     }
 }

@@ -5,6 +5,7 @@
 mod clocks;
 mod exchange;
 mod linker;
+mod memory;
 mod meter;
 mod state;
 
@@ -20,6 +21,8 @@ use wasmtime_wasi_http::FieldMapError;
 
 use self::exchange::Exchange;
 pub(crate) use self::linker::{Handler, Linker};
+use self::memory::Limiter;
+pub(crate) use self::memory::{Budget, host_is_short};
 pub(crate) use self::state::State;
 use crate::detail::plain;
 
@@ -40,23 +43,26 @@ pub(crate) trait Machine: Send + Sync {
 
     /// Runs a guest up to its next yield, and says how much CPU time that took.
     fn charge(&self, step: &mut dyn FnMut()) -> Duration;
-
-    /// Lets other work run before a guest that has had its time slice, and `used` in all.
-    fn give_way(&self, used: Duration) -> Wait<'_>;
 }
 
 /// When this returns or is dropped, the guest has stopped and its slots are free.
 pub(crate) async fn run(
     machine: Arc<dyn Machine>,
+    budget: &Budget,
     handler: &Handler,
     activation: Activation,
 ) -> Ending {
+    let holding = match budget.admit(&activation, handler.initial) {
+        Ok(holding) => Arc::new(holding),
+        Err(problem) => return Ending::Failed(problem),
+    };
     let Activation { lease, limits, variables, response_bytes_max, request, .. } = activation;
-    let exchange = match Exchange::new(request, response_bytes_max) {
+    let exchange = match Exchange::new(request, response_bytes_max, &holding) {
         Ok(exchange) => exchange,
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
-    let mut store = State::store(handler.engine(), machine.clone(), limits.memory, &variables);
+    let limiter = Limiter::new(holding.clone(), limits.memory);
+    let mut store = State::store(handler.engine(), machine.clone(), limiter, &variables);
     let guest = async {
         if machine.now() >= lease.start_by {
             return Ending::TooLate;
@@ -76,9 +82,5 @@ fn failure(error: wasmtime::Error, state: &State) -> Problem {
     if error.is::<FieldMapError>() {
         return exchange::headers_too_large();
     }
-    match state.memory_limit_hit() {
-        Some(limit) => Code::MemoryExceeded
-            .because(format!("the guest needed more than its memory limit of {limit}")),
-        None => Code::GuestTrapped.because(plain(&error)),
-    }
+    state.limiter.denial().unwrap_or_else(|| Code::GuestTrapped.because(plain(&error)))
 }

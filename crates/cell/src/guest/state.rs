@@ -7,10 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
 use rand::RngExt;
-use torpor_model::Size;
 use torpor_model::limits::HEADER_BYTES_MAX;
 use wasmtime::component::ResourceTable;
-use wasmtime::{Engine, ResourceLimiter, Store};
+use wasmtime::{Engine, Store};
 use wasmtime_wasi::{WasiCtx, WasiCtxView, WasiView};
 use wasmtime_wasi_http::{
     Error, RequestOptions, WasiHttpCtx, WasiHttpCtxView, WasiHttpHooks, WasiHttpView,
@@ -18,7 +17,7 @@ use wasmtime_wasi_http::{
 
 use super::Machine;
 use super::clocks::Clocks;
-use crate::engine::TABLE_ELEMENTS_MAX;
+use super::memory::Limiter;
 
 /// Host resources (streams, fields, pollables) that a guest may hold at once.
 const RESOURCES_MAX: usize = 256;
@@ -36,14 +35,14 @@ pub(crate) struct State {
     wasi: WasiCtx,
     http: WasiHttpCtx,
     hooks: NoOutbound,
-    memory: MemoryBudget,
+    pub(super) limiter: Limiter,
 }
 
 impl State {
     pub(super) fn store(
         engine: &Engine,
         machine: Arc<dyn Machine>,
-        memory_max: Size,
+        limiter: Limiter,
         variables: &BTreeMap<String, String>,
     ) -> Store<State> {
         let clocks = Clocks::new(machine.clone());
@@ -53,24 +52,19 @@ impl State {
             table: ResourceTable::new(),
             http: WasiHttpCtx::new(),
             hooks: NoOutbound,
-            memory: MemoryBudget { limit: memory_max, used_bytes: 0, hit: false },
+            limiter,
         };
         state.table.set_max_capacity(RESOURCES_MAX);
         state.http.set_field_size_limit(FIELDS_BYTES_MAX);
 
         let mut store = Store::new(engine, state);
-        store.limiter(|state| &mut state.memory);
+        store.limiter(|state| &mut state.limiter);
         store.set_hostcall_fuel(HOST_CALL_BYTES_MAX);
         store.set_max_component_handles(HANDLES_MAX);
         let tasks = store.concurrent_resource_table().expect("the engine supports concurrency");
         tasks.set_max_capacity(HANDLES_MAX);
         machine.arm(&mut store);
         store
-    }
-
-    /// The memory limit, if the guest was ever denied memory for it.
-    pub(super) fn memory_limit_hit(&self) -> Option<Size> {
-        self.memory.hit.then_some(self.memory.limit)
     }
 }
 
@@ -126,40 +120,5 @@ impl WasiHttpHooks for NoOutbound {
 
     fn p3_outgoing_body_chunk_size(&mut self) -> usize {
         BODY_CHUNK_BYTES
-    }
-}
-
-/// One limit over all the memories of a call. A denied `memory.grow` returns -1, so a guest may
-/// recover from it.
-struct MemoryBudget {
-    limit: Size,
-    used_bytes: u64,
-    hit: bool,
-}
-
-impl ResourceLimiter for MemoryBudget {
-    fn memory_growing(
-        &mut self,
-        current: usize,
-        desired: usize,
-        maximum: Option<usize>,
-    ) -> wasmtime::Result<bool> {
-        let used_bytes = self.used_bytes.saturating_add((desired - current) as u64);
-        let over_limit = used_bytes > self.limit.0;
-        self.hit |= over_limit;
-        let granted = !over_limit && maximum.is_none_or(|maximum| desired <= maximum);
-        if granted {
-            self.used_bytes = used_bytes;
-        }
-        Ok(granted)
-    }
-
-    fn table_growing(
-        &mut self,
-        _current: usize,
-        desired: usize,
-        _maximum: Option<usize>,
-    ) -> wasmtime::Result<bool> {
-        Ok(desired <= TABLE_ELEMENTS_MAX)
     }
 }

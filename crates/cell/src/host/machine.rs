@@ -1,6 +1,6 @@
 //! Real clocks, the system's randomness, and preemption by epochs.
 //!
-//! The ticker is a host's only other thread, and it is parked unless a guest is on the CPU.
+//! The ticker is a thread that is parked unless a guest is on the CPU.
 
 use std::io;
 use std::sync::Arc;
@@ -18,14 +18,10 @@ use crate::clock::{self, now};
 use crate::guest::{Machine, State, Wait};
 
 const TICK: Duration = Duration::from_millis(1);
-/// Guests line up by the CPU they have used, so modest ones do not wait behind all the endless ones.
-const LINE_LIMITS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
 pub(super) struct RealMachine {
     guest_running: Arc<AtomicBool>,
     ticker: Thread,
-    /// Fair queues of the guests that have had their time slice.
-    lines: [tokio::sync::Mutex<()>; LINE_LIMITS.len() + 1],
 }
 
 impl RealMachine {
@@ -42,7 +38,7 @@ impl RealMachine {
             }
         })?;
         let ticker = ticker.thread().clone();
-        Ok(Arc::new(RealMachine { guest_running, ticker, lines: Default::default() }))
+        Ok(Arc::new(RealMachine { guest_running, ticker }))
     }
 }
 
@@ -80,17 +76,5 @@ impl Machine for RealMachine {
         step();
         self.guest_running.store(false, Ordering::Release);
         clock::read(ClockId::ThreadCPUTime) - before
-    }
-
-    /// Each line sends one guest per turn of the event loop, after all other work. So a short call
-    /// waits for a few time slices, however many guests are spinning.
-    fn give_way(&self, used: Duration) -> Wait<'_> {
-        let line = &self.lines[LINE_LIMITS.partition_point(|limit| *limit <= used)];
-        Box::pin(async {
-            let _first_in_line = line.lock().await;
-            // In a task of its own: the guest's task has just woken itself, which would end the
-            // yield before the loop has looked at its socket.
-            let _turn_passed = tokio::spawn(tokio::task::yield_now()).await;
-        })
     }
 }

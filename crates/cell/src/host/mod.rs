@@ -4,7 +4,9 @@
 //! attaches a new link only when it handles `Up`, and by then it has handled the `Down` before it.
 //! So whatever it sent while it still believed in the old process is dropped.
 
+mod calls;
 mod code_cache;
+mod code_file;
 mod machine;
 mod process;
 
@@ -38,6 +40,9 @@ pub struct HostsConfig {
     pub code_dir: PathBuf,
     /// The loaded native code that each host keeps.
     pub cache_bytes_max: u64,
+    /// What the calls on each host may hold together: memories, tables and bodies.
+    pub memory_bytes_max: u64,
+    pub trial: (u8, u8),
 }
 
 impl HostsConfig {
@@ -47,7 +52,15 @@ impl HostsConfig {
         cells: u32,
         code_dir: impl Into<PathBuf>,
     ) -> HostsConfig {
-        HostsConfig { command, hosts, cells, code_dir: code_dir.into(), cache_bytes_max: 256 << 20 }
+        HostsConfig {
+            command,
+            hosts,
+            cells,
+            code_dir: code_dir.into(),
+            cache_bytes_max: 256 << 20,
+            memory_bytes_max: 2 << 30,
+            trial: (0, 0),
+        }
     }
 }
 
@@ -105,12 +118,21 @@ pub struct Hosts {
 
 impl Hosts {
     pub fn start(config: HostsConfig, events: mpsc::Sender<HostEvent>) -> io::Result<Hosts> {
-        let HostsConfig { command, hosts, cells, code_dir, cache_bytes_max } = config;
+        let HostsConfig {
+            command,
+            hosts,
+            cells,
+            code_dir,
+            cache_bytes_max,
+            memory_bytes_max,
+            trial,
+        } = config;
         if !(1..=CELLS_MAX).contains(&cells) {
             let message = format!("a cell host has from 1 to {CELLS_MAX} cells, not {cells}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let settings = Settings { cells, code_dir: code_dir.into(), cache_bytes_max };
+        let settings =
+            Settings { cells, code_dir: code_dir.into(), cache_bytes_max, memory_bytes_max, trial };
         let keep =
             |index, place| keep(HostId(index as u16), place, settings.clone(), events.clone());
         let _supervisor = Supervisor::start("cell-hosts", &command, hosts.into(), keep)?;

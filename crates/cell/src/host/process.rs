@@ -1,25 +1,20 @@
-//! A cell host process: one event loop, with a task for each call in flight.
-//!
-//! A task returns its `Finished` only after its store is dropped, so the cell is free by the time
-//! the node hears of it. The loop runs between any few tasks, however many guests are busy.
+//! A cell host process: one event loop, which gives its calls turns between looks at its socket.
 
-use std::collections::HashMap;
 use std::ffi::OsString;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
-use torpor_model::activation::{Activation, Ending, Finished};
 
-use super::code_cache::CodeCache;
-use super::machine::RealMachine;
+use super::calls::Calls;
 use super::{BEAT_INTERVAL, Order, Report};
-use crate::guest::{self, Linker};
 use crate::wire::Wire;
-use crate::{child, engine, now};
+use crate::{child, now};
+
+/// Turns follow each other for this long before answers are sent and new calls are read.
+const BATCH: Duration = Duration::from_micros(250);
+/// Answers have left the memory budget, so no more are made while this much is unsent.
+const UNSENT_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Settings {
@@ -27,6 +22,8 @@ pub(super) struct Settings {
     /// Not a `PathBuf`, which serializes only if it is UTF-8.
     pub code_dir: OsString,
     pub cache_bytes_max: u64,
+    pub memory_bytes_max: u64,
+    pub trial: (u8, u8),
 }
 
 /// Serves the node that started this process, until it hangs up. Call it from `main`.
@@ -35,57 +32,31 @@ pub fn cell_host_main() -> anyhow::Result<()> {
 }
 
 async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
-    let engine = engine::pooled(engine::native_config(), settings.cells)
-        .map_err(|error| error.context(format!("cannot reserve {} cells", settings.cells)))?;
-    let code = Arc::new(CodeCache::new(Linker::new(&engine)?, &settings)?);
-    let machine = RealMachine::start(engine)?;
+    let mut calls = Calls::new(&settings)?;
     wire.queue(&());
-
-    let mut calls = JoinSet::<Finished>::new();
-    let mut cancels = HashMap::new();
     let mut beats = tokio::time::interval(BEAT_INTERVAL);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut busy = false;
     loop {
         tokio::select! {
             biased;
             _ = beats.tick() => wire.queue(&Report::Beat),
-            Some(finished) = calls.join_next() => {
-                let finished = finished?;
-                cancels.remove(&finished.id);
-                wire.queue(&Report::Finished(finished));
-            }
-            order = wire.next() => match order? {
-                Order::Run(activation) => {
-                    assert!(calls.len() < settings.cells as usize, "the node overfilled a host");
-                    let (cancel, cancelled) = oneshot::channel();
-                    let reused = cancels.insert(activation.lease.id, cancel);
-                    assert!(reused.is_none(), "the node reused an activation's ID");
-                    calls.spawn(call(code.clone(), machine.clone(), *activation, cancelled));
+            order = wire.next() => {
+                match order? {
+                    Order::Run(activation) => calls.arrive(activation),
+                    Order::Cancel(id) => calls.cancel(id),
                 }
-                Order::Cancel(id) => drop(cancels.remove(&id)),
-            },
+                busy = true;
+            }
+            () = async { if !busy { calls.woken().await } } => {
+                busy = calls.give_turns(now() + BATCH, wire.unsent_bytes() < UNSENT_BYTES_MAX);
+                calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));
+                wire.send_now()?;
+                if busy {
+                    // Tokio looks at sockets and timers only when its tasks have yielded.
+                    tokio::task::yield_now().await;
+                }
+            }
         }
     }
-}
-
-/// Dropping the other end of `cancelled` stops the guest.
-async fn call(
-    code: Arc<CodeCache>,
-    machine: Arc<RealMachine>,
-    activation: Activation,
-    cancelled: oneshot::Receiver<()>,
-) -> Finished {
-    let id = activation.lease.id;
-    // A load is never abandoned, or calls with short deadlines could keep large code cold for ever.
-    let (handler, wake) = code.get(activation.component).await;
-    let Some(handler) = handler else {
-        return Finished { id, ending: Ending::CodeUnusable, wake, run: Duration::ZERO };
-    };
-    let start = now();
-    let ending = tokio::select! {
-        biased;
-        _ = cancelled => Ending::Cancelled,
-        ending = Box::pin(guest::run(machine, &handler, activation)) => ending,
-    };
-    Finished { id, ending, wake, run: now() - start }
 }

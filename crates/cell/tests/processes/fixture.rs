@@ -65,6 +65,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
         lease: ActivationLease {
             id: ActivationId(IDS.fetch_add(1, Ordering::Relaxed)),
             generation: Generation(1),
+            turn_by: far,
             start_by: far,
             deadline: far,
         },

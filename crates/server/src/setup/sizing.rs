@@ -29,6 +29,7 @@ pub(crate) struct Sizing {
     pub hosts: u16,
     pub cells_per_host: u32,
     pub code_cache_bytes_per_host: usize,
+    pub guest_bytes_per_host: usize,
     pub compilers: usize,
     pub call_threads: usize,
     pub link_threads: usize,
@@ -89,6 +90,8 @@ impl Machine {
             cells_per_host: cells / u32::from(hosts),
             code_cache_bytes_per_host: (memory_bytes / 4 / usize::from(hosts))
                 .clamp(64 * MIB, 256 * MIB),
+            // The rest is for code, bodies, compiles and what guests hold outside the budget.
+            guest_bytes_per_host: memory_bytes / 2 / usize::from(hosts),
             compilers: cores.min(16),
             call_threads: cores.div_ceil(2).min(16),
             link_threads: cores.div_ceil(4).min(4),

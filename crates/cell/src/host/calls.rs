@@ -1,0 +1,232 @@
+//! A host's calls in flight, run one turn at a time in the order that [`Turns`] decides.
+//!
+//! A call is a future that only this module polls, and a turn is one poll. So everything that a call
+//! does, from loading its code to resetting its cell, waits for its tenant's turn and is charged to
+//! it. A call is reported only after its future is dropped, so its cell is free by then.
+
+use std::collections::HashMap;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use rustix::time::ClockId;
+use tokio::sync::{Notify, oneshot};
+use torpor_model::activation::{Activation, ActivationId, Ending, Finished};
+use torpor_model::{Code, Instant};
+use torpor_turns::{Decision, Turns};
+
+use super::code_cache::CodeCache;
+use super::machine::RealMachine;
+use super::process::Settings;
+use crate::guest::{self, Budget, Handler, Linker};
+use crate::{clock, engine, now};
+
+pub(super) struct Calls {
+    cells: usize,
+    host: Arc<Host>,
+    turns: Turns,
+    waiting: HashMap<ActivationId, (Box<Activation>, Instant)>,
+    started: HashMap<ActivationId, Started>,
+    woken: Arc<Woken>,
+    finished: Vec<Finished>,
+    /// The thread's CPU clock at the end of the last turn.
+    cpu: Duration,
+}
+
+struct Host {
+    code: CodeCache,
+    machine: Arc<RealMachine>,
+    budget: Budget,
+}
+
+struct Started {
+    future: Pin<Box<dyn Future<Output = (Ending, Option<Duration>)>>>,
+    waker: Waker,
+    /// Dropping it stops the call, in its next turn.
+    wanted: Option<oneshot::Sender<()>>,
+    waited: Duration,
+    since: Instant,
+}
+
+/// The calls that want another turn.
+#[derive(Default)]
+struct Woken {
+    ids: Mutex<Vec<ActivationId>>,
+    bell: Notify,
+}
+
+struct CallWaker(ActivationId, Arc<Woken>);
+
+impl Wake for CallWaker {
+    fn wake(self: Arc<Self>) {
+        self.1.ids.lock().expect("a panic ends the host").push(self.0);
+        self.1.bell.notify_one();
+    }
+}
+
+impl Calls {
+    pub fn new(settings: &Settings) -> anyhow::Result<Calls> {
+        let engine = engine::pooled(engine::native_config(), settings.cells)
+            .map_err(|error| error.context(format!("cannot reserve {} cells", settings.cells)))?;
+        let host = Host {
+            code: CodeCache::new(Linker::new(&engine)?, settings)?,
+            machine: RealMachine::start(engine)?,
+            budget: Budget::new(settings.memory_bytes_max),
+        };
+        let mut turns = Turns::default();
+        use torpor_turns::Policy::*;
+        turns.policy = [Standing, Expire, Predict][settings.trial.0 as usize];
+        Ok(Calls {
+            cells: settings.cells as usize,
+            host: Arc::new(host),
+            turns,
+            waiting: HashMap::new(),
+            started: HashMap::new(),
+            woken: Arc::default(),
+            finished: Vec::new(),
+            cpu: Duration::ZERO,
+        })
+    }
+
+    pub fn arrive(&mut self, activation: Box<Activation>) {
+        assert!(self.waiting.len() + self.started.len() < self.cells, "the node overfilled a host");
+        let now = now();
+        self.turns.arrive(now, &activation.service, &activation.lease);
+        self.waiting.insert(activation.lease.id, (activation, now));
+    }
+
+    pub fn cancel(&mut self, id: ActivationId) {
+        if let Some(started) = self.started.get_mut(&id) {
+            started.wanted = None;
+        } else if self.waiting.contains_key(&id) {
+            self.turns.leave(now(), id);
+            self.end_waiting(id, Ending::Cancelled);
+        }
+    }
+
+    /// Waits until some call may want another turn.
+    pub async fn woken(&self) {
+        self.woken.bell.notified().await;
+    }
+
+    pub fn finished(&mut self) -> impl Iterator<Item = Finished> {
+        self.finished.drain(..)
+    }
+
+    /// Says whether there may be more to do. Unless guests `may_run`, it only refuses.
+    pub fn give_turns(&mut self, until: Instant, may_run: bool) -> bool {
+        loop {
+            let now = now();
+            for id in self.woken.ids.lock().expect("a panic ends the host").drain(..) {
+                self.turns.wake(now, id);
+            }
+            match if may_run { self.turns.decide(now) } else { self.turns.overdue(now) } {
+                None => return !may_run,
+                Some(Decision::Refuse(id, problem)) => {
+                    self.end_waiting(id, Ending::Failed(problem))
+                }
+                Some(Decision::Run(id)) => {
+                    let now = self.turn(id, now);
+                    // An answer should not sit through somebody else's whole slice.
+                    if now >= until || (!self.finished.is_empty() && self.turns.any_hungry()) {
+                        return true;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the time at its end.
+    fn turn(&mut self, id: ActivationId, start: Instant) -> Instant {
+        if let Some((activation, arrived)) = self.waiting.remove(&id) {
+            let (wanted, unwanted) = oneshot::channel();
+            let future = tokio::task::unconstrained(call(self.host.clone(), activation, unwanted));
+            let started = Started {
+                future: Box::pin(future),
+                waker: Arc::new(CallWaker(id, self.woken.clone())).into(),
+                wanted: Some(wanted),
+                waited: start - arrived,
+                since: start,
+            };
+            self.started.insert(id, started);
+        }
+        let Started { future, waker, .. } = self.started.get_mut(&id).expect("it has a turn");
+        let progress = future.as_mut().poll(&mut Context::from_waker(waker));
+        // Both clocks can only overstate: one has the loop's work, the other the machine's.
+        let (end, cpu) = (now(), clock::read(ClockId::ThreadCPUTime));
+        self.turns.ran(end, id, (end - start).min(cpu - std::mem::replace(&mut self.cpu, cpu)));
+        if let Poll::Ready((ending, wake)) = progress {
+            self.end_started(id, ending, wake, end);
+        }
+        while let Some(victim) = self.host.budget.victim() {
+            self.end_started(victim, Ending::Failed(guest::host_is_short()), None, end);
+        }
+        end
+    }
+
+    fn end_waiting(&mut self, id: ActivationId, ending: Ending) {
+        let (_, arrived) = self.waiting.remove(&id).expect("it has had no turn");
+        let waited = now() - arrived;
+        self.finished.push(Finished { id, ending, waited, wake: None, run: Duration::ZERO });
+    }
+
+    fn end_started(
+        &mut self,
+        id: ActivationId,
+        ending: Ending,
+        wake: Option<Duration>,
+        now: Instant,
+    ) {
+        let Started { waited, since, .. } = self.started.remove(&id).expect("it has had a turn");
+        self.turns.leave(now, id);
+        let run = now - (since + wake.unwrap_or_default());
+        self.finished.push(Finished { id, ending, waited, wake, run });
+    }
+}
+
+/// How the call ended, and how long it waited for its code unless that was loaded.
+async fn call(
+    host: Arc<Host>,
+    activation: Box<Activation>,
+    mut unwanted: oneshot::Receiver<()>,
+) -> (Ending, Option<Duration>) {
+    let (handler, wake) = match host.code.loaded(activation.component) {
+        Some(handler) => (Ok(handler), None),
+        None => {
+            let start = now();
+            (wake(&host, &activation, &mut unwanted).await, Some(now() - start))
+        }
+    };
+    let ending = match handler {
+        Err(ending) => ending,
+        Ok(handler) => tokio::select! {
+            biased;
+            _ = unwanted => Ending::Cancelled,
+            ending = guest::run(host.machine.clone(), &host.budget, &handler, *activation) => ending,
+        },
+    };
+    (ending, wake)
+}
+
+async fn wake(
+    host: &Host,
+    activation: &Activation,
+    unwanted: &mut oneshot::Receiver<()>,
+) -> Result<Handler, Ending> {
+    let Activation { lease, service, component, .. } = activation;
+    let permit = tokio::select! {
+        biased;
+        _ = unwanted => return Err(Ending::Cancelled),
+        permit = host.code.permit(&service.tenant, *component) => permit,
+        () = async { guest::Machine::sleep_until(&*host.machine, lease.turn_by).await } => {
+            let cause = "the tenant has too much code waiting to be loaded";
+            return Err(Ending::Failed(Code::Overloaded.because(cause)));
+        }
+    };
+    if now() >= lease.start_by {
+        return Err(Ending::TooLate);
+    }
+    // A load is never abandoned, or calls with short deadlines could keep large code cold for ever.
+    host.code.load(*component, permit).await.ok_or(Ending::CodeUnusable)
+}

@@ -1,0 +1,152 @@
+//! Which code stays loaded: S3-FIFO, by weight.
+//!
+//! New code is on probation, and leaves from there unless it is used again. Proven code is evicted
+//! only while probation holds less than a tenth of the room, so a storm of single calls evicts only
+//! itself. Code that comes back soon after it failed probation counts as proven.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use torpor_model::Digest;
+
+const PROBATION_DIVISOR: u64 = 10;
+/// Each hit buys proven code one more round of its queue.
+const HITS_MAX: u8 = 3;
+
+pub struct Cache<T> {
+    weight_max: u64,
+    entries: BTreeMap<Digest, Entry<T>>,
+    probation: Queue,
+    proven: Queue,
+    /// The latest to fail probation, as much as the cache could hold.
+    ghosts: Queue,
+    ghost_set: BTreeSet<Digest>,
+    pub lru: bool,
+    pub hits_to_prove: u8,
+}
+
+struct Entry<T> {
+    value: T,
+    hits: u8,
+}
+
+#[derive(Default)]
+struct Queue {
+    items: VecDeque<(Digest, u64)>,
+    weight: u64,
+}
+
+impl Queue {
+    fn push(&mut self, digest: Digest, weight: u64) {
+        self.items.push_back((digest, weight));
+        self.weight += weight;
+    }
+
+    fn pop(&mut self) -> Option<(Digest, u64)> {
+        self.items.pop_front().inspect(|(_, weight)| self.weight -= weight)
+    }
+}
+
+impl<T> Cache<T> {
+    pub fn new(weight_max: u64) -> Cache<T> {
+        let (entries, probation, proven, ghosts, ghost_set) = Default::default();
+        Cache {
+            weight_max,
+            entries,
+            probation,
+            proven,
+            ghosts,
+            ghost_set,
+            lru: false,
+            hits_to_prove: 1,
+        }
+    }
+
+    pub fn get(&mut self, digest: Digest) -> Option<&T> {
+        let entry = self.entries.get_mut(&digest)?;
+        entry.hits = HITS_MAX.min(entry.hits + 1);
+        if self.lru {
+            let items = &mut self.probation.items;
+            let item = items.remove(items.iter().rposition(|it| it.0 == digest)?)?;
+            items.push_back(item);
+            entry.hits = 0;
+        }
+        Some(&entry.value)
+    }
+
+    /// The digest must be absent. What outweighs the whole cache stays until the next insert.
+    pub fn insert(&mut self, digest: Digest, value: T, weight: u64) {
+        assert!(weight > 0);
+        let returned = self.ghost_set.remove(&digest) && !self.lru;
+        while !self.entries.is_empty()
+            && self.probation.weight + self.proven.weight + weight > self.weight_max
+        {
+            let crowded = self.probation.weight > self.weight_max / PROBATION_DIVISOR;
+            if crowded || self.proven.items.is_empty() {
+                self.judge_probation();
+            } else {
+                self.judge_proven();
+            }
+        }
+        assert!(self.entries.insert(digest, Entry { value, hits: 0 }).is_none());
+        if returned { &mut self.proven } else { &mut self.probation }.push(digest, weight);
+    }
+
+    fn judge_probation(&mut self) {
+        let (digest, weight) = self.probation.pop().expect("it has weight");
+        if self.entries[&digest].hits >= self.hits_to_prove {
+            return self.proven.push(digest, weight);
+        }
+        self.entries.remove(&digest);
+        self.ghosts.push(digest, weight);
+        self.ghost_set.insert(digest);
+        while self.ghosts.weight > self.weight_max {
+            self.ghost_set.remove(&self.ghosts.pop().expect("it has weight").0);
+        }
+    }
+
+    fn judge_proven(&mut self) {
+        let (digest, weight) = self.proven.pop().expect("it is not empty");
+        let entry = self.entries.get_mut(&digest).expect("it was queued");
+        if entry.hits == 0 {
+            self.entries.remove(&digest);
+        } else {
+            entry.hits -= 1;
+            self.proven.push(digest, weight);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    fn misses(cache: &mut Cache<u32>, keys: Range<u32>) -> usize {
+        let missed = keys.filter(|key| {
+            let digest = Digest::of(&key.to_le_bytes());
+            let found = cache.get(digest).inspect(|value| assert_eq!(*value, key)).is_some();
+            if !found {
+                cache.insert(digest, *key, 10);
+            }
+            assert!(cache.entries.len() <= 100 && cache.ghost_set.len() <= 100);
+            !found
+        });
+        missed.count()
+    }
+
+    #[test]
+    fn a_storm_leaves_the_hot_set_and_a_new_hot_set_replaces_it() {
+        let mut cache = Cache::new(1000);
+        assert_eq!([(); 3].map(|()| misses(&mut cache, 0..80)), [80, 0, 0]);
+        assert_eq!(misses(&mut cache, 1000..9000), 8000);
+        assert_eq!(misses(&mut cache, 0..80), 0);
+        assert_eq!([(); 5].map(|()| misses(&mut cache, 100..180))[4], 0);
+    }
+
+    #[test]
+    fn what_outweighs_the_cache_stays_until_the_next_insert() {
+        let mut cache = Cache::new(0);
+        assert_eq!([0, 0, 1, 0].map(|key| misses(&mut cache, key..key + 1)), [1, 0, 1, 1]);
+    }
+}

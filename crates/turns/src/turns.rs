@@ -1,0 +1,269 @@
+//! Who has a host's CPU next, and who is refused.
+//!
+//! The CPU is shared between tenants, and a tenant's part between its services. A service finishes
+//! its short calls before it starts more, and divides the rest of its time evenly between new calls
+//! and hungry ones. Only a call that has had no turn is ever refused.
+//!
+//! A tenant or a service is in its line exactly when one of its calls is in one of the lanes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use torpor_model::activation::{ActivationId, ActivationLease};
+use torpor_model::{Code, Instant, Problem, ServiceId};
+
+use crate::appetite::{Appetite, HUNGRY, Rivals};
+use crate::fair::{Fair, Seat};
+use crate::patience::{Patience, Policy};
+
+const TENANTS_REMEMBERED: usize = 1024;
+const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
+/// How far either of a service's new and hungry calls may get ahead of the other.
+const LEAD_NS_MAX: i64 = HUNGRY.as_nanos() as i64;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Run the call for one slice at most, and then report with [`Turns::ran`].
+    Run(ActivationId),
+    /// The call has had no turn, and is forgotten.
+    Refuse(ActivationId, Problem),
+}
+
+/// Holds an entry for each call between `arrive` and `leave`, so the host's cells bound it.
+pub struct Turns {
+    calls: BTreeMap<ActivationId, Call>,
+    tenants: Fair<Tenant>,
+    /// The calls that have had no turn, by when they are refused.
+    due: BTreeSet<(Instant, ActivationId)>,
+    hungry_tenants: u32,
+    /// Of tenants that there was no guess for.
+    strangers: Appetite,
+    pub policy: Policy,
+}
+
+struct Tenant {
+    services: Fair<Service>,
+    patience: Patience,
+    hungry_calls: u32,
+    hungry_services: u32,
+    /// Of its services that there was no guess for.
+    strangers: Appetite,
+}
+
+#[derive(Default)]
+struct Service {
+    lanes: [VecDeque<ActivationId>; 3],
+    /// The CPU that hungry calls have had, less what the others have had.
+    hungry_lead_ns: i64,
+    appetite: Appetite,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    New,
+    Short,
+    Hungry,
+}
+
+struct Call {
+    tenant: Seat,
+    service: Seat,
+    /// None while it runs or waits for something other than the CPU.
+    lane: Option<Lane>,
+    used: Duration,
+    arrived: Instant,
+    due: Instant,
+    deadline: Instant,
+}
+
+impl Default for Turns {
+    fn default() -> Turns {
+        let (calls, due, hungry_tenants, strangers) = Default::default();
+        let policy = Policy::Standing;
+        Turns {
+            calls,
+            tenants: Fair::new(TENANTS_REMEMBERED),
+            due,
+            hungry_tenants,
+            strangers,
+            policy,
+        }
+    }
+}
+
+impl Default for Tenant {
+    fn default() -> Tenant {
+        let (patience, hungry_calls, hungry_services, strangers) = Default::default();
+        let services = Fair::new(SERVICES_REMEMBERED_PER_TENANT);
+        Tenant { services, patience, hungry_calls, hungry_services, strangers }
+    }
+}
+
+impl Turns {
+    pub fn arrive(&mut self, now: Instant, service: &ServiceId, lease: &ActivationLease) {
+        let tenant = self.tenants.join(&service.tenant);
+        let Tenant { services, patience, .. } = &mut self.tenants[tenant];
+        let service = services.join(&service.service);
+        patience.set_busy(now, true);
+        let due = match self.policy {
+            Policy::Standing => patience.ends(now, now, lease.turn_by),
+            Policy::Predict if now + patience.pace * patience.waiting * 5 / 4 > lease.turn_by => {
+                now
+            }
+            _ => lease.turn_by,
+        };
+        let (used, deadline) = (Duration::ZERO, lease.deadline);
+        let call = Call { tenant, service, lane: None, used, arrived: now, due, deadline };
+        assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
+        self.due.insert((due, lease.id));
+        self.shift(now, lease.id, Some(Lane::New));
+    }
+
+    /// A call that has had a turn wants another. Does nothing if it is in line, or has left.
+    pub fn wake(&mut self, now: Instant, id: ActivationId) {
+        if let Some(Call { lane: None, used, .. }) = self.calls.get(&id) {
+            self.shift(now, id, Some(if *used < HUNGRY { Lane::Short } else { Lane::Hungry }));
+        }
+    }
+
+    /// Nothing means that no call wants the CPU, so there is never a timer to set.
+    pub fn decide(&mut self, now: Instant) -> Option<Decision> {
+        if let Some(refusal) = self.overdue(now) {
+            return Some(refusal);
+        }
+        let tenant = &self.tenants[self.tenants.first()?];
+        let service = &tenant.services[tenant.services.first().expect("the tenant is in line")];
+        let [new, short, hungry] = service.lanes.each_ref().map(|lane| lane.front().copied());
+        let id = match (short, new, hungry) {
+            (Some(short), ..) => short,
+            (None, Some(new), None) if !self.has_room(now, new) => {
+                return Some(self.refuse(
+                    now,
+                    new,
+                    "the host has too many busy calls to finish more",
+                ));
+            }
+            (None, Some(new), None) => new,
+            (None, Some(new), _) if service.hungry_lead_ns >= 0 && self.has_room(now, new) => new,
+            (None, _, hungry) => hungry.expect("the service is in line"),
+        };
+        if self.calls[&id].lane == Some(Lane::New) {
+            let patience = &mut self.tenants[self.calls[&id].tenant].patience;
+            if let Some(last) = patience.last_start {
+                patience.pace = (patience.pace * 15 + (now - last)) / 16;
+            }
+            patience.last_start = (patience.waiting > 1).then_some(now);
+        }
+        self.shift(now, id, None);
+        self.tenants[self.calls[&id].tenant].patience.set_busy(now, true);
+        Some(Decision::Run(id))
+    }
+
+    /// Refuses a call that has waited too long, for a host that cannot give turns just now.
+    pub fn overdue(&mut self, now: Instant) -> Option<Decision> {
+        let &(_, id) = self.due.first().filter(|(due, _)| *due <= now)?;
+        let Call { tenant, arrived, .. } = self.calls[&id];
+        let Tenant { services, patience, .. } = &mut self.tenants[tenant];
+        if self.policy == Policy::Standing && patience.ran_out(now, now - arrived) {
+            for id in services.ready().flat_map(|service| &service.lanes[Lane::New as usize]) {
+                let call = self.calls.get_mut(id).expect("it is in a lane");
+                self.due.remove(&(call.due, *id));
+                call.due = patience.ends(now, call.arrived, call.due);
+                self.due.insert((call.due, *id));
+            }
+        }
+        Some(self.refuse(now, id, "the tenant's share of the host's CPU is used up"))
+    }
+
+    /// Ends a turn. The call gets no other until it is woken.
+    pub fn ran(&mut self, now: Instant, id: ActivationId, cost: Duration) {
+        let call = self.calls.get_mut(&id).expect("it has just had a turn");
+        let sign = if call.used < HUNGRY { -1 } else { 1 };
+        call.used += cost;
+        let (tenant, service) = (call.tenant, call.service);
+        self.tenants.charge(tenant, cost);
+        let services = &mut self.tenants[tenant].services;
+        services.charge(service, cost);
+        let lead = &mut services[service].hungry_lead_ns;
+        *lead = (*lead + sign * cost.as_nanos() as i64).clamp(-LEAD_NS_MAX, LEAD_NS_MAX);
+        self.line_up(now, tenant, service);
+    }
+
+    /// The call has ended, or is no longer wanted.
+    pub fn leave(&mut self, now: Instant, id: ActivationId) {
+        self.shift(now, id, None);
+        let call = self.calls.remove(&id).expect("a call leaves once");
+        let Tenant { services, strangers, .. } = &mut self.tenants[call.tenant];
+        if !call.used.is_zero()
+            && services[call.service].appetite.learn(now, call.used)
+            && strangers.learn(now, call.used)
+        {
+            self.strangers.learn(now, call.used);
+        }
+        services.leave(call.service);
+        self.tenants.leave(call.tenant);
+    }
+
+    /// Whether some turn to come is likely to take a whole slice.
+    pub fn any_hungry(&self) -> bool {
+        self.hungry_tenants > 0
+    }
+
+    fn refuse(&mut self, now: Instant, id: ActivationId, cause: &str) -> Decision {
+        self.leave(now, id);
+        Decision::Refuse(id, Code::Overloaded.because(cause))
+    }
+
+    fn has_room(&self, now: Instant, id: ActivationId) -> bool {
+        let call = &self.calls[&id];
+        let tenant = &self.tenants[call.tenant];
+        let service = &tenant.services[call.service];
+        let calls_of_service = service.lanes[Lane::Hungry as usize].len() as u32;
+        let rivals = Rivals {
+            calls_of_service,
+            calls_of_tenant: tenant.hungry_calls,
+            other_services: tenant.hungry_services - calls_of_service.min(1),
+            other_tenants: self.hungry_tenants - tenant.hungry_calls.min(1),
+        };
+        let appetites = [&service.appetite, &tenant.strangers, &self.strangers];
+        rivals.leave_room(appetites.iter().find_map(|it| it.guess(now)), call.deadline - now)
+    }
+
+    /// Moves a call to the back of a lane, or out of all lanes.
+    fn shift(&mut self, now: Instant, id: ActivationId, to: Option<Lane>) {
+        let call = self.calls.get_mut(&id).expect("it has arrived");
+        let from = std::mem::replace(&mut call.lane, to);
+        if from == to {
+            return;
+        }
+        let (tenant_seat, service_seat) = (call.tenant, call.service);
+        let tenant = &mut self.tenants[tenant_seat];
+        let lanes = &mut tenant.services[service_seat].lanes;
+        let hungry_before = lanes[Lane::Hungry as usize].len() as u32;
+        if let Some(lane) = from.map(|from| &mut lanes[from as usize]) {
+            lane.remove(lane.iter().position(|other| *other == id).expect("it is in its lane"));
+        }
+        if let Some(to) = to {
+            lanes[to as usize].push_back(id);
+        }
+        if from == Some(Lane::New) {
+            self.due.remove(&(call.due, id));
+            tenant.patience.waiting -= 1;
+        }
+        tenant.patience.waiting += u32::from(to == Some(Lane::New));
+        let hungry = lanes[Lane::Hungry as usize].len() as u32;
+        self.hungry_tenants -= tenant.hungry_calls.min(1);
+        tenant.hungry_calls = tenant.hungry_calls + hungry - hungry_before;
+        tenant.hungry_services = tenant.hungry_services + hungry.min(1) - hungry_before.min(1);
+        self.hungry_tenants += tenant.hungry_calls.min(1);
+        self.line_up(now, tenant_seat, service_seat);
+    }
+
+    fn line_up(&mut self, now: Instant, tenant: Seat, service: Seat) {
+        let Tenant { services, patience, .. } = &mut self.tenants[tenant];
+        services.set_ready(service, services[service].lanes.iter().any(|lane| !lane.is_empty()));
+        let ready = services.first().is_some();
+        patience.set_busy(now, ready);
+        self.tenants.set_ready(tenant, ready);
+    }
+}
