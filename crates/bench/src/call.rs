@@ -11,6 +11,7 @@ use torpor_model::call::header;
 use torpor_model::{CallKey, Generation, Name, OutcomeKind, Problem, ServiceId};
 use xxhash_rust::xxh64::xxh64;
 
+use crate::pool::Protocol;
 use crate::trace::Kind;
 use crate::{clock, marks};
 
@@ -18,6 +19,7 @@ use crate::{clock, marks};
 #[derive(Clone)]
 pub struct Dialect {
     pub domain: String,
+    pub protocol: Protocol,
     /// Whether the cluster may remember the keys of an earlier run, so that ours must differ.
     pub salts_keys: bool,
     /// Whether the guests read this machine's wall clock.
@@ -87,12 +89,22 @@ impl Order {
 }
 
 impl Dialect {
+    /// For a cluster that we started on this machine.
+    pub fn local(protocol: Protocol) -> Dialect {
+        Dialect { domain: "localhost".into(), protocol, salts_keys: false, shares_clock: true }
+    }
+
     /// Returns the request and its body's hash.
     pub fn request(&self, order: &Order) -> (Request<Bytes>, u64) {
         let ServiceId { tenant, service } = &order.service;
-        let mut request = Request::post("/")
-            .header(HOST, format!("{service}.{tenant}.{}", self.domain))
-            .header(header::TIMEOUT_MS, order.deadline_ms);
+        let domain = &self.domain;
+        let request = match self.protocol {
+            Protocol::Http1 => {
+                Request::post("/").header(HOST, format!("{service}.{tenant}.{domain}"))
+            }
+            Protocol::Http2 => Request::post(format!("http://{service}.{tenant}.{domain}/")),
+        };
+        let mut request = request.header(header::TIMEOUT_MS, order.deadline_ms);
         if !order.work().is_zero() {
             request = request.header(marks::WORK_HEADER, order.work_us);
         }
@@ -186,7 +198,7 @@ mod tests {
     use super::*;
 
     fn dialect() -> Dialect {
-        Dialect { domain: "localhost".into(), salts_keys: false, shares_clock: false }
+        Dialect::local(Protocol::Http1)
     }
 
     fn order(id: u64, body_bytes: u32, key: Option<&str>) -> Order {

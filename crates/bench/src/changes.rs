@@ -12,10 +12,11 @@ use http::{Method, StatusCode};
 use tokio::sync::Semaphore;
 use torpor_check::history::{Action, Change, ChangeResult, Record};
 use torpor_model::api::{Acknowledgment, ChangeBody};
-use torpor_model::{CallKey, Digest, Executed, Generation, Instant, ServiceId};
+use torpor_model::{CallKey, Digest, Executed, Generation, GenerationRecord, Instant, ServiceId};
 
 use crate::control::{Ask, Attempt, Control};
 use crate::plan::{Plan, Service, Step};
+use crate::trace::Kind;
 use crate::{clock, component};
 
 /// Control requests in flight, at most.
@@ -86,6 +87,27 @@ impl Changer {
         Ok(())
     }
 
+    /// Whether the cluster already runs this service's first version. If so, the history gets the
+    /// deploy that an earlier run made.
+    pub async fn adopt(&self, id: &ServiceId, service: &Service) -> Result<bool> {
+        let found = self.control.insist(&Ask::about(Method::GET, id, ""), |_| ()).await?;
+        if found.status() == Some(StatusCode::NOT_FOUND) {
+            return Ok(false);
+        }
+        let GenerationRecord { generation, release, .. } = found.json()?;
+        let (digest, _) = synthesize(id, service.kind, 1, service.size_kb).await?;
+        if release.and_then(|release| release.stable.component("/")) != Some(digest) {
+            return Ok(false);
+        }
+        let (action, result) =
+            (Action::Deploy { version: 1 }, ChangeResult::Acknowledged(generation));
+        let (service, start, end) = (id.clone(), found.start, found.end);
+        let mut log = self.log();
+        log.records.push(Change { service, key: None, action, start, end, result }.into());
+        log.generations.entry(id.clone()).or_default().push(generation);
+        Ok(true)
+    }
+
     /// Makes the trace's changes at their times. Returns what went wrong with any.
     pub async fn play(&self, plan: &Plan, start: Instant) -> Vec<anyhow::Error> {
         let changed = plan.services.iter().filter(|(_, service)| !service.changes.is_empty());
@@ -126,12 +148,7 @@ impl Changer {
         version: u64,
         size_kb: u32,
     ) -> Result<Generation> {
-        let (owner, kind) = (id.clone(), service.kind);
-        let (digest, bytes) = tokio::task::spawn_blocking(move || {
-            let bytes = component::synthesize(&owner, kind, version, size_kb);
-            (Digest::of(&bytes), bytes)
-        })
-        .await?;
+        let (digest, bytes) = synthesize(id, service.kind, version, size_kb).await?;
         self.log().versions.insert(digest, version);
         let upload = Ask {
             content_type: "application/wasm",
@@ -190,4 +207,18 @@ impl Changer {
         let (service, key, start, end) = (id.clone(), ask.key.clone(), attempt.start, attempt.end);
         self.log().records.push(Change { service, key, action, start, end, result }.into());
     }
+}
+
+async fn synthesize(
+    id: &ServiceId,
+    kind: Kind,
+    version: u64,
+    size_kb: u32,
+) -> Result<(Digest, Vec<u8>)> {
+    let id = id.clone();
+    let make = move || {
+        let bytes = component::synthesize(&id, kind, version, size_kb);
+        (Digest::of(&bytes), bytes)
+    };
+    Ok(tokio::task::spawn_blocking(make).await?)
 }

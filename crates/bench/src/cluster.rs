@@ -115,25 +115,28 @@ pub struct Cluster {
 
 impl Cluster {
     /// Runs `torpor up` in `folder`, or in a temporary one, and waits until it serves.
-    pub async fn start(
-        mut up: Vec<String>,
-        folder: Option<&Path>,
-    ) -> Result<(Cluster, Description)> {
+    pub async fn start(up: Vec<String>, folder: Option<&Path>) -> Result<(Cluster, Description)> {
+        if let Some(folder) = folder {
+            std::fs::create_dir(folder).with_context(|| format!("making the new {folder:?}"))?;
+            return Cluster::reopen(up, &folder.canonicalize()?).await;
+        }
+        let scratch = TempDir::with_prefix("torpor-bench-")?;
+        let (mut cluster, description) = Cluster::reopen(up, scratch.path()).await?;
+        cluster.scratch = Some(scratch);
+        Ok((cluster, description))
+    }
+
+    /// The same in a folder that exists, and that may hold a cluster of ours which is not running.
+    pub async fn reopen(mut up: Vec<String>, folder: &Path) -> Result<(Cluster, Description)> {
         let mut cluster = Cluster::default();
-        let folder = match folder {
-            Some(folder) => {
-                std::fs::create_dir(folder)
-                    .with_context(|| format!("making the new {folder:?}"))?;
-                folder.canonicalize()?
-            }
-            None => cluster.scratch.insert(TempDir::with_prefix("torpor-bench-")?).path().into(),
-        };
         let (data, log) = (folder.join("cluster"), folder.join("up.log"));
         up.extend(["--data".into(), data.display().to_string()]);
         cluster.file = data.join(FILE_NAME);
+        let written = |file: &Path| file.metadata().and_then(|it| it.modified()).ok();
+        let earlier = written(&cluster.file);
         let up = cluster.up.insert(Process::spawn(&up, &log)?);
         let give_up = clock::now() + PATIENCE;
-        while !cluster.file.exists() {
+        while written(&cluster.file).is_none_or(|time| Some(time) == earlier) {
             if up.has_exited() || clock::now() > give_up {
                 bail!("`torpor up` started no cluster:\n{}", node::tail(&log));
             }

@@ -16,7 +16,7 @@ use torpor_model::{CallKey, Executed, Instant, Problem, ServiceId};
 
 use crate::clock;
 use crate::cluster::Entries;
-use crate::pool::Pool;
+use crate::pool::{Pool, Protocol};
 
 /// How long a cluster that is left in peace gets for anything that it owes.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -101,7 +101,8 @@ impl Attempt {
 
 impl Control {
     pub fn new(entries: Arc<Entries>, token: String) -> Control {
-        let pools = entries.nodes.iter().map(|node| Pool::new(node.control)).collect();
+        let pools =
+            entries.nodes.iter().map(|node| Pool::new(node.control, Protocol::Http1)).collect();
         Control { entries, pools, token, turn: 0.into(), faults_end: 0.into() }
     }
 

@@ -14,6 +14,7 @@ use crate::load::Sample;
 use crate::plan::Plan;
 
 /// Everything that a replay saw.
+#[derive(Default)]
 pub struct Observed {
     /// The trace's calls come first, each at the index of its sample.
     pub records: Vec<Record>,
@@ -27,6 +28,13 @@ pub struct Observed {
     /// Of all Torpor's processes, while the trace played.
     pub cpu: Option<Duration>,
     pub restarted: bool,
+}
+
+impl Observed {
+    /// A sender that was held up was as slow to read answers as it was to send calls.
+    pub fn stall(&self) -> Duration {
+        self.samples.iter().map(|sample| sample.lateness).max().unwrap_or_default()
+    }
 }
 
 /// Milliseconds. JSON has no infinity, so there it is `"inf"`.

@@ -166,8 +166,11 @@ impl Caller {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let usable = descriptors - descriptors / DESCRIPTORS_SPARED_SHARE;
         let per_node = (usable / entries.nodes.len() as u64).min(CONNECTIONS_PER_NODE_MAX);
-        let slots = (per_node as usize).div_ceil(callers);
-        let nodes = entries.nodes.iter().map(|it| (Pool::new(it.calls), Semaphore::new(slots)));
+        let slots = (per_node as usize).div_ceil(callers) * dialect.protocol.streams();
+        let nodes = entries
+            .nodes
+            .iter()
+            .map(|it| (Pool::new(it.calls, dialect.protocol), Semaphore::new(slots)));
         Caller { nodes: nodes.collect(), entries, dialect }
     }
 

@@ -20,6 +20,7 @@ mod process;
 mod relay;
 mod replay;
 mod report;
+mod scenario;
 mod trace;
 
 use std::process::ExitCode;
@@ -34,12 +35,15 @@ enum Command {
     Generate(generate::Options),
     /// Replay a trace and check every answer. Exits with 0 only if every promise held
     Replay(replay::Options),
+    /// Play named loads, check every answer, and state each target as met or missed
+    Scenario(scenario::Options),
 }
 
 fn main() -> ExitCode {
     let held = match Command::parse() {
         Command::Generate(options) => generate::run(&options).map(|()| true),
         Command::Replay(options) => replay::run(&options),
+        Command::Scenario(options) => scenario::run(&options),
     };
     match held {
         Ok(true) => ExitCode::SUCCESS,

@@ -47,8 +47,12 @@ pub enum Step {
 }
 
 impl Plan {
+    pub fn faultless(nodes: usize) -> Plan {
+        Plan { faults: vec![Vec::new(); nodes], ..Plan::default() }
+    }
+
     pub fn read(trace: &File, nodes: usize) -> Result<Plan> {
-        let mut plan = Plan { faults: vec![Vec::new(); nodes], ..Plan::default() };
+        let mut plan = Plan::faultless(nodes);
         trace::read(trace, |line| plan.add(line))?;
         ensure!(plan.timed || !plan.services.is_empty(), "it is empty");
         plan.faults.iter_mut().for_each(|faults| faults.sort_by_key(|(at, _)| *at));

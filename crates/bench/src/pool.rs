@@ -1,5 +1,5 @@
-//! HTTP/1.1 connections to one listener. A request is written at most once, and never waits for
-//! another: it takes an idle connection or opens one.
+//! Connections to one listener. A request is written at most once, and never waits for another: it
+//! takes an idle connection, or an idle stream of one, or opens one.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -9,8 +9,8 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::client::conn::http1::{self, SendRequest};
-use hyper_util::rt::TokioIo;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::TcpStream;
 use torpor_model::Instant;
 
@@ -19,11 +19,36 @@ use crate::clock;
 /// Well under any server's idle timeout, so that no request meets a connection as it is closed.
 const IDLE_MAX: Duration = Duration::from_secs(4);
 const RESPONSE_BYTES_MAX: usize = 64 << 20;
+/// Well under what the server allows, so that no request waits for a stream.
+const HTTP2_STREAMS: usize = 1024;
 
-type Sender = SendRequest<Full<Bytes>>;
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Protocol {
+    Http1,
+    Http2,
+}
+
+impl Protocol {
+    /// How many requests one connection carries at once.
+    pub fn streams(self) -> usize {
+        match self {
+            Protocol::Http1 => 1,
+            Protocol::Http2 => HTTP2_STREAMS,
+        }
+    }
+}
+
+/// The right to have one request in flight.
+enum Sender {
+    Http1(http1::SendRequest<Full<Bytes>>),
+    Http2(http2::SendRequest<Full<Bytes>>),
+}
 
 pub struct Pool {
     address: SocketAddr,
+    protocol: Protocol,
+    /// Held while an HTTP/2 connection is opened, so that a burst shares it.
+    opening: tokio::sync::Mutex<()>,
     /// From the longest idle to the shortest. Bounded by the requests in flight at once.
     idle: Mutex<Vec<(Instant, Sender)>>,
 }
@@ -34,23 +59,59 @@ pub struct Connection {
 }
 
 impl Pool {
-    pub fn new(address: SocketAddr) -> Arc<Pool> {
-        Arc::new(Pool { address, idle: Mutex::default() })
+    pub fn new(address: SocketAddr, protocol: Protocol) -> Arc<Pool> {
+        Arc::new(Pool { address, protocol, opening: Default::default(), idle: Mutex::default() })
     }
 
     pub async fn connect(self: &Arc<Self>) -> Result<Connection> {
-        while let Some(mut sender) = self.take_idle() {
-            if sender.ready().await.is_ok() {
-                return Ok(Connection { pool: self.clone(), sender });
+        let sender = match (self.reuse().await, self.protocol) {
+            (Some(sender), _) => sender,
+            (None, Protocol::Http1) => {
+                let (sender, driver) = http1::handshake(self.dial().await?).await?;
+                tokio::spawn(driver);
+                Sender::Http1(sender)
+            }
+            (None, Protocol::Http2) => self.open_streams().await?,
+        };
+        Ok(Connection { pool: self.clone(), sender })
+    }
+
+    async fn reuse(&self) -> Option<Sender> {
+        loop {
+            let mut sender = self.take_idle()?;
+            let ready = match &mut sender {
+                Sender::Http1(sender) => sender.ready().await,
+                Sender::Http2(sender) => sender.ready().await,
+            };
+            if ready.is_ok() {
+                return Some(sender);
             }
         }
+    }
+
+    async fn open_streams(&self) -> Result<Sender> {
+        let _opening = self.opening.lock().await;
+        if let Some(sender) = self.reuse().await {
+            return Ok(sender);
+        }
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        builder.initial_max_send_streams(HTTP2_STREAMS);
+        let (sender, driver) = builder.handshake(self.dial().await?).await?;
+        tokio::spawn(driver);
+        (1..HTTP2_STREAMS).for_each(|_| self.give_back(Sender::Http2(sender.clone())));
+        Ok(Sender::Http2(sender))
+    }
+
+    async fn dial(&self) -> Result<TokioIo<TcpStream>> {
         let stream = TcpStream::connect(self.address).await?;
         stream.set_nodelay(true)?;
         // Closing with a reset leaves no TIME_WAIT, of which a burst would fill every port.
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
-        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(driver);
-        Ok(Connection { pool: self.clone(), sender })
+        Ok(TokioIo::new(stream))
+    }
+
+    fn give_back(&self, sender: Sender) {
+        self.idle.lock().expect("no holder panics").push((clock::now(), sender));
     }
 
     fn take_idle(&self) -> Option<Sender> {
@@ -64,10 +125,15 @@ impl Pool {
 
 impl Connection {
     pub async fn send(mut self, request: Request<Bytes>) -> Result<Response<Bytes>> {
-        let (head, body) = self.sender.send_request(request.map(Full::new)).await?.into_parts();
+        let request = request.map(Full::new);
+        let response = match &mut self.sender {
+            Sender::Http1(sender) => sender.send_request(request).await,
+            Sender::Http2(sender) => sender.send_request(request).await,
+        };
+        let (head, body) = response?.into_parts();
         let body = Limited::new(body, RESPONSE_BYTES_MAX).collect().await;
         let body = body.map_err(|error| anyhow!(error))?.to_bytes();
-        self.pool.idle.lock().expect("no holder panics").push((clock::now(), self.sender));
+        self.pool.give_back(self.sender);
         Ok(Response::from_parts(head, body))
     }
 }

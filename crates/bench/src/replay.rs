@@ -24,6 +24,7 @@ use crate::figures::Observed;
 use crate::load::{Caller, Load, Sample};
 use crate::node::Surroundings;
 use crate::plan::Plan;
+use crate::pool::Protocol;
 use crate::relay::Network;
 use crate::report::Report;
 
@@ -97,20 +98,13 @@ pub fn run(options: &Options) -> Result<bool> {
     let history = options.history.as_deref().map(|path| create_history(path, &options.trace));
     let history = history.transpose()?;
 
-    reserve_descriptors(&trace)?;
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
-    let observed = runtime.block_on(until_interrupted(observe(options, described, trace, &plan)));
-    runtime.shutdown_background();
-    let observed = observed?;
+    let observed = run_until_interrupted(observe(options, described, trace, &plan))?;
 
     if let Some(file) = history {
         write_history(file, &observed).context("writing the history")?;
     }
-    // A sender that was held up was as slow to read answers as it was to send calls.
-    let stall = observed.samples.iter().map(|sample| sample.lateness).max().unwrap_or_default();
     let rules = Rules {
-        allowance: Duration::from_millis(options.allowance_ms.into()) + stall,
+        allowance: Duration::from_millis(options.allowance_ms.into()) + observed.stall(),
         faults_recorded: !options.outside_faults,
         ..Rules::default()
     };
@@ -121,13 +115,22 @@ pub fn run(options: &Options) -> Result<bool> {
     Ok(report.held)
 }
 
+pub fn run_until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    reserve_descriptors()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
+    let result = runtime.block_on(until_interrupted(work));
+    runtime.shutdown_background();
+    result
+}
+
 /// Raises the limit, and grows the kernel's table now: growing it stalls every thread that opens
 /// a connection for milliseconds.
-fn reserve_descriptors(any: &File) -> Result<()> {
+fn reserve_descriptors() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let usable = maximum.unwrap_or(u64::MAX).min(DESCRIPTORS_MAX);
     setrlimit(Resource::Nofile, Rlimit { current: Some(usable), maximum })?;
-    rustix::io::fcntl_dupfd_cloexec(any, usable as i32 - 1)?;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), usable as i32 - 1)?;
     Ok(())
 }
 
@@ -163,13 +166,19 @@ async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T
     bail!("interrupted")
 }
 
+/// `torpor up` on free ports, with this binary or else the one beside ours.
+pub fn up_command(torpor: Option<&Path>, nodes: usize) -> Result<Vec<String>> {
+    let beside = std::env::current_exe()?.with_file_name("torpor");
+    let torpor = torpor.unwrap_or(&beside);
+    ensure!(torpor.is_file(), "there is no binary {torpor:?}: build it, or pass --torpor");
+    let mut command = vec![torpor.canonicalize()?.display().to_string()];
+    command.extend(["up", "--port", "0", "--nodes", &nodes.to_string()].map(String::from));
+    Ok(command)
+}
+
 impl Options {
     fn up_command(&self, nodes: usize) -> Result<Vec<String>> {
-        let beside = std::env::current_exe()?.with_file_name("torpor");
-        let torpor = self.torpor.as_ref().unwrap_or(&beside);
-        ensure!(torpor.is_file(), "there is no binary {torpor:?}: build it, or pass --torpor");
-        let mut command = vec![torpor.canonicalize()?.display().to_string()];
-        command.extend(["up", "--port", "0", "--nodes", &nodes.to_string()].map(String::from));
+        let mut command = up_command(self.torpor.as_deref(), nodes)?;
         command.extend(self.cores.map(|cores| format!("--cores={cores}")));
         command.extend(self.cells.map(|cells| format!("--cells={cells}")));
         Ok(command)
@@ -210,8 +219,8 @@ async fn observe(
     let control = Arc::new(Control::new(entries.clone(), described.token));
     let (changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
     let restarted = !cluster.nodes.is_empty();
-    let dialect =
-        Dialect { domain: options.domain.clone(), salts_keys: borrowed, shares_clock: restarted };
+    let (domain, protocol) = (options.domain.clone(), Protocol::Http1);
+    let dialect = Dialect { domain, protocol, salts_keys: borrowed, shares_clock: restarted };
     // Among outside faults there may never be a time when every node is well.
     let settle = async || if options.outside_faults { Ok(()) } else { control.settle().await };
 

@@ -14,6 +14,7 @@ use wasip2::http::types::{
 use xxhash_rust::xxh64::xxh64;
 
 const READ_BYTES_MAX: u64 = 64 * 1024;
+const ROUND_NS_MAX: u64 = 20_000;
 
 static IDENTITY: [u8; marks::IDENTITY.len()] = marks::IDENTITY;
 
@@ -61,12 +62,7 @@ fn work(kind: &str, work_ns: u64, body: &[u8]) -> Option<()> {
         "echo" => {}
         "json" | "big" if body.is_empty() => {}
         "json" | "big" => _ = json::value(body).filter(|rest| rest.trim_ascii().is_empty())?,
-        "cpu" => {
-            let end = monotonic_clock::now() + work_ns;
-            while monotonic_clock::now() < end {
-                (0..500).for_each(|round| _ = black_box(round));
-            }
-        }
+        "cpu" => compute(work_ns),
         "sleep" => monotonic_clock::subscribe_duration(work_ns).block(),
         "spin" => loop {
             black_box(());
@@ -77,6 +73,17 @@ fn work(kind: &str, work_ns: u64, body: &[u8]) -> Option<()> {
         _ => return None,
     }
     Some(())
+}
+
+/// A guest has only the wall clock, so a long gap between two readings is time without the CPU.
+fn compute(mut left_ns: u64) {
+    let mut last = monotonic_clock::now();
+    while left_ns > 0 {
+        (0..500).for_each(|round| _ = black_box(round));
+        let now = monotonic_clock::now();
+        left_ns = left_ns.saturating_sub((now - last).min(ROUND_NS_MAX));
+        last = now;
+    }
 }
 
 fn work_ns(request: &IncomingRequest) -> u64 {

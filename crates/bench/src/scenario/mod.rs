@@ -1,0 +1,122 @@
+//! `torpor-bench scenario`: the named loads for which Torpor has targets.
+//!
+//! A scenario plays phases on a cluster of its own, has every answer checked, and states each
+//! target as met or missed. A missed target is a figure; only a broken promise fails the command.
+
+mod in_flight;
+mod noisy;
+mod overload;
+mod stage;
+mod storm;
+mod tally;
+mod traffic;
+
+use std::fmt::Display;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+
+use crate::pool::Protocol;
+use crate::replay;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Played in this order
+    #[arg(required = true)]
+    scenarios: Vec<Scenario>,
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: u16,
+    /// Dormant services. Every other count and rate is scaled along with them
+    #[arg(long, default_value_t = FULL_SIZE, value_parser = clap::value_parser!(u32).range(100..=1_000_000))]
+    services: u32,
+    /// The size of each component
+    #[arg(long, default_value_t = 72, value_parser = clap::value_parser!(u32).range(..=100_000))]
+    size_kb: u32,
+    /// Keep clusters in this folder, and reuse what an earlier run deployed there
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// The binary to run [default: `torpor` beside this one]
+    #[arg(long, value_name = "PATH")]
+    torpor: Option<PathBuf>,
+    /// How calls are sent. HTTP/1.1 takes a descriptor for each call in flight
+    #[arg(long, default_value = "http2")]
+    protocol: Protocol,
+    /// What a busy machine may add to an answer before it breaks a promise. Targets get none
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    allowance_ms: u32,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Scenario {
+    /// Every dormant service is woken from cold within one second, beside warm traffic
+    Storm,
+    /// Three times the capacity is offered, and then half of it
+    Overload,
+    /// Modest tenants beside each kind of noisy one, and beside all of them
+    Noisy,
+    /// As many calls as possible wait at once
+    InFlight,
+}
+
+/// The number of services for which the targets are stated.
+const FULL_SIZE: u32 = 50_000;
+
+/// What the scenarios of one command share.
+struct Setting<'a> {
+    options: &'a Options,
+    folder: &'a Path,
+}
+
+impl Setting<'_> {
+    /// A count or a rate of the full-sized scenario, at this run's size.
+    fn scaled(&self, full: u32) -> u32 {
+        (u64::from(full) * u64::from(self.options.services)).div_ceil(FULL_SIZE.into()) as u32
+    }
+}
+
+/// What is printed at the end.
+#[derive(Default)]
+struct Summary {
+    lines: Vec<String>,
+    /// Broken promises, and whatever kept a phase from ending as it should.
+    problems: Vec<String>,
+}
+
+impl Summary {
+    fn note(&mut self, text: impl Display) {
+        self.lines.push(text.to_string());
+    }
+
+    fn target(&mut self, met: bool, text: impl Display) {
+        self.note(format_args!("{} {text}", if met { "met   " } else { "MISSED" }));
+    }
+}
+
+/// Returns whether every promise held.
+pub fn run(options: &Options) -> Result<bool> {
+    let scratch = TempDir::with_prefix("torpor-bench-")?;
+    let folder = options.keep.as_deref().unwrap_or(scratch.path());
+    std::fs::create_dir_all(folder).with_context(|| format!("making {folder:?}"))?;
+    let setting = Setting { options, folder: &folder.canonicalize()? };
+    let mut summary = Summary::default();
+    let played = replay::run_until_interrupted(async {
+        for scenario in &options.scenarios {
+            match scenario {
+                Scenario::Storm => storm::play(&setting, &mut summary).await?,
+                Scenario::Overload => overload::play(&setting, &mut summary).await?,
+                Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
+                Scenario::InFlight => in_flight::play(&setting, &mut summary).await?,
+            }
+        }
+        Ok(())
+    });
+    let mut out = std::io::stdout();
+    summary.lines.iter().chain(&summary.problems).try_for_each(|line| writeln!(out, "{line}"))?;
+    played?;
+    if summary.problems.is_empty() {
+        writeln!(out, "every promise held")?;
+    }
+    Ok(summary.problems.is_empty())
+}

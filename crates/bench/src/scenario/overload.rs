@@ -1,0 +1,114 @@
+//! Finds a cluster's capacity, offers three times as much, and then drops to half of it.
+//!
+//! The nodes get a few cores to themselves, because senders that shared cores with them could never
+//! offer three times what they can serve.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::stage::{Played, Shape, Stage};
+use super::traffic::{Fleet, Phase, Stream};
+use super::{Setting, Summary};
+use crate::trace::Kind;
+
+const CORES_PER_NODE: usize = 2;
+const SERVICES: u32 = 64;
+const TENANTS: u32 = 8;
+const WORK: Duration = Duration::from_millis(1);
+
+const FIRST_CALLS_PER_S: u32 = 2000;
+const STEP_S: f64 = 1.5;
+/// The search ends at the first rate of which less than this share is served.
+const SATURATED_SHARE: f64 = 0.9;
+
+const BEFORE_S: Range<f64> = 0.0..1.0;
+const SURGE_S: Range<f64> = 1.0..6.0;
+const AFTER_S: Range<f64> = 6.0..10.0;
+const BEFORE: usize = 0;
+const SURGE: usize = 1;
+const WINDOW_S: f64 = 0.25;
+/// A window is normal if its calls succeed, with a p99 at most this far over twice the earlier one.
+const NORMAL_SLACK_MS: f64 = 5.0;
+
+const SUCCESS_SHARE_MIN: f64 = 0.9;
+/// One wait in the queue for a cell, which is 100 ms, and the 50 ms that any refusal may take.
+const REFUSAL_P99_MS_MAX: f64 = 150.0;
+const RECOVERY_S_MAX: f64 = 2.0;
+
+pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
+    let cores = setting.scaled(CORES_PER_NODE as u32 * u32::from(setting.options.nodes)) as usize;
+    let shape = Shape { cores: Some(cores), ..Shape::default() };
+    let mut stage = Stage::open(setting, "overload", shape).await?;
+    let fleet = |name, kind| Fleet::new(name, kind, setting.scaled(SERVICES), TENANTS);
+    let (busy, trivial) = (fleet("busy", Kind::Cpu), fleet("trivial", Kind::Echo));
+    stage.deploy(&[&busy, &trivial]).await?;
+    summary.note(format_args!("overload: three times capacity, with the nodes on {cores} cores"));
+    for (name, fleet, keyed) in [
+        ("1 ms", &busy, false),
+        ("trivial", &trivial, false),
+        ("1 ms keyed", &busy, true),
+        ("trivial keyed", &trivial, true),
+    ] {
+        let stream =
+            |rate, during| Stream { work: WORK, keyed, ..Stream::new(fleet, rate, during) };
+        let phase = |streams| Phase { streams, ..Phase::default() };
+        let (mut offered, mut capacity) = (setting.scaled(FIRST_CALLS_PER_S), 1);
+        loop {
+            let step = phase(vec![stream(offered, 0.0..STEP_S)]);
+            let played = stage.play(&format!("{name} at {offered}"), &step, summary).await?;
+            let served = successes(&played, STEP_S - 1.0);
+            capacity = served.max(capacity);
+            if f64::from(served) < SATURATED_SHARE * f64::from(offered) {
+                break;
+            }
+            offered += offered / 2;
+        }
+        let calm = capacity / 2;
+        let surge =
+            vec![stream(calm, BEFORE_S), stream(3 * capacity, SURGE_S), stream(calm, AFTER_S)];
+        let played = stage.play(name, &phase(surge), summary).await?;
+        judge(name, capacity, &played, summary);
+    }
+    Ok(())
+}
+
+/// The good calls that ended in the second from `start_s`.
+fn successes(played: &Played, start_s: f64) -> u32 {
+    played.tally(|it| (start_s..start_s + 1.0).contains(&it.end.as_secs_f64())).good() as u32
+}
+
+fn judge(name: &str, capacity: u32, played: &Played, summary: &mut Summary) {
+    let seconds = (SURGE_S.start as u32..SURGE_S.end as u32).map(|it| successes(played, it.into()));
+    let (worst, best) =
+        seconds.fold((u32::MAX, capacity), |(worst, best), it| (worst.min(it), best.max(it)));
+    let share = f64::from(worst) / f64::from(best);
+    let (p50, p99) = played.stream(SURGE).spread(|it| it.refused.then(|| (it.end - it.at).into()));
+    let (late, elections) = (played.tally(|_| true).late(), played.elections);
+    let recovery = recovery_s(played);
+    let met = share > SUCCESS_SHARE_MIN
+        && p99 <= REFUSAL_P99_MS_MAX
+        && (late, elections) == (0, 0)
+        && recovery <= RECOVERY_S_MAX;
+    let percent = (share * 100.0).floor();
+    summary.target(
+        met,
+        format_args!(
+            "{name}: capacity {capacity}/s; worst second {percent}% of {best}; refusals p50 \
+             {p50:.0} p99 {p99:.0} ms; {late} late; {elections} elections; normal in {recovery} s"
+        ),
+    );
+}
+
+/// From the drop to the end of the last window that was not normal.
+fn recovery_s(played: &Played) -> f64 {
+    let p99_max = 2.0 * played.stream(BEFORE).p99() + NORMAL_SLACK_MS;
+    let is_abnormal = |after_s: &f64| {
+        let end = AFTER_S.start + after_s;
+        let window = played.tally(|it| (end - WINDOW_S..end).contains(&it.at.as_secs_f64()));
+        !window.succeeded() || window.p99() > p99_max
+    };
+    let windows = ((AFTER_S.end - AFTER_S.start) / WINDOW_S) as u32;
+    (1..=windows).map(|it| f64::from(it) * WINDOW_S).rfind(is_abnormal).unwrap_or(0.0)
+}

@@ -1,0 +1,201 @@
+//! A scenario's cluster, on which it deploys fleets and plays phases.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http::Method;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use torpor_check::Rules;
+use torpor_check::history::Record;
+use torpor_model::api::NodeStatus;
+
+use super::tally::{Seen, Tally};
+use super::traffic::{Fleet, Phase, Stream};
+use super::{Options, Setting, Summary};
+use crate::call::Dialect;
+use crate::changes::{Changer, PARALLEL_MAX};
+use crate::cluster::{Cluster, Entries};
+use crate::control::{Ask, Control};
+use crate::figures::{self, Observed};
+use crate::load::Load;
+use crate::plan::Plan;
+use crate::relay::Network;
+use crate::{clock, replay};
+
+/// Time for the senders to start and read ahead.
+const LEAD_TIME: Duration = Duration::from_millis(300);
+/// Fewer and busier threads than a replay has, because they share a busy machine with the nodes.
+const CALLS_PER_SENDER_PER_S: f64 = 20_000.0;
+
+/// How a cluster differs from a plain `torpor up`.
+#[derive(Default)]
+pub struct Shape {
+    pub cells_per_node: Option<u32>,
+    /// Confines all nodes to this many cores, and the senders to the others if there are any.
+    pub cores: Option<usize>,
+}
+
+pub struct Stage<'a> {
+    options: &'a Options,
+    cluster: Cluster,
+    entries: Arc<Entries>,
+    control: Arc<Control>,
+    changer: Changer,
+    sender_cores: CpuSet,
+    phases: u64,
+}
+
+/// What a phase saw.
+pub struct Played {
+    seen: Vec<Seen>,
+    pub elections: u64,
+    /// Of all Torpor's processes.
+    pub cpu: Duration,
+    /// Until the last upload was deployed.
+    pub uploading: Duration,
+}
+
+impl Played {
+    pub fn tally(&self, among: impl Fn(&Seen) -> bool) -> Tally<'_> {
+        Tally(self.seen.iter().filter(|it| among(it)).collect())
+    }
+
+    pub fn stream(&self, stream: usize) -> Tally<'_> {
+        self.tally(|it| it.stream == stream)
+    }
+}
+
+impl<'a> Stage<'a> {
+    /// Starts the cluster of this name, with whatever an earlier scenario left on it.
+    pub async fn open(setting: &Setting<'a>, name: &str, shape: Shape) -> Result<Stage<'a>> {
+        let (options, folder) = (setting.options, setting.folder.join(name));
+        let mut up = replay::up_command(options.torpor.as_deref(), options.nodes.into())?;
+        up.extend(shape.cells_per_node.map(|cells| format!("--cells={cells}")));
+        std::fs::create_dir_all(&folder)?;
+        let all = sched_getaffinity(None)?;
+        let (node_cores, sender_cores) = shape.cores.map_or((all, all), |count| split(&all, count));
+        // Children inherit the cores of the thread that starts them.
+        sched_setaffinity(None, &node_cores)?;
+        let started = Cluster::reopen(up, &folder).await;
+        sched_setaffinity(None, &all)?;
+        let (cluster, described) = started?;
+        let entries = described.entries()?;
+        let control = Arc::new(Control::new(entries.clone(), described.token));
+        control.settle().await?;
+        let changer = Changer::new(control.clone());
+        Ok(Stage { options, cluster, entries, control, changer, sender_cores, phases: 0 })
+    }
+
+    /// Deploys those of the services that the cluster does not have yet.
+    pub async fn deploy(&self, fleets: &[&Fleet]) -> Result<()> {
+        let streams = fleets.iter().map(|fleet| Stream::new(fleet, 0, 0.0..0.0)).collect();
+        let (trace, _) = Phase { streams, ..Phase::default() }.trace(0, self.options.size_kb)?;
+        let (mut plan, began) = (Plan::read(&trace, 0)?, clock::now());
+        let adoptions = stream::iter(&plan.services).map(|(id, it)| self.changer.adopt(id, it));
+        let adopted: Vec<bool> = adoptions.buffered(PARALLEL_MAX).try_collect().await?;
+        let mut adopted = adopted.into_iter();
+        plan.services.retain(|_, _| adopted.next() == Some(false));
+        eprintln!("deploying {} services", plan.services.len());
+        self.changer.set_up(&plan, false).await?;
+        self.control.settle().await?;
+        eprintln!("  in {:.1?}", clock::now() - began);
+        Ok(())
+    }
+
+    pub async fn restart_cold(&mut self) -> Result<()> {
+        eprintln!("restarting every node with a cold page cache");
+        let nodes = self.entries.nodes.len();
+        let faultless = Plan::faultless(nodes);
+        self.cluster.restart_cold(&faultless, &Network::new(nodes)).await?;
+        self.control.settle().await.context("after the restart")
+    }
+
+    /// Plays a phase to its end, and reports any broken promise under `name`.
+    pub async fn play(
+        &mut self,
+        name: &str,
+        phase: &Phase<'_>,
+        summary: &mut Summary,
+    ) -> Result<Played> {
+        self.phases += 1;
+        let (trace, streams) = phase.trace(self.phases, self.options.size_kb)?;
+        let plan = Arc::new(Plan::read(&trace, 0)?);
+        let (terms, cpu) = (self.terms().await?, self.cpu()?);
+        let start = clock::now() + LEAD_TIME;
+        let load = Load {
+            trace,
+            plan: plan.clone(),
+            entries: self.entries.clone(),
+            dialect: Dialect::local(self.options.protocol),
+            senders: senders(phase).min(self.sender_cores.count() as usize),
+            start,
+        };
+        let cores = self.sender_cores;
+        let send = move || sched_setaffinity(None, &cores).map(|()| load.run());
+        let upload = async { (self.changer.play(&plan, start).await, clock::now() - start) };
+        let (calls, (problems, uploading)) =
+            tokio::join!(tokio::task::spawn_blocking(send), upload);
+        let (mut records, samples) = calls???;
+        let (elections, cpu) = (self.terms().await? - terms, self.cpu()?.saturating_sub(cpu));
+
+        let concerns = |record: &&Record| matches!(record, Record::Change(it) if plan.services.contains_key(&it.service));
+        records.extend(self.changer.log().records.iter().filter(concerns).cloned());
+        let observed = Observed { records, samples, problems, start, ..Observed::default() };
+        let allowance = Duration::from_millis(self.options.allowance_ms.into()) + observed.stall();
+        let verdict =
+            torpor_check::check(&observed.records, &Rules { allowance, ..Rules::default() });
+        let graded = figures::grade(&plan, &observed, &verdict);
+        let seen = graded.iter().zip(streams).map(|(it, stream)| Seen::new(stream, it, start));
+        let played = Played { seen: seen.collect(), elections, cpu, uploading };
+
+        let all = played.tally(|_| true);
+        eprintln!("{name}: {}; {}; {:.1?} of CPU", all.outcomes(), all.parts(), played.cpu);
+        if !verdict.held() {
+            eprintln!("{verdict}");
+            summary.problems.push(format!("{name}: broken promises: {:?}", verdict.counts));
+        }
+        summary.problems.extend(observed.problems.iter().map(|it| format!("{name}: {it:#}")));
+        Ok(played)
+    }
+
+    fn cpu(&self) -> Result<Duration> {
+        Ok(self.cluster.cpu()?.unwrap_or_default())
+    }
+
+    /// The sum of every group's latest term. It asks every node, so a crash fails the scenario.
+    async fn terms(&self) -> Result<u64> {
+        let ask = Ask::new(Method::GET, "/v1/node".into());
+        let mut terms = BTreeMap::<u32, u64>::new();
+        for node in &self.cluster.nodes {
+            let asked = self.control.attempt(node.index, &ask).await;
+            let log = || format!("{}:\n{}", node.name, crate::node::tail(&node.log));
+            for replica in asked.json::<NodeStatus>().with_context(log)?.replicas {
+                let latest = terms.entry(replica.group).or_default();
+                *latest = replica.term.max(*latest);
+            }
+        }
+        Ok(terms.values().sum())
+    }
+}
+
+/// Enough for the phase's busiest moment.
+fn senders(phase: &Phase) -> usize {
+    let rate = |it: &Stream| it.calls as f64 / (it.during.end - it.during.start);
+    let rate_at =
+        |time| phase.streams.iter().filter(|it| it.during.contains(&time)).map(rate).sum::<f64>();
+    let peak = phase.streams.iter().map(|it| rate_at(it.during.start)).fold(1.0, f64::max);
+    (peak / CALLS_PER_SENDER_PER_S).ceil() as usize
+}
+
+/// The first `count` of these cores, and the others. With no others, all of them twice.
+fn split(all: &CpuSet, count: usize) -> (CpuSet, CpuSet) {
+    let (mut first, mut others) = (CpuSet::new(), *all);
+    for core in (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core)).take(count) {
+        first.set(core);
+        others.unset(core);
+    }
+    (first, if others.count() == 0 { *all } else { others })
+}
