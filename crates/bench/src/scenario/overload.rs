@@ -20,8 +20,8 @@ const WORK: Duration = Duration::from_millis(1);
 
 const FIRST_CALLS_PER_S: u32 = 2000;
 const STEP_S: f64 = 1.5;
-/// The search ends at the first rate of which less than this share is served.
-const SATURATED_SHARE: f64 = 0.9;
+/// The search ends once the best second is below this share of the rate, so one stall cannot end it.
+const SATURATED_SHARE: f64 = 0.62;
 
 const BEFORE_S: Range<f64> = 0.0..1.0;
 const SURGE_S: Range<f64> = 1.0..6.0;
@@ -58,9 +58,8 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
         loop {
             let step = phase(vec![stream(offered, 0.0..STEP_S)]);
             let played = stage.play(&format!("{name} at {offered}"), &step, summary).await?;
-            let served = successes(&played, STEP_S - 1.0);
-            capacity = served.max(capacity);
-            if f64::from(served) < SATURATED_SHARE * f64::from(offered) {
+            capacity = successes(&played, STEP_S - 1.0).max(capacity);
+            if f64::from(capacity) < SATURATED_SHARE * f64::from(offered) {
                 break;
             }
             offered += offered / 2;
