@@ -60,6 +60,8 @@ run best with at most 256 cells a host. Kernels before 6.7 lack the scan, and ge
 
 ## Sharing one thread
 
+This was the first design, which knew nothing of tenants. [Host scheduling](host-scheduling.md) has replaced it.
+
 A guest yields on every 1 ms tick. One that has used its slice waits in a line, and each line sends one guest per turn
 of the event loop. Medians, in a test build:
 

@@ -18,9 +18,7 @@ use torpor_cell::{
     CELLS_MAX, ChildCommand, Compiler, CompilerConfig, HostEvent, Hosts, HostsConfig,
     artifact_path, now,
 };
-use torpor_model::activation::{
-    Activation, ActivationId, ActivationLease, Ending, Finished, HostId,
-};
+use torpor_model::activation::{Activation, ActivationId, ActivationLease, Ending, Finished};
 use torpor_model::call::Request;
 use torpor_model::{Code, Digest, Generation, Instant, Limits, ServiceId};
 
@@ -211,13 +209,9 @@ fn replay(folder: &Path, length: Duration, mut streams: Vec<Stream>) -> Result<(
     plan.sort_by(|a, b| b.cmp(a));
 
     let (sender, mut events) = tokio::sync::mpsc::channel(CELLS_MAX as usize);
-    let mut config = HostsConfig::new(child("cell-host")?, 1, CELLS_MAX, folder);
-    let trial = |name| std::env::var(name).map_or(0, |it| it.parse().unwrap());
-    config.trial = (trial("ADMISSION"), trial("CACHE"));
+    let config = HostsConfig::new(child("cell-host")?, 1, CELLS_MAX, folder);
     let hosts = Hosts::start(config, sender)?;
-    let Some(HostEvent::Up(host @ HostId(_), link)) = events.blocking_recv() else {
-        bail!("no host")
-    };
+    let Some(HostEvent::Up(host, link)) = events.blocking_recv() else { bail!("no host") };
     let pid = link.pid();
     hosts.attach(link);
 

@@ -44,7 +44,7 @@ impl DeterministicRunner {
         let mut config = engine::language_config();
         config.consume_fuel(true);
         config.cranelift_nan_canonicalization(true).relaxed_simd_deterministic(true);
-        let linker = engine::pooled(config, 1).and_then(|engine| Linker::new(&engine));
+        let linker = engine::pooled(config, 1, u64::MAX).and_then(|engine| Linker::new(&engine));
         let linker = linker.expect("there are addresses for one cell");
         DeterministicRunner { linker, handlers: BTreeMap::new() }
     }

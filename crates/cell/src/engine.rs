@@ -23,7 +23,8 @@ const STACKS_PER_CELL: u32 = COMPONENT_INSTANCES_PER_CELL + 2;
 /// Wasmtime's bookkeeping for all the instances of one call.
 const INSTANCE_BYTES_MAX: usize = 8 * MIB;
 
-/// Dirty pages are reset in place, which saves faulting them in again. The cells share this much.
+/// Dirty pages are reset in place, which saves faulting them in again. The cells share this much,
+/// or a quarter of the size of the memory budget if that is less.
 const RESIDENT_BYTES_PER_HOST: usize = 256 * MIB;
 const RESIDENT_BYTES_PER_MEMORY_MAX: usize = 4 * MIB;
 const RESIDENT_BYTES_PER_TABLE: usize = 64 * KIB;
@@ -57,9 +58,13 @@ pub(crate) fn native_config() -> Config {
     config
 }
 
-pub(crate) fn pooled(mut config: Config, cells: u32) -> wasmtime::Result<Engine> {
+pub(crate) fn pooled(
+    mut config: Config,
+    cells: u32,
+    budget_bytes: u64,
+) -> wasmtime::Result<Engine> {
     assert!((1..=CELLS_MAX).contains(&cells));
-    let resident_bytes = RESIDENT_BYTES_PER_HOST / cells as usize;
+    let resident_bytes = RESIDENT_BYTES_PER_HOST.min(budget_bytes as usize / 4) / cells as usize;
     let mut pool = PoolingAllocationConfig::new();
     pool.total_component_instances(cells)
         .max_component_instance_size(INSTANCE_BYTES_MAX)

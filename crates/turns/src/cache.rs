@@ -1,14 +1,15 @@
 //! Which code stays loaded: S3-FIFO, by weight.
 //!
-//! New code is on probation, and leaves from there unless it is used again. Proven code is evicted
-//! only while probation holds less than a tenth of the room, so a storm of single calls evicts only
-//! itself. Code that comes back soon after it failed probation counts as proven.
+//! New code is on probation, and leaves from there unless it is used twice more. Proven code is
+//! evicted only while probation holds less than a tenth of the room, so a storm evicts only itself.
+//! Code that comes back soon after it failed probation counts as proven.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use torpor_model::Digest;
 
 const PROBATION_DIVISOR: u64 = 10;
+const HITS_TO_PROVE: u8 = 2;
 /// Each hit buys proven code one more round of its queue.
 const HITS_MAX: u8 = 3;
 
@@ -20,8 +21,6 @@ pub struct Cache<T> {
     /// The latest to fail probation, as much as the cache could hold.
     ghosts: Queue,
     ghost_set: BTreeSet<Digest>,
-    pub lru: bool,
-    pub hits_to_prove: u8,
 }
 
 struct Entry<T> {
@@ -49,34 +48,19 @@ impl Queue {
 impl<T> Cache<T> {
     pub fn new(weight_max: u64) -> Cache<T> {
         let (entries, probation, proven, ghosts, ghost_set) = Default::default();
-        Cache {
-            weight_max,
-            entries,
-            probation,
-            proven,
-            ghosts,
-            ghost_set,
-            lru: false,
-            hits_to_prove: 1,
-        }
+        Cache { weight_max, entries, probation, proven, ghosts, ghost_set }
     }
 
     pub fn get(&mut self, digest: Digest) -> Option<&T> {
         let entry = self.entries.get_mut(&digest)?;
         entry.hits = HITS_MAX.min(entry.hits + 1);
-        if self.lru {
-            let items = &mut self.probation.items;
-            let item = items.remove(items.iter().rposition(|it| it.0 == digest)?)?;
-            items.push_back(item);
-            entry.hits = 0;
-        }
         Some(&entry.value)
     }
 
     /// The digest must be absent. What outweighs the whole cache stays until the next insert.
     pub fn insert(&mut self, digest: Digest, value: T, weight: u64) {
         assert!(weight > 0);
-        let returned = self.ghost_set.remove(&digest) && !self.lru;
+        let returned = self.ghost_set.remove(&digest);
         while !self.entries.is_empty()
             && self.probation.weight + self.proven.weight + weight > self.weight_max
         {
@@ -93,7 +77,7 @@ impl<T> Cache<T> {
 
     fn judge_probation(&mut self) {
         let (digest, weight) = self.probation.pop().expect("it has weight");
-        if self.entries[&digest].hits >= self.hits_to_prove {
+        if self.entries[&digest].hits >= HITS_TO_PROVE {
             return self.proven.push(digest, weight);
         }
         self.entries.remove(&digest);

@@ -1,8 +1,8 @@
 //! Shares a CPU between members, by the time that each has used.
 //!
-//! The ready member that has used least goes next. A clock follows what a member would have got by
-//! always being ready, and nobody joins the line more than [`CREDIT`] behind it. So a member that
-//! takes less than its share goes first, and idleness cannot be saved up.
+//! The ready member that has used least goes next. Nobody joins the line below a floor, which trails
+//! the busy members by [`CREDIT`]. So a member that takes less than its share goes first, and
+//! idleness cannot be saved up. Turns taken from the floor raise it, so a crowd starves nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
@@ -21,7 +21,7 @@ pub(crate) struct Fair<T> {
     seats: BTreeMap<Name, Seat>,
     members: Slab<Member<T>>,
     line: BTreeSet<(Duration, Seat)>,
-    clock: Duration,
+    floor: Duration,
     /// Members without calls are remembered until there are this many, or twice the busy ones.
     remembered: usize,
     forget_at: usize,
@@ -30,6 +30,8 @@ pub(crate) struct Fair<T> {
 struct Member<T> {
     used: Duration,
     ready: bool,
+    /// It was lifted to the floor, and has had no turn since.
+    lifted: bool,
     calls: usize,
     value: T,
 }
@@ -37,7 +39,7 @@ struct Member<T> {
 impl<T: Default> Fair<T> {
     pub fn new(remembered: usize) -> Fair<T> {
         let (seats, members, line) = Default::default();
-        Fair { seats, members, line, clock: CREDIT, remembered, forget_at: remembered }
+        Fair { seats, members, line, floor: Duration::ZERO, remembered, forget_at: remembered }
     }
 
     /// Counts one more call for `name`, until [`Fair::leave`].
@@ -53,7 +55,13 @@ impl<T: Default> Fair<T> {
             self.seats.retain(|_, seat| self.members.contains(*seat));
             self.forget_at = self.remembered.max(2 * self.members.len());
         }
-        let member = Member { used: Duration::ZERO, ready: false, calls: 0, value: T::default() };
+        let member = Member {
+            used: Duration::ZERO,
+            ready: false,
+            lifted: false,
+            calls: 0,
+            value: T::default(),
+        };
         let seat = self.members.insert(member);
         self.seats.insert(name.clone(), seat);
         seat
@@ -71,7 +79,8 @@ impl<T: Default> Fair<T> {
         let member = &mut self.members[seat];
         match (std::mem::replace(&mut member.ready, ready), ready) {
             (false, true) => {
-                member.used = member.used.max(self.clock - CREDIT);
+                member.lifted |= member.used <= self.floor;
+                member.used = member.used.max(self.floor);
                 self.line.insert((member.used, seat));
             }
             (true, false) => _ = self.line.remove(&(member.used, seat)),
@@ -82,10 +91,12 @@ impl<T: Default> Fair<T> {
     /// Takes the member out of the line.
     pub fn charge(&mut self, seat: Seat, cost: Duration) {
         self.set_ready(seat, false);
-        let used = &mut self.members[seat].used;
-        *used += cost;
-        let least = self.line.first().map_or(*used, |(other, _)| (*used).min(*other));
-        self.clock = least.max(self.clock + cost / (self.line.len() as u32 + 1));
+        let member = &mut self.members[seat];
+        if std::mem::take(&mut member.lifted) {
+            self.floor += cost / (self.line.len() as u32 + 1);
+        }
+        self.floor = self.floor.max(member.used.saturating_sub(CREDIT));
+        member.used += cost;
     }
 
     pub fn ready(&self) -> impl Iterator<Item = &T> {

@@ -13,5 +13,4 @@ mod turns;
 
 pub use cache::Cache;
 pub use memory::Memory;
-pub use patience::Policy;
 pub use turns::{Decision, Turns};

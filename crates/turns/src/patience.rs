@@ -14,21 +14,11 @@ const REST: Duration = Duration::from_millis(25);
 /// Time without a refusal that ends an overload.
 const CALM: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Policy {
-    Expire,
-    Predict,
-    Standing,
-}
-
 #[derive(Default)]
 pub(crate) struct Patience {
     overloaded_until: Instant,
     rested: Duration,
     resting_since: Option<Instant>,
-    pub waiting: u32,
-    pub last_start: Option<Instant>,
-    pub pace: Duration,
 }
 
 impl Patience {

@@ -14,7 +14,7 @@ use torpor_model::{Code, Instant, Problem, ServiceId};
 
 use crate::appetite::{Appetite, HUNGRY, Rivals};
 use crate::fair::{Fair, Seat};
-use crate::patience::{Patience, Policy};
+use crate::patience::Patience;
 
 const TENANTS_REMEMBERED: usize = 1024;
 const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
@@ -38,7 +38,6 @@ pub struct Turns {
     hungry_tenants: u32,
     /// Of tenants that there was no guess for.
     strangers: Appetite,
-    pub policy: Policy,
 }
 
 struct Tenant {
@@ -79,15 +78,7 @@ struct Call {
 impl Default for Turns {
     fn default() -> Turns {
         let (calls, due, hungry_tenants, strangers) = Default::default();
-        let policy = Policy::Standing;
-        Turns {
-            calls,
-            tenants: Fair::new(TENANTS_REMEMBERED),
-            due,
-            hungry_tenants,
-            strangers,
-            policy,
-        }
+        Turns { calls, tenants: Fair::new(TENANTS_REMEMBERED), due, hungry_tenants, strangers }
     }
 }
 
@@ -105,13 +96,7 @@ impl Turns {
         let Tenant { services, patience, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
         patience.set_busy(now, true);
-        let due = match self.policy {
-            Policy::Standing => patience.ends(now, now, lease.turn_by),
-            Policy::Predict if now + patience.pace * patience.waiting * 5 / 4 > lease.turn_by => {
-                now
-            }
-            _ => lease.turn_by,
-        };
+        let due = patience.ends(now, now, lease.turn_by);
         let (used, deadline) = (Duration::ZERO, lease.deadline);
         let call = Call { tenant, service, lane: None, used, arrived: now, due, deadline };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
@@ -147,13 +132,6 @@ impl Turns {
             (None, Some(new), _) if service.hungry_lead_ns >= 0 && self.has_room(now, new) => new,
             (None, _, hungry) => hungry.expect("the service is in line"),
         };
-        if self.calls[&id].lane == Some(Lane::New) {
-            let patience = &mut self.tenants[self.calls[&id].tenant].patience;
-            if let Some(last) = patience.last_start {
-                patience.pace = (patience.pace * 15 + (now - last)) / 16;
-            }
-            patience.last_start = (patience.waiting > 1).then_some(now);
-        }
         self.shift(now, id, None);
         self.tenants[self.calls[&id].tenant].patience.set_busy(now, true);
         Some(Decision::Run(id))
@@ -164,7 +142,7 @@ impl Turns {
         let &(_, id) = self.due.first().filter(|(due, _)| *due <= now)?;
         let Call { tenant, arrived, .. } = self.calls[&id];
         let Tenant { services, patience, .. } = &mut self.tenants[tenant];
-        if self.policy == Policy::Standing && patience.ran_out(now, now - arrived) {
+        if patience.ran_out(now, now - arrived) {
             for id in services.ready().flat_map(|service| &service.lanes[Lane::New as usize]) {
                 let call = self.calls.get_mut(id).expect("it is in a lane");
                 self.due.remove(&(call.due, *id));
@@ -248,9 +226,7 @@ impl Turns {
         }
         if from == Some(Lane::New) {
             self.due.remove(&(call.due, id));
-            tenant.patience.waiting -= 1;
         }
-        tenant.patience.waiting += u32::from(to == Some(Lane::New));
         let hungry = lanes[Lane::Hungry as usize].len() as u32;
         self.hungry_tenants -= tenant.hungry_calls.min(1);
         tenant.hungry_calls = tenant.hungry_calls + hungry - hungry_before;

@@ -10,8 +10,8 @@ use crate::guest::Linker;
 use crate::wire::Wire;
 use crate::{artifact, child, engine};
 
-/// Calls and heartbeats get about nine tenths of a contested core.
-const NICENESS: i32 = 10;
+/// Far below the cell hosts, which get about nine tenths of a core that both want.
+const NICENESS: i32 = 15;
 /// Uploads smaller than this are many, and fill the processes better than they would the threads.
 const PARALLEL_BYTES_MIN: usize = 512 << 10;
 
@@ -59,7 +59,7 @@ fn return_freed_memory() {
 fn linker(parallel: bool) -> wasmtime::Result<Linker> {
     let mut config = engine::native_config();
     config.parallel_compilation(parallel);
-    Linker::new(&engine::pooled(config, 1)?)
+    Linker::new(&engine::pooled(config, 1, 0)?)
 }
 
 fn compile(linker: &Linker, bytes: &[u8]) -> Verdict {

@@ -19,8 +19,8 @@ use torpor_turns::{Decision, Turns};
 use super::code_cache::CodeCache;
 use super::machine::RealMachine;
 use super::process::Settings;
-use crate::guest::{self, Budget, Handler, Linker};
-use crate::{clock, engine, now};
+use crate::guest::{self, Budget, Handler, Machine};
+use crate::{clock, now};
 
 pub(super) struct Calls {
     cells: usize,
@@ -67,20 +67,13 @@ impl Wake for CallWaker {
 
 impl Calls {
     pub fn new(settings: &Settings) -> anyhow::Result<Calls> {
-        let engine = engine::pooled(engine::native_config(), settings.cells)
-            .map_err(|error| error.context(format!("cannot reserve {} cells", settings.cells)))?;
-        let host = Host {
-            code: CodeCache::new(Linker::new(&engine)?, settings)?,
-            machine: RealMachine::start(engine)?,
-            budget: Budget::new(settings.memory_bytes_max),
-        };
-        let mut turns = Turns::default();
-        use torpor_turns::Policy::*;
-        turns.policy = [Standing, Expire, Predict][settings.trial.0 as usize];
+        let code = CodeCache::new(settings)?;
+        let machine = RealMachine::start(code.engine().clone())?;
+        let host = Host { code, machine, budget: Budget::new(settings.memory_bytes_max) };
         Ok(Calls {
             cells: settings.cells as usize,
             host: Arc::new(host),
-            turns,
+            turns: Turns::default(),
             waiting: HashMap::new(),
             started: HashMap::new(),
             woken: Arc::default(),
@@ -219,7 +212,7 @@ async fn wake(
         biased;
         _ = unwanted => return Err(Ending::Cancelled),
         permit = host.code.permit(&service.tenant, *component) => permit,
-        () = async { guest::Machine::sleep_until(&*host.machine, lease.turn_by).await } => {
+        () = async { host.machine.sleep_until(lease.turn_by).await } => {
             let cause = "the tenant has too much code waiting to be loaded";
             return Err(Ending::Failed(Code::Overloaded.because(cause)));
         }

@@ -12,10 +12,13 @@ use rustix::process::{Resource, Rlimit};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use torpor_model::{Digest, Name};
 use torpor_turns::Cache;
+use wasmtime::Engine;
 
 use super::code_file;
+use super::code_pages::CodePages;
 use super::process::Settings;
 use crate::artifact::artifact_path;
+use crate::engine;
 use crate::guest::{Handler, Linker};
 
 /// With a full pool, this keeps a host well under the default `vm.max_map_count` of 65,530.
@@ -33,6 +36,7 @@ pub(super) type Permit = Option<OwnedSemaphorePermit>;
 
 pub(super) struct CodeCache {
     linker: Linker,
+    pages: Arc<CodePages>,
     code_dir: PathBuf,
     /// No entry weighs less, which bounds their number.
     entry_bytes_min: u64,
@@ -49,7 +53,11 @@ struct Entries {
 }
 
 impl CodeCache {
-    pub fn new(linker: Linker, settings: &Settings) -> anyhow::Result<CodeCache> {
+    pub fn new(settings: &Settings) -> anyhow::Result<CodeCache> {
+        let (pages, mut config) = (Arc::<CodePages>::default(), engine::native_config());
+        config.with_custom_code_memory(Some(pages.clone()));
+        let engine = engine::pooled(config, settings.cells, settings.memory_bytes_max)
+            .map_err(|error| error.context(format!("cannot reserve {} cells", settings.cells)))?;
         let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let descriptors = maximum.unwrap_or(u64::MAX);
@@ -62,17 +70,20 @@ impl CodeCache {
         let entries_max = ENTRIES_MAX.min(descriptors - reserved);
         // Once there are other threads, each doubling of the descriptor table stalls for milliseconds.
         rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), (reserved + entries_max - 1) as i32)?;
-        let mut loaded = Cache::new(settings.cache_bytes_max);
-        loaded.lru = settings.trial.1 == 1;
-        loaded.hits_to_prove = settings.trial.1.max(1);
+        let loaded = Cache::new(settings.cache_bytes_max);
         let entries = Entries { loading: HashMap::new(), permits: HashMap::new(), loaded };
         Ok(CodeCache {
-            linker,
+            linker: Linker::new(&engine)?,
+            pages,
             code_dir: settings.code_dir.clone().into(),
             entry_bytes_min: settings.cache_bytes_max.div_ceil(entries_max),
             cells: settings.cells as usize,
             entries: Mutex::new(entries),
         })
+    }
+
+    pub fn engine(&self) -> &Engine {
+        self.linker.engine()
     }
 
     pub fn loaded(&self, digest: Digest) -> Option<Handler> {
@@ -108,7 +119,7 @@ impl CodeCache {
     /// A failure is not remembered, so a repaired file is used at once.
     async fn admit(&self, digest: Digest) -> Option<Handler> {
         let path = artifact_path(&self.code_dir, digest);
-        let loaded = code_file::load(self.linker.engine(), path, digest).await;
+        let loaded = code_file::load(self.engine(), &self.pages, path, digest).await;
         let linked = loaded.and_then(|(code, bytes)| Ok((self.linker.link(&code)?, bytes)));
         let mut entries = self.entries();
         entries.loading.remove(&digest);

@@ -19,43 +19,52 @@ use torpor_model::Digest;
 use wasmtime::Engine;
 use wasmtime::component::Component;
 
-use crate::artifact::{HEADER_BYTES, Unusable, Verifier};
+use super::code_pages::CodePages;
+use crate::artifact::{self, HEADER_BYTES, Verifier};
 
 /// A load ends its turn after each piece of this size.
 const PIECE_BYTES: u64 = 512 << 10;
 
-/// The code, and its size.
+/// The code, and its size. `pages` must be the engine's code memory.
 pub(super) async fn load(
     engine: &Engine,
+    pages: &CodePages,
     path: PathBuf,
     digest: Digest,
 ) -> Result<(Component, u64)> {
     let file = Arc::new(open(path).await?);
     let bytes = file.metadata()?.len();
-    let first = read(&file, 0, bytes).await?;
-    let (header, code) =
-        first.split_first_chunk::<HEADER_BYTES>().ok_or(Unusable::NotAnArtifact)?;
-    let mut verifier = Verifier::new(header, digest)?;
-    verifier.update(code)?;
-    if bytes <= PIECE_BYTES && option_env!("MEMFD").is_none() {
-        verifier.finish()?;
-        // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
-        return Ok((unsafe { Component::deserialize(engine, code) }?, bytes));
+    if bytes > PIECE_BYTES {
+        return Ok((load_large(engine, &file, bytes, digest).await?, bytes));
     }
+    let mut artifact = read(&file, 0, pages.take(bytes as usize)?).await?;
+    artifact::verify(artifact.as_mut(), digest)?;
+    // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
+    Ok((unsafe { pages.deserialize(engine, artifact) }?, bytes))
+}
 
-    // Wasmtime maps memory images straight from a file, where from bytes it would copy them again.
+/// Wasmtime maps memory images straight from a file, where from pages it would copy them again.
+async fn load_large(
+    engine: &Engine,
+    file: &Arc<File>,
+    bytes: u64,
+    digest: Digest,
+) -> Result<Component> {
+    let mut verifier = Verifier::new(&read(file, 0, [0; HEADER_BYTES]).await?, digest)?;
     let mut copy = File::from(rustix::fs::memfd_create("torpor-code", MemfdFlags::CLOEXEC)?);
-    copy.write_all(code)?;
-    for offset in (PIECE_BYTES..bytes).step_by(PIECE_BYTES as usize) {
-        tokio::task::yield_now().await;
-        let piece = read(&file, offset, bytes).await?;
+    let mut piece = Vec::new();
+    for offset in (HEADER_BYTES as u64..bytes).step_by(PIECE_BYTES as usize) {
+        piece.resize(PIECE_BYTES.min(bytes - offset) as usize, 0);
+        piece = read(file, offset, piece).await?;
         verifier.update(&piece)?;
         copy.write_all(&piece)?;
+        tokio::task::yield_now().await;
     }
     verifier.finish()?;
     let path = format!("/proc/self/fd/{}", copy.as_raw_fd());
-    // SAFETY: as above. The copy has no name and is not written again, so it cannot change under us.
-    Ok((unsafe { Component::deserialize_file(engine, path) }?, bytes))
+    // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
+    // The copy has no name and is not written again, so it cannot change under us.
+    Ok(unsafe { Component::deserialize_file(engine, path) }?)
 }
 
 async fn open(path: PathBuf) -> Result<File> {
@@ -67,15 +76,18 @@ async fn open(path: PathBuf) -> Result<File> {
         .await?
 }
 
-async fn read(file: &Arc<File>, offset: u64, file_bytes: u64) -> Result<Vec<u8>> {
-    let mut piece = vec![0; PIECE_BYTES.min(file_bytes - offset) as usize];
-    let buffers = &mut [IoSliceMut::new(&mut piece)];
+/// Fills the whole buffer.
+async fn read<B: AsMut<[u8]> + Send + 'static>(
+    file: &Arc<File>,
+    offset: u64,
+    mut buffer: B,
+) -> Result<B> {
+    let buffers = &mut [IoSliceMut::new(buffer.as_mut())];
     let cached = rustix::io::preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT).unwrap_or(0);
-    if cached == piece.len() {
-        return Ok(piece);
+    if cached == buffer.as_mut().len() {
+        return Ok(buffer);
     }
-    let file = file.clone();
-    let rest =
-        move || file.read_exact_at(&mut piece[cached..], offset + cached as u64).map(|()| piece);
+    let (file, offset) = (file.clone(), offset + cached as u64);
+    let rest = move || file.read_exact_at(&mut buffer.as_mut()[cached..], offset).map(|()| buffer);
     Ok(spawn_blocking(rest).await??)
 }

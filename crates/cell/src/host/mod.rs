@@ -7,6 +7,7 @@
 mod calls;
 mod code_cache;
 mod code_file;
+mod code_pages;
 mod machine;
 mod process;
 
@@ -42,7 +43,6 @@ pub struct HostsConfig {
     pub cache_bytes_max: u64,
     /// What the calls on each host may hold together: memories, tables and bodies.
     pub memory_bytes_max: u64,
-    pub trial: (u8, u8),
 }
 
 impl HostsConfig {
@@ -59,7 +59,6 @@ impl HostsConfig {
             code_dir: code_dir.into(),
             cache_bytes_max: 256 << 20,
             memory_bytes_max: 2 << 30,
-            trial: (0, 0),
         }
     }
 }
@@ -118,21 +117,14 @@ pub struct Hosts {
 
 impl Hosts {
     pub fn start(config: HostsConfig, events: mpsc::Sender<HostEvent>) -> io::Result<Hosts> {
-        let HostsConfig {
-            command,
-            hosts,
-            cells,
-            code_dir,
-            cache_bytes_max,
-            memory_bytes_max,
-            trial,
-        } = config;
+        let HostsConfig { command, hosts, cells, code_dir, cache_bytes_max, memory_bytes_max } =
+            config;
         if !(1..=CELLS_MAX).contains(&cells) {
             let message = format!("a cell host has from 1 to {CELLS_MAX} cells, not {cells}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let settings =
-            Settings { cells, code_dir: code_dir.into(), cache_bytes_max, memory_bytes_max, trial };
+            Settings { cells, code_dir: code_dir.into(), cache_bytes_max, memory_bytes_max };
         let keep =
             |index, place| keep(HostId(index as u16), place, settings.clone(), events.clone());
         let _supervisor = Supervisor::start("cell-hosts", &command, hosts.into(), keep)?;

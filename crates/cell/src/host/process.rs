@@ -15,6 +15,7 @@ use crate::{child, now};
 const BATCH: Duration = Duration::from_micros(250);
 /// Answers have left the memory budget, so no more are made while this much is unsent.
 const UNSENT_BYTES_MAX: usize = 32 << 20;
+const UNSENT_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Settings {
@@ -23,7 +24,6 @@ pub(super) struct Settings {
     pub code_dir: OsString,
     pub cache_bytes_max: u64,
     pub memory_bytes_max: u64,
-    pub trial: (u8, u8),
 }
 
 /// Serves the node that started this process, until it hangs up. Call it from `main`.
@@ -38,6 +38,7 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut busy = false;
     loop {
+        let may_run = wire.unsent_bytes() < UNSENT_BYTES_MAX;
         tokio::select! {
             biased;
             _ = beats.tick() => wire.queue(&Report::Beat),
@@ -48,8 +49,8 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
                 }
                 busy = true;
             }
-            () = async { if !busy { calls.woken().await } } => {
-                busy = calls.give_turns(now() + BATCH, wire.unsent_bytes() < UNSENT_BYTES_MAX);
+            () = pause(&calls, busy, may_run) => {
+                busy = calls.give_turns(now() + BATCH, may_run);
                 calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));
                 wire.send_now()?;
                 if busy {
@@ -58,5 +59,14 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
                 }
             }
         }
+    }
+}
+
+/// Waits until there is a reason to give turns.
+async fn pause(calls: &Calls, busy: bool, may_run: bool) {
+    if !may_run {
+        tokio::time::sleep(UNSENT_PAUSE).await;
+    } else if !busy {
+        calls.woken().await;
     }
 }

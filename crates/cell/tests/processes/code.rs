@@ -1,7 +1,8 @@
 //! Loading native code: damage is never run, and the cache keeps its bounds.
 
-use torpor_cell::Compiler;
+use torpor_cell::{Compiler, artifact_path};
 use torpor_model::activation::Ending;
+use torpor_model::{Code, Digest};
 
 use crate::fixture::*;
 
@@ -32,37 +33,69 @@ async fn damage_after_loading_does_not_reach_the_loaded_code() {
     assert_eq!(text(finished.ending), "xxx");
 }
 
-fn copies_of_code(pid: u32) -> usize {
-    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
-    let targets = descriptors.filter_map(|entry| std::fs::read_link(entry.unwrap().path()).ok());
-    targets.filter(|target| target.to_string_lossy().contains("torpor-code")).count()
-}
-
 #[tokio::test]
-async fn calls_that_wake_a_service_together_share_one_load() {
-    let mut node = Node::start(&[PROBE]).await;
+async fn large_code_is_verified_to_its_end_and_loaded_once_for_calls_that_wake_it_together() {
+    let data = "x".repeat(2 << 20);
+    let large = component_with(&format!(
+        r#"(core module $m (memory 33) (data (i32.const 0) "{data}")) (core instance (instantiate $m))"#
+    ));
+    let mut node = Node::start(&[]).await;
+    let good = compiled(&large).await.artifact;
+    store(node.code_dir(), &large, &[&good[..good.len() - 1], &[!good[good.len() - 1]]].concat());
+    assert_eq!(node.call(get(&large, "/")).await, Ending::CodeUnusable);
+
+    store(node.code_dir(), &large, &good);
+    let before = bytes_written(node.pid);
+    (0..20).for_each(|_| _ = node.run(get(&large, "/")));
     for _ in 0..20 {
-        node.run(get(PROBE, "/sleep/4000000"));
+        assert_failed(node.finished().await.ending, Code::GuestTrapped, "type mismatch");
     }
-    assert_eq!(text(node.call(get(PROBE, "/sleep/30")).await), "slept");
-    assert_eq!(copies_of_code(node.pid), 1);
+    assert_eq!((bytes_written(node.pid) - before) / data.len(), 1);
+}
+
+/// A host writes a private copy of large code as it loads it.
+fn bytes_written(pid: u32) -> usize {
+    let counts = std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
 }
 
 #[tokio::test]
-async fn the_cache_evicts_the_least_recently_used_code() {
+async fn code_that_the_kernel_has_not_cached_is_read_from_the_disk() {
+    let mut node = Node::start(&[PROBE]).await;
+    let file = std::fs::File::open(artifact_path(node.code_dir(), Digest::of(PROBE))).unwrap();
+    file.sync_all().unwrap();
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    assert_eq!(text(node.call(get(PROBE, "/bytes/3")).await), "xxx");
+}
+
+#[tokio::test]
+async fn a_storm_leaves_hot_and_running_code_alone_and_the_cache_keeps_its_bound() {
     let compiler = Compiler::start(compiler_config()).unwrap();
-    let components: Vec<_> =
-        (0..6).map(|index| component_with(&format!("(core module $m{index})"))).collect();
-    let bytes = compiled(&components[0]).await.artifact.len() as u64;
-    let mut node = Node::start_with(&[], |config| config.cache_bytes_max = bytes * 7 / 2).await;
-    for component in &components {
-        let compiled = compiler.compile(component.clone().into()).await.unwrap();
-        store(node.code_dir(), component, &compiled.artifact);
+    let bytes = compiled(PROBE).await.artifact.len() as u64;
+    let mut node =
+        Node::start_with(&[PROBE, HELLO], |config| config.cache_bytes_max = bytes * 5 / 2).await;
+    let mut storm = Vec::new();
+    for index in 0..12 {
+        let data = format!("{index:08}").repeat(bytes as usize / 16);
+        let component = component_with(&format!(
+            r#"(core module $m (memory 9) (data (i32.const 0) "{data}")) (core instance (instantiate $m))"#
+        ));
+        store(
+            node.code_dir(),
+            &component,
+            &compiler.compile(component.clone().into()).await.unwrap().artifact,
+        );
+        storm.push(component);
     }
-    let mut woken = Vec::new();
-    for index in [0, 1, 2, 0, 3, 0, 1, 4, 5, 0] {
-        woken.extend(node.finish(get(&components[index], "/")).await.wake.map(|_| index));
-        assert!(copies_of_code(node.pid) <= 3);
+    let running = node.run(get(PROBE, "/spin"));
+    for _ in 0..3 {
+        text(node.call(get(HELLO, "/")).await);
     }
-    assert_eq!(woken, [0, 1, 2, 3, 1, 4, 5, 0]);
+    for component in storm.iter().chain(&storm[..1]) {
+        assert!(node.finish(get(component, "/")).await.wake.is_some());
+    }
+    assert_eq!(node.finish(get(HELLO, "/")).await.wake, None);
+    assert!(node.finish(get(PROBE, "/counter")).await.wake.is_some());
+    node.hosts.cancel(HOST, running);
+    assert_eq!(node.finished().await.ending, Ending::Cancelled);
 }

@@ -84,6 +84,12 @@ pub fn get(component: &[u8], target: &str) -> Activation {
     }
 }
 
+pub fn get_as(tenant: &str, component: &[u8], target: &str) -> Activation {
+    let mut call = get(component, target);
+    call.service.tenant = tenant.parse().unwrap();
+    call
+}
+
 pub struct Node {
     pub hosts: Hosts,
     pub events: mpsc::Receiver<HostEvent>,

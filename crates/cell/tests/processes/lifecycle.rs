@@ -9,7 +9,7 @@ use torpor_cell::HostEvent;
 use crate::fixture::*;
 
 #[tokio::test]
-async fn a_busy_host_beats_with_two_threads_and_no_environment() {
+async fn a_busy_host_beats_with_few_threads_and_no_environment() {
     let mut node = Node::start(&[PROBE]).await;
     for _ in 0..10 {
         node.run(get(PROBE, "/spin"));
@@ -18,7 +18,8 @@ async fn a_busy_host_beats_with_two_threads_and_no_environment() {
         let event = tokio::time::timeout(PATIENCE, node.events.recv()).await.unwrap();
         assert!(matches!(event, Some(HostEvent::Beat(HOST))), "{event:?}");
     }
-    assert_eq!(count_in_proc(node.pid, "task"), 2);
+    // The loop, the ticker, and readers if the code was not cached.
+    assert!(count_in_proc(node.pid, "task") <= 6);
     assert_eq!(std::fs::read(format!("/proc/{}/environ", node.pid)).unwrap(), b"");
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_cell::now;
+use torpor_cell::{HostsConfig, now};
 use torpor_model::activation::Ending;
 use torpor_model::{Code, Size, Span};
 
@@ -139,8 +139,9 @@ async fn short_calls_pass_busy_ones_and_cancelling_frees_every_cell() {
     for _round in 0..2 {
         let kinds = ["/spin", "/sleep/4000000"].map(|it| [get(PROBE, it), get(PROBE_P3, it)]);
         let kinds = kinds.as_flattened().iter().cycle().take(CELLS - 1);
-        let endless = kinds.map(|kind| {
+        let endless = kinds.enumerate().map(|(index, kind)| {
             let mut call = kind.clone();
+            call.service.service = format!("s{}", index % 8).parse().unwrap();
             call.lease = get(b"", "/").lease;
             node.run(call)
         });
@@ -168,11 +169,15 @@ async fn a_full_pool_has_room_for_the_largest_shape() {
         "(core instance (instantiate $table))".repeat(16),
         "(core instance (instantiate $empty))".repeat(110),
     ));
-    let mut node = Node::start_with(&[&largest], |config| config.cells = cells).await;
-    let held: Vec<_> = (1..cells).map(|_| node.run(get(&largest, "/"))).collect();
+    let roomy =
+        |config: &mut HostsConfig| (config.cells, config.memory_bytes_max) = (cells, u64::MAX);
+    let mut node = Node::start_with(&[&largest], roomy).await;
+    // A tenant for each, or the host would not start so many spinners.
+    let held: Vec<_> =
+        (1..cells).map(|index| node.run(get_as(&format!("t{index}"), &largest, "/"))).collect();
     let mut last = get(&largest, "/");
-    last.limits.cpu = Span(Duration::from_millis(1));
-    assert_failed(node.call(last).await, Code::CpuExceeded, "1ms");
+    last.limits.cpu = Span(Duration::from_millis(4));
+    assert_failed(node.call(last).await, Code::CpuExceeded, "4ms");
     held.iter().for_each(|id| node.hosts.cancel(HOST, *id));
     for _ in held {
         assert_eq!(node.finished().await.ending, Ending::Cancelled);

@@ -7,3 +7,4 @@ mod deterministic;
 mod fixture;
 mod lifecycle;
 mod limits;
+mod sharing;

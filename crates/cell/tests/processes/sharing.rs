@@ -1,0 +1,106 @@
+//! Tenants share a host's CPU and memory, and what does not fit is refused before it starts.
+
+use std::time::Duration;
+
+use torpor_cell::now;
+use torpor_model::activation::Ending;
+use torpor_model::{Code, Size};
+
+use crate::fixture::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Starts with this much memory, and never ends.
+fn holder(mebibytes: u64) -> Vec<u8> {
+    component_with(&format!(
+        "(core module $m (memory {}) (func $start (loop br 0)) (start $start))
+         (core instance (instantiate $m))",
+        mebibytes * 16
+    ))
+}
+
+#[tokio::test]
+async fn a_service_full_of_spinners_refuses_more_and_loads_nothing_for_them() {
+    let mut node = Node::start(&[PROBE, HELLO, HELLO_P3]).await;
+    text(node.call(get(PROBE, "/counter")).await);
+    (0..3).for_each(|_| _ = node.run(get(PROBE, "/spin")));
+    assert_eq!(text(node.call(get(PROBE, "/counter")).await), "1");
+    (0..20).for_each(|_| _ = node.run(get(PROBE, "/spin")));
+
+    let cancelled = node.run(get(HELLO, "/"));
+    node.hosts.cancel(HOST, cancelled);
+    let finished = node.finished().await;
+    assert_eq!((finished.id, finished.ending, finished.wake), (cancelled, Ending::Cancelled, None));
+
+    let other_tenant = node.finish(get_as("other", HELLO, "/")).await;
+    assert!(other_tenant.wake.is_some());
+    text(other_tenant.ending);
+    let mut other_service = get(HELLO, "/");
+    other_service.service.service = "other".parse().unwrap();
+    text(node.call(other_service).await);
+
+    let mut refused = get(HELLO_P3, "/");
+    refused.lease.turn_by = now() + Duration::from_millis(100);
+    let (turn_by, id) = (refused.lease.turn_by, node.run(refused));
+    let finished = node.finished().await;
+    assert!(finished.id == id && now() >= turn_by);
+    assert!(finished.run.is_zero() && finished.wake.is_none());
+    assert_failed(finished.ending, Code::Overloaded, "CPU");
+}
+
+#[tokio::test]
+async fn a_modest_tenant_overtakes_a_flood_which_is_then_absorbed() {
+    const FLOOD: usize = 500;
+    let mut node = Node::start_with(&[PROBE], |config| config.cells = 512).await;
+    text(node.call(get(PROBE, "/counter")).await);
+    (0..FLOOD).for_each(|_| _ = node.run(get_as("flood", PROBE, "/log/2000000")));
+    let modest = node.run(get(PROBE, "/counter"));
+    for place in 0..=FLOOD {
+        let finished = node.finished().await;
+        assert!(finished.id != modest || place < FLOOD, "the modest call came last");
+        text(finished.ending);
+    }
+}
+
+#[tokio::test]
+async fn the_hosts_budget_bounds_starts_growth_and_responses() {
+    let large = holder(17);
+    let mut node =
+        Node::start_with(&[PROBE, &large], |config| config.memory_bytes_max = 16 * MIB).await;
+    for _nothing_leaks in 0..3 {
+        assert_failed(node.call(get(&large, "/")).await, Code::Overloaded, "too little memory");
+        for target in ["/hog", "/bytes/16000000"] {
+            assert_failed(
+                node.call(get(PROBE, target)).await,
+                Code::MemoryExceeded,
+                "host is short",
+            );
+        }
+        let mut limited = get(PROBE, "/hog");
+        limited.limits.memory = Size(15 * MIB);
+        assert_failed(node.call(limited).await, Code::MemoryExceeded, "limit of 15MiB");
+        assert_eq!(text(node.call(get(PROBE, "/bytes/4000000")).await).len(), 4_000_000);
+    }
+}
+
+#[tokio::test]
+async fn a_hog_is_refused_more_and_is_evicted_for_tenants_within_their_share() {
+    let (large, small) = (holder(55), holder(7));
+    let mut node =
+        Node::start_with(&[PROBE, &large, &small], |config| config.memory_bytes_max = 64 * MIB)
+            .await;
+    for component in [&large, &small] {
+        let mut loads = get_as("hog", component, "/");
+        loads.limits.cpu.0 = Duration::from_millis(1);
+        assert_failed(node.call(loads).await, Code::CpuExceeded, "1ms");
+    }
+    let hog = node.run(get_as("hog", &large, "/"));
+    assert_failed(node.call(get_as("hog", &small, "/")).await, Code::Overloaded, "memory");
+    assert_eq!(text(node.call(get(PROBE, "/counter")).await), "1");
+
+    node.run(get(&small, "/"));
+    let evicted = node.finished().await;
+    assert_eq!(evicted.id, hog);
+    assert_failed(evicted.ending, Code::MemoryExceeded, "host is short");
+    assert_eq!(text(node.call(get_as("hog", PROBE, "/counter")).await), "1");
+}

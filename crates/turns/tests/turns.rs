@@ -1,0 +1,180 @@
+//! The scheduler, driven by a modelled CPU.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::activation::{ActivationId, ActivationLease};
+use torpor_model::{Generation, Instant, ServiceId};
+use torpor_turns::{Decision, Turns};
+
+const SLICE: Duration = ms(1);
+const TURN_WAIT: Duration = ms(100);
+const DEADLINE: Duration = ms(1000);
+const QUICK: Duration = Duration::from_micros(100);
+const SPIN: Duration = Duration::MAX;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+#[derive(Clone)]
+struct Call {
+    service: String,
+    arrives: Instant,
+    work: Duration,
+}
+
+/// `rate` calls a second. A `#` in the name stands for each of `spread` numbers in turn.
+fn stream(service: &str, spread: u64, rate: u64, seconds: u64, work: Duration) -> Vec<Call> {
+    let call = |index: u64| Call {
+        service: service.replace('#', &(index % spread).to_string()),
+        arrives: Instant(index * 1_000_000_000 / rate),
+        work,
+    };
+    (0..rate * seconds).map(call).collect()
+}
+
+fn burst(service: &str, spread: u64, count: u64, at: Duration, work: Duration) -> Vec<Call> {
+    let calls = stream(service, spread, count, 1, work).into_iter();
+    calls.map(|call| Call { arrives: Instant(0) + at, ..call }).collect()
+}
+
+/// Times are from arrival, and sorted.
+#[derive(Default)]
+struct Results {
+    done: Vec<Duration>,
+    refused: Vec<Duration>,
+    late: usize,
+    cpu: Duration,
+}
+
+/// The results of each stream.
+fn run<const N: usize>(streams: [Vec<Call>; N]) -> [Results; N] {
+    let mut results = [(); N].map(|()| Results::default());
+    let streams = streams.into_iter().enumerate();
+    let mut plan: Vec<_> =
+        streams.flat_map(|(i, it)| it.into_iter().map(move |c| (i, c))).collect();
+    plan.sort_by_key(|(_, call)| std::cmp::Reverse(call.arrives));
+    let (mut turns, mut now, mut calls) = (Turns::default(), Instant(0), BTreeMap::new());
+    loop {
+        while let Some((stream, call)) = plan.pop_if(|(_, call)| call.arrives <= now) {
+            let id = ActivationId(plan.len() as u64);
+            let (turn_by, deadline) = (call.arrives + TURN_WAIT, call.arrives + DEADLINE);
+            let lease = ActivationLease {
+                id,
+                generation: Generation(1),
+                turn_by,
+                start_by: deadline,
+                deadline,
+            };
+            let (tenant, service) = call.service.split_once('/').unwrap();
+            let service =
+                ServiceId { tenant: tenant.parse().unwrap(), service: service.parse().unwrap() };
+            turns.arrive(now, &service, &lease);
+            calls.insert(id, (stream, call, Duration::ZERO));
+        }
+        match (turns.decide(now), plan.last()) {
+            (None, None) => break,
+            (None, Some((_, next))) => now = next.arrives,
+            (Some(Decision::Refuse(id, _)), _) => {
+                let (stream, call, used) = calls.remove(&id).unwrap();
+                assert!(used.is_zero() && now <= call.arrives + TURN_WAIT + SLICE);
+                results[stream].refused.push(now - call.arrives);
+            }
+            (Some(Decision::Run(id)), _) => {
+                let (stream, call, used) = calls.get_mut(&id).unwrap();
+                assert!(!used.is_zero() || now < call.arrives + TURN_WAIT);
+                let (results, cost) = (&mut results[*stream], SLICE.min(call.work - *used));
+                (now, *used, results.cpu) = (now + cost, *used + cost, results.cpu + cost);
+                turns.ran(now, id, cost);
+                if now > call.arrives + DEADLINE {
+                    results.late += 1;
+                } else if *used == call.work {
+                    results.done.push(now - call.arrives);
+                } else {
+                    turns.wake(now, id);
+                    continue;
+                }
+                turns.leave(now, id);
+                calls.remove(&id);
+            }
+        }
+    }
+    assert!(calls.is_empty() && !turns.any_hungry());
+    results.iter_mut().flat_map(|it| [&mut it.done, &mut it.refused]).for_each(|it| it.sort());
+    results
+}
+
+fn p99(times: &[Duration]) -> Duration {
+    times[times.len() * 99 / 100]
+}
+
+#[test]
+fn a_modest_tenant_waits_one_slice_beside_spinners_floods_and_crawlers() {
+    let [modest, ..] = run([
+        stream("modest/s", 1, 97, 3, QUICK),
+        stream("spinner#/s", 30, 100, 3, SPIN),
+        stream("flood/s", 1, 30_000, 3, QUICK),
+        stream("crawler/s#", 9000, 3000, 3, 4 * QUICK),
+    ]);
+    assert_eq!(modest.done.len(), 291);
+    // At first everybody is new, and nobody is known to be modest.
+    assert!(modest.done[280] <= SLICE + QUICK, "{:?}", modest.done);
+}
+
+#[test]
+fn tenants_get_equal_time_however_many_services_they_have() {
+    let [one, many] = run([stream("a/s", 1, 20_000, 2, QUICK), stream("b/s#", 50, 5000, 2, ms(1))]);
+    assert!(one.cpu.abs_diff(many.cpu) < ms(20), "{:?} {:?}", one.cpu, many.cpu);
+}
+
+#[test]
+fn a_tenants_flood_spares_its_other_services() {
+    let [modest, _] = run([stream("t/a", 1, 100, 2, QUICK), stream("t/b", 1, 9000, 2, ms(1))]);
+    assert_eq!(modest.done.len(), 200);
+    assert!(p99(&modest.done) <= SLICE + QUICK);
+}
+
+#[test]
+fn a_crowd_of_new_tenants_does_not_starve_an_old_one() {
+    let crowd = stream("t#/s", 9000, 3000, 3, ms(1)).split_off(1);
+    let [old, _] = run([burst("old/s", 1, 1, ms(0), ms(3)), crowd]);
+    assert_eq!(old.done.len(), 1);
+}
+
+#[test]
+fn goodput_holds_at_three_times_capacity() {
+    for (service, spread) in
+        [("t/s", 1), ("t/s#", 10), ("t/s#", 5000), ("t#/s", 10), ("t#/s#", 5000)]
+    {
+        for work in [QUICK, ms(5), ms(20), ms(50)] {
+            let capacity = ms(1000).div_duration_f64(work) as u64;
+            let [all] = run([stream(service, spread, 3 * capacity, 20, work)]);
+            let done = all.done.len() as u64;
+            assert!(done > 18 * capacity, "{done} of {work:?} for {spread} of {service}");
+        }
+    }
+}
+
+#[test]
+fn a_standing_queue_is_answered_quickly_and_a_burst_after_it_is_absorbed() {
+    let [flood, burst] =
+        run([stream("t/s", 1, 30_000, 10, QUICK), burst("t/s#", 200, 200, ms(10_200), 4 * QUICK)]);
+    // Until the first call has waited in vain, after 150 ms, the flood might be a burst.
+    let slow = |times: &[Duration]| times.iter().filter(|time| **time > ms(11)).count();
+    assert!(slow(&flood.refused) + slow(&flood.done) <= 30 * 150);
+    assert_eq!(burst.done.len(), 200);
+}
+
+#[test]
+fn a_burst_of_hungry_calls_waits_its_turn() {
+    let [calls] = run([burst("t/s", 1, 20, ms(0), ms(4))]);
+    assert_eq!(calls.done.len(), 20);
+}
+
+#[test]
+fn quick_calls_pass_their_own_services_spinners() {
+    let [quick, spinners] = run([stream("t/s", 1, 50, 10, QUICK), stream("t/s", 1, 4, 10, SPIN)]);
+    assert_eq!((quick.done.len(), spinners.late), (500, 40));
+    assert!(p99(&quick.done) <= 3 * SLICE);
+}
