@@ -5,7 +5,7 @@
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Code, Digest, Instant, Problem};
+use torpor_model::{Code, Digest, Instant, Outcome, Problem};
 
 use crate::control::{ControlReply, ControlRequest};
 use crate::disk::{Read, ReadId, ReadResult, Write, Written};
@@ -143,6 +143,14 @@ pub struct FencedReply {
 }
 
 impl FencedReply {
+    /// The size of the guest's body, for which a driver must find room before the last check.
+    pub fn body_bytes(&self) -> usize {
+        match &self.reply.outcome {
+            Outcome::Success(response) => response.body.len(),
+            Outcome::Problem(_) => 0,
+        }
+    }
+
     /// The last check. Read the clock and call this directly before writing to the client.
     pub fn release(self, now: Instant) -> Reply {
         if now < self.valid_until {

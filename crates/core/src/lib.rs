@@ -25,4 +25,6 @@ pub mod state;
 mod timed;
 pub mod wire;
 
+pub use call::refuse_by;
 pub use node::Node;
+pub use shares::may_take;

@@ -13,7 +13,8 @@ use crate::timed::Timed;
 
 const GREED: usize = 8;
 
-pub(crate) fn may_take(held: usize, free: usize) -> bool {
+/// Whether a tenant that holds `held` units may take one of the `free` ones.
+pub fn may_take(held: usize, free: usize) -> bool {
     held < GREED.saturating_mul(free)
 }
 

@@ -12,7 +12,9 @@ mod metrics;
 mod net;
 mod pool;
 mod process;
+mod responses;
 mod setup;
+mod shares;
 
 pub use durable::write_durably;
 pub use process::run;

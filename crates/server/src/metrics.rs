@@ -1,5 +1,6 @@
 //! What `/metrics` shows. Every label comes from a fixed set, so no series depends on services.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -7,9 +8,10 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tokio::sync::Semaphore;
 use torpor_core::note::Note;
-use torpor_model::Outcome;
 use torpor_model::call::{Reply, Standing};
+use torpor_model::{Code, Instant, Outcome, OutcomeKind};
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -18,28 +20,76 @@ type Counters<const LABELS: usize> = Family<[(&'static str, &'static str); LABEL
 /// A name, its meaning, and its value now.
 pub(crate) type Reading = (&'static str, &'static str, u64);
 
+/// How full a queue is, in the unit that its name ends with, or else in items.
+pub(crate) struct Level {
+    queue: &'static str,
+    pub depth: usize,
+    bound: usize,
+    wait: Option<Duration>,
+}
+
+impl Level {
+    pub fn new(queue: &'static str, depth: usize, bound: usize) -> Level {
+        Level { queue, depth, bound, wait: None }
+    }
+
+    pub fn of_permits(queue: &'static str, free: &Semaphore, bound: usize) -> Level {
+        Level::new(queue, bound - free.available_permits(), bound)
+    }
+
+    /// `oldest` is None if nothing waits.
+    pub fn waiting_since(self, oldest: Option<Instant>) -> Level {
+        let wait = oldest.map_or(Duration::ZERO, |since| torpor_cell::now() - since);
+        Level { wait: Some(wait), ..self }
+    }
+}
+
 pub(crate) struct Metrics {
     calls: Counters<2>,
+    /// The two members of `calls` that a busy node counts all the time, to save the look-up.
+    successes: Counter,
+    overloads: Counter,
     notes: Family<[(&'static str, String); 1], Counter>,
+    /// The members of `notes`, in the order of `Note::ALL`.
+    note_counters: Vec<Counter>,
     queue: Histogram,
     wake: Histogram,
     run: Histogram,
+}
+
+fn call_counter(calls: &Counters<2>, outcome: OutcomeKind, code: Option<Code>) -> Counter {
+    let code = code.map_or("none", |code| code.as_str());
+    calls.get_or_create(&[("outcome", outcome.as_str()), ("code", code)]).clone()
 }
 
 impl Metrics {
     pub fn new() -> Metrics {
         // From 100 µs to 26 s.
         let seconds = || Histogram::new(exponential_buckets(0.000_1, 4.0, 10));
-        let (calls, notes) = Default::default();
-        Metrics { calls, notes, queue: seconds(), wake: seconds(), run: seconds() }
+        let (calls, notes) = (Family::default(), Family::<_, Counter>::default());
+        let note_counter = |note| notes.get_or_create(&[("note", format!("{note:?}"))]).clone();
+        Metrics {
+            successes: call_counter(&calls, OutcomeKind::Success, None),
+            overloads: call_counter(&calls, OutcomeKind::Refusal, Some(Code::Overloaded)),
+            note_counters: Note::ALL.iter().map(note_counter).collect(),
+            calls,
+            notes,
+            queue: seconds(),
+            wake: seconds(),
+            run: seconds(),
+        }
     }
 
     pub fn count_reply(&self, reply: &Reply) {
         let code = match &reply.outcome {
-            Outcome::Success(_) => "none",
-            Outcome::Problem(problem) => problem.code.as_str(),
+            Outcome::Success(_) => None,
+            Outcome::Problem(problem) => Some(problem.code),
         };
-        self.calls.get_or_create(&[("outcome", reply.kind().as_str()), ("code", code)]).inc();
+        match (reply.kind(), code) {
+            (OutcomeKind::Success, None) => self.successes.inc(),
+            (OutcomeKind::Refusal, Some(Code::Overloaded)) => self.overloads.inc(),
+            (outcome, code) => call_counter(&self.calls, outcome, code).inc(),
+        };
         // A replay carries the times of the call that ran.
         if reply.standing == Standing::Replayed {
             return;
@@ -54,10 +104,15 @@ impl Metrics {
     }
 
     pub fn count_note(&self, note: Note) {
-        self.notes.get_or_create(&[("note", format!("{note:?}"))]).inc();
+        self.note_counters[note as usize].inc();
     }
 
-    pub fn render(&self, tables: &[(&'static str, usize)], readings: &[Reading]) -> String {
+    pub fn render(
+        &self,
+        tables: &[(&'static str, usize)],
+        levels: &[Level],
+        readings: &[Reading],
+    ) -> String {
         let mut registry = Registry::with_prefix("torpor");
         registry.register("calls", "Calls that this node answered", self.calls.clone());
         registry.register("notes", "Rare states that this node met", self.notes.clone());
@@ -69,6 +124,7 @@ impl Metrics {
             entries.get_or_create(&[("table", *table)]).set(*size as i64);
         }
         registry.register("table_entries", "Work in progress in the core", entries);
+        register_levels(&mut registry, levels);
         for (name, help, value) in readings {
             registry.register(*name, *help, ConstGauge::new(*value));
         }
@@ -76,4 +132,20 @@ impl Metrics {
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string grows");
         text
     }
+}
+
+fn register_levels(registry: &mut Registry, levels: &[Level]) {
+    let (depths, bounds) = (Family::<_, Gauge>::default(), Family::<_, Gauge>::default());
+    let waits = Family::<_, Gauge<f64, AtomicU64>>::default();
+    for level in levels {
+        let label = [("queue", level.queue)];
+        depths.get_or_create(&label).set(level.depth as i64);
+        bounds.get_or_create(&label).set(level.bound as i64);
+        if let Some(wait) = level.wait {
+            waits.get_or_create(&label).set(wait.as_secs_f64());
+        }
+    }
+    registry.register("queue_depth", "What each queue holds", depths);
+    registry.register("queue_bound", "What each queue may hold", bounds);
+    registry.register("queue_wait_seconds", "The longest present wait in each queue", waits);
 }

@@ -1,12 +1,14 @@
 //! Listening and dialling, the same way for every kind of connection.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::metrics::Level;
 use crate::pool::Pool;
 
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -25,6 +27,40 @@ pub(crate) fn listen(setting: &str, address: &str) -> anyhow::Result<TcpListener
         socket.listen(BACKLOG_CONNECTIONS)
     };
     bind().with_context(|| format!("cannot listen on {address} ({setting})"))
+}
+
+/// A listener's connections that the kernel has completed, and that nobody has accepted yet.
+pub(crate) struct Backlog {
+    table: &'static str,
+    inode: String,
+}
+
+impl Backlog {
+    pub fn of(listener: &TcpListener) -> io::Result<Backlog> {
+        let table = match listener.local_addr()? {
+            SocketAddr::V4(_) => "/proc/net/tcp",
+            SocketAddr::V6(_) => "/proc/net/tcp6",
+        };
+        Ok(Backlog { table, inode: rustix::fs::fstat(listener)?.st_ino.to_string() })
+    }
+
+    /// None where the kernel does not tell.
+    pub fn level(&self, queue: &'static str) -> Option<Level> {
+        const LISTENING: &str = "0A";
+        let cap = std::fs::read_to_string("/proc/sys/net/core/somaxconn").ok()?;
+        let bound = BACKLOG_CONNECTIONS.min(cap.trim().parse().ok()?) as usize;
+        for line in BufReader::new(File::open(self.table).ok()?).lines().skip(1) {
+            let line = line.ok()?;
+            let fields: Vec<&str> = line.split_ascii_whitespace().collect();
+            // Listeners come first, so the table's many connections are never read.
+            let [_, _, _, LISTENING, queues, _, _, _, _, inode, ..] = fields[..] else { break };
+            if inode == self.inode {
+                let depth = usize::from_str_radix(queues.split_once(':')?.1, 16).ok()?;
+                return Some(Level::new(queue, depth, bound));
+            }
+        }
+        None
+    }
 }
 
 pub(crate) async fn accept(listener: &TcpListener) -> TcpStream {

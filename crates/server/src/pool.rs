@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::metrics::Level;
+
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Its threads end when the last clone is dropped.
@@ -24,6 +26,11 @@ impl Pool {
             std::thread::Builder::new().name(name.into()).spawn(work)?;
         }
         Ok(Pool { jobs, idle_threads: Arc::new(Semaphore::new(threads)) })
+    }
+
+    pub fn level(&self, queue: &'static str) -> Level {
+        let threads = self.jobs.capacity().expect("it has a place for each thread");
+        Level::of_permits(queue, &self.idle_threads, threads)
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {

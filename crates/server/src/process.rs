@@ -1,7 +1,7 @@
 //! A node's process: it starts every thread and child once, and ends at the first broken invariant.
 //!
-//! Calls, peer links and the control API each have their own runtime, so that no amount of one
-//! keeps another from a thread.
+//! Calls, heartbeats, the other peer traffic and the control API each have their own runtime, so
+//! that no amount of one keeps another from a thread.
 
 use std::sync::Arc;
 
@@ -11,21 +11,23 @@ use tokio::signal::unix::{SignalKind, signal};
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Hosts, HostsConfig};
 use torpor_core::config::{Boot, Bounds, Config};
 use torpor_core::planted::Planted;
+use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_store::{Condition, Opened};
 use tracing::level_filters::LevelFilter;
 
-use crate::budget::Budget;
-use crate::code::{CodeFiles, CodeService};
+use crate::code::{CodeFiles, CodeService, Compiles};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
-use crate::edge::{self, CallEdge, ControlEdge, Health};
+use crate::edge::{CallEdge, ControlEdge, Health, Listener, Watched};
 use crate::links::{self, Links};
 use crate::metrics::Metrics;
 use crate::net;
+use crate::responses::Room;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::token;
+use crate::shares::Shares;
 
 const LOG_VARIABLE: &str = "TORPOR_LOG";
 
@@ -61,6 +63,7 @@ fn serve(
 ) -> anyhow::Result<()> {
     let calls = runtime("calls", sizing.call_threads)?;
     let peers = runtime("links", sizing.link_threads)?;
+    let heartbeats = runtime("heartbeats", 1)?;
     let control = runtime("control", 1)?;
     let call_listener = inside(&calls, || net::listen("calls_listen", &config.calls_listen))?;
     let peer_listener = inside(&peers, || net::listen("peer_listen", &config.peer_listen))?;
@@ -69,39 +72,56 @@ fn serve(
     let stopped = inside(&control, stop_signal)?;
 
     let core_config = core_config(&credentials, sizing);
+    let calls_queued_max = core_config.bounds.queue_calls;
     let operator_token = credentials.charter.operator_token;
     let (inputs, inbox) = driver::inputs(&core_config.bounds);
     let metrics = Arc::new(Metrics::new());
-    let compiler = start_compiler(sizing, &core_config.bounds)?;
+    let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes));
     let hosts = Hosts::start(hosts_config(sizing, &files)?, inputs.hosts.clone())?;
-    let code = Arc::new(CodeService::new(credentials.node, files, compiler, control.handle())?);
+    let code = Arc::new(CodeService::new(credentials.node, files, compiles, control.handle())?);
     let links = inside(&peers, || {
-        Links::start(credentials, &config.peers, peer_listener, inputs.clone(), code.clone())
+        let (inputs, code, heartbeats) =
+            (inputs.clone(), code.clone(), heartbeats.handle().clone());
+        Links::start(credentials, &config.peers, peer_listener, inputs, code, heartbeats)
     })?;
     let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
-    let outputs =
-        Outputs { links: links.clone(), disk, hosts, code: code.clone(), metrics: metrics.clone() };
+    let outputs = Outputs {
+        links: links.clone(),
+        disk,
+        hosts,
+        code: code.clone(),
+        metrics: metrics.clone(),
+        room: room.clone(),
+    };
     let core = driver::start(core_config, opened.recovered, inputs.clone(), inbox, outputs)?;
 
-    let bodies = Budget::new(sizing.body_bytes);
     let calls_port = call_listener.local_addr()?.port();
     let call_edge = CallEdge {
         domain: config.domain.clone(),
         inputs: inputs.clone(),
-        bodies: bodies.clone(),
+        room: room.clone(),
         metrics: metrics.clone(),
     };
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
-    let uploads = Budget::new(sizing.upload_bytes);
-    let control_edge =
-        ControlEdge { operator_token, health, inputs, code, links, uploads, bodies, metrics };
-    calls.spawn(edge::serve(call_listener, sizing.call_connections, call_edge));
-    control.spawn(edge::serve(control_listener, sizing.control_connections, control_edge));
+    let call_listener = Listener::new(call_listener, sizing.call_connections)?;
+    let control_listener = Listener::new(control_listener, sizing.control_connections)?;
+    let watched = Watched {
+        calls: call_listener.occupancy(),
+        control: control_listener.occupancy(),
+        links,
+        room,
+        metrics,
+        calls_queued_max,
+    };
+    let uploads = Shares::new(sizing.upload_bytes);
+    let control_edge = ControlEdge { operator_token, health, inputs, code, uploads, watched };
+    calls.spawn(call_listener.serve(call_edge));
+    control.spawn(control_listener.serve(control_edge));
     announce(&config, sizing);
 
     control.block_on(stopped);
     tracing::info!("stopping");
-    drop((calls, control, peers));
+    drop((calls, control, peers, heartbeats));
     core.stop();
     Ok(())
 }
@@ -121,9 +141,12 @@ fn child(role: &str) -> anyhow::Result<ChildCommand> {
     Ok(ChildCommand::new(program, ["internal", role]))
 }
 
-fn start_compiler(sizing: Sizing, bounds: &Bounds) -> anyhow::Result<Compiler> {
+fn start_compilers(sizing: Sizing) -> anyhow::Result<Compiles> {
     let config = CompilerConfig::new(child("compiler")?, sizing.compilers);
-    Ok(Compiler::start(CompilerConfig { queue_jobs_max: bounds.control_requests, ..config })?)
+    // Jobs wait in `Compiles`, which lets through one for each process.
+    let queue_bytes_max = sizing.compilers * COMPONENT_BYTES_MAX;
+    let compiler = Compiler::start(CompilerConfig { queue_bytes_max, ..config })?;
+    Ok(Compiles::new(compiler, sizing.compilers))
 }
 
 fn hosts_config(sizing: Sizing, files: &CodeFiles) -> anyhow::Result<HostsConfig> {

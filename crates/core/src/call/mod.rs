@@ -79,6 +79,11 @@ impl Deadline {
     }
 }
 
+/// When a call that no node has taken must be refused, for its client to hear of it in time.
+pub fn refuse_by(call: &Call, arrived: Instant) -> Instant {
+    Deadline::new(call, arrived).refuse_by()
+}
+
 /// A call that its holder has taken.
 pub(crate) struct Held {
     id: CallId,

@@ -232,7 +232,7 @@ pub fn decode(bytes: &[u8]) -> Result<Envelope, WireError> {
 }
 
 /// The length of a value's encoding, found without copying it.
-pub(crate) fn size_of(value: &impl Serialize) -> usize {
+pub fn size_of(value: &impl Serialize) -> usize {
     let counter = postcard::ser_flavors::Size::default();
     postcard::serialize_with_flavor(value, counter).expect("our types encode")
 }

@@ -3,6 +3,7 @@
 //! Bytes are checked each time that they leave a disk or come from a peer, so damage never spreads.
 //! Hashing and file work run on a fixed pool, and transfers on the control runtime.
 
+mod compiles;
 mod files;
 mod transfer;
 
@@ -14,15 +15,18 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use torpor_cell::{Compiled, Compiler, artifact};
+use torpor_cell::{Compiled, artifact};
 use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_core::map::NodeId;
 use torpor_model::{Code, Digest, Problem};
 
+pub(crate) use self::compiles::Compiles;
 pub(crate) use self::files::CodeFiles;
 use self::transfer::Client;
 use crate::budget::{Budget, tie};
+use crate::metrics::Level;
 use crate::pool::Pool;
+use crate::shares::Tenant;
 
 /// They mostly wait for syncs, which the disk merges.
 const FILE_THREADS: usize = 8;
@@ -53,7 +57,7 @@ impl Bundle {
 pub(crate) struct CodeService {
     node: NodeId,
     files: Arc<CodeFiles>,
-    compiler: Compiler,
+    compiles: Compiles,
     pool: Pool,
     pub runtime: Handle,
     /// One for each peer that has a session.
@@ -67,13 +71,13 @@ impl CodeService {
     pub fn new(
         node: NodeId,
         files: Arc<CodeFiles>,
-        compiler: Compiler,
+        compiles: Compiles,
         runtime: &Handle,
     ) -> io::Result<CodeService> {
         Ok(CodeService {
             node,
             files,
-            compiler,
+            compiles,
             pool: Pool::start("code-files", FILE_THREADS)?,
             runtime: runtime.clone(),
             clients: Mutex::default(),
@@ -83,7 +87,12 @@ impl CodeService {
     }
 
     /// Checks and compiles a component. Keeps nothing.
-    pub async fn compile(&self, digest: Digest, component: Bytes) -> Result<Compiled, Problem> {
+    pub async fn compile(
+        &self,
+        tenant: Tenant,
+        digest: Digest,
+        component: Bytes,
+    ) -> Result<Compiled, Problem> {
         let bytes = component.clone();
         let actual = self.pool.run(move || Digest::of(&bytes)).await;
         if actual != digest {
@@ -91,7 +100,15 @@ impl CodeService {
             let detail = format!("the {length} bytes have the digest {actual}, not {digest}");
             return Err(Code::DigestMismatch.because(detail));
         }
-        self.compiler.compile(component).await
+        self.compiles.compile(tenant, component).await
+    }
+
+    pub fn levels(&self) -> impl Iterator<Item = Level> {
+        self.compiles.levels().into_iter().chain([
+            self.pool.level("code_files"),
+            self.incoming.level("code_incoming_bytes"),
+            self.outgoing.level("code_outgoing_bytes"),
+        ])
     }
 
     /// Whether the bundle is now durable on `to`.
@@ -127,7 +144,7 @@ impl CodeService {
         let files = self.files.clone();
         let component = self.pool.run(move || files.load_component(digest)).await;
         let Some(component) = component else { return Ok(None) };
-        let artifact = self.compiler.compile(component.clone()).await?.artifact;
+        let artifact = self.compiles.compile(None, component.clone()).await?.artifact;
         Ok(Some(Bundle { digest, component, artifact }))
     }
 

@@ -5,18 +5,22 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
+use torpor_cell::now;
+use torpor_core::config::Bounds;
 use torpor_core::disk::{Read, ReadId, Write};
 use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::state::DiskError;
-use torpor_model::Digest;
+use torpor_model::{Digest, Instant};
 use torpor_store::{Opened, Options, RealDisk, Store};
 
 use super::Inputs;
 use crate::code::CodeFiles;
+use crate::metrics::Level;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Charter;
 
@@ -51,48 +55,84 @@ enum Job {
     ReleaseSnapshot(GroupId, NodeId),
 }
 
+struct Queue {
+    jobs: Sender<(Instant, Job)>,
+    progress: Arc<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    unfinished: AtomicU64,
+    /// When the job that was started last had been submitted.
+    submitted: AtomicU64,
+}
+
 pub(crate) struct DiskThreads {
-    writes: Sender<Job>,
-    reads: Sender<Job>,
+    writes: Queue,
+    reads: Queue,
     /// One thread keeps pins and releases in order, and bulk out of the way of lookups.
-    snapshots: Sender<Job>,
+    snapshots: Queue,
 }
 
 impl DiskThreads {
     pub fn start(store: Store, readers: usize, inputs: &Inputs) -> io::Result<DiskThreads> {
         let store = Arc::new(store);
-        let start = |name: &str, threads: usize| {
-            let (jobs, queue) = crossbeam_channel::unbounded();
-            for _ in 0..threads {
-                let (store, queue, inputs) = (store.clone(), queue.clone(), inputs.clone());
-                let work = move || queue.iter().for_each(|job| work(&store, job, &inputs));
-                std::thread::Builder::new().name(name.into()).spawn(work)?;
-            }
-            io::Result::Ok(jobs)
-        };
         Ok(DiskThreads {
-            writes: start("store-write", 1)?,
-            reads: start("store-read", readers)?,
-            snapshots: start("store-snapshot", 1)?,
+            writes: Queue::start("store-write", 1, &store, inputs)?,
+            reads: Queue::start("store-read", readers, &store, inputs)?,
+            snapshots: Queue::start("store-snapshot", 1, &store, inputs)?,
         })
     }
 
     pub fn write(&self, write: Write) {
-        submit(&self.writes, Job::Write(write));
+        self.writes.submit(Job::Write(write));
     }
 
     pub fn read(&self, id: ReadId, read: Read) {
         let is_snapshot = matches!(read, Read::Snapshot { .. });
-        submit(if is_snapshot { &self.snapshots } else { &self.reads }, Job::Read(id, read));
+        (if is_snapshot { &self.snapshots } else { &self.reads }).submit(Job::Read(id, read));
     }
 
     pub fn release_snapshot(&self, group: GroupId, reader: NodeId) {
-        submit(&self.snapshots, Job::ReleaseSnapshot(group, reader));
+        self.snapshots.submit(Job::ReleaseSnapshot(group, reader));
+    }
+
+    pub fn levels(&self, bounds: &Bounds) -> [Level; 2] {
+        [self.writes.level("store_writes", 1), self.reads.level("store_reads", bounds.calls)]
     }
 }
 
-fn submit(queue: &Sender<Job>, job: Job) {
-    queue.send(job).expect("the threads live as long as their queue");
+impl Queue {
+    fn start(name: &str, threads: usize, store: &Arc<Store>, inputs: &Inputs) -> io::Result<Queue> {
+        let (jobs, queue) = crossbeam_channel::unbounded::<(Instant, Job)>();
+        let progress = Arc::<Progress>::default();
+        for _ in 0..threads {
+            let (store, inputs) = (store.clone(), inputs.clone());
+            let (queue, progress) = (queue.clone(), progress.clone());
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                for (submitted, job) in queue {
+                    progress.submitted.store(submitted.0, Ordering::Relaxed);
+                    work(&store, job, &inputs);
+                    progress.unfinished.fetch_sub(1, Ordering::Relaxed);
+                }
+            })?;
+        }
+        Ok(Queue { jobs, progress })
+    }
+
+    fn submit(&self, job: Job) {
+        let now = now();
+        if self.progress.unfinished.fetch_add(1, Ordering::Relaxed) == 0 {
+            self.progress.submitted.store(now.0, Ordering::Relaxed);
+        }
+        self.jobs.send((now, job)).expect("the threads live as long as their queue");
+    }
+
+    fn level(&self, queue: &'static str, bound: usize) -> Level {
+        let depth = self.progress.unfinished.load(Ordering::Relaxed) as usize;
+        let submitted = Instant(self.progress.submitted.load(Ordering::Relaxed));
+        Level::new(queue, depth, bound).waiting_since((depth > 0).then_some(submitted))
+    }
 }
 
 fn work(store: &Store, job: Job, inputs: &Inputs) {

@@ -5,6 +5,8 @@
 
 pub(crate) mod disk;
 mod inputs;
+mod lines;
+mod seat;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -14,18 +16,20 @@ use std::thread::JoinHandle;
 use tokio::sync::oneshot;
 use torpor_cell::{HostEvent, Hosts, now};
 use torpor_core::Node;
-use torpor_core::config::Config;
+use torpor_core::config::{Bounds, Config};
 use torpor_core::disk::Recovered;
-use torpor_core::event::{Effect, Event, FencedReply, RequestId};
+use torpor_core::event::{Effect, Event, RequestId};
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::note::Note;
 
 use self::disk::DiskThreads;
-use self::inputs::ControlResult;
-pub(crate) use self::inputs::{Inbox, Input, Inputs, LaneInput, inputs};
-use crate::code::{Bundle, CodeService};
+use self::inputs::{Client, ControlClient};
+pub(crate) use self::inputs::{Inbox, Input, Inputs, Inspection, LaneInput, inputs};
+pub(crate) use self::seat::ControlSeat;
+use crate::code::CodeService;
 use crate::links::Links;
 use crate::metrics::Metrics;
+use crate::responses::Room;
 
 /// Where effects go.
 pub(crate) struct Outputs {
@@ -34,6 +38,7 @@ pub(crate) struct Outputs {
     pub hosts: Hosts,
     pub code: Arc<CodeService>,
     pub metrics: Arc<Metrics>,
+    pub room: Room,
 }
 
 pub(crate) struct CoreThread {
@@ -51,11 +56,12 @@ impl CoreThread {
 
 struct Driver {
     node: Node,
+    bounds: Bounds,
     inputs: Inputs,
     outputs: Outputs,
     /// These two hold what the core has yet to answer, so its bounds are theirs.
-    calls: HashMap<RequestId, oneshot::Sender<FencedReply>>,
-    controls: HashMap<RequestId, (oneshot::Sender<ControlResult>, Option<Bundle>)>,
+    calls: HashMap<RequestId, Client>,
+    controls: HashMap<RequestId, ControlClient>,
     /// Peers for which an envelope was dropped in the last turn.
     dropped: BTreeSet<NodeId>,
 }
@@ -70,9 +76,9 @@ pub(crate) fn start(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let (stop, stopped) = oneshot::channel();
     let thread = std::thread::Builder::new().name("core".into()).spawn(move || {
-        let node = Node::new(config, recovered, now());
+        let (bounds, node) = (config.bounds, Node::new(config, recovered, now()));
         let (calls, controls, dropped) = Default::default();
-        let mut driver = Driver { node, inputs, outputs, calls, controls, dropped };
+        let mut driver = Driver { node, bounds, inputs, outputs, calls, controls, dropped };
         runtime.block_on(driver.run(inbox, stopped));
     })?;
     Ok(CoreThread { stop, thread })
@@ -105,19 +111,21 @@ impl Driver {
     fn accept(&mut self, input: Input) -> Option<Event> {
         Some(match input {
             Input::Event { event, .. } => event,
-            // Its hang-up travels apart, and may have come already.
-            Input::Call { reply, .. } if reply.is_closed() => return None,
-            Input::Call { id, call, arrived, reply } => {
-                self.calls.insert(id, reply);
+            Input::Call { id, call, arrived, client } => {
+                self.calls.insert(id, client);
                 Event::Call { id, call, arrived }
             }
-            Input::HungUp(id) => self.calls.remove(&id).map(|_| Event::HungUp { id })?,
-            Input::Control { id, request, bundle, reply } => {
-                self.controls.insert(id, (reply, bundle));
+            Input::HungUp { id, .. } => self.calls.remove(&id).map(|_| Event::HungUp { id })?,
+            Input::Control { id, request, client } => {
+                self.controls.insert(id, client);
                 Event::Control { id, request }
             }
             Input::Inspect(reply) => {
-                let _client_left = reply.send((self.node.status(now()), self.node.gauges().into()));
+                let _client_left = reply.send(Inspection {
+                    status: self.node.status(now()),
+                    tables: self.node.gauges().into(),
+                    levels: self.outputs.disk.levels(&self.bounds).into(),
+                });
                 return None;
             }
             Input::Host(HostEvent::Up(host, link)) => {
@@ -131,20 +139,21 @@ impl Driver {
     }
 
     fn carry_out(&mut self, effect: Effect) {
-        let Outputs { links, disk, hosts, code, .. } = &self.outputs;
+        let Outputs { links, disk, hosts, code, room, .. } = &self.outputs;
         match effect {
             Effect::Reply { id, reply } => {
                 // The client may have hung up in the very turn that made its reply.
-                if let Some(client) = self.calls.remove(&id) {
-                    let _client_left = client.send(reply);
+                if let Some(Client { tenant, answer }) = self.calls.remove(&id) {
+                    let place = room.place(Some(tenant), reply.body_bytes());
+                    let _client_left = answer.send((reply, place));
                 }
             }
             Effect::ControlReply { id, reply } => {
-                let (client, _) = self.controls.remove(&id).expect("a request gets one reply");
-                let _client_left = client.send(reply);
+                let client = self.controls.remove(&id).expect("a request gets one reply");
+                let _client_left = client.answer.send(reply);
             }
             Effect::Send { to, lane, envelope } => {
-                if !links.send(to, lane, &envelope) {
+                if !links.send(to, lane, envelope) {
                     self.dropped.insert(to);
                 }
             }
@@ -152,7 +161,7 @@ impl Driver {
             Effect::Read { id, read } => disk.read(id, read),
             Effect::ReleaseSnapshot { group, reader } => disk.release_snapshot(group, reader),
             Effect::PushCode { upload, to } => {
-                let bundle = self.controls.get(&upload).and_then(|(_, bundle)| bundle.clone());
+                let bundle = self.controls.get(&upload).and_then(|client| client.bundle.clone());
                 let push = code.clone().push(to, bundle.expect("an upload holds its code"));
                 self.report(async move { Event::CodePushed { upload, to, synced: push.await } });
             }

@@ -1,4 +1,4 @@
-//! Reading a request's body whole, within a size, a time and the node's budget.
+//! Reading a request's body whole, within a size, a time and its tenant's share of the room.
 //!
 //! Room is claimed as bytes come, so announcing a large body and sending nothing holds none.
 
@@ -11,7 +11,8 @@ use torpor_model::{Code, Executed, Problem, Size, Span};
 
 use super::invalid;
 use super::linger::LINGER_MAX;
-use crate::budget::{Budget, tie};
+use crate::budget::tie;
+use crate::shares::{Claim, no_room_for};
 
 pub(crate) struct Body {
     incoming: Incoming,
@@ -36,12 +37,12 @@ impl Body {
         }
     }
 
-    /// The bytes hold their share of `budget` for as long as they live.
+    /// The bytes raise `claim`, and hold it for as long as they live.
     pub(super) async fn read(
         &mut self,
         bytes_max: usize,
         time_max: Duration,
-        budget: &Budget,
+        claim: Claim,
     ) -> Result<Bytes, Problem> {
         if self.read {
             return Ok(Bytes::new());
@@ -50,10 +51,10 @@ impl Body {
             let detail = format!("the body was not complete after {}", Span(time_max));
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
-        tokio::time::timeout(time_max, self.collect(bytes_max, budget)).await.map_err(late)?
+        tokio::time::timeout(time_max, self.collect(bytes_max, claim)).await.map_err(late)?
     }
 
-    async fn collect(&mut self, bytes_max: usize, budget: &Budget) -> Result<Bytes, Problem> {
+    async fn collect(&mut self, bytes_max: usize, mut claim: Claim) -> Result<Bytes, Problem> {
         let too_large = || {
             let limit = Size(bytes_max as u64);
             Code::BodyTooLarge.because(format!("the body is over the limit of {limit}"))
@@ -61,7 +62,6 @@ impl Body {
         if self.incoming.size_hint().lower() > bytes_max as u64 {
             return Err(too_large());
         }
-        let mut claim = budget.try_claim(0).ok_or_else(no_room)?;
         let mut bytes = Vec::new();
         while let Some(frame) = self.incoming.frame().await {
             let frame = frame.map_err(|error| {
@@ -72,16 +72,12 @@ impl Body {
             if length > bytes_max {
                 return Err(too_large());
             }
-            if !budget.try_grow(&mut claim, length) {
-                return Err(no_room());
+            if !claim.try_raise(length) {
+                return Err(no_room_for("bodies"));
             }
             bytes.extend_from_slice(data);
         }
         self.read = true;
         Ok(tie(bytes, claim))
     }
-}
-
-pub(super) fn no_room() -> Problem {
-    Code::Overloaded.because("this node has no room for more bodies")
 }

@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::Method;
+use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_core::event::FencedReply;
-use torpor_model::call::{Call, Headers, Reply, Request, Standing, header};
+use torpor_model::call::{Call, Headers, Reply, Request, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
-use torpor_model::{Code, Limits, Outcome, Problem, ServiceId};
+use torpor_model::{Code, Executed, Instant, Limits, Outcome, OutcomeKind, Problem, ServiceId};
 
-use super::{Answer, Body, Edge, headers, invalid, reply};
-use crate::budget::{Budget, tie};
+use super::{Answer, Body, Edge, Occupant, headers, invalid, reply};
+use crate::budget::tie;
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
+use crate::responses::Room;
+use crate::shares::Claim;
 
 /// Whatever deadline a client asks for, its unfinished body holds room no longer than this.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
@@ -23,51 +25,51 @@ const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
 pub(crate) struct CallEdge {
     pub domain: String,
     pub inputs: Inputs,
-    pub bodies: Budget,
+    pub room: Room,
     pub metrics: Arc<Metrics>,
 }
 
 impl Edge for CallEdge {
-    async fn answer(&self, head: &Parts, body: &mut Body) -> Answer {
-        match self.call(head, body).await {
-            // Nothing waits between here and the write to the client.
-            Ok(fenced) => self.render(head, self.find_room(fenced.release(now()))),
-            Err(problem) => self.refuse(head, problem),
-        }
+    async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
+        let arrived = now();
+        let (reply, timeout) = match address(head, &self.domain) {
+            Ok(call) => {
+                let timeout = call.timeout;
+                (self.call(call, arrived, head, body, occupant).await, timeout)
+            }
+            Err(problem) => (Err(problem), None),
+        };
+        let reply = reply.unwrap_or_else(|problem| rejection(head, problem));
+        self.render(head, account(reply, now() - arrived, timeout))
     }
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
-        let keyed = head.headers.contains_key(header::IDEMPOTENCY_KEY);
-        self.render(head, Reply::unrecorded(problem, keyed))
+        self.render(head, rejection(head, problem))
     }
 }
 
 impl CallEdge {
-    async fn call(&self, head: &Parts, body: &mut Body) -> Result<FencedReply, Problem> {
-        let arrived = now();
-        let mut call = parse(head, &self.domain)?;
-        let seat = self.inputs.seat()?;
+    /// Nothing may wait between its end and the write to the client.
+    async fn call(
+        &self,
+        mut call: Call,
+        arrived: Instant,
+        head: &Parts,
+        body: &mut Body,
+        occupant: &Occupant,
+    ) -> Result<Reply, Problem> {
+        // Most refusals happen here, before anything is copied or read.
+        let tenant = &call.service.tenant;
+        occupant.serve(head, Some(tenant))?;
+        let seat = self.inputs.seat(tenant, arrived)?;
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
-        let bytes = body.read(BODY_BYTES_MAX, time_max, &self.bodies).await?;
-        if !bytes.is_empty() || head.headers.contains_key(http::header::CONTENT_LENGTH) {
-            call.request.headers.push(("content-length".into(), bytes.len().to_string().into()));
-        }
-        call.request.body = bytes;
-        seat.call(call, arrived).await
-    }
-
-    /// A response counts against the budget until its client has taken it.
-    fn find_room(&self, mut reply: Reply) -> Reply {
-        let Outcome::Success(response) = &mut reply.outcome else { return reply };
-        if let Some(claim) = self.bodies.try_claim(response.body.len()) {
-            response.body = tie(std::mem::take(&mut response.body), claim);
-            return reply;
-        }
-        let detail = "this node has no room for the response, as other clients are slow to read";
-        let keyed = reply.standing != Standing::Unkeyed;
-        let failed = Reply::unrecorded(Code::ResponseTooLarge.because(detail), keyed);
-        Reply { generation: reply.generation, timing: reply.timing, ..failed }
+        let claim = self.room.bodies.open(Some(tenant.clone()));
+        call.request = request(head, body.read(BODY_BYTES_MAX, time_max, claim).await?)?;
+        let answer_by = torpor_core::refuse_by(&call, arrived);
+        let (fenced, place) = seat.call(call, arrived).await?;
+        let room = self.room.settle(place, fenced.body_bytes(), answer_by - now()).await;
+        Ok(keep(fenced.release(now()), room))
     }
 
     fn render(&self, head: &Parts, reply: Reply) -> Answer {
@@ -76,8 +78,42 @@ impl CallEdge {
     }
 }
 
-/// Everything but the body.
-fn parse(head: &Parts, domain: &str) -> Result<Call, Problem> {
+fn rejection(head: &Parts, problem: Problem) -> Reply {
+    Reply::unrecorded(problem, head.headers.contains_key(headers::IDEMPOTENCY_KEY))
+}
+
+/// A response holds its room until its client has taken it, and is lost without any.
+fn keep(mut reply: Reply, room: Option<Claim>) -> Reply {
+    let Outcome::Success(response) = &mut reply.outcome else { return reply };
+    if let Some(room) = room {
+        response.body = tie(std::mem::take(&mut response.body), room);
+        return reply;
+    }
+    let detail = "this node has no room for the response, as this tenant's clients are slow";
+    let keyed = reply.standing != Standing::Unkeyed;
+    let failed = Reply::unrecorded(Code::ResponseTooLarge.because(detail), keyed);
+    Reply { generation: reply.generation, timing: reply.timing, ..failed }
+}
+
+/// Adds what only the edge knows: how long the call took in all, hops and ledger included.
+fn account(mut reply: Reply, took: Duration, timeout: Option<Duration>) -> Reply {
+    let Timing { queue, wake, run } = reply.timing;
+    let never_ran = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
+    // A replay has the times of another request, and a lost holder never said how long it ran.
+    if reply.standing != Standing::Replayed && (never_ran || run > Duration::ZERO) {
+        reply.timing.queue = queue.max(took.saturating_sub(run + wake.unwrap_or_default()));
+    }
+    // A refusal promises that there was time to try elsewhere.
+    let refused = reply.standing == Standing::Unkeyed && reply.kind() == OutcomeKind::Refusal;
+    if refused && reply.invites_retry() && timeout.is_some_and(|timeout| took >= timeout) {
+        let late = Code::DeadlineExceeded.because("the deadline passed before the guest started");
+        reply.outcome = Problem { executed: Executed::No, ..late }.into();
+    }
+    reply
+}
+
+/// All of a call but its request: enough to refuse it.
+fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
     let authority = headers::authority(head)?;
     let host = match authority.rsplit_once(':') {
         Some((host, port)) if port.is_empty() || is_port(port) => host,
@@ -87,17 +123,26 @@ fn parse(head: &Parts, domain: &str) -> Result<Call, Problem> {
     if head.method == Method::CONNECT || !head.uri.path().starts_with('/') {
         return Err(invalid("a call needs a path, and cannot be a CONNECT"));
     }
-    let request = Request {
-        method: head.method.to_string(),
-        authority: authority.into(),
+    let (method, authority, target, headers, body) = Default::default();
+    let request = Request { method, authority, target, headers, body };
+    Ok(Call { service, key: headers::key(&head.headers)?, timeout: timeout(head)?, request })
+}
+
+fn request(head: &Parts, body: Bytes) -> Result<Request, Problem> {
+    let mut headers = guest_headers(head);
+    if !body.is_empty() || head.headers.contains_key(CONTENT_LENGTH) {
+        headers.push(("content-length".into(), body.len().to_string().into()));
+    }
+    Ok(Request {
+        method: head.method.as_str().into(),
+        authority: headers::authority(head)?.into(),
         target: match head.uri.query() {
-            Some(query) => format!("{}?{query}", head.uri.path()),
+            Some(query) => [head.uri.path(), "?", query].concat(),
             None => head.uri.path().into(),
         },
-        headers: guest_headers(head),
-        body: Bytes::new(),
-    };
-    Ok(Call { service, key: headers::key(&head.headers)?, timeout: timeout(head)?, request })
+        headers,
+        body,
+    })
 }
 
 fn is_port(text: &str) -> bool {
@@ -105,7 +150,7 @@ fn is_port(text: &str) -> bool {
 }
 
 fn timeout(head: &Parts) -> Result<Option<Duration>, Problem> {
-    let text = headers::single(&head.headers, header::TIMEOUT_MS)?;
+    let text = headers::single(&head.headers, headers::TIMEOUT_MS)?;
     match text.map(headers::whole_number) {
         None => Ok(None),
         Some(Some(ms @ 1..)) => Ok(Some(Duration::from_millis(ms).min(TIMEOUT_MAX.0))),
@@ -115,7 +160,9 @@ fn timeout(head: &Parts) -> Result<Option<Duration>, Problem> {
 
 fn guest_headers(head: &Parts) -> Headers {
     let mut headers = Headers::with_capacity(head.headers.len() + 1);
-    for name in head.headers.keys() {
+    for name in
+        head.headers.keys().filter(|name| *name == CONNECTION || headers::crosses(name.as_str()))
+    {
         let values = head.headers.get_all(name).iter().map(|value| value.as_bytes());
         let line = |value: Vec<u8>| (name.as_str().to_owned(), Bytes::from(value));
         // HTTP/2 may split cookies, and guests expect them in one line.
@@ -139,7 +186,9 @@ mod tests {
     fn parsed(version: Version, uri: &str, headers: &[(&str, &str)]) -> Result<Call, Problem> {
         let request = http::Request::builder().version(version).uri(uri);
         let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
-        parse(&request.body(()).unwrap().into_parts().0, "localhost")
+        let head = request.body(()).unwrap().into_parts().0;
+        let call = address(&head, "localhost")?;
+        Ok(Call { request: super::request(&head, Bytes::new())?, ..call })
     }
 
     fn with(headers: &[(&str, &str)]) -> Result<Call, Problem> {
@@ -179,12 +228,27 @@ mod tests {
 
     #[test]
     fn a_timeout_is_a_positive_integer() {
-        let timeout = |text| with(&[HOST, (header::TIMEOUT_MS, text)]).map(|call| call.timeout);
+        let timeout = |text| with(&[HOST, ("torpor-timeout-ms", text)]).map(|call| call.timeout);
         assert_eq!(timeout("250"), Ok(Some(Duration::from_millis(250))));
         assert_eq!(timeout("99999999999999999999999"), Ok(Some(TIMEOUT_MAX.0)));
         for bad in ["", "0", "-1", "+1", "1.5", "1s"] {
             assert!(timeout(bad).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn all_time_outside_the_guest_is_queue_and_no_refusal_is_late() {
+        let ms = Duration::from_millis;
+        let refusal = Reply::unrecorded(Code::Overloaded.because("full"), false);
+        let timely = account(refusal.clone(), ms(9), Some(ms(10)));
+        assert_eq!((timely.kind(), timely.timing.queue), (OutcomeKind::Refusal, ms(9)));
+        assert_eq!(account(refusal, ms(10), Some(ms(10))).kind(), OutcomeKind::Failure);
+
+        let timing = Timing { queue: ms(1), wake: Some(ms(2)), run: ms(3) };
+        let ran = Reply { timing, ..Reply::unrecorded(Code::GuestTrapped.because(""), false) };
+        assert_eq!(account(ran.clone(), ms(20), None).timing, Timing { queue: ms(15), ..timing });
+        let replayed = Reply { standing: Standing::Replayed, ..ran };
+        assert_eq!(account(replayed, ms(20), None).timing, timing);
     }
 
     #[test]

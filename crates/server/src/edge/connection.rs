@@ -1,7 +1,7 @@
-//! Clients' connections: how many there may be, and how long they may dawdle.
+//! A client's connection, and how long it may dawdle.
 //!
-//! A connection is closed when it has had no whole request head for `PATIENCE`, or has left an
-//! answer untaken for as long. Beyond the bound, a few more are accepted only to be told so.
+//! It is closed when it has had no whole request head for `PATIENCE`, or has left an answer untaken
+//! for as long.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -16,31 +16,25 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::TcpStream;
 use tokio::time::Instant;
 use torpor_model::Code;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::body::Body;
 use super::linger::Lingering;
-use super::{Edge, headers};
+use super::{Edge, Occupant, headers};
 use crate::budget::tie;
-use crate::net;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a connection beyond the bound has to send its request, and any other to close.
 const GRACE: Duration = Duration::from_secs(1);
-/// One in this many connections is kept for refusals.
-const REFUSING_SHARE: usize = 8;
 /// Hyper refuses a larger head with a bare 431. Below this, we can say what is wrong.
 const HEAD_BYTES_PARSED_MAX: usize = 8 * HEADER_BYTES_MAX;
 const HEADERS_PARSED_MAX: usize = 1024;
 const STREAMS_MAX: u32 = 4096;
 
-pub(crate) async fn serve(listener: TcpListener, connections_max: usize, edge: impl Edge) {
-    let refusing = Arc::new(Semaphore::new(connections_max / REFUSING_SHARE));
-    let serving = Arc::new(Semaphore::new(connections_max - refusing.available_permits()));
+pub(super) fn protocols() -> Builder<TokioExecutor> {
     let mut http = Builder::new(TokioExecutor::new());
     http.http1().max_buf_size(HEAD_BYTES_PARSED_MAX).max_headers(HEADERS_PARSED_MAX);
     http.http2()
@@ -48,27 +42,22 @@ pub(crate) async fn serve(listener: TcpListener, connections_max: usize, edge: i
         .max_concurrent_streams(STREAMS_MAX)
         // A proxy whose own clients leave cancels many streams at once.
         .max_pending_accept_reset_streams(STREAMS_MAX as usize);
-    let (edge, http) = (Arc::new(edge), Arc::new(http));
-    loop {
-        let socket = net::accept(&listener).await;
-        let (permit, unwelcome) = match serving.clone().try_acquire_owned() {
-            Ok(permit) => (Ok(permit), false),
-            Err(_) => (refusing.clone().try_acquire_owned(), true),
-        };
-        let Ok(permit) = permit else { continue };
-        let activity = Activity { requests: 0, idle_since: Instant::now(), untaken: Vec::new() };
-        let connection = Connection { edge: edge.clone(), unwelcome, activity: activity.into() };
-        let http = http.clone();
-        tokio::spawn(async move {
-            Arc::new(connection).run(&http, socket).await;
-            drop(permit);
-        });
-    }
+    http
+}
+
+pub(super) async fn serve(
+    socket: TcpStream,
+    occupant: Occupant,
+    http: &Builder<TokioExecutor>,
+    edge: Arc<impl Edge>,
+) {
+    let activity = Activity { requests: 0, idle_since: Instant::now(), untaken: Vec::new() };
+    Arc::new(Connection { edge, occupant, activity: activity.into() }).run(http, socket).await;
 }
 
 struct Connection<E> {
     edge: Arc<E>,
-    unwelcome: bool,
+    occupant: Occupant,
     activity: Mutex<Activity>,
 }
 
@@ -83,7 +72,7 @@ impl<E: Edge> Connection<E> {
     async fn run(self: Arc<Self>, http: &Builder<TokioExecutor>, socket: TcpStream) {
         let service = service_fn(|request| self.clone().respond(request));
         let mut served = pin!(http.serve_connection(TokioIo::new(Lingering::new(socket)), service));
-        let overstayed = async || match self.unwelcome {
+        let overstayed = async || match self.occupant.is_unwelcome() {
             true => tokio::time::sleep(GRACE).await,
             false => self.dawdled().await,
         };
@@ -116,17 +105,17 @@ impl<E: Edge> Connection<E> {
         let _busy = Busy::new(&self.activity);
         let (head, body) = request.into_parts();
         let mut body = Body::new(body);
-        let admitted = match self.unwelcome {
+        let admitted = match self.occupant.is_unwelcome() {
             true => Err(Code::Overloaded.because("this node has too many connections")),
             false => headers::check_size(&head),
         };
         let mut answer = match admitted {
-            Ok(()) => self.edge.answer(&head, &mut body).await,
+            Ok(()) => self.edge.answer(&head, &mut body, &self.occupant).await,
             Err(problem) => self.edge.refuse(&head, problem),
         };
         if head.version == Version::HTTP_2 {
             body.linger();
-        } else if self.unwelcome || !body.is_read() {
+        } else if self.occupant.must_leave() || !body.is_read() {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         if head.method == Method::HEAD && !answer.body().is_empty() {

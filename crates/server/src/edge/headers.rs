@@ -2,12 +2,18 @@
 
 use http::header::HOST;
 use http::request::Parts;
-use http::{HeaderMap, Version};
+use http::{HeaderMap, HeaderName, Version};
 use torpor_model::call::{Headers, header};
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{CallKey, Problem, Size};
 
 use super::invalid;
+
+pub(super) const GENERATION: HeaderName = HeaderName::from_static(header::GENERATION);
+pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static(header::IDEMPOTENCY_KEY);
+pub(super) const OUTCOME: HeaderName = HeaderName::from_static(header::OUTCOME);
+pub(super) const SERVER_TIMING: HeaderName = HeaderName::from_static(header::SERVER_TIMING);
+pub(super) const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 
 /// The colon, the space and the line end.
 const HEADER_FRAMING_BYTES: usize = 4;
@@ -30,7 +36,7 @@ const HOP_BY_HOP: [&str; 13] = [
 ];
 
 pub(super) fn check_size(head: &Parts) -> Result<(), Problem> {
-    let line = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
+    let line = |(name, value): (&HeaderName, &http::HeaderValue)| {
         name.as_str().len() + value.len() + HEADER_FRAMING_BYTES
     };
     let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
@@ -49,16 +55,17 @@ pub(super) fn strip(headers: &mut Headers) {
     // A set, because a client chooses how many there are of both.
     let named: std::collections::HashSet<Vec<u8>> =
         options.map(|option| option.trim_ascii().to_ascii_lowercase()).collect();
-    headers.retain(|(name, _)| {
-        !(name.starts_with("torpor-")
-            || HOP_BY_HOP.contains(&name.as_str())
-            || named.contains(name.as_bytes()))
-    });
+    headers.retain(|(name, _)| crosses(name) && !named.contains(name.as_bytes()));
+}
+
+/// False for a header that never crosses the edge, whatever `Connection` says.
+pub(super) fn crosses(name: &str) -> bool {
+    !(name.starts_with("torpor-") || HOP_BY_HOP.contains(&name))
 }
 
 /// The text of a header that may come at most once.
-pub(super) fn single<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Problem> {
-    let mut values = headers.get_all(name).iter();
+pub(super) fn single(headers: &HeaderMap, name: HeaderName) -> Result<Option<&str>, Problem> {
+    let mut values = headers.get_all(&name).iter();
     let Some(value) = values.next() else { return Ok(None) };
     if values.next().is_some() {
         return Err(invalid(format!("the header {name} may come only once")));
@@ -67,14 +74,14 @@ pub(super) fn single<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'
 }
 
 pub(super) fn key(headers: &HeaderMap) -> Result<Option<CallKey>, Problem> {
-    let key = single(headers, header::IDEMPOTENCY_KEY)?.map(CallKey::from_header);
+    let key = single(headers, IDEMPOTENCY_KEY)?.map(CallKey::from_header);
     key.transpose().map_err(|error| invalid(format!("bad Idempotency-Key: {error}")))
 }
 
 /// The host that a request is for, with its port if it has one.
 pub(super) fn authority(head: &Parts) -> Result<&str, Problem> {
     let in_target = head.uri.authority().map(http::uri::Authority::as_str);
-    match (in_target, single(&head.headers, HOST.as_str())?) {
+    match (in_target, single(&head.headers, HOST)?) {
         (Some(authority), Some(host))
             if head.version == Version::HTTP_2 && !authority.eq_ignore_ascii_case(host) =>
         {

@@ -6,6 +6,7 @@ mod connection;
 mod control;
 mod headers;
 mod linger;
+mod listener;
 mod reply;
 #[cfg(test)]
 mod tests;
@@ -18,14 +19,20 @@ use torpor_model::{Code, Problem};
 
 use self::body::Body;
 pub(crate) use self::call::CallEdge;
-pub(crate) use self::connection::serve;
-pub(crate) use self::control::{ControlEdge, Health};
+pub(crate) use self::control::{ControlEdge, Health, Watched};
+use self::listener::Occupant;
+pub(crate) use self::listener::{Listener, Occupancy};
 
 type Answer = http::Response<Bytes>;
 
 pub(crate) trait Edge: Send + Sync + 'static {
     /// The future is dropped if the client hangs up.
-    fn answer(&self, head: &Parts, body: &mut Body) -> impl Future<Output = Answer> + Send;
+    fn answer(
+        &self,
+        head: &Parts,
+        body: &mut Body,
+        occupant: &Occupant,
+    ) -> impl Future<Output = Answer> + Send;
 
     /// The answer to a request that is turned away unread.
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer;

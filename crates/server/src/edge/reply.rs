@@ -2,6 +2,7 @@
 //!
 //! Framing, `Torpor-*` and `Server-Timing` are always the edge's own, whatever a guest set.
 
+use std::fmt::Write;
 use std::time::Duration;
 
 use http::header::CONTENT_LENGTH;
@@ -11,6 +12,9 @@ use torpor_model::call::{Reply, Response, Standing, Timing, header};
 
 use super::{Answer, headers, problem_answer};
 
+/// Enough for all three spans.
+const SERVER_TIMING_BYTES: usize = 64;
+
 pub(super) fn render(reply: Reply, method: &Method) -> Answer {
     let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
     let mut answer = match reply.outcome {
@@ -18,14 +22,14 @@ pub(super) fn render(reply: Reply, method: &Method) -> Answer {
         Outcome::Problem(problem) => problem_answer(&problem, invites_retry),
     };
     let headers = answer.headers_mut();
-    headers.insert(header::OUTCOME, HeaderValue::from_static(kind.as_str()));
+    headers.insert(headers::OUTCOME, HeaderValue::from_static(kind.as_str()));
     if let Some(generation) = reply.generation {
-        headers.insert(header::GENERATION, generation.0.into());
+        headers.insert(headers::GENERATION, generation.0.into());
     }
     if reply.standing == Standing::Replayed {
         headers.insert(header::REPLAYED, HeaderValue::from_static("true"));
     }
-    headers.insert(header::SERVER_TIMING, server_timing(reply.timing));
+    headers.insert(headers::SERVER_TIMING, server_timing(reply.timing));
     answer
 }
 
@@ -60,9 +64,14 @@ fn guest_answer(mut response: Response, method: &Method) -> Answer {
 }
 
 fn server_timing(timing: Timing) -> HeaderValue {
-    let ms = |span: Duration| format!("{}.{:03}", span.as_millis(), span.subsec_micros() % 1000);
-    let wake = timing.wake.map_or(String::new(), |wake| format!("wake;dur={}, ", ms(wake)));
-    let text = format!("queue;dur={}, {wake}run;dur={}", ms(timing.queue), ms(timing.run));
+    let mut text = String::with_capacity(SERVER_TIMING_BYTES);
+    let mut add = |name, span: Duration| {
+        let micros = span.as_micros() as u64;
+        write!(text, "{name};dur={}.{:03}", micros / 1000, micros % 1000).expect("a string grows");
+    };
+    add("queue", timing.queue);
+    timing.wake.into_iter().for_each(|wake| add(", wake", wake));
+    add(", run", timing.run);
     text.try_into().expect("it is ASCII")
 }
 

@@ -8,16 +8,22 @@ use tokio::net::{TcpListener, TcpStream};
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::*;
-use crate::budget::Budget;
+use crate::shares::Shares;
+use crate::shares::tests::{take_all, tenant};
 
 const MIB: usize = 1 << 20;
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
-struct Measuring(Budget);
+struct Measuring(Shares);
 
 impl Edge for Measuring {
-    async fn answer(&self, head: &Parts, body: &mut Body) -> Answer {
-        match body.read(MIB, WAIT_MAX, &self.0).await {
+    async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
+        let tenant = tenant(head.uri.path().trim_start_matches('/'));
+        let read = async {
+            occupant.serve(head, tenant.as_ref())?;
+            body.read(MIB, WAIT_MAX, self.0.open(tenant.clone())).await
+        };
+        match read.await {
             Ok(bytes) => answer_of(StatusCode::OK, "text/plain", format!("got {}", bytes.len())),
             Err(problem) => self.refuse(head, problem),
         }
@@ -28,10 +34,15 @@ impl Edge for Measuring {
     }
 }
 
-async fn start(connections_max: usize, budget: &Budget) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(serve(listener, connections_max, Measuring(budget.clone())));
+async fn bind(connections_max: usize) -> (Listener, SocketAddr) {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap();
+    (Listener::new(socket, connections_max).unwrap(), address)
+}
+
+async fn start(connections_max: usize, budget: &Shares) -> SocketAddr {
+    let (listener, address) = bind(connections_max).await;
+    tokio::spawn(listener.serve(Measuring(budget.clone())));
     address
 }
 
@@ -39,7 +50,7 @@ async fn start(connections_max: usize, budget: &Budget) -> SocketAddr {
 async fn post(address: SocketAddr, header: &str, body_bytes: usize) -> String {
     let mut stream = TcpStream::connect(address).await.unwrap();
     let head = format!(
-        "POST / HTTP/1.1\r\nconnection: close\r\nx: {header}\r\ncontent-length: {body_bytes}\r\n\r\n"
+        "POST /acme HTTP/1.1\r\nconnection: close\r\nx: {header}\r\ncontent-length: {body_bytes}\r\n\r\n"
     );
     stream.write_all(&[head.as_bytes(), &vec![0; body_bytes]].concat()).await.unwrap();
     let mut answer = String::new();
@@ -49,7 +60,7 @@ async fn post(address: SocketAddr, header: &str, body_bytes: usize) -> String {
 
 #[tokio::test]
 async fn a_client_that_is_still_sending_gets_its_refusal() {
-    let address = start(64, &Budget::new(4 * MIB)).await;
+    let address = start(64, &Shares::new(4 * MIB)).await;
     assert!(post(address, "", MIB).await.ends_with("got 1048576"));
     assert!(post(address, "", 32 * MIB).await.contains("over the limit of 1MiB"));
     let long = "x".repeat(2 * HEADER_BYTES_MAX);
@@ -58,18 +69,18 @@ async fn a_client_that_is_still_sending_gets_its_refusal() {
 
 #[tokio::test]
 async fn without_room_a_large_body_is_refused_and_a_small_one_is_not() {
-    let budget = Budget::new(4 * MIB);
+    let budget = Shares::new(4 * MIB);
     let address = start(64, &budget).await;
-    let held = [budget.claim(2 * MIB).await, budget.claim(MIB).await];
+    let held = take_all(&budget, "acme", MIB);
     assert!(post(address, "", MIB).await.contains("no room for more bodies"));
     assert!(post(address, "", 100).await.ends_with("got 100"));
     drop(held);
-    assert_eq!(budget.bytes_used(), 0);
+    assert_eq!(budget.level("").depth, 0);
 }
 
 #[tokio::test]
 async fn a_connection_beyond_the_bound_is_told_so() {
-    let address = start(8, &Budget::new(MIB)).await;
+    let address = start(8, &Shares::new(MIB)).await;
     let mut idle = Vec::new();
     for _ in 0..7 {
         idle.push(TcpStream::connect(address).await.unwrap());
@@ -77,9 +88,43 @@ async fn a_connection_beyond_the_bound_is_told_so() {
     assert!(post(address, "", 0).await.contains("too many connections"));
 }
 
+#[tokio::test]
+async fn a_tenant_cannot_keep_every_connection() {
+    let address = start(64, &Shares::new(MIB)).await;
+    let mut kept = Vec::new();
+    let refusal = loop {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(b"GET /flood HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut answer = [0; 12];
+        stream.read_exact(&mut answer).await.unwrap();
+        if &answer != b"HTTP/1.1 200" {
+            let mut rest = String::new();
+            stream.read_to_string(&mut rest).await.unwrap();
+            break rest;
+        }
+        kept.push(stream);
+    };
+    assert!(refusal.contains("more connections of this tenant") && kept.len() == 50, "{refusal}");
+    assert!(post(address, "", 1).await.ends_with("got 1"));
+}
+
+#[tokio::test]
+async fn connections_that_nobody_accepts_are_visible() {
+    let (listener, address) = bind(8).await;
+    let backlog = || listener.occupancy().levels("backlog", "connections").next().unwrap().depth;
+    assert_eq!(backlog(), 0);
+    let _waiting = [TcpStream::connect(address).await, TcpStream::connect(address).await];
+    let seen = async {
+        while backlog() != 2 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(WAIT_MAX, seen).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_connection_that_never_finishes_its_head_is_closed() {
-    let address = start(8, &Budget::new(MIB)).await;
+    let address = start(8, &Shares::new(MIB)).await;
     let mut stream = TcpStream::connect(address).await.unwrap();
     stream.write_all(b"GET / HTTP/1.1\r\nx:").await.unwrap();
     let began = tokio::time::Instant::now();

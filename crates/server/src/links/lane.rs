@@ -3,17 +3,20 @@
 //! A frame is a little-endian length and an encoded envelope. Two lengths stand alone: `PING`, which
 //! shows that an idle connection lives, and `GAP`, which says that the sender dropped envelopes.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::sync::Notify;
+use torpor_cell::now;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
 use torpor_core::wire::{self, ENVELOPE_BYTES_MAX, Envelope};
+use torpor_model::Instant;
 
 use crate::driver::LaneInput;
 use crate::net::within;
@@ -28,93 +31,103 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
 pub(super) const QUEUE_BYTES_MAX: usize = 8 * ENVELOPE_BYTES_MAX;
 
+/// Leads to the queue of the present session, if there is one.
 #[derive(Default)]
-pub(super) struct Outbox {
-    queue: Mutex<Queue>,
-    filled: Notify,
-}
-
-#[derive(Default)]
-struct Queue {
-    open: bool,
-    frames: Vec<Vec<u8>>,
-    bytes: usize,
-    overflowed: bool,
-}
+pub(super) struct Outbox(Mutex<Option<Arc<Queue>>>);
 
 /// An outbox that takes envelopes. Dropping it discards those that are left.
 pub(super) struct OpenOutbox<'a>(&'a Outbox);
 
+#[derive(Default)]
+pub(super) struct Queue {
+    contents: Mutex<Contents>,
+    filled: Notify,
+}
+
+#[derive(Default)]
+struct Contents {
+    /// Each with its size and when it came. They are encoded by the writer, to spare the core.
+    envelopes: VecDeque<(Envelope, usize, Instant)>,
+    /// Includes the envelope that is being written.
+    bytes: usize,
+    overflowed: bool,
+}
+
 impl Outbox {
-    pub fn open(&self) -> OpenOutbox<'_> {
-        self.lock().open = true;
-        OpenOutbox(self)
+    pub fn open(&self) -> (OpenOutbox<'_>, Arc<Queue>) {
+        (OpenOutbox(self), lock(&self.0).insert(Arc::default()).clone())
     }
 
     pub fn is_open(&self) -> bool {
-        self.lock().open
+        lock(&self.0).is_some()
     }
 
-    pub fn bytes_queued(&self) -> usize {
-        self.lock().bytes
+    /// The bytes that are unsent, and since when the first envelope has waited.
+    pub fn backlog(&self) -> (usize, Option<Instant>) {
+        let Some(queue) = lock(&self.0).clone() else { return (0, None) };
+        let contents = lock(&queue.contents);
+        (contents.bytes, contents.envelopes.front().map(|(.., since)| *since))
     }
 
-    pub fn push(&self, envelope: &Envelope) -> bool {
-        let frame = wire::encode(envelope);
-        assert!(frame.len() <= ENVELOPE_BYTES_MAX);
-        let mut queue = self.lock();
-        if !queue.open {
-            return false;
-        }
-        let fits = queue.bytes + frame.len() <= QUEUE_BYTES_MAX;
+    pub fn push(&self, envelope: Envelope) -> bool {
+        let Some(queue) = lock(&self.0).clone() else { return false };
+        let bytes = wire::size_of(&envelope);
+        let mut contents = lock(&queue.contents);
+        let fits = contents.bytes + bytes <= QUEUE_BYTES_MAX;
         if fits {
-            queue.bytes += frame.len();
-            queue.frames.push(frame);
+            contents.bytes += bytes;
+            contents.envelopes.push_back((envelope, bytes, now()));
         } else {
-            queue.overflowed = true;
+            contents.overflowed = true;
         }
-        drop(queue);
-        self.filled.notify_one();
+        drop(contents);
+        queue.filled.notify_one();
         fits
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Queue> {
-        self.queue.lock().expect("a panic ends the process")
     }
 }
 
 impl Drop for OpenOutbox<'_> {
     fn drop(&mut self) {
-        *self.0.lock() = Queue::default();
+        let _unsent = lock(&self.0.0).take();
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
 }
 
 pub(super) async fn run(
     stream: impl AsyncRead + AsyncWrite,
-    outbox: OpenOutbox<'_>,
+    queue: &Queue,
     peer: NodeId,
     input: &LaneInput,
 ) -> io::Result<Infallible> {
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
         ended = read(BufReader::with_capacity(BUFFER_BYTES, reader), peer, input) => ended,
-        ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), outbox.0) => ended,
+        ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), queue) => ended,
     }
 }
 
-async fn write(mut writer: impl AsyncWrite + Unpin, outbox: &Outbox) -> io::Result<Infallible> {
+async fn write(mut writer: impl AsyncWrite + Unpin, queue: &Queue) -> io::Result<Infallible> {
+    let contents = || lock(&queue.contents);
     loop {
-        if tokio::time::timeout(PING_INTERVAL, outbox.filled.notified()).await.is_err() {
+        if tokio::time::timeout(PING_INTERVAL, queue.filled.notified()).await.is_err() {
             writer.write_u32_le(PING).await?;
         }
-        let (frames, overflowed) = {
-            let mut queue = outbox.lock();
-            (std::mem::take(&mut queue.frames), std::mem::take(&mut queue.overflowed))
+        // Only what is there now, so that a gap is reported even if the queue never empties.
+        let (waiting, overflowed) = {
+            let mut contents = contents();
+            (contents.envelopes.len(), std::mem::take(&mut contents.overflowed))
         };
-        for frame in frames {
+        for _ in 0..waiting {
+            let (envelope, bytes, _) = contents().envelopes.pop_front().expect("it was counted");
+            let frame = wire::encode(&envelope);
+            drop(envelope);
+            assert!(frame.len() <= ENVELOPE_BYTES_MAX);
             writer.write_u32_le(frame.len() as u32).await?;
             writer.write_all(&frame).await?;
-            outbox.lock().bytes -= frame.len();
+            contents().bytes -= bytes;
         }
         if overflowed {
             writer.write_u32_le(GAP).await?;

@@ -3,6 +3,9 @@
 //! Of each pair, the member with the lower ID dials. A pair's connections form one session, which
 //! is up only when all of them are, and ends when any of them does. So a peer that is heard on one
 //! lane can be reached on every lane. Both ends report the end of a session as `LinkBroke`.
+//!
+//! Each lane is a task. Control lanes have a thread to themselves, so that a heartbeat never waits
+//! for the encryption of calls, log entries or code.
 
 mod handshake;
 mod lane;
@@ -12,12 +15,15 @@ mod tests;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{select_all, try_join_all};
-use tokio::net::TcpListener;
+use futures_util::future::try_join_all;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 use torpor_core::event::Event;
 use torpor_core::map::{Member, NodeId};
@@ -29,6 +35,7 @@ use self::handshake::{CHANNELS, Channel};
 use self::lane::Outbox;
 use crate::code::CodeService;
 use crate::driver::Inputs;
+use crate::metrics::Level;
 use crate::net;
 use crate::pool::Pool;
 use crate::setup::credentials::Credentials;
@@ -60,18 +67,20 @@ pub(crate) struct Links {
     inputs: Inputs,
     code: Arc<CodeService>,
     resolver: Pool,
+    heartbeats: Handle,
 }
 
 type Accepted = (Channel, Stream);
 
 impl Links {
-    /// Runs in the current runtime. `addresses` replace those of the map.
+    /// Runs in the current runtime, and control lanes in `heartbeats`. `addresses` replace those of the map.
     pub fn start(
         credentials: Credentials,
         addresses: &BTreeMap<Name, String>,
         listener: TcpListener,
         inputs: Inputs,
         code: Arc<CodeService>,
+        heartbeats: Handle,
     ) -> io::Result<Arc<Links>> {
         let me = credentials.node;
         let peer = |member: &Member| {
@@ -82,7 +91,7 @@ impl Links {
         let others = credentials.charter.map.members.iter().filter(|member| member.id != me);
         let peers = others.map(peer).collect();
         let resolver = Pool::start("resolver", 1)?;
-        let links = Arc::new(Links { credentials, peers, inputs, code, resolver });
+        let links = Arc::new(Links { credentials, peers, inputs, code, resolver, heartbeats });
         let mut dialers = BTreeMap::new();
         for &peer in links.peers.keys() {
             if me < peer {
@@ -99,7 +108,7 @@ impl Links {
 
     /// Never blocks. False if the envelope was dropped, which the caller reports as `LinkBroke`.
     #[must_use]
-    pub fn send(&self, to: NodeId, lane: Lane, envelope: &Envelope) -> bool {
+    pub fn send(&self, to: NodeId, lane: Lane, envelope: Envelope) -> bool {
         self.peers[&to].outboxes[lane as usize].push(envelope)
     }
 
@@ -107,8 +116,18 @@ impl Links {
         self.peers.values().filter(|peer| peer.outboxes[0].is_open()).count()
     }
 
-    pub fn bytes_queued(&self) -> usize {
-        self.peers.values().flat_map(|peer| &peer.outboxes).map(Outbox::bytes_queued).sum()
+    /// For each lane, the queue of the peer that is furthest behind.
+    pub fn levels(&self) -> [Level; Lane::ALL.len()] {
+        Lane::ALL.map(|lane| {
+            let queue = match lane {
+                Lane::Control => "peer_control_bytes",
+                Lane::Calls => "peer_calls_bytes",
+                Lane::Log => "peer_log_bytes",
+            };
+            let backlogs = self.peers.values().map(|peer| peer.outboxes[lane as usize].backlog());
+            let (bytes, since) = backlogs.max().unwrap_or_default();
+            Level::new(queue, bytes, lane::QUEUE_BYTES_MAX).waiting_since(since)
+        })
     }
 
     async fn keep_dialling(self: Arc<Self>, peer: NodeId) {
@@ -206,12 +225,21 @@ impl Links {
             true => (from_dialer, to_dialer),
             false => (to_dialer, from_dialer),
         };
-        let lanes = Lane::ALL.into_iter().zip(streams).map(|(lane, stream)| {
-            let outbox = peer.outboxes[lane as usize].open();
-            Box::pin(lane::run(stream, outbox, id, self.inputs.lane(lane)))
-        });
+        let (mut lanes, mut open) = (JoinSet::new(), Vec::new());
+        for (lane, stream) in Lane::ALL.into_iter().zip(streams) {
+            let (outbox, queue) = peer.outboxes[lane as usize].open();
+            open.push(outbox);
+            let runtime = match lane {
+                Lane::Control => self.heartbeats.clone(),
+                Lane::Calls | Lane::Log => Handle::current(),
+            };
+            let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
+            lanes.spawn_on(async move { lane::run(stream, &queue, id, &input).await }, &runtime);
+        }
+        let (asking, serving) =
+            (move_to(&self.code.runtime, asking)?, move_to(&self.code.runtime, serving)?);
         tokio::select! {
-            (ended, ..) = select_all(lanes) => ended,
+            Some(ended) = lanes.join_next() => ended?,
             ended = self.code.connect(id, asking, serving) => ended,
         }
     }
@@ -224,4 +252,11 @@ impl Links {
         tracing::warn!("lost the link to {}: {cause}", self.peers[&peer].member.name);
         self.inputs.lane(Lane::Control).deliver(Event::LinkBroke { peer }, None).await;
     }
+}
+
+/// A socket is watched by the threads of the runtime that it was made in, however busy those are.
+fn move_to(runtime: &Handle, mut stream: Stream) -> io::Result<Stream> {
+    let (_context, (socket, _)) = (runtime.enter(), stream.get_mut());
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(stream)
 }

@@ -15,7 +15,7 @@ use torpor_core::wire::{GroupMessage, Message, Stamp};
 use torpor_model::{Digest, Instant};
 
 use super::*;
-use crate::code::{Bundle, CodeFiles};
+use crate::code::{Bundle, CodeFiles, Compiles};
 use crate::driver::{self, Inbox, Input};
 use crate::setup::credentials::{Authority, Charter};
 
@@ -103,8 +103,12 @@ impl End {
         let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1));
         let files = Arc::new(CodeFiles::new(&dir.join(format!("data{}", node.0))));
         let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
-        let code =
-            CodeService::new(node, files, Compiler::start(idle).unwrap(), &Handle::current());
+        let code = CodeService::new(
+            node,
+            files,
+            Compiles::new(Compiler::start(idle).unwrap(), 2),
+            &Handle::current(),
+        );
         let addresses = BTreeMap::from([(name(N2), n2_address.to_owned())]);
         let links = Links::start(
             credentials(dir, node),
@@ -112,6 +116,7 @@ impl End {
             listener,
             inputs,
             code.unwrap().into(),
+            Handle::current(),
         );
         End { links: links.unwrap(), inbox, taken: VecDeque::new() }
     }
@@ -162,8 +167,8 @@ async fn every_lane_carries_envelopes_both_ways_in_order() {
     let (mut n1, mut n2) = pair(dir.path()).await;
     for lane in Lane::ALL {
         for (sequence, padding_bytes) in [(1, 1 << 20), (2, 0)] {
-            assert!(n1.links.send(N2, lane, &envelope(sequence, padding_bytes)));
-            assert!(n2.links.send(N1, lane, &envelope(sequence, padding_bytes)));
+            assert!(n1.links.send(N2, lane, envelope(sequence, padding_bytes)));
+            assert!(n2.links.send(N1, lane, envelope(sequence, padding_bytes)));
         }
         for sequence in [1, 2] {
             assert_eq!((n1.next(N2).await, n2.next(N1).await), (Some(sequence), Some(sequence)));
@@ -177,7 +182,7 @@ async fn an_overflow_is_reported_at_both_ends() {
     let (n1, mut n2) = pair(dir.path()).await;
     let large = envelope(1, lane::QUEUE_BYTES_MAX / 16);
     // Nothing drains the queue until this task waits.
-    let queued = (0..).take_while(|_| n1.links.send(N2, Lane::Log, &large)).count();
+    let queued = (0..).take_while(|_| n1.links.send(N2, Lane::Log, large.clone())).count();
     assert_eq!(queued, 15);
     while n2.next(N1).await.is_some() {}
 }
@@ -187,7 +192,7 @@ async fn a_silent_peer_is_dropped_and_dialled_again() {
     let dir = issue(&charter_of(2));
     let (second, address) = listener().await;
     let mut n1 = End::start(dir.path(), N1, listener().await.0, &address);
-    assert!(!n1.links.send(N2, Lane::Control, &envelope(1, 0)));
+    assert!(!n1.links.send(N2, Lane::Control, envelope(1, 0)));
 
     let (mute, mut open) = (credentials(dir.path(), N2), Vec::new());
     for _ in CHANNELS {
@@ -200,7 +205,7 @@ async fn a_silent_peer_is_dropped_and_dialled_again() {
 
     let mut n2 = End::start(dir.path(), N2, second, &address);
     n1.linked().await;
-    assert!(n1.links.send(N2, Lane::Control, &envelope(2, 0)));
+    assert!(n1.links.send(N2, Lane::Control, envelope(2, 0)));
     assert_eq!(n2.next(N1).await, Some(2), "nothing was saved up");
 }
 
@@ -235,5 +240,5 @@ async fn a_peer_stores_no_unusable_code_and_serves_none_that_it_lacks() {
         assert!(!end.links.code.clone().push(peer, bundle.clone()).await);
         assert!(!end.links.code.clone().fetch(peer, digest).await);
     }
-    assert!(n1.links.send(N2, Lane::Control, &envelope(1, 0)), "the session goes on");
+    assert!(n1.links.send(N2, Lane::Control, envelope(1, 0)), "the session goes on");
 }

@@ -38,7 +38,7 @@ pub(crate) struct Sizing {
     pub control_connections: usize,
     /// Request and response bodies at the call listener.
     pub body_bytes: usize,
-    /// Bodies at the control listener, and their native code.
+    /// Bodies at the control listener.
     pub upload_bytes: usize,
 }
 
@@ -85,20 +85,26 @@ impl Machine {
         );
         let connections = (self.descriptors - needed + DESCRIPTORS_RESERVED).min(CONNECTIONS_MAX);
         let control_connections = (connections / 4).min(4096);
+        let code_cache_bytes_per_host =
+            (memory_bytes / 4 / usize::from(hosts)).clamp(64 * MIB, 256 * MIB);
+        // At the least, one tenant's share leaves room for another's largest body.
+        let body_bytes = (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB);
+        let taken_bytes = code_cache_bytes_per_host * usize::from(hosts) + body_bytes;
+        // The last third is for compiles, the store, and what guests hold outside their budget.
+        let guest_bytes = (memory_bytes.saturating_sub(taken_bytes) / 3 * 2).max(memory_bytes / 4);
         Ok(Sizing {
             hosts,
             cells_per_host: cells / u32::from(hosts),
-            code_cache_bytes_per_host: (memory_bytes / 4 / usize::from(hosts))
-                .clamp(64 * MIB, 256 * MIB),
-            // The rest is for code, bodies, compiles and what guests hold outside the budget.
-            guest_bytes_per_host: memory_bytes / 2 / usize::from(hosts),
-            compilers: cores.min(16),
+            code_cache_bytes_per_host,
+            guest_bytes_per_host: guest_bytes / usize::from(hosts),
+            // One more is kept for small components.
+            compilers: cores.min(16) + 1,
             call_threads: cores.div_ceil(2).min(16),
             link_threads: cores.div_ceil(4).min(4),
             store_readers: cores.clamp(2, 4),
             call_connections: connections - control_connections,
             control_connections,
-            body_bytes: (memory_bytes / 4).clamp(128 * MIB, 2048 * MIB),
+            body_bytes,
             upload_bytes: (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB),
         })
     }

@@ -5,6 +5,7 @@
 mod parse;
 mod render;
 mod route;
+mod watch;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -21,14 +22,12 @@ use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
 
 use self::route::Route;
-use super::body::no_room;
-use super::{Answer, Body, Edge, answer_of, headers, problem_answer};
-use crate::budget::{Budget, tie};
+pub(crate) use self::watch::Watched;
+use super::{Answer, Body, Edge, Occupant, headers, problem_answer};
 use crate::code::{Bundle, CodeService};
-use crate::driver::Inputs;
-use crate::links::Links;
-use crate::metrics::{self, Metrics};
+use crate::driver::{ControlSeat, Inputs};
 use crate::setup::token;
+use crate::shares::Shares;
 
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
 const COMPONENT_TIME_MAX: Duration = Duration::from_secs(600);
@@ -46,16 +45,13 @@ pub(crate) struct ControlEdge {
     pub health: Health,
     pub inputs: Inputs,
     pub code: Arc<CodeService>,
-    pub uploads: Budget,
-    /// These three are only read, for `/metrics`.
-    pub links: Arc<Links>,
-    pub bodies: Budget,
-    pub metrics: Arc<Metrics>,
+    pub uploads: Shares,
+    pub watched: Watched,
 }
 
 impl Edge for ControlEdge {
-    async fn answer(&self, head: &Parts, body: &mut Body) -> Answer {
-        self.handle(head, body).await.unwrap_or_else(|problem| self.refuse(head, problem))
+    async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
+        self.handle(head, body, occupant).await.unwrap_or_else(|problem| self.refuse(head, problem))
     }
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
@@ -71,7 +67,12 @@ impl Edge for ControlEdge {
 }
 
 impl ControlEdge {
-    async fn handle(&self, head: &Parts, body: &mut Body) -> Result<Answer, Problem> {
+    async fn handle(
+        &self,
+        head: &Parts,
+        body: &mut Body,
+        occupant: &Occupant,
+    ) -> Result<Answer, Problem> {
         let route = Route::parse(&head.method, head.uri.path());
         if !matches!(route, Ok(Route::Health | Route::Ready))
             && let Some(tenant) = self.authenticate(head).await?
@@ -79,14 +80,34 @@ impl ControlEdge {
             route.as_ref().map_or(Ok(()), |route| route.admit(&tenant))?;
         }
         let route = route?;
+        // These need no seat, so that an overloaded node can still be watched.
+        match route {
+            Route::Health => Ok(render::json(StatusCode::OK, &self.health)),
+            Route::Ready => self.ready().await,
+            Route::Metrics => Ok(self.metrics().await),
+            route => {
+                occupant.serve(head, route.owner())?;
+                let seat = self.inputs.control_seat(route.owner().cloned())?;
+                self.ask(route, seat, head, body).await
+            }
+        }
+    }
+
+    async fn ask(
+        &self,
+        route: Route,
+        seat: ControlSeat<'_>,
+        head: &Parts,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
         let service = route.service().cloned();
         let request = match route {
-            Route::Health => return Ok(render::json(StatusCode::OK, &self.health)),
-            Route::Ready => return self.ready().await,
-            Route::Metrics => return Ok(self.metrics().await),
-            Route::AddToken(tenant) => return self.add_token(tenant, body).await,
-            Route::Upload(service, digest) => return self.upload(service, digest, body).await,
-            Route::PutTenant(tenant) => return self.put_tenant(tenant, body).await,
+            Route::Health | Route::Ready | Route::Metrics => unreachable!("these need no seat"),
+            Route::AddToken(tenant) => return self.add_token(tenant, seat, body).await,
+            Route::Upload(service, digest) => {
+                return self.upload(service, digest, seat, body).await;
+            }
+            Route::PutTenant(tenant) => return self.put_tenant(tenant, seat, body).await,
             Route::Node => ControlRequest::Node,
             Route::Cluster => ControlRequest::Cluster,
             Route::List(tenant) => {
@@ -103,18 +124,18 @@ impl ControlEdge {
             }
             Route::Outcome(service, key) => ControlRequest::Outcome { service, key },
             Route::Change(service) => {
-                change(head, service, parse::change(&self.read_json(body).await?)?)?
+                change(head, service, parse::change(&self.read_json(&seat, body).await?)?)?
             }
             Route::Delete(service) => change(head, service, Change::Delete)?,
         };
-        let reply = self.inputs.control(request, None).await?;
+        let reply = seat.ask(request, None).await?;
         Ok(render::reply(reply, service.as_ref(), &head.method))
     }
 
     /// The tenant whose token the request bears, or None for the operator's.
     async fn authenticate(&self, head: &Parts) -> Result<Option<Name>, Problem> {
         let unauthorized = |detail| Code::Unauthorized.because(detail);
-        let value = headers::single(&head.headers, AUTHORIZATION.as_str()).ok().flatten();
+        let value = headers::single(&head.headers, AUTHORIZATION).ok().flatten();
         let bearer = match value.and_then(|value| value.split_once(' ')) {
             Some((scheme, bearer)) if scheme.eq_ignore_ascii_case("bearer") => bearer.trim(),
             _ => return Err(unauthorized("send one header \"Authorization: Bearer TOKEN\"")),
@@ -126,27 +147,40 @@ impl ControlEdge {
         let tenant = tenant.ok_or_else(|| unauthorized("the token is not one of this cluster"))?;
         let check =
             ControlRequest::CheckToken { tenant: tenant.clone(), token: token::digest(bearer) };
-        let reply = self.inputs.control(check, None).await?;
+        let reply = self.inputs.control_seat(Some(tenant.clone()))?.ask(check, None).await?;
         assert_eq!(reply, ControlReply::Authorized);
         Ok(Some(tenant))
     }
 
-    async fn read_json(&self, body: &mut Body) -> Result<Bytes, Problem> {
-        body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, &self.uploads).await
+    async fn read_json(&self, seat: &ControlSeat<'_>, body: &mut Body) -> Result<Bytes, Problem> {
+        body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, self.uploads.open(seat.tenant())).await
     }
 
-    async fn put_tenant(&self, tenant: Name, body: &mut Body) -> Result<Answer, Problem> {
-        parse::no_settings(&self.read_json(body).await?, "this version of Torpor has no quotas")?;
+    async fn put_tenant(
+        &self,
+        tenant: Name,
+        seat: ControlSeat<'_>,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        parse::no_settings(
+            &self.read_json(&seat, body).await?,
+            "this version of Torpor has no quotas",
+        )?;
         let stored = json!({ "tenant": tenant });
-        let reply = self.inputs.control(ControlRequest::PutTenant { tenant }, None).await?;
+        let reply = seat.ask(ControlRequest::PutTenant { tenant }, None).await?;
         Ok(render::stored(reply, &stored))
     }
 
-    async fn add_token(&self, tenant: Name, body: &mut Body) -> Result<Answer, Problem> {
-        parse::no_settings(&self.read_json(body).await?, "a token has no settings")?;
+    async fn add_token(
+        &self,
+        tenant: Name,
+        seat: ControlSeat<'_>,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        parse::no_settings(&self.read_json(&seat, body).await?, "a token has no settings")?;
         let token = token::for_tenant(&tenant);
         let request = ControlRequest::AddToken { tenant, token: token::digest(&token) };
-        self.inputs.control(request, None).await?;
+        seat.ask(request, None).await?;
         Ok(render::json(StatusCode::CREATED, &json!({ "token": token })))
     }
 
@@ -154,47 +188,24 @@ impl ControlEdge {
         &self,
         service: ServiceId,
         digest: Digest,
+        seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let component = body.read(COMPONENT_BYTES_MAX, COMPONENT_TIME_MAX, &self.uploads).await?;
-        let compiled = self.code.compile(digest, component.clone()).await?;
-        // The component is counted already, and both together must fit an idle node.
-        let more_bytes = compiled.artifact.len().saturating_sub(component.len());
-        let claim = self.uploads.try_claim(more_bytes.min(self.uploads.bytes_max() / 4));
-        let artifact = tie(compiled.artifact, claim.ok_or_else(no_room)?);
+        let claim = self.uploads.open(seat.tenant());
+        let component = body.read(COMPONENT_BYTES_MAX, COMPONENT_TIME_MAX, claim).await?;
+        let compiled = self.code.compile(seat.tenant(), digest, component.clone()).await?;
         let request = ControlRequest::Upload { service, component: digest, facts: compiled.facts };
-        let reply = self.inputs.control(request, Some(Bundle { digest, component, artifact }));
+        let reply =
+            seat.ask(request, Some(Bundle { digest, component, artifact: compiled.artifact }));
         Ok(render::stored(reply.await?, &json!({ "component": digest })))
     }
 
     async fn ready(&self) -> Result<Answer, Problem> {
-        if !self.inputs.inspect().await.0.ready {
+        if !self.inputs.inspect().await.status.ready {
             let detail = "this node does not serve and vote in all its groups";
             return Err(Code::ShardUnavailable.because(detail));
         }
         Ok(render::json(StatusCode::OK, &self.health))
-    }
-
-    async fn metrics(&self) -> Answer {
-        let (status, tables) = self.inputs.inspect().await;
-        let leads = status.replicas.iter().filter(|replica| replica.leads).count();
-        let text = self.metrics.render(
-            &tables,
-            &[
-                ("ready", "1 if it serves and votes in all its groups", status.ready.into()),
-                ("cells", "Cells", status.cells.total),
-                ("cells_busy", "Cells with a call on them", status.cells.busy),
-                ("calls_queued", "Calls that wait for a cell", status.queued_calls),
-                ("calls_open", "Calls of this node's clients", self.inputs.calls_seated() as u64),
-                ("components_wanted", "Components being fetched", status.wanted_components),
-                ("groups_led", "Groups that it leads", leads as u64),
-                ("peers_linked", "Peers with a session", self.links.peers_linked() as u64),
-                ("peer_queue_bytes", "Envelopes not yet sent", self.links.bytes_queued() as u64),
-                ("body_bytes", "Bodies of calls in memory", self.bodies.bytes_used() as u64),
-                ("upload_bytes", "Uploads in memory", self.uploads.bytes_used() as u64),
-            ],
-        );
-        answer_of(StatusCode::OK, metrics::CONTENT_TYPE, text)
     }
 }
 

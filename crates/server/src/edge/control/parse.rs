@@ -39,7 +39,9 @@ pub(super) fn generation(text: &str) -> Option<Generation> {
 }
 
 pub(super) fn if_match(head: &Parts) -> Result<Option<Generation>, Problem> {
-    let Some(tag) = headers::single(&head.headers, "if-match")? else { return Ok(None) };
+    let Some(tag) = headers::single(&head.headers, http::header::IF_MATCH)? else {
+        return Ok(None);
+    };
     let unquoted = tag.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
     let generation = generation(unquoted.unwrap_or(tag));
     generation.map(Some).ok_or_else(|| invalid("If-Match must be one generation, such as \"3\""))

@@ -51,13 +51,17 @@ impl Route {
         }
     }
 
-    /// Whether a token of `tenant` is enough.
-    pub fn admit(&self, tenant: &Name) -> Result<(), Problem> {
-        let owner = match self {
+    /// The tenant whose business it is. None if it is the operator's.
+    pub fn owner(&self) -> Option<&Name> {
+        match self {
             Route::List(owner) => Some(owner),
             _ => self.service().map(|service| &service.tenant),
-        };
-        let detail = match owner {
+        }
+    }
+
+    /// Whether a token of `tenant` is enough.
+    pub fn admit(&self, tenant: &Name) -> Result<(), Problem> {
+        let detail = match self.owner() {
             Some(owner) if owner == tenant => return Ok(()),
             Some(owner) => format!("the token is for the tenant {tenant}, not {owner}"),
             None => "this needs the operator's token".into(),

@@ -1,0 +1,103 @@
+//! One tenant at its worst beside another, and what an operator can see of it.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use torpor_model::Digest;
+use torpor_model::limits::BODY_BYTES_MAX;
+
+use crate::harness::process::{self, Signal};
+use crate::harness::{Ask, Cluster, HELLO, PROBE, repo, wait_for, wait_until};
+
+fn metrics(cluster: &Cluster) -> String {
+    String::from_utf8(cluster.control(0, "/metrics").send().body.into()).unwrap()
+}
+
+/// `measure` is `depth`, `bound` or `wait_seconds`.
+fn level(cluster: &Cluster, queue: &str, measure: &str) -> f64 {
+    let (text, series) =
+        (metrics(cluster), format!("torpor_queue_{measure}{{queue=\"{queue}\"}} "));
+    text.lines().find_map(|line| line.strip_prefix(&series)).unwrap().parse().unwrap()
+}
+
+fn upload(cluster: &Cluster, tenant: &str, component: &[u8]) -> Ask {
+    let digest = Digest::of(component);
+    let path = format!("/v1/tenants/{tenant}/services/app/components/{digest}");
+    cluster.control(0, &path).post(component.to_vec()).method("PUT")
+}
+
+fn add_tenant(cluster: &Cluster, tenant: &str) {
+    cluster.control(0, &format!("/v1/tenants/{tenant}")).post("{}").method("PUT").send().json(201);
+}
+
+#[test]
+fn the_manual_names_exactly_the_queues_that_the_metrics_show() {
+    let cluster = Cluster::start(1);
+    let (text, manual) = (metrics(&cluster), include_str!("../../../../docs/overload.md"));
+    let series = text.lines().filter_map(|line| line.strip_prefix("torpor_queue_bound{queue=\""));
+    let mut shown: Vec<_> = series.map(|rest| rest.split('"').next().unwrap()).collect();
+    let rows = manual.lines().filter(|line| line.starts_with("| `"));
+    let names = rows.flat_map(|row| row.split('|').nth(1).unwrap().split('`').skip(1).step_by(2));
+    let mut documented: Vec<_> = names.collect();
+    shown.sort_unstable();
+    documented.sort_unstable();
+    assert_eq!(shown, documented);
+}
+
+#[test]
+fn slow_readers_lose_only_their_own_tenants_large_responses() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "");
+    add_tenant(&cluster, "slow");
+    let probe = std::fs::read(repo(PROBE)).unwrap();
+    upload(&cluster, "slow", &probe).send().json(201);
+    let change = format!("{{\"component\": \"{}\"}}", Digest::of(&probe));
+    cluster.control(0, "/v1/tenants/slow/services/app/generations").post(change).send().json(201);
+
+    let (address, largest) = (&cluster.file.nodes[0].calls, format!("/bytes/{BODY_BYTES_MAX}"));
+    let mut readers = Vec::new();
+    wait_until("a response to be lost", || {
+        let mut reader = TcpStream::connect(address).unwrap();
+        write!(reader, "GET {largest} HTTP/1.1\r\nHost: app.slow.localhost\r\n\r\n").unwrap();
+        let mut start = [0; 12];
+        reader.peek(&mut start).unwrap();
+        readers.push(reader);
+        &start == b"HTTP/1.1 502"
+    });
+    assert!(level(&cluster, "body_bytes", "depth") > level(&cluster, "body_bytes", "bound") / 2.0);
+    assert_eq!(cluster.call(0, "probe", &largest).send().text().len(), BODY_BYTES_MAX);
+    assert_eq!(Ask::new(address, "app.slow.localhost", "/bytes/100").send().text().len(), 100);
+
+    drop(readers);
+    wait_until("all room to be free", || level(&cluster, "body_bytes", "depth") == 0.0);
+}
+
+/// `hello`, made large and unique by a custom section.
+fn padded_hello(mark: u8) -> Vec<u8> {
+    const SECTION_BYTES_LEB128: [u8; 4] = [0x80, 0x80, 0x80, 0x01];
+    let mut section = vec![0; 1 << 21];
+    section[1] = mark;
+    [&std::fs::read(repo(HELLO)).unwrap(), &[0][..], &SECTION_BYTES_LEB128, &section].concat()
+}
+
+#[test]
+fn a_small_deploy_passes_another_tenants_large_uploads() {
+    let cluster = Cluster::start(1);
+    add_tenant(&cluster, "burst");
+    let compilers = wait_for("both compilers", || {
+        Some(process::children(cluster.pid(0), "compiler")).filter(|pids| pids.len() == 2)
+    });
+    compilers.iter().for_each(|pid| process::signal(*pid, Signal::STOP));
+    let burst = [1, 2, 3, 4].map(|mark| upload(&cluster, "burst", &padded_hello(mark)));
+    let burst = burst.map(|ask| std::thread::spawn(move || ask.send()));
+    wait_until("uploads to wait", || level(&cluster, "large_compiles", "wait_seconds") > 0.0);
+    assert_eq!(level(&cluster, "compiles", "depth"), 1.0);
+
+    let small = upload(&cluster, "default", &std::fs::read(repo(HELLO)).unwrap());
+    let small = std::thread::spawn(move || small.send());
+    wait_until("it to have a compiler", || level(&cluster, "compiles", "depth") == 2.0);
+    compilers.iter().for_each(|pid| process::signal(*pid, Signal::CONT));
+    for upload in burst.into_iter().chain([small]) {
+        upload.join().unwrap().json(201);
+    }
+}

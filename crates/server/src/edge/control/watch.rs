@@ -1,0 +1,52 @@
+//! `/metrics`: one reading of every queue of the node.
+
+use std::sync::Arc;
+
+use http::StatusCode;
+
+use super::ControlEdge;
+use crate::driver::Inspection;
+use crate::edge::{Answer, Occupancy, answer_of};
+use crate::links::Links;
+use crate::metrics::{self, Level, Metrics};
+use crate::responses::Room;
+
+/// The parts that the control listener only reads.
+pub(crate) struct Watched {
+    pub calls: Arc<Occupancy>,
+    pub control: Arc<Occupancy>,
+    pub links: Arc<Links>,
+    pub room: Room,
+    pub metrics: Arc<Metrics>,
+    pub calls_queued_max: usize,
+}
+
+impl ControlEdge {
+    pub(super) async fn metrics(&self) -> Answer {
+        let Watched { calls, control, links, room, metrics, calls_queued_max } = &self.watched;
+        let Inspection { status, tables, mut levels } = self.inputs.inspect().await;
+        levels.extend(self.inputs.levels());
+        levels.extend(calls.levels("call_backlog", "call_connections"));
+        levels.extend(control.levels("control_backlog", "control_connections"));
+        levels.extend(room.levels());
+        levels.extend(links.levels());
+        levels.extend(self.code.levels());
+        levels.extend([
+            self.uploads.level("upload_bytes"),
+            Level::new("awaiting_cell", status.queued_calls as usize, *calls_queued_max),
+            Level::new("cells", status.cells.busy as usize, status.cells.total as usize),
+        ]);
+        let leads = status.replicas.iter().filter(|replica| replica.leads).count();
+        let readings = [
+            ("ready", "1 if it serves and votes in all its groups", status.ready.into()),
+            ("components_wanted", "Components being fetched", status.wanted_components),
+            ("groups_led", "Groups that it leads", leads as u64),
+            ("peers_linked", "Peers with a session", links.peers_linked() as u64),
+        ];
+        answer_of(
+            StatusCode::OK,
+            metrics::CONTENT_TYPE,
+            metrics.render(&tables, &levels, &readings),
+        )
+    }
+}

@@ -1,0 +1,125 @@
+//! How many connections there may be, and whose they are.
+//!
+//! An HTTP/1 connection counts for the tenant of its latest request, because it carries only one
+//! request at a time. Beyond the bound, a few more connections are accepted only to be told so.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use http::Version;
+use http::request::Parts;
+use tokio::net::TcpListener;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use torpor_model::{Name, Problem};
+
+use super::{Edge, connection};
+use crate::metrics::Level;
+use crate::net::{self, Backlog};
+use crate::shares::{Claim, Shares, no_room_for};
+
+/// One in this many connections is kept for refusals.
+const REFUSING_SHARE: usize = 8;
+
+pub(crate) struct Listener {
+    socket: TcpListener,
+    refusing: Arc<Semaphore>,
+    occupancy: Arc<Occupancy>,
+}
+
+pub(crate) struct Occupancy {
+    backlog: Backlog,
+    serving: Arc<Semaphore>,
+    serving_max: usize,
+    tenants: Shares,
+}
+
+/// One connection's place.
+pub(crate) struct Occupant {
+    _permit: OwnedSemaphorePermit,
+    unwelcome: bool,
+    tenants: Shares,
+    charge: Mutex<Charge>,
+}
+
+enum Charge {
+    Nobody,
+    Tenant(Claim),
+    OverShare,
+}
+
+impl Listener {
+    pub fn new(socket: TcpListener, connections_max: usize) -> io::Result<Listener> {
+        let refusing_max = connections_max / REFUSING_SHARE;
+        let serving_max = connections_max - refusing_max;
+        let occupancy = Arc::new(Occupancy {
+            backlog: Backlog::of(&socket)?,
+            serving: Arc::new(Semaphore::new(serving_max)),
+            serving_max,
+            tenants: Shares::new(serving_max),
+        });
+        Ok(Listener { socket, refusing: Arc::new(Semaphore::new(refusing_max)), occupancy })
+    }
+
+    pub fn occupancy(&self) -> Arc<Occupancy> {
+        self.occupancy.clone()
+    }
+
+    pub async fn serve(self, edge: impl Edge) {
+        let (edge, http) = (Arc::new(edge), Arc::new(connection::protocols()));
+        loop {
+            let socket = net::accept(&self.socket).await;
+            let Some(occupant) = self.occupy() else { continue };
+            let (edge, http) = (edge.clone(), http.clone());
+            tokio::spawn(async move { connection::serve(socket, occupant, &http, edge).await });
+        }
+    }
+
+    fn occupy(&self) -> Option<Occupant> {
+        let (_permit, unwelcome) = match self.occupancy.serving.clone().try_acquire_owned() {
+            Ok(permit) => (permit, false),
+            Err(_) => (self.refusing.clone().try_acquire_owned().ok()?, true),
+        };
+        let tenants = self.occupancy.tenants.clone();
+        Some(Occupant { _permit, unwelcome, tenants, charge: Mutex::new(Charge::Nobody) })
+    }
+}
+
+impl Occupancy {
+    pub fn levels(
+        &self,
+        backlog: &'static str,
+        connections: &'static str,
+    ) -> impl Iterator<Item = Level> + use<> {
+        let connections = Level::of_permits(connections, &self.serving, self.serving_max);
+        self.backlog.level(backlog).into_iter().chain([connections])
+    }
+}
+
+impl Occupant {
+    /// Counts the connection for the tenant of this request.
+    pub(super) fn serve(&self, head: &Parts, tenant: Option<&Name>) -> Result<(), Problem> {
+        if head.version == Version::HTTP_2 {
+            return Ok(());
+        }
+        let mut charge = self.charge();
+        if !matches!(&*charge, Charge::Tenant(claim) if claim.tenant().as_ref() == tenant) {
+            *charge = Charge::OverShare;
+            let claim = self.tenants.try_claim(tenant.cloned(), 1);
+            *charge = Charge::Tenant(claim.ok_or_else(|| no_room_for("connections"))?);
+        }
+        Ok(())
+    }
+
+    /// It was accepted only to be refused.
+    pub(super) fn is_unwelcome(&self) -> bool {
+        self.unwelcome
+    }
+
+    pub(super) fn must_leave(&self) -> bool {
+        self.unwelcome || matches!(*self.charge(), Charge::OverShare)
+    }
+
+    fn charge(&self) -> MutexGuard<'_, Charge> {
+        self.charge.lock().expect("a panic ends the process")
+    }
+}
