@@ -16,9 +16,10 @@ const HUNGRY_TENANTS_MAX: u32 = 64;
 /// A call must be expected to finish this many times over: calls differ, and more will start.
 const MARGIN: u32 = 3;
 
-/// One spinner must not give its service a bad name.
+/// One spinner must not give its service a bad name. Also the guess, for want of any other, once a
+/// tenant has a hungry call.
 const FIRST_GUESS_MAX: Duration = Duration::from_millis(32);
-/// Refused calls teach nothing, so a guess that refuses them all has to lapse.
+/// Refused calls teach nothing, so a guess that can refuse them has to lapse.
 const GUESS_LIFE: Duration = Duration::from_secs(5);
 
 /// Follows the typical cost of recent calls: one odd call can only halve or double it.
@@ -40,7 +41,10 @@ impl Appetite {
             Some(old) => used.clamp(old / 2, HUNGRY.max(old * 2)),
             None => used.min(FIRST_GUESS_MAX),
         };
-        *self = Appetite { guess, lapses: now + GUESS_LIFE };
+        *self = Appetite {
+            guess,
+            lapses: if guess < HUNGRY { Instant::NEVER } else { now + GUESS_LIFE },
+        };
         old.is_none()
     }
 }
@@ -63,6 +67,7 @@ impl Rivals {
         if slowdown == 1 || guess.is_some_and(|guess| guess < HUNGRY) {
             return true;
         }
+        let guess = guess.or((self.calls_of_tenant > 0).then_some(FIRST_GUESS_MAX));
         let allowances = if self.calls_of_service == 0 { 2 } else { 1 };
         self.calls_of_tenant < allowances * HUNGRY_CALLS_PER_TENANT_MAX
             && guess.is_none_or(|guess| {

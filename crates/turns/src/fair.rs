@@ -17,6 +17,24 @@ const CREDIT: Duration = Duration::from_millis(2);
 /// Valid while the member has calls.
 pub(crate) type Seat = usize;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Want {
+    Nothing,
+    Turn,
+    /// A short call has begun. It stands [`CREDIT`] further forward, so as not to queue a second time.
+    ToFinish,
+}
+
+impl Want {
+    pub fn of(any_call: bool, any_short_call: bool) -> Want {
+        match (any_call, any_short_call) {
+            (false, _) => Want::Nothing,
+            (true, false) => Want::Turn,
+            (true, true) => Want::ToFinish,
+        }
+    }
+}
+
 pub(crate) struct Fair<T> {
     seats: BTreeMap<Name, Seat>,
     members: Slab<Member<T>>,
@@ -29,9 +47,11 @@ pub(crate) struct Fair<T> {
 
 struct Member<T> {
     used: Duration,
-    ready: bool,
+    /// Where it stands in the line, if it does.
+    place: Option<Duration>,
     /// It was lifted to the floor, and has had no turn since.
     lifted: bool,
+    served: bool,
     calls: usize,
     value: T,
 }
@@ -39,7 +59,7 @@ struct Member<T> {
 impl<T: Default> Fair<T> {
     pub fn new(remembered: usize) -> Fair<T> {
         let (seats, members, line) = Default::default();
-        Fair { seats, members, line, floor: Duration::ZERO, remembered, forget_at: remembered }
+        Fair { seats, members, line, floor: CREDIT, remembered, forget_at: remembered }
     }
 
     /// Counts one more call for `name`, until [`Fair::leave`].
@@ -51,14 +71,19 @@ impl<T: Default> Fair<T> {
 
     fn seat(&mut self, name: &Name) -> Seat {
         if self.members.len() >= self.forget_at {
-            self.members.retain(|_, member| member.calls > 0);
+            // A flood of refused names must not wipe out what is known of the others.
+            self.members.retain(|_, member| member.calls > 0 || member.served);
+            if self.members.len() > self.remembered / 2 {
+                self.members.retain(|_, member| member.calls > 0);
+            }
             self.seats.retain(|_, seat| self.members.contains(*seat));
             self.forget_at = self.remembered.max(2 * self.members.len());
         }
         let member = Member {
             used: Duration::ZERO,
-            ready: false,
+            place: None,
             lifted: false,
+            served: false,
             calls: 0,
             value: T::default(),
         };
@@ -71,32 +96,46 @@ impl<T: Default> Fair<T> {
         self.members[seat].calls -= 1;
     }
 
-    pub fn first(&self) -> Option<Seat> {
-        self.line.first().map(|(_, seat)| *seat)
+    pub fn any_ready(&self) -> bool {
+        !self.line.is_empty()
     }
 
-    pub fn set_ready(&mut self, seat: Seat, ready: bool) {
+    /// Whose turn it is.
+    pub fn pick(&mut self) -> Option<Seat> {
+        let &(place, seat) = self.line.first()?;
+        self.floor = self.floor.max(place.saturating_sub(CREDIT));
+        Some(seat)
+    }
+
+    pub fn set_want(&mut self, seat: Seat, want: Want) {
         let member = &mut self.members[seat];
-        match (std::mem::replace(&mut member.ready, ready), ready) {
-            (false, true) => {
-                member.lifted |= member.used <= self.floor;
-                member.used = member.used.max(self.floor);
-                self.line.insert((member.used, seat));
+        if member.place.is_none() && want != Want::Nothing {
+            member.lifted |= member.used <= self.floor;
+            member.used = member.used.max(self.floor);
+        }
+        let place = match want {
+            Want::Nothing => None,
+            Want::Turn => Some(member.used),
+            Want::ToFinish => Some(member.used - CREDIT),
+        };
+        let old = std::mem::replace(&mut member.place, place);
+        if old != place {
+            if let Some(old) = old {
+                self.line.remove(&(old, seat));
             }
-            (true, false) => _ = self.line.remove(&(member.used, seat)),
-            _ => {}
+            self.line.extend(place.map(|place| (place, seat)));
         }
     }
 
     /// Takes the member out of the line.
     pub fn charge(&mut self, seat: Seat, cost: Duration) {
-        self.set_ready(seat, false);
+        self.set_want(seat, Want::Nothing);
         let member = &mut self.members[seat];
         if std::mem::take(&mut member.lifted) {
             self.floor += cost / (self.line.len() as u32 + 1);
         }
-        self.floor = self.floor.max(member.used.saturating_sub(CREDIT));
         member.used += cost;
+        member.served = true;
     }
 
     pub fn ready(&self) -> impl Iterator<Item = &T> {

@@ -13,7 +13,7 @@ use torpor_model::activation::{ActivationId, ActivationLease};
 use torpor_model::{Code, Instant, Problem, ServiceId};
 
 use crate::appetite::{Appetite, HUNGRY, Rivals};
-use crate::fair::{Fair, Seat};
+use crate::fair::{Fair, Seat, Want};
 use crate::patience::Patience;
 
 const TENANTS_REMEMBERED: usize = 1024;
@@ -43,6 +43,7 @@ pub struct Turns {
 struct Tenant {
     services: Fair<Service>,
     patience: Patience,
+    short_calls: u32,
     hungry_calls: u32,
     hungry_services: u32,
     /// Of its services that there was no guess for.
@@ -84,9 +85,9 @@ impl Default for Turns {
 
 impl Default for Tenant {
     fn default() -> Tenant {
-        let (patience, hungry_calls, hungry_services, strangers) = Default::default();
+        let (patience, short_calls, hungry_calls, hungry_services, strangers) = Default::default();
         let services = Fair::new(SERVICES_REMEMBERED_PER_TENANT);
-        Tenant { services, patience, hungry_calls, hungry_services, strangers }
+        Tenant { services, patience, short_calls, hungry_calls, hungry_services, strangers }
     }
 }
 
@@ -116,8 +117,9 @@ impl Turns {
         if let Some(refusal) = self.overdue(now) {
             return Some(refusal);
         }
-        let tenant = &self.tenants[self.tenants.first()?];
-        let service = &tenant.services[tenant.services.first().expect("the tenant is in line")];
+        let tenant = self.tenants.pick()?;
+        let seat = self.tenants[tenant].services.pick().expect("the tenant is in line");
+        let service = &self.tenants[tenant].services[seat];
         let [new, short, hungry] = service.lanes.each_ref().map(|lane| lane.front().copied());
         let id = match (short, new, hungry) {
             (Some(short), ..) => short,
@@ -172,11 +174,13 @@ impl Turns {
         self.shift(now, id, None);
         let call = self.calls.remove(&id).expect("a call leaves once");
         let Tenant { services, strangers, .. } = &mut self.tenants[call.tenant];
-        if !call.used.is_zero()
-            && services[call.service].appetite.learn(now, call.used)
-            && strangers.learn(now, call.used)
+        // A call that ran out of time wanted more than it got.
+        let wanted = if now < call.deadline { call.used } else { call.used * 2 };
+        if !wanted.is_zero()
+            && services[call.service].appetite.learn(now, wanted)
+            && strangers.learn(now, wanted)
         {
-            self.strangers.learn(now, call.used);
+            self.strangers.learn(now, wanted);
         }
         services.leave(call.service);
         self.tenants.leave(call.tenant);
@@ -227,6 +231,8 @@ impl Turns {
         if from == Some(Lane::New) {
             self.due.remove(&(call.due, id));
         }
+        tenant.short_calls += u32::from(to == Some(Lane::Short));
+        tenant.short_calls -= u32::from(from == Some(Lane::Short));
         let hungry = lanes[Lane::Hungry as usize].len() as u32;
         self.hungry_tenants -= tenant.hungry_calls.min(1);
         tenant.hungry_calls = tenant.hungry_calls + hungry - hungry_before;
@@ -236,10 +242,11 @@ impl Turns {
     }
 
     fn line_up(&mut self, now: Instant, tenant: Seat, service: Seat) {
-        let Tenant { services, patience, .. } = &mut self.tenants[tenant];
-        services.set_ready(service, services[service].lanes.iter().any(|lane| !lane.is_empty()));
-        let ready = services.first().is_some();
-        patience.set_busy(now, ready);
-        self.tenants.set_ready(tenant, ready);
+        let Tenant { services, patience, short_calls, .. } = &mut self.tenants[tenant];
+        let [new, short, hungry] = services[service].lanes.each_ref().map(|lane| !lane.is_empty());
+        services.set_want(service, Want::of(new || short || hungry, short));
+        patience.set_busy(now, services.any_ready());
+        let want = Want::of(services.any_ready(), *short_calls > 0);
+        self.tenants.set_want(tenant, want);
     }
 }

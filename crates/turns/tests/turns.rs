@@ -167,6 +167,21 @@ fn a_standing_queue_is_answered_quickly_and_a_burst_after_it_is_absorbed() {
 }
 
 #[test]
+fn calls_that_have_begun_do_not_queue_again_behind_a_storm() {
+    for service in ["t/s#", "t#/s"] {
+        let [storm] = run([burst(service, 50, 50, ms(0), SLICE + QUICK)]);
+        assert_eq!((storm.done[0], storm.done.len()), (SLICE + QUICK, 50));
+    }
+}
+
+#[test]
+fn a_rare_modest_tenant_is_not_taken_for_one_of_the_spinners() {
+    let rare = [0, 7000, 14_000].map(|at| burst("rare/s", 1, 1, ms(at), QUICK)).concat();
+    let [rare, _] = run([rare, stream("spinner#/s#", 5000, 100, 15, SPIN)]);
+    assert_eq!(rare.done.len(), 3);
+}
+
+#[test]
 fn a_burst_of_hungry_calls_waits_its_turn() {
     let [calls] = run([burst("t/s", 1, 20, ms(0), ms(4))]);
     assert_eq!(calls.done.len(), 20);
