@@ -10,7 +10,7 @@ use crate::call::{CallId, Cells, Entry, Keyed, Resolver};
 use crate::config::{Config, TICK};
 use crate::consensus::Replica;
 use crate::control::{Control, ControlReply, ControlRequest};
-use crate::disk::{ReadId, ReadResult, Recovered, RecoveredGroup, Write, Written};
+use crate::disk::{ReadId, ReadResult, Recovered, Write, Written};
 use crate::event::{Effect, Event};
 use crate::group::Group;
 use crate::io::{Io, Reader, Signal};
@@ -44,8 +44,7 @@ impl Node {
         let io = Io::new(config, now);
         let (mut groups, mut leases) = (BTreeMap::new(), RouteLeases::default());
         for id in io.config.map.groups_of(io.config.node) {
-            let lost = || RecoveredGroup { lost: true, ..RecoveredGroup::default() };
-            let replica = Replica::new(id, recovered.groups.remove(&id).unwrap_or_else(lost), &io);
+            let replica = Replica::new(id, recovered.groups.remove(&id).unwrap_or_default(), &io);
             if id != GroupId::ROOT {
                 leases.add(id, replica.applied());
             }
@@ -291,7 +290,7 @@ impl Node {
     fn is_ready(&self, now: Instant) -> bool {
         let serves = |id| id == GroupId::ROOT || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
-            && self.groups.iter().all(|(id, group)| group.replica.votes() && serves(*id))
+            && self.groups.iter().all(|(id, group)| group.replica.is_ready() && serves(*id))
     }
 
     fn advert(&self) -> Advert {

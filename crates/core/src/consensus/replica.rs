@@ -12,7 +12,7 @@ use super::snapshot::{Offers, Pull};
 use super::writer::{Held, Writer};
 use super::{Raft, node_of, send};
 use crate::config::Bounds;
-use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Vote};
+use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Trust, Vote};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
@@ -44,7 +44,8 @@ pub(crate) struct Replica {
     offers: Offers,
     /// The disk has stopped answering, so this replica neither leads nor takes in more.
     stalled: bool,
-    ticks: u64,
+    /// The term as of the last tick, and for how many ticks it had lasted.
+    term_age: (u64, usize),
     /// The last term that was seen to have a leader.
     led_term: u64,
 }
@@ -79,7 +80,7 @@ impl Replica {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&config, Log::new(voters, &recovered), &logger).expect("valid");
         raft.raft.election_elapsed = ELECTION_TICKS;
-        let rejoin = Rejoin::new(recovered.lost, voters.len());
+        let rejoin = Rejoin::new(recovered.trust, voters.len());
         Replica {
             group,
             raft,
@@ -90,7 +91,7 @@ impl Replica {
             pull: None,
             offers: Offers::default(),
             stalled: false,
-            ticks: 0,
+            term_age: (recovered.vote.term, 0),
             led_term: recovered.vote.term,
         }
     }
@@ -115,6 +116,11 @@ impl Replica {
         self.rejoin.is_none()
     }
 
+    /// Whether it votes, and would still count as whole after a crash. Only then may the next disk go.
+    pub fn is_ready(&self) -> bool {
+        self.votes() && !self.writer.is_marking_whole()
+    }
+
     fn last(&self) -> LogPosition {
         let log = &self.raft.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
@@ -125,7 +131,8 @@ impl Replica {
         if stalled && self.leads() {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
-        self.ticks += 1;
+        let (term, ticks) = self.term_age;
+        self.term_age = (self.term(), if term == self.term() { ticks + 1 } else { 0 });
         if self.leader().is_some() {
             self.led_term = self.term();
         }
@@ -163,7 +170,7 @@ impl Replica {
         self.rejoin.as_ref().is_none_or(|rejoin| rejoin.may_stand(self.last()))
             && !self.stalled
             && self.writer.is_synced()
-            && self.ticks.is_multiple_of(1 << doublings)
+            && self.term_age.1 + ELECTION_TICKS >= ELECTION_TICKS << doublings
     }
 
     /// A new boot may have lost what the last one acknowledged.
@@ -299,7 +306,7 @@ impl Replica {
         }
         let (last, applied) = (self.last(), self.applied);
         let done = self.rejoin.take_if(|rejoin| rejoin.is_done(last, applied, has_code));
-        if done.is_some_and(|rejoin| rejoin.is_lost()) {
+        if done.is_some_and(|rejoin| rejoin.trust() < Trust::Whole) {
             self.writer.next.whole = true;
             io.note(Note::Rebuilt, self.group);
         }

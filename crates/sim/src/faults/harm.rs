@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use torpor_core::map::NodeId;
+use torpor_core::map::{GroupId, NodeId};
 
 use super::{Fault, Faults};
 use crate::dice::{ms, secs};
@@ -59,6 +59,16 @@ impl World {
         true
     }
 
+    /// Goes beyond what is promised: the group must refuse from now on.
+    pub fn wipe_quorum(&mut self, group: GroupId) {
+        let mut replicas = self.map.replicas(group).to_vec();
+        self.dice.shuffle(&mut replicas);
+        for &node in &replicas[..replicas.len() / 2 + 1] {
+            self.faults.victims.insert(node, self.machines[node].starts);
+            self.wipe(node, ms(100));
+        }
+    }
+
     /// Keeps a copy, for this fault a little later or for another much later.
     fn copy_disk(&mut self, fault: Fault, node: NodeId, span: Duration) {
         let mut copy = Contents { trouble: None, ..self.machines[node].disk.contents().clone() };
@@ -77,9 +87,7 @@ impl World {
         let mut contents = self.machines[node].disk.contents();
         (contents.database, contents.code) = Default::default();
         if self.dice.percent(30) {
-            // Without its witness, nothing could tell that an earlier copy is old.
             contents.witness = File::default();
-            self.faults.copies.remove(&node);
         }
     }
 
@@ -107,6 +115,8 @@ impl World {
         (contents.database, contents.code) = (copy.database, copy.code);
         if with_witness {
             contents.witness = copy.witness;
+        } else if self.dice.percent(25) {
+            contents.witness = File::default();
         }
     }
 

@@ -46,6 +46,8 @@ faults! {
     PowerLossInCommit 3,
     /// Every machine loses power at once.
     Blackout 2,
+    /// The same, and the node stays away for longer than a roll call waits.
+    BlackoutWithAbsentee 1,
     /// The node stops, and its cell hosts go on.
     Freeze 8,
     FreezeMachine 6,
@@ -98,7 +100,9 @@ impl World {
         let weighted: Vec<_> = self.setup.faults.iter().map(|it| (it.weight(), *it)).collect();
         let fault = self.dice.weighted(&weighted);
         // Most of what can go wrong takes a fault that lasts about a lease, or somewhat longer.
-        let spans = [self.dice.scale(ms(1), SPAN_MAX), self.dice.between(ms(1500), secs(5))];
+        let longest = self.setup.fault_span_max;
+        let telling = longest.min(secs(5));
+        let spans = [self.dice.scale(ms(1), longest), self.dice.between(telling / 3, telling)];
         let span = self.dice.pick(&spans);
         self.aim(fault, span);
     }
@@ -128,6 +132,10 @@ impl World {
                 let downtime = self.dice.between(span / 4, span);
                 self.cut_power(node, downtime);
             }),
+            Fault::BlackoutWithAbsentee => {
+                others.iter().for_each(|other| self.cut_power(*other, span / 8));
+                self.cut_power(node, SPAN_MAX);
+            }
             Fault::PowerLossInCommit => self.trouble_disk(node, Trouble::PowerFails, 30, SPAN_MAX),
             Fault::FailedSync => self.trouble_disk(node, Trouble::SyncFails, 3, SPAN_MAX),
             Fault::FullDisk => self.trouble_disk(node, Trouble::Full, 20, span),
@@ -226,5 +234,7 @@ impl World {
         self.setup.faults.clear();
         self.setup.weather = crate::setup::Weather::FAIR;
         self.heal();
+        let disks_idle_at = self.machines.0.iter().map(|machine| machine.disk_idle_at).max();
+        self.run_for(disks_idle_at.unwrap_or_default() - self.now);
     }
 }

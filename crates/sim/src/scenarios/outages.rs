@@ -8,9 +8,12 @@ use torpor_core::map::NodeId;
 use torpor_model::ServiceId;
 
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use crate::audit::RECOVERY;
+use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
+use crate::faults::Fault;
 use crate::observer::node_index;
-use crate::world::{Script, World};
+use crate::world::{Script, World, failure};
 
 /// Longer than any scenario.
 const FOR_GOOD: Duration = secs(3600);
@@ -20,6 +23,8 @@ const UNNOTICED: Duration = ms(600);
 
 /// After this long, nobody sends calls to a frozen node.
 const AVOIDED_AFTER: Duration = ms(300);
+
+const REPLACEMENT_ROUNDS: usize = 8;
 
 /// Deploys the services, starts the load, and returns a service, its leader and another node.
 fn load(world: &mut World, span: Duration) -> Script<(ServiceId, NodeId, NodeId)> {
@@ -54,6 +59,11 @@ pub fn restart_while_down(world: &mut World) -> Script {
 
 pub fn kill_under_load(world: &mut World) -> Script {
     let (service, victim, other) = load(world, secs(8))?;
+    for entry in world.nodes() {
+        let in_flight = CallDraft { target: "/sleep/50".into(), ..CallDraft::plain(&service) };
+        world.call(entry, in_flight, Box::new(|_, _| {}));
+    }
+    world.run_for(ms(20));
     let killed_at = world.now;
     match world.dice.percent(50) {
         true => world.stop(victim, FOR_GOOD),
@@ -86,7 +96,9 @@ pub fn kill_under_load(world: &mut World) -> Script {
 
 pub fn freeze_under_load(world: &mut World) -> Script {
     world.setup.workload.keyed_percent = 0;
-    let (_, victim, _) = load(world, secs(6))?;
+    load(world, secs(6))?;
+    let latest = |world: &mut World| world.observer.dispatches.last().map(|it| it.holder);
+    let victim = world.wait_for("a forwarded call", LEASE, latest)?;
     let (frozen_at, span) = (world.now, secs(4));
     world.freeze(victim, span, true);
     world.run_for(span);
@@ -97,4 +109,53 @@ pub fn freeze_under_load(world: &mut World) -> Script {
     forbid(world, "a later call through another node failed", |call| {
         call.start > frozen_at + AVOIDED_AFTER && !succeeded(call)
     })
+}
+
+/// The node takes a call, its host's death and the replacement in one batch of events.
+pub fn replaced_host(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    let node = world.map.replicas(world.shard_of(&service))[0];
+    for _ in 0..REPLACEMENT_ROUNDS {
+        world.call_until_success(node, &service)?;
+        world.freeze(node, ms(300), false);
+        world.call(node, CallDraft::plain(&service), Box::new(|_, _| {}));
+        world.hosts(node).for_each(|host| world.kill_host(node, host));
+        world.run_for(secs(1));
+    }
+    Ok(())
+}
+
+/// What an operator does who replaces every disk and trusts `/readyz`, at the worst moment.
+pub fn disk_after_disk(world: &mut World) -> Script {
+    world.setup.sync_time = ms(300);
+    prepare(world)?;
+    for node in world.nodes() {
+        world.strike(Fault::Wipe, node, ms(10));
+        world.run_for(ms(20));
+        world.wait_for("the rebuild", RECOVERY, |world| {
+            (!world.faults.has_harmed(node)).then_some(())
+        })?;
+        world.nodes().for_each(|node| world.cut_power(node, ms(10)));
+    }
+    Ok(())
+}
+
+/// Lasts longer than a roll call waits, after which a replica that took chances would answer.
+pub fn lose_quorum(world: &mut World) -> Script {
+    let service = world.clients.services[0].clone();
+    world.wipe_quorum(world.shard_of(&service));
+    world.run_for(LEASE * 2);
+    let (since, known) = (world.now, world.clients.acknowledged.get(&service).copied());
+    world.winding_down = false;
+    world.start_workload(since + ROLL_CALL_WAIT);
+    world.run_for(ROLL_CALL_WAIT + secs(1));
+    world.winding_down = true;
+    world.wait_for_answers()?;
+    forbid(world, "a shard without a quorum answered", |call| {
+        call.service == service && call.start > since && succeeded(call)
+    })?;
+    match world.clients.acknowledged.get(&service).copied() == known {
+        true => Ok(()),
+        false => Err(failure("Scenario", "a shard without a quorum acknowledged a change")),
+    }
 }
