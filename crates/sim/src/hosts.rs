@@ -208,7 +208,7 @@ impl World {
         self.tell_after(
             node,
             PIPE_DELAY,
-            Event::Finished(host, Finished { id, ending, wake, run }),
+            Event::Finished(host, Finished { id, ending, waited: Duration::ZERO, wake, run }),
         );
     }
 }
