@@ -13,5 +13,6 @@ mod guests;
 mod harness;
 mod keys;
 mod main_job;
+mod overload;
 mod processes;
 mod simulator;

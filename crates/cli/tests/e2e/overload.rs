@@ -3,11 +3,14 @@
 use std::io::Write;
 use std::net::TcpStream;
 
+use rustix::process::{Pid, getpriority_process};
 use torpor_model::Digest;
 use torpor_model::limits::BODY_BYTES_MAX;
 
 use crate::harness::process::{self, Signal};
 use crate::harness::{Ask, Cluster, HELLO, PROBE, repo, wait_for, wait_until};
+
+const NICENESS_MAX: i32 = 19;
 
 fn metrics(cluster: &Cluster) -> String {
     String::from_utf8(cluster.control(0, "/metrics").send().body.into()).unwrap()
@@ -42,6 +45,20 @@ fn the_manual_names_exactly_the_queues_that_the_metrics_show() {
     shown.sort_unstable();
     documented.sort_unstable();
     assert_eq!(shown, documented);
+}
+
+#[test]
+fn guests_yield_to_the_node_and_compilers_to_guests() {
+    let cluster = Cluster::start(1);
+    let niceness = |pid: u32| getpriority_process(Pid::from_raw(pid as i32)).unwrap();
+    let node = cluster.pid(0);
+    for (role, steps) in [("cell-host", 5), ("compiler", 15)] {
+        let lowered = |pid: &u32| niceness(*pid) == (niceness(node) + steps).min(NICENESS_MAX);
+        wait_until(role, || {
+            let children = process::children(node, role);
+            !children.is_empty() && children.iter().all(lowered)
+        });
+    }
 }
 
 #[test]

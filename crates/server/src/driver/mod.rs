@@ -13,6 +13,7 @@ use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use tokio::sync::oneshot;
 use torpor_cell::{HostEvent, Hosts, now};
 use torpor_core::Node;
@@ -30,6 +31,9 @@ use crate::code::CodeService;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::responses::Room;
+
+/// Leaves the front three quarters of a contested core, for heartbeats and refusals.
+const HOST_NICENESS: i32 = 5;
 
 /// Where effects go.
 pub(crate) struct Outputs {
@@ -129,6 +133,7 @@ impl Driver {
                 return None;
             }
             Input::Host(HostEvent::Up(host, link)) => {
+                lower_priority(link.pid());
                 self.outputs.hosts.attach(link);
                 Event::HostUp(host)
             }
@@ -190,4 +195,11 @@ impl Driver {
             None => tracing::info!("{}", note.text()),
         }
     }
+}
+
+/// Reaches the thread that runs guests, and leaves the one that interrupts them as prompt as it was.
+fn lower_priority(host: u32) {
+    let host = Pid::from_raw(host as i32).expect("a child has a pid");
+    let lower = |ours| setpriority_process(Some(host), ours + HOST_NICENESS);
+    let _host_died = getpriority_process(None).and_then(lower);
 }

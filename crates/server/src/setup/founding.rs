@@ -181,6 +181,8 @@ impl Founding {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use torpor_core::disk::Trust;
+
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
@@ -213,7 +215,10 @@ pub(crate) mod tests {
             assert!(token::matches(&cluster.token, charter.operator_token));
             let files = CodeFiles::new(&config.data).into();
             let recovered = open_store(&config, &charter, node, files).unwrap().recovered;
-            assert_eq!(recovered.groups.values().filter(|group| !group.lost).count(), 3);
+            assert_eq!(
+                recovered.groups.values().filter(|group| group.trust == Trust::Whole).count(),
+                3
+            );
         }
         for secret in [TOKEN_FILE, AUTHORITY_KEY_FILE, "n1.credentials/node.key"] {
             let mode = dir.path().join(secret).metadata().unwrap().permissions().mode();
