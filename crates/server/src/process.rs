@@ -30,6 +30,9 @@ use crate::setup::token;
 use crate::shares::Shares;
 
 const LOG_VARIABLE: &str = "TORPOR_LOG";
+/// Fewer than a thread serves between two looks at its sockets. With more, ready connections would
+/// pile up in its run queue, and every answer would wait behind them.
+const SOCKETS_PER_LOOK_MAX: usize = 16;
 
 /// Runs a node until SIGTERM or SIGINT. It takes over the process's logging and its panic hook, and
 /// starts the current executable as `internal cell-host` and `internal compiler`.
@@ -179,7 +182,14 @@ fn announce(config: &NodeConfig, sizing: Sizing) {
 }
 
 fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
+    Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        // Tasks that another thread woke go first: they have the core's answers to deliver.
+        .global_queue_interval(2)
+        .max_io_events_per_tick(SOCKETS_PER_LOOK_MAX)
+        .enable_all()
+        .build()
 }
 
 fn inside<T>(runtime: &Runtime, work: impl FnOnce() -> T) -> T {
