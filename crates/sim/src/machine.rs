@@ -136,12 +136,14 @@ impl World {
             node.0,
             self.machines[node].clock.read(self.now)
         );
-        if self.machines[node].starts > 0 && condition != Condition::Intact {
+        let excused = self.faults.unwitnessed.remove(&node) && condition == Condition::Unwitnessed;
+        if self.machines[node].starts > 0 && condition != Condition::Intact && !excused {
             self.reach(Rare::StoreFoundLost);
             if !self.faults.has_harmed(node) {
                 self.fail("DiskLost", format_args!("n{} kept its disk, but {condition}", node.0));
             }
         }
+        self.observe_start(node, !matches!(condition, Condition::Intact | Condition::Unwitnessed));
         let bounds = self.setup.bounds[usize::from(node.0) - 1];
         let config =
             Config { node, boot, map: self.map.clone(), bounds, planted: self.plan.planted };
