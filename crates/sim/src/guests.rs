@@ -123,15 +123,24 @@ impl World {
     }
 }
 
+fn behaviour_of(request: &Request) -> (Option<&str>, Option<u64>) {
+    let mut segments = request.target.split('/').skip(1);
+    (segments.next(), segments.next().and_then(|it| it.parse().ok()))
+}
+
+/// The part of a guest's time for which it needs no CPU.
+pub fn sleep_of(request: &Request) -> Duration {
+    if let (Some("sleep"), Some(span)) = behaviour_of(request) { ms(span) } else { Duration::ZERO }
+}
+
 fn model(activation: &Activation, work: Duration, time_left: Duration) -> (Ending, Duration) {
-    let mut segments = activation.request.target.split('/').skip(1);
-    let (behaviour, number) = (segments.next(), segments.next().and_then(|it| it.parse().ok()));
     let failed = |code: Code| Ending::Failed(code.because("so the model says"));
     let answered = |body: Bytes| match body.len() <= activation.response_bytes_max {
         true => Ending::Answered(Response { status: 200, headers: Vec::new(), body }),
         false => failed(Code::ResponseTooLarge),
     };
-    let (ending, took) = match (behaviour, number) {
+    let (ending, took) = match behaviour_of(&activation.request) {
+        (Some("work"), Some(span)) => (answered("worked".into()), us(span)),
         (Some("sleep"), Some(span)) => (answered("slept".into()), work + ms(span)),
         (Some("bytes"), Some(len)) => (answered(vec![b'x'; len as usize].into()), work),
         (Some("trap"), _) => (failed(Code::GuestTrapped), work),

@@ -1,17 +1,17 @@
 //! Modelled cell hosts. Each reads its orders in turn, and reports every activation exactly once,
 //! unless it dies first.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_core::config::TICK;
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
-use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId};
+use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::{Digest, Instant};
 
+use crate::cpu::Cpu;
 use crate::dice::{ms, us};
-use crate::rare::Rare;
 use crate::trace::trace;
 use crate::world::{Happening, World};
 
@@ -25,8 +25,8 @@ pub struct Host {
     /// The life that the node's orders go to, and those that it has yet to hear of.
     attached: u64,
     announced: Vec<u64>,
-    /// For each busy cell, its run's place in the history once the guest has started.
-    busy: BTreeMap<ActivationId, Option<usize>>,
+    busy: BTreeSet<ActivationId>,
+    pub cpu: Cpu,
     loaded: BTreeSet<Digest>,
     /// While it is frozen: until when, and what it has yet to do.
     frozen: Option<(Instant, Vec<Happening>)>,
@@ -34,8 +34,8 @@ pub struct Host {
 
 impl Host {
     pub fn new(cells: u32) -> Host {
-        let (announced, busy, loaded) = Default::default();
-        Host { cells, life: 0, attached: 0, announced, busy, loaded, frozen: None }
+        let (announced, busy, cpu, loaded) = Default::default();
+        Host { cells, life: 0, attached: 0, announced, busy, cpu, loaded, frozen: None }
     }
 
     pub fn attach(&mut self) {
@@ -100,7 +100,7 @@ impl World {
         if !host.is_alive() {
             return;
         }
-        (host.busy, host.loaded, host.frozen) = Default::default();
+        (host.busy, host.cpu, host.loaded, host.frozen) = Default::default();
         host.life += 1;
         trace!(self, "n{} loses {id:?}", node.0);
         self.tell_after(node, PIPE_DELAY, Event::HostDown(id));
@@ -127,20 +127,21 @@ impl World {
         backlog.into_iter().flatten().for_each(|happening| happening(self));
     }
 
-    /// Has the host's present process act on an activation, if that is still going on by then.
-    fn on_cell(
+    /// Has the host's present process act after `delay` on its machine's clock, or when it thaws.
+    pub fn on_host(
         &mut self,
-        (node, id, activation): Cell,
+        node: NodeId,
+        id: HostId,
         delay: Duration,
         happening: impl FnOnce(&mut World) + 'static,
     ) {
         let life = self.host(node, id).life;
         let act = move |world: &mut World| {
-            let host = world.host(node, id);
-            if host.life == life && host.busy.contains_key(&activation) {
+            if world.host(node, id).life == life {
                 happening(world);
             }
         };
+        let delay = self.machines[node].clock.when(self.clock(node) + delay) - self.now;
         self.after_in(node, delay, move |world| match &mut world.host(node, id).frozen {
             Some((_, backlog)) => backlog.push(Box::new(act)),
             None => act(world),
@@ -152,65 +153,39 @@ impl World {
         if !host.takes_orders() {
             return;
         }
-        let repeated = host.busy.insert(activation.lease.id, None).is_some();
-        let loaded = host.loaded.contains(&activation.component);
-        if repeated || host.busy.len() > host.cells as usize {
+        if !host.busy.insert(activation.lease.id) || host.busy.len() > host.cells as usize {
             self.fail("CellOverbooked", format_args!("n{} gave {id:?} {activation:?}", node.0));
         }
-        // The cache is bounded, so code that was loaded once may have to be loaded again.
-        let longest = self.dice.weighted(&[(30, ms(3)), (1, ms(500))]);
-        let wake = (!loaded || self.dice.percent(10)).then(|| self.dice.scale(us(300), longest));
-        let cell = (node, id, activation.lease.id);
-        self.on_cell(cell, PIPE_DELAY + wake.unwrap_or_default(), move |world| {
-            world.start_guest(cell, &activation, wake);
-        });
-    }
-
-    fn start_guest(&mut self, cell: Cell, activation: &Activation, wake: Option<Duration>) {
-        let (node, id, _) = cell;
-        let component = activation.component;
-        if wake.is_some() && !self.machines[node].disk.contents().code.can_run(component) {
-            self.reach(Rare::CodeUnusable);
-            self.host(node, id).loaded.remove(&component);
-            return self.finish(cell, Ending::CodeUnusable, None, Duration::ZERO);
-        }
-        self.host(node, id).loaded.insert(component);
-        if self.clock(node) >= activation.lease.start_by {
-            self.reach(Rare::StartedTooLate);
-            return self.finish(cell, Ending::TooLate, wake, Duration::ZERO);
-        }
-        let (place, ending, run) = self.run_guest(node, activation);
-        self.host(node, id).busy.insert(activation.lease.id, Some(place));
-        let end = self.machines[node].clock.when(self.clock(node) + run);
-        self.on_cell(cell, end - self.now, move |world| world.finish(cell, ending, wake, run));
+        self.on_host(node, id, PIPE_DELAY, move |world| world.arrive_on_cpu(node, id, activation));
     }
 
     pub fn cancel_on_host(&mut self, node: NodeId, host: HostId, id: ActivationId) {
-        let cell = (node, host, id);
         if self.host(node, host).takes_orders() {
-            self.on_cell(cell, PIPE_DELAY, move |world| {
-                world.reach(Rare::RunCancelled);
-                world.finish(cell, Ending::Cancelled, None, Duration::ZERO);
-            });
+            self.on_host(node, host, PIPE_DELAY, move |it| it.cancel_on_cpu((node, host, id)));
         }
     }
 
-    fn finish(
-        &mut self,
-        (node, host, id): Cell,
-        ending: Ending,
-        wake: Option<Duration>,
-        run: Duration,
-    ) {
-        if let Some(place) = self.host(node, host).busy.remove(&id).flatten() {
-            self.observe_run_end(place);
-        }
-        self.tell_after(
-            node,
-            PIPE_DELAY,
-            Event::Finished(host, Finished { id, ending, waited: Duration::ZERO, wake, run }),
-        );
+    /// How long loading the code takes, unless it is loaded.
+    pub fn draw_wake(&mut self, node: NodeId, id: HostId, component: Digest) -> Option<Duration> {
+        // The cache is bounded, so code that was loaded once may have to be loaded again.
+        let loaded = self.host(node, id).loaded.contains(&component)
+            && !self.dice.percent(self.setup.evicted_percent);
+        let longest = self.dice.weighted(&[(30, ms(3)), (1, ms(500))]);
+        (!loaded).then(|| self.dice.scale(us(300), longest))
+    }
+
+    /// Says whether the code on the disk was usable.
+    pub fn load(&mut self, node: NodeId, id: HostId, component: Digest) -> bool {
+        let usable = self.machines[node].disk.contents().code.can_run(component);
+        let loaded = &mut self.host(node, id).loaded;
+        _ = if usable { loaded.insert(component) } else { loaded.remove(&component) };
+        usable
+    }
+
+    pub fn finish(&mut self, node: NodeId, host: HostId, finished: Finished) {
+        self.host(node, host).busy.remove(&finished.id);
+        self.tell_after(node, PIPE_DELAY, Event::Finished(host, finished));
     }
 }
 
-type Cell = (NodeId, HostId, ActivationId);
+pub type Cell = (NodeId, HostId, ActivationId);

@@ -29,6 +29,8 @@ rare! {
     KeyReused,
     StartedTooLate,
     RunCancelled,
+    /// A cell host had no CPU for a call that its node had admitted.
+    RefusedByHost,
     CodeUnusable,
     CodeFetchedFromPeer,
     PowerLostInCommit,

@@ -20,6 +20,10 @@ pub struct Setup {
     pub sync_time: Duration,
     pub real_guests: bool,
     pub workload: Workload,
+    /// How many storms, floods and crowds of spinners or sleepers come on top of the workload.
+    pub noises: u32,
+    /// The chance that a call finds its code evicted from its host.
+    pub evicted_percent: u32,
     pub faults: Vec<Fault>,
     /// The mean time from one fault to the next.
     pub fault_gap: Duration,
@@ -118,6 +122,8 @@ impl Setup {
             sync_time: ms(1),
             real_guests: false,
             workload: Workload::STEADY,
+            noises: 0,
+            evicted_percent: 10,
             faults: Vec::new(),
             fault_gap: secs(1),
             fault_span_max: SPAN_MAX,
@@ -144,6 +150,8 @@ impl Setup {
             sync_time: dice.pick(&[us(200), ms(2), ms(10), ms(30)]),
             real_guests: false,
             workload: Workload::draw(dice),
+            noises: dice.weighted(&[(6, 0), (2, 1), (1, 2), (1, 5)]),
+            evicted_percent: 10,
             faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),
             fault_gap,
             fault_span_max,

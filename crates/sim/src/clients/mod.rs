@@ -4,6 +4,7 @@
 
 mod calls;
 mod control;
+mod noise;
 mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use torpor_model::{CallKey, Digest, Generation, Name, ServiceId};
 
 pub use self::calls::CallDraft;
 pub use self::control::ControlResult;
+pub use self::noise::Stream;
 use crate::world::World;
 
 /// From an answer to whatever its client does next, which so comes strictly after it.
@@ -55,17 +57,22 @@ impl Clients {
 }
 
 impl World {
-    /// Names services of two tenants, none of them deployed yet.
+    /// Names services of three tenants, none of them deployed yet.
     pub fn name_services(&mut self, count: usize) -> Vec<ServiceId> {
-        let name = |text: String| text.parse().expect("it is a name");
-        let mut service = |_| {
-            let number = self.dice.number(0..=999) * 100_000 + self.next_id();
-            ServiceId {
-                tenant: name(format!("t{}", number % 2)),
-                service: name(format!("s{number}")),
-            }
+        let service = |_| {
+            let tenant = self.dice.pick(&["t0", "t0", "t1", "t2"]);
+            self.name_services_of(tenant, 1)
         };
-        let named: Vec<ServiceId> = (0..count).map(&mut service).collect();
+        (0..count).flat_map(service).collect()
+    }
+
+    pub fn name_services_of(&mut self, tenant: &str, count: usize) -> Vec<ServiceId> {
+        let name = |text: &str| text.parse().expect("it is a name");
+        let service = |_| {
+            let number = self.dice.number(0..=999) * 100_000 + self.next_id();
+            ServiceId { tenant: name(tenant), service: name(&format!("s{number}")) }
+        };
+        let named: Vec<ServiceId> = (0..count).map(service).collect();
         self.clients.services.extend(named.iter().cloned());
         named
     }

@@ -26,6 +26,7 @@ impl World {
     /// Keeps clients busy until `end`. What they have begun by then, they finish.
     pub fn start_workload(&mut self, end: Instant) {
         let workload = self.setup.workload;
+        self.plan_noise(end);
         self.recur(workload.call_gap, end, World::make_calls);
         self.recur(workload.change_gap, end, World::make_change);
         self.recur(workload.read_gap, end, World::make_read);

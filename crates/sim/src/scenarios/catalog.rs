@@ -22,7 +22,12 @@ const SETTLING: Duration = secs(2);
 const IDLE_SPAN: Duration = secs(3);
 
 fn add_services(world: &mut World, count: usize) -> Script {
-    for batch in world.name_services(count).chunks(BATCH) {
+    let services = world.name_services(count);
+    deploy_all(world, &services)
+}
+
+pub fn deploy_all(world: &mut World, services: &[ServiceId]) -> Script {
+    for batch in services.chunks(BATCH) {
         for service in batch.iter().cloned() {
             let (upload, change) = world.draft_deploy(&service, 100);
             let deploy = ControlRequest::Change {

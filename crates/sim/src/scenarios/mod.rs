@@ -1,6 +1,7 @@
 //! The scripts of the scenarios. Whatever one checks for itself, its history is judged as well.
 
 mod catalog;
+mod load;
 mod outages;
 mod paused_holder;
 mod slowness;
@@ -21,8 +22,10 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Random => Setup::draw(dice, plan.nodes),
         Scenario::RealGuests => {
             let nodes = plan.nodes.or_else(|| Some(dice.pick(&[1, 3, 5])));
-            Setup { real_guests: true, duration: secs(5), ..Setup::draw(dice, nodes) }
+            Setup { real_guests: true, noises: 0, duration: secs(5), ..Setup::draw(dice, nodes) }
         }
+        Scenario::Overload | Scenario::NoisyTenants => load::setup(calm(&[1, 3])),
+        Scenario::Spill => load::setup(calm(&[3, 3, 5, 10, 10])),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
@@ -44,6 +47,9 @@ pub fn play(world: &mut World) -> Script {
         Scenario::PausedHolder => paused_holder::play(world)?,
         Scenario::WakeStorm => catalog::wake_storm(world)?,
         Scenario::CatalogGrowth => catalog::growth(world)?,
+        Scenario::Overload => load::overload(world)?,
+        Scenario::NoisyTenants => load::noisy_tenants(world)?,
+        Scenario::Spill => load::spill(world)?,
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,

@@ -1,0 +1,192 @@
+//! The one CPU of a modelled cell host. The real [`Turns`] decides who has it, and who is refused.
+//!
+//! A call takes turns to load its code and to compute, and needs none while it waits for the disk or
+//! sleeps. All times in here are on the machine's own clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_core::map::NodeId;
+use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId};
+use torpor_model::{Code, Instant};
+use torpor_turns::{Decision, Turns};
+
+use crate::dice::{ms, us};
+use crate::guests;
+use crate::hosts::Cell;
+use crate::rare::Rare;
+use crate::world::World;
+
+const SLICE: Duration = ms(1);
+/// The part of a wake that is not spent waiting for the disk.
+const WAKE_COST: Duration = us(200);
+/// The cost of a turn in which a call only ends.
+const LAST_TURN_COST: Duration = us(5);
+
+#[derive(Default)]
+pub struct Cpu {
+    turns: Turns,
+    calls: BTreeMap<ActivationId, Call>,
+    in_turn: bool,
+}
+
+struct Call {
+    activation: Activation,
+    arrived: Instant,
+    first_turn: Option<Instant>,
+    wake: Option<Duration>,
+    guest: Option<Guest>,
+    cancelled: bool,
+}
+
+/// What a guest that has started still has to do, in this order.
+struct Guest {
+    /// Of its run in the history.
+    place: usize,
+    work: Duration,
+    sleep: Duration,
+    ending: Ending,
+}
+
+/// What follows a turn.
+enum Next {
+    Pause(Duration),
+    End(Ending),
+}
+
+impl World {
+    fn cpu(&mut self, node: NodeId, host: HostId) -> &mut Cpu {
+        &mut self.host(node, host).cpu
+    }
+
+    pub fn arrive_on_cpu(&mut self, node: NodeId, host: HostId, activation: Activation) {
+        let (arrived, id) = (self.clock(node), activation.lease.id);
+        let cpu = self.cpu(node, host);
+        cpu.turns.arrive(arrived, &activation.service, &activation.lease);
+        let (first_turn, wake, guest, cancelled) = Default::default();
+        cpu.calls.insert(id, Call { activation, arrived, first_turn, wake, guest, cancelled });
+        self.give_turn(node, host);
+    }
+
+    /// A call that has had no turn ends at once, and any other in its next turn.
+    pub fn cancel_on_cpu(&mut self, cell @ (node, host, id): Cell) {
+        let Some(call) = self.cpu(node, host).calls.get_mut(&id) else { return };
+        call.cancelled = true;
+        match call.first_turn {
+            None => self.leave_cpu(cell, Ending::Cancelled),
+            Some(_) => self.want_turn(cell),
+        }
+        self.reach(Rare::RunCancelled);
+    }
+
+    fn want_turn(&mut self, (node, host, id): Cell) {
+        let now = self.clock(node);
+        self.cpu(node, host).turns.wake(now, id);
+        self.give_turn(node, host);
+    }
+
+    fn give_turn(&mut self, node: NodeId, host: HostId) {
+        let now = self.clock(node);
+        while !self.cpu(node, host).in_turn {
+            match self.cpu(node, host).turns.decide(now) {
+                None => return,
+                Some(Decision::Refuse(id, problem)) => {
+                    self.reach(Rare::RefusedByHost);
+                    self.report_end((node, host, id), Ending::Failed(problem));
+                }
+                Some(Decision::Run(id)) => self.begin_turn((node, host, id)),
+            }
+        }
+    }
+
+    fn begin_turn(&mut self, cell @ (node, host, id): Cell) {
+        let mut call = self.cpu(node, host).calls.remove(&id).expect("it has arrived");
+        let (cost, next) = self.take_turn(node, host, &mut call);
+        let cpu = self.cpu(node, host);
+        cpu.calls.insert(id, call);
+        cpu.in_turn = true;
+        self.on_host(node, host, cost, move |world| world.end_turn(cell, cost, next));
+    }
+
+    fn end_turn(&mut self, cell @ (node, host, id): Cell, cost: Duration, next: Next) {
+        let now = self.clock(node);
+        let cpu = self.cpu(node, host);
+        cpu.in_turn = false;
+        cpu.turns.ran(now, id, cost);
+        match next {
+            Next::Pause(Duration::ZERO) => cpu.turns.wake(now, id),
+            Next::Pause(span) => self.on_host(node, host, span, move |it| it.want_turn(cell)),
+            Next::End(ending) => self.leave_cpu(cell, ending),
+        }
+        self.give_turn(node, host);
+    }
+
+    /// Returns the turn's cost.
+    fn take_turn(&mut self, node: NodeId, host: HostId, call: &mut Call) -> (Duration, Next) {
+        let now = self.clock(node);
+        if call.cancelled {
+            return (LAST_TURN_COST, Next::End(Ending::Cancelled));
+        }
+        if call.first_turn.is_none() {
+            call.first_turn = Some(now);
+            call.wake = self.draw_wake(node, host, call.activation.component);
+            if let Some(wake) = call.wake {
+                return (WAKE_COST, Next::Pause(wake - WAKE_COST));
+            }
+        }
+        let guest = match call.guest.take().map_or_else(|| self.start_guest(node, host, call), Ok) {
+            Ok(guest) => call.guest.insert(guest),
+            Err(ending) => return (LAST_TURN_COST, Next::End(ending)),
+        };
+        guest.take_turn(call.activation.lease.deadline - now)
+    }
+
+    fn start_guest(&mut self, node: NodeId, host: HostId, call: &Call) -> Result<Guest, Ending> {
+        let Activation { component, lease, request, .. } = &call.activation;
+        if call.wake.is_some() && !self.load(node, host, *component) {
+            self.reach(Rare::CodeUnusable);
+            return Err(Ending::CodeUnusable);
+        }
+        if self.clock(node) >= lease.start_by {
+            self.reach(Rare::StartedTooLate);
+            return Err(Ending::TooLate);
+        }
+        let (place, ending, took) = self.run_guest(node, &call.activation);
+        let sleep = guests::sleep_of(request).min(took);
+        Ok(Guest { place, work: took - sleep, sleep, ending })
+    }
+
+    fn leave_cpu(&mut self, cell @ (node, host, id): Cell, ending: Ending) {
+        let now = self.clock(node);
+        self.cpu(node, host).turns.leave(now, id);
+        self.report_end(cell, ending);
+    }
+
+    fn report_end(&mut self, (node, host, id): Cell, ending: Ending) {
+        let now = self.clock(node);
+        let call = self.cpu(node, host).calls.remove(&id).expect("a call ends once");
+        if let Some(guest) = call.guest {
+            self.observe_run_end(guest.place);
+        }
+        let (since, wake) = (call.first_turn.unwrap_or(now), call.wake);
+        let (waited, run) = (since - call.arrived, now - (since + wake.unwrap_or_default()));
+        self.finish(node, host, Finished { id, ending, waited, wake, run });
+    }
+}
+
+impl Guest {
+    fn take_turn(&mut self, time_left: Duration) -> (Duration, Next) {
+        if time_left.is_zero() {
+            let problem = Code::DeadlineExceeded.because("the guest ran out of time");
+            return (LAST_TURN_COST, Next::End(Ending::Failed(problem)));
+        }
+        let slice = self.work.min(SLICE);
+        self.work -= slice;
+        let next = match (self.work.is_zero(), self.sleep.is_zero()) {
+            (false, _) => Next::Pause(Duration::ZERO),
+            (true, false) => Next::Pause(std::mem::take(&mut self.sleep)),
+            (true, true) => Next::End(self.ending.clone()),
+        };
+        (slice.max(LAST_TURN_COST), next)
+    }
+}
