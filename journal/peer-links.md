@@ -22,7 +22,7 @@ These were compared by argument. Only the chosen one was built.
 A pair's five connections are one session, which is up only when all of them are. The member with the lower ID
 dials. An overflow is announced in the lane itself, by a frame with no envelope.
 
-A dead connection is found by pings and 2 s of silence. Each attempt to connect lasts 500 ms, less than the
+A dead connection is found by pings, and 2 s of silence on the control lane. Each attempt to connect lasts 500 ms, less than the
 kernel's first retransmission, so a healed network is found without its backoff.
 
 With 30 nodes on one machine, a node held 182 descriptors, 145 of them for peers, and 20 threads.
@@ -31,3 +31,18 @@ With 30 nodes on one machine, a node held 182 descriptors, 145 of them for peers
 
 Logging a failed dial only when its error changed looked quiet. Behind a relay, a dead peer gives two errors in
 turn, and one 45 s run with faults logged 642 such lines. The log now gives the reason once in 30 s.
+
+## Quiet pairs
+
+At first every node beat to every other on each tick, and pinged each idle lane twice a second. An idle cluster of 30
+on two cores then spent 1.5 of them on that (a test build, on a busy machine), and sometimes never became ready,
+because handshakes timed out and were begun again.
+
+| Option | Catch |
+|---|---|
+| Beat less often to all | A frozen holder would get calls for longer than 300 ms |
+| Beat slowly to a quiet peer, and send it calls all the same | The same, for the first calls after a quiet time |
+| Beat slowly to a quiet peer, and greet it before its first call (chosen) | That call waits for one more round trip |
+
+A pair is quiet when it shares no group and has had no work for 30 s. With that, and a ping every 2 s on the lanes for
+calls and logs, the same cluster used 0.9 cores, side by side. Most of what is left is Raft and lease traffic.

@@ -99,7 +99,15 @@ impl Io {
         if to == self.config.node {
             self.signal(Signal::Loopback(message));
         } else {
+            self.peers.want(to, self.now);
             self.peers.send(to, message);
+        }
+    }
+
+    /// Says that there is work for the replicas of `group`.
+    pub fn want(&mut self, group: GroupId) {
+        for &replica in self.config.map.replicas(group) {
+            self.peers.want(replica, self.now);
         }
     }
 

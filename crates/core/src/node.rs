@@ -150,7 +150,7 @@ impl Node {
         self.control.tick(io);
         self.repair.tick(io);
         io.resend_asks();
-        io.peers.beat();
+        io.peers.beat(io.now);
         for peer in io.peers.take_departed(io.now) {
             self.part_with(peer);
         }

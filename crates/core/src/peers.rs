@@ -3,6 +3,9 @@
 //! Messages pass only between two boots that know each other. A new boot is adopted only once it
 //! echoes a stamp from after the last adoption, which a dead boot cannot do. So a peer's boot only
 //! moves forward, however late old envelopes arrive, and nothing meant for one boot reaches the next.
+//!
+//! Nodes beat on every tick only while they share a group or have work for each other. A quiet peer
+//! may have frozen unnoticed, so it gets no call until it has answered a greeting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +20,11 @@ use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Message, St
 /// A peer that is silent for this long gets no new calls.
 const SILENCE_MAX: Duration = Duration::from_millis(250);
 
+/// Ticks between the beats of a quiet pair. Several fit in a lease.
+const QUIET_TICKS: u64 = 5;
+/// How long a pair beats on every tick after its last work.
+const EAGER_FOR: Duration = Duration::from_secs(30);
+
 /// An envelope of calls that is overtaken by more than this many is taken for a duplicate.
 const OVERTAKEN_MAX: u64 = 4096;
 
@@ -27,10 +35,15 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Whether any peer has something to be sent.
     unsent: bool,
+    ticks: u64,
 }
 
 #[derive(Default)]
 struct Peer {
+    shares_group: bool,
+    /// Until when this node has work for the peer, and until when the peer is known to have some for it.
+    wanted_until: Instant,
+    obliged_until: Instant,
     /// The newest stamp from this node, whatever its boot.
     to_echo: Option<Stamp>,
     session: Option<Session>,
@@ -124,25 +137,32 @@ impl Session {
 impl Peers {
     pub fn new(config: &Config) -> Peers {
         let others = config.map.members.iter().filter(|member| member.id != config.node);
+        let groups: Vec<_> = config.map.groups_of(config.node).collect();
+        let peer = |id| {
+            let shares_group = groups.iter().any(|group| config.map.replicas(*group).contains(&id));
+            (id, Peer { shares_group, ..Peer::default() })
+        };
         Peers {
             node: config.node,
             boot: config.boot,
             advert: Advert::default(),
-            peers: others.map(|member| (member.id, Peer::default())).collect(),
+            peers: others.map(|member| peer(member.id)).collect(),
             unsent: false,
+            ticks: 0,
         }
     }
 
     pub fn receive(&mut self, from: NodeId, envelope: Envelope, now: Instant) -> Received {
         let mut received = Received::default();
         let Some(peer) = self.peers.get_mut(&from) else { return received };
-        let Envelope { sent, echo, to, .. } = envelope;
+        let Envelope { sent, echo, to, eager, .. } = envelope;
         if peer.to_echo.is_none_or(|last| last.boot != sent.boot || last.at < sent.at) {
             peer.to_echo = Some(sent);
         }
         let echoed = echo.filter(|echo| echo.boot == self.boot).map(|echo| echo.at);
         let known = peer.session.as_ref().is_some_and(|session| session.boot == sent.boot);
-        if !known || to != Some(self.boot) {
+        let roused = eager && std::mem::replace(&mut peer.obliged_until, now + LEASE) <= now;
+        if roused || !known || to != Some(self.boot) {
             (peer.advertise, self.unsent) = (true, true);
         }
         if !known {
@@ -167,6 +187,15 @@ impl Peers {
         }
     }
 
+    /// Says that there is work for `node`, and greets it if the pair was quiet.
+    pub fn want(&mut self, node: NodeId, now: Instant) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.shares_group)
+            && std::mem::replace(&mut peer.wanted_until, now + EAGER_FOR) <= now
+        {
+            (peer.advertise, self.unsent) = (true, true);
+        }
+    }
+
     /// Queues a message for the peer's present boot, or drops it if none is known.
     pub fn send(&mut self, to: NodeId, message: Message) {
         if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.session.is_some()) {
@@ -178,15 +207,22 @@ impl Peers {
     /// Sets what this node offers. Returns whether the groups that it leads changed.
     pub fn advertise(&mut self, advert: Advert) -> bool {
         let leaders_changed = advert.leads != self.advert.leads;
+        // Load alone changes on every tick, and matters only to those who hear every tick.
+        self.advert.load = advert.load;
         if advert != self.advert {
             self.advert = advert;
-            self.beat();
+            self.peers.values_mut().for_each(|peer| peer.advertise = true);
+            self.unsent = true;
         }
         leaders_changed
     }
 
-    pub fn beat(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.advertise = true);
+    pub fn beat(&mut self, now: Instant) {
+        self.ticks += 1;
+        for (node, peer) in &mut self.peers {
+            let eager = peer.shares_group || now < peer.wanted_until.max(peer.obliged_until);
+            peer.advertise |= eager || (self.ticks + u64::from(node.0)).is_multiple_of(QUIET_TICKS);
+        }
         self.unsent = true;
     }
 
@@ -229,6 +265,12 @@ impl Peers {
                     && now - session.echoed < 2 * SILENCE_MAX
                     && Some(session.echoed) > session.broke_at
             })
+    }
+
+    /// Whether the node is present, and has been heard since its link last broke.
+    pub fn is_linked(&self, node: NodeId, now: Instant) -> bool {
+        self.is_present(node, now)
+            && self.session(node).is_none_or(|session| Some(session.echoed) > session.broke_at)
     }
 
     /// Whether work already given to the node is still waited for.
@@ -317,7 +359,8 @@ impl Peer {
         }
         self.sequences[lane as usize] += 1;
         let to = self.session.as_ref().map(|session| session.boot);
-        Envelope { sent, echo: self.to_echo, to, sequence: self.sequences[lane as usize], messages }
+        let (sequence, eager) = (self.sequences[lane as usize], sent.at < self.wanted_until);
+        Envelope { sent, echo: self.to_echo, to, sequence, eager, messages }
     }
 }
 

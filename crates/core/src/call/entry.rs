@@ -8,7 +8,7 @@ use std::time::Duration;
 use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
 
-use super::spill::choose_holder;
+use super::spill::{Given, choose_holder};
 use super::{Cells, Deadline, ROUTE_WAIT, rejection};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::Io;
@@ -19,8 +19,9 @@ use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
 use crate::wire::{Load, Message};
 
-/// How often a call without a holder looks for one.
-const PLACE_EVERY: Duration = Duration::from_millis(20);
+/// A call without a holder looks again after half the time that it has waited, within these bounds.
+const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
+const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
 const TRANSIT_MAX: Duration = Duration::from_secs(1);
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
@@ -31,7 +32,7 @@ pub(crate) struct Entry {
     unplaced: Shared<RequestId, Unplaced>,
     dispatched: Shared<RequestId, Dispatched>,
     /// How many of those each holder has. Its advert may be too old to show them.
-    at_holders: BTreeMap<NodeId, u32>,
+    at_holders: BTreeMap<NodeId, Given>,
 }
 
 struct Unplaced {
@@ -108,11 +109,13 @@ impl Entry {
                 let waited = io.now - deadline.arrived;
                 io.send(holder, Message::Dispatch { id, call: unplaced.call, waited, accept_by });
                 let dispatched = Dispatched { tenant, holder, keyed, deadline };
-                *self.at_holders.entry(holder).or_default() += 1;
+                self.at_holders.entry(holder).or_default().calls += 1;
                 self.dispatched.insert(id, deadline.at() + DEADLINE_GRACE, dispatched);
             }
             None if io.now < give_up => {
-                self.unplaced.insert(id, give_up.min(io.now + PLACE_EVERY), unplaced);
+                let pause =
+                    ((io.now - deadline.arrived) / 2).clamp(PLACE_AFTER_MIN, PLACE_AFTER_MAX);
+                self.unplaced.insert(id, give_up.min(io.now + pause), unplaced);
             }
             None => {
                 let detail = format_args!("no replica can answer for {} just now", call.service);
@@ -122,7 +125,7 @@ impl Entry {
     }
 
     fn choose(
-        &self,
+        &mut self,
         call: &Call,
         cells: &Cells,
         leases: &RouteLeases,
@@ -130,14 +133,19 @@ impl Entry {
     ) -> Option<NodeId> {
         let (service, lot, node) = (Hash::of_service(&call.service), io.lot(), io.config.node);
         let group = io.config.map.shard_of(service);
-        let has_cell = |holder: NodeId, load: Load| {
-            let given = self.at_holders.get(&holder).copied().unwrap_or(0);
-            match holder == node {
-                true => cells.has_cell_for(&call.service.tenant, given),
-                false => given < load.free_cells,
-            }
+        let leased_here = leases.current(group, io.now).is_some();
+        if !leased_here {
+            io.want(group);
+        }
+        let look = |holder: NodeId, load: Load| {
+            let given = self.at_holders.entry(holder).or_default();
+            let has_cell = match holder == node {
+                true => cells.has_cell_for(&call.service.tenant, given.calls),
+                false => given.leaves_cell(load, io.now),
+            };
+            (has_cell, given.calls)
         };
-        choose_holder(service, group, leases.current(group, io.now).is_some(), has_cell, lot, io)
+        choose_holder(service, group, leased_here, look, lot, io)
     }
 
     fn take(&mut self, id: RequestId) -> Option<Dispatched> {
@@ -145,7 +153,7 @@ impl Entry {
     }
 
     fn count_out(&mut self, dispatched: &Dispatched) {
-        *self.at_holders.get_mut(&dispatched.holder).expect("it was counted") -= 1;
+        self.at_holders.get_mut(&dispatched.holder).expect("it was counted").calls -= 1;
     }
 
     pub fn result(

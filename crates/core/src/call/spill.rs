@@ -6,14 +6,29 @@
 
 use std::time::Duration;
 
+use torpor_model::Instant;
+
+use crate::config::TICK;
 use crate::io::Io;
 use crate::map::{GroupId, Hash, NodeId};
+use crate::shares::may_take;
 use crate::wire::Load;
 
-/// A tick in which calls waited longer than this on average was a busy one.
-const WAIT_TARGET: Duration = Duration::from_millis(4);
+/// After a tick in which calls waited longer than this on average, the share rises towards that.
+/// If every wait led to 100, a holder that refuses calls could not spill to one that is merely busy.
+const CEILINGS: [(Duration, u8); 3] = [
+    (Duration::from_millis(25), 100),
+    (Duration::from_millis(10), 75),
+    (Duration::from_millis(4), 50),
+];
+/// Calls that mostly sleep do not wait at all until the cells run out, and by then it is too late.
+const CROWDED_CEILING: u8 = 75;
+/// The share sinks only while waits are shorter. Time slices keep the wait for a first turn short
+/// until a host is far behind, so sinking any further would end in refusals.
+const WAIT_AT_EASE: Duration = Duration::from_millis(1);
 const SINK_PERCENT_PER_TICK: u8 = 2;
-/// A hop and a wake are worth it only to a replica that asks to be spared this much less.
+/// A hop and a wake are worth it only to a replica that asks to be spared this much less, unless
+/// the first is about to refuse calls.
 const ADVANTAGE_PERCENT: u8 = 25;
 
 /// The holder's side.
@@ -29,23 +44,55 @@ impl Pressure {
         (self.waited, self.calls) = (self.waited + waited, self.calls + 1);
     }
 
-    pub fn tick(&mut self) -> u8 {
-        let busy = self.waited > WAIT_TARGET * self.calls;
-        let spare_percent = match busy {
-            true => self.spare_percent + (100 - self.spare_percent).div_ceil(2),
-            false => self.spare_percent.saturating_sub(SINK_PERCENT_PER_TICK),
+    /// `crowded` says that few cells are free.
+    pub fn tick(&mut self, crowded: bool) -> u8 {
+        let exceeded = CEILINGS.iter().find(|(wait, _)| self.waited > *wait * self.calls);
+        let ceiling = exceeded.map_or(0, |(_, ceiling)| *ceiling);
+        let ceiling = if crowded { ceiling.max(CROWDED_CEILING) } else { ceiling };
+        let spare_percent = match ceiling.checked_sub(self.spare_percent) {
+            Some(gap) => self.spare_percent + gap.div_ceil(2),
+            None if self.waited > WAIT_AT_EASE * self.calls => self.spare_percent,
+            None => self.spare_percent.saturating_sub(SINK_PERCENT_PER_TICK),
         };
         *self = Pressure { spare_percent, ..Pressure::default() };
         spare_percent
     }
 }
 
-/// The entry's side. `has_cell` says whether a replica with that load seems to have a cell free.
+/// What an entry has given one holder.
+#[derive(Default)]
+pub(super) struct Given {
+    pub calls: u32,
+    /// The holder's advert, when that was first seen here, and the calls that it already counts.
+    seen: (Load, Instant, u32),
+}
+
+impl Given {
+    /// Whether the holder seems to have a cell for one more call, by its advert and what came since.
+    pub fn leaves_cell(&mut self, load: Load, now: Instant) -> bool {
+        if load != self.seen.0 || now - self.seen.1 > TICK {
+            self.seen = (load, now, self.calls);
+        }
+        let free = (load.free_cells + self.seen.2).saturating_sub(self.calls);
+        may_take(self.calls as usize, free as usize)
+    }
+}
+
+/// What an entry knows of a replica.
+struct Offer {
+    replica: NodeId,
+    spare_percent: u8,
+    has_cell: bool,
+    given: u32,
+}
+
+/// The entry's side. `look` says whether a replica with that load seems to have a cell free, and how
+/// many of this entry's calls it has.
 pub(super) fn choose_holder(
     service: Hash,
     group: GroupId,
     leased_here: bool,
-    has_cell: impl Fn(NodeId, Load) -> bool,
+    mut look: impl FnMut(NodeId, Load) -> (bool, u32),
     lot: u64,
     io: &Io,
 ) -> Option<NodeId> {
@@ -59,21 +106,32 @@ pub(super) fn choose_holder(
     // This node comes first, as a hop costs more than a wake. The others follow in an order of the
     // service's own, so that its code is warm in as few places as its load allows.
     let rank = |(replica, _): &(NodeId, Load)| (*replica == node, service.mix(replica.0.into()));
-    let Some((first, load)) = offer(node).or_else(|| offers().max_by_key(rank)) else {
+    let Some(first) = offer(node).or_else(|| offers().max_by_key(rank)) else {
         // A node whose cell hosts all seem stuck offers nothing, but is still better than nobody.
         return leased_here.then_some(node);
     };
-    let full = !has_cell(first, load);
-    if !full && lot % 100 >= load.spare_percent.into() {
-        return Some(first);
-    }
-    let better = |(other, its): &(NodeId, Load)| {
-        has_cell(*other, *its)
-            && (full || its.spare_percent + ADVANTAGE_PERCENT <= load.spare_percent)
+    let mut weigh = |(replica, load): (NodeId, Load)| {
+        let (has_cell, given) = look(replica, load);
+        Offer { replica, spare_percent: load.spare_percent, has_cell, given }
     };
-    // Spilled calls spread over all who are better off, or one would be swamped before it could say so.
-    let spread = |(other, _): &(NodeId, Load)| Hash(lot).mix(other.0.into());
-    Some(offers().filter(better).max_by_key(spread).map_or(first, |(other, _)| other))
+    let first = weigh(first);
+    if first.has_cell && lot % 100 >= first.spare_percent.into() {
+        return Some(first.replica);
+    }
+    // Adverts are a tick old, but what this entry has given is known now.
+    let order = |other: &Offer| (other.given, Hash(lot).mix(other.replica.0.into()));
+    let better = offers().map(weigh).filter(|other| other.relieves(&first)).min_by_key(order);
+    // If the first were spared all its calls, it would idle while the others were swamped.
+    let better = better.filter(|other| !first.has_cell || other.given <= first.given);
+    Some(better.unwrap_or(first).replica)
+}
+
+impl Offer {
+    fn relieves(&self, first: &Offer) -> bool {
+        let desperate = first.spare_percent > 100 - ADVANTAGE_PERCENT;
+        let advantage = if desperate { 1 } else { ADVANTAGE_PERCENT };
+        self.has_cell && (!first.has_cell || self.spare_percent + advantage <= first.spare_percent)
+    }
 }
 
 #[cfg(test)]
@@ -87,13 +145,37 @@ mod tests {
         for _ in 0..100 {
             // Three times what the holder can take is on offer.
             let busy = (100 - u32::from(spared)) * 3 > 100;
-            pressure.observe(if busy { 10 * WAIT_TARGET } else { Duration::ZERO });
+            pressure.observe(if busy { 2 * CEILINGS[0].0 } else { Duration::ZERO });
             busy_ticks += u32::from(busy);
-            spared = pressure.tick();
+            spared = pressure.tick(false);
             assert!((50..90).contains(&spared), "{spared}");
         }
         assert!(busy_ticks < 15, "{busy_ticks}");
-        (0..50).for_each(|_| spared = pressure.tick());
+        (0..50).for_each(|_| spared = pressure.tick(false));
         assert_eq!(spared, 0);
+    }
+
+    #[test]
+    fn a_holder_that_refuses_can_spill_to_one_that_is_merely_busy() {
+        let settled = |wait_ms| {
+            let mut pressure = Pressure::default();
+            for _ in 0..20 {
+                pressure.observe(Duration::from_millis(wait_ms));
+                pressure.tick(false);
+            }
+            let spare_percent = pressure.spare_percent;
+            Offer { replica: NodeId(1), spare_percent, has_cell: true, given: 0 }
+        };
+        assert!(settled(15).relieves(&settled(100)));
+        assert!(!settled(100).relieves(&settled(100)));
+    }
+
+    #[test]
+    fn calls_that_an_advert_shows_are_not_counted_again() {
+        let (load, now) = (Load { free_cells: 20, spare_percent: 0 }, Instant(0));
+        let mut given = Given { calls: 30, ..Given::default() };
+        assert!(given.leaves_cell(load, now));
+        given.calls += 20;
+        assert!(!given.leaves_cell(load, now));
     }
 }

@@ -146,7 +146,7 @@ fn generations(
 pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
     let name = |node| map.member(node).expect("a replica is a member").name.clone();
     let member = |member: &Member| {
-        let alive = io.peers.is_responsive(member.id, io.now);
+        let alive = io.peers.is_linked(member.id, io.now);
         let ready = alive && io.peers.advert(member.id, io.now).is_some_and(|advert| advert.ready);
         let Member { name, zone, peer, .. } = member.clone();
         MemberStatus { name, zone, peer, alive, ready }

@@ -47,6 +47,7 @@ impl Upload {
         io: &mut Io,
     ) -> Upload {
         let group = io.config.map.shard_of(Hash::of_service(&service));
+        io.want(group);
         let present = |&node: &NodeId| {
             io.peers
                 .boot(node)

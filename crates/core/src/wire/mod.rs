@@ -55,6 +55,8 @@ pub struct Envelope {
     pub to: Option<Boot>,
     /// Rises with each envelope from one boot to one peer on one lane.
     pub sequence: u64,
+    /// The sender has work for the receiver, and wants to hear from it on every tick.
+    pub eager: bool,
     pub messages: Vec<Message>,
 }
 
@@ -132,7 +134,7 @@ pub enum LeaderMessage {
     RenewClaims(Vec<Token>),
 }
 
-/// What a node can do for others. Sent on every tick and on every change.
+/// What a node can do for others. It is also the heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advert {
     /// The groups that it leads, with their terms.

@@ -4,10 +4,10 @@
 //! its own version. Nothing that a peer says bears on who it is taken to be.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use torpor_core::config::LEASE;
 use torpor_core::map::NodeId;
 use torpor_core::wire::Lane;
 use torpor_model::Name;
@@ -17,6 +17,8 @@ use crate::setup::credentials::Credentials;
 
 /// Covers the greeting, the framing of lanes, and the requests for code.
 const VERSION: u8 = 1;
+/// When many nodes start on few cores, giving up sooner only adds to the handshakes that they owe.
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -45,7 +47,7 @@ pub(super) async fn offer(
     channel: Channel,
 ) -> io::Result<Stream> {
     let place = CHANNELS.binary_search(&channel).expect("every channel is listed") as u8;
-    within(LEASE, async {
+    within(HANDSHAKE_TIME_MAX, async {
         let name = credentials.charter.tls_name(peer);
         let mut stream = credentials.connector.connect(name, socket).await?;
         stream.write_all(&[VERSION, place]).await?;
@@ -61,7 +63,7 @@ pub(super) async fn receive(
     credentials: &Credentials,
     socket: TcpStream,
 ) -> io::Result<(NodeId, Channel, Stream)> {
-    within(LEASE, async {
+    within(HANDSHAKE_TIME_MAX, async {
         let stream = credentials.acceptor.accept(socket).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(|certificate| credentials.charter.identify(certificate));
@@ -81,7 +83,7 @@ pub(super) async fn receive(
 }
 
 pub(super) async fn welcome(stream: &mut Stream) -> io::Result<()> {
-    within(LEASE, async {
+    within(HANDSHAKE_TIME_MAX, async {
         stream.write_u8(VERSION).await?;
         stream.flush().await
     })

@@ -15,7 +15,7 @@ use torpor_cell::now;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
-use torpor_core::wire::{self, ENVELOPE_BYTES_MAX, Envelope};
+use torpor_core::wire::{self, ENVELOPE_BYTES_MAX, Envelope, Lane};
 use torpor_model::Instant;
 
 use crate::driver::LaneInput;
@@ -23,9 +23,8 @@ use crate::net::within;
 
 const PING: u32 = 0;
 const GAP: u32 = u32::MAX;
-const PING_INTERVAL: Duration = Duration::from_millis(500);
-/// By then the core has given up on the peer too, so a new connection loses nothing more.
-const SILENCE_MAX: Duration = LEASE;
+/// Pings that an idle lane sends in the silence that would end it.
+const PINGS: u32 = 3;
 /// One TLS record.
 const BUFFER_BYTES: usize = 16 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
@@ -96,23 +95,35 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 
+/// After a lease the core has given up on the peer too, so a new connection loses nothing more. The
+/// other lanes end with the control lane, and seldom die alone, so they can ping less.
+fn silence_max(lane: Lane) -> Duration {
+    if lane == Lane::Control { LEASE } else { PINGS * LEASE }
+}
+
 pub(super) async fn run(
+    lane: Lane,
     stream: impl AsyncRead + AsyncWrite,
     queue: &Queue,
     peer: NodeId,
     input: &LaneInput,
 ) -> io::Result<Infallible> {
     let (reader, writer) = tokio::io::split(stream);
+    let silence_max = silence_max(lane);
     tokio::select! {
-        ended = read(BufReader::with_capacity(BUFFER_BYTES, reader), peer, input) => ended,
-        ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), queue) => ended,
+        ended = read(BufReader::with_capacity(BUFFER_BYTES, reader), silence_max, peer, input) => ended,
+        ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), silence_max / PINGS, queue) => ended,
     }
 }
 
-async fn write(mut writer: impl AsyncWrite + Unpin, queue: &Queue) -> io::Result<Infallible> {
+async fn write(
+    mut writer: impl AsyncWrite + Unpin,
+    ping_after: Duration,
+    queue: &Queue,
+) -> io::Result<Infallible> {
     let contents = || lock(&queue.contents);
     loop {
-        if tokio::time::timeout(PING_INTERVAL, queue.filled.notified()).await.is_err() {
+        if tokio::time::timeout(ping_after, queue.filled.notified()).await.is_err() {
             writer.write_u32_le(PING).await?;
         }
         // Only what is there now, so that a gap is reported even if the queue never empties.
@@ -138,11 +149,12 @@ async fn write(mut writer: impl AsyncWrite + Unpin, queue: &Queue) -> io::Result
 
 async fn read(
     mut reader: impl AsyncRead + Unpin,
+    silence_max: Duration,
     peer: NodeId,
     input: &LaneInput,
 ) -> io::Result<Infallible> {
     loop {
-        match within(SILENCE_MAX, reader.read_u32_le()).await? {
+        match within(silence_max, reader.read_u32_le()).await? {
             PING => {}
             GAP => input.deliver(Event::LinkBroke { peer }, None).await,
             length if length as usize > ENVELOPE_BYTES_MAX => {
@@ -150,7 +162,7 @@ async fn read(
             }
             length => {
                 // Room is claimed only for a whole frame, so a stalled peer holds up no other.
-                let frame = read_frame(&mut reader, length as usize).await?;
+                let frame = read_frame(&mut reader, length as usize, silence_max).await?;
                 let claim = input.budget.claim(frame.len()).await;
                 let envelope = wire::decode(&frame).map_err(io::Error::other)?;
                 drop(frame);
@@ -161,11 +173,15 @@ async fn read(
 }
 
 /// A long frame may take any time, as long as some of it keeps coming.
-async fn read_frame(reader: impl AsyncRead + Unpin, length: usize) -> io::Result<Vec<u8>> {
+async fn read_frame(
+    reader: impl AsyncRead + Unpin,
+    length: usize,
+    silence_max: Duration,
+) -> io::Result<Vec<u8>> {
     let mut reader = reader.take(length as u64);
     let mut frame = Vec::with_capacity(length);
     while frame.len() < length {
-        if within(SILENCE_MAX, reader.read_buf(&mut frame)).await? == 0 {
+        if within(silence_max, reader.read_buf(&mut frame)).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }

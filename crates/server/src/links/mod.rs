@@ -234,7 +234,10 @@ impl Links {
                 Lane::Calls | Lane::Log => Handle::current(),
             };
             let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
-            lanes.spawn_on(async move { lane::run(stream, &queue, id, &input).await }, &runtime);
+            lanes.spawn_on(
+                async move { lane::run(lane, stream, &queue, id, &input).await },
+                &runtime,
+            );
         }
         let (asking, serving) =
             (move_to(&self.code.runtime, asking)?, move_to(&self.code.runtime, serving)?);

@@ -185,8 +185,6 @@ pub(crate) mod tests {
 
     use std::os::unix::fs::PermissionsExt;
 
-    use torpor_core::disk::Trust;
-
     use super::*;
     use crate::code::CodeFiles;
     use crate::driver::disk::open_store;
