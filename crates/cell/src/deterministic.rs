@@ -18,7 +18,7 @@ use wasmtime::Store;
 
 use crate::compiler::build::build;
 use crate::engine;
-use crate::guest::{self, Handler, Linker, Machine, State, Wait};
+use crate::guest::{self, Budget, Handler, Linker, Machine, State, Wait};
 
 /// A guest yields after this much fuel, and each step costs `STEP`, however early it yields.
 const FUEL_PER_STEP: u64 = 50_000;
@@ -44,7 +44,7 @@ impl DeterministicRunner {
         let mut config = engine::language_config();
         config.consume_fuel(true);
         config.cranelift_nan_canonicalization(true).relaxed_simd_deterministic(true);
-        let linker = engine::pooled(config, 1).and_then(|engine| Linker::new(&engine));
+        let linker = engine::pooled(config, 1, u64::MAX).and_then(|engine| Linker::new(&engine));
         let linker = linker.expect("there are addresses for one cell");
         DeterministicRunner { linker, handlers: BTreeMap::new() }
     }
@@ -70,7 +70,8 @@ impl DeterministicRunner {
             .build()
             .expect("a runtime without drivers asks nothing of the system");
         let call = runtime.spawn(async move {
-            let ending = guest::run(running.clone(), &handler, activation).await;
+            let ending =
+                guest::run(running.clone(), &Budget::new(u64::MAX), &handler, activation).await;
             (ending, running.now() - start)
         });
         runtime.block_on(call).expect("a guest cannot panic its host")
@@ -157,9 +158,5 @@ impl Machine for VirtualMachine {
         step();
         self.advance(self.now() + STEP);
         STEP
-    }
-
-    fn give_way(&self, _used: Duration) -> Wait<'_> {
-        Box::pin(tokio::task::yield_now())
     }
 }

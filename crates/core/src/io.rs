@@ -15,7 +15,7 @@ use crate::config::Config;
 use crate::disk::{Read, ReadId};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::leader::Requester;
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::peers::Peers;
 use crate::planted::Bug;
@@ -91,6 +91,11 @@ impl Io {
         self.numbers
     }
 
+    /// A number that is as good as random, and the same in each replay.
+    pub fn lot(&mut self) -> u64 {
+        Hash(self.config.boot.0).mix(self.number())
+    }
+
     pub fn planted(&self, bug: Bug) -> bool {
         self.config.planted.has(bug)
     }
@@ -107,14 +112,20 @@ impl Io {
         if to == self.config.node {
             self.signal(Signal::Loopback(message));
         } else {
+            self.peers.want(to, self.now);
             self.peers.send(to, message);
         }
     }
 
     pub fn share_wall_clock(&mut self) {
         let Some(unix) = self.wall_clocks.read(self.config.node, self.now) else { return };
-        for member in &self.config.map.members {
-            self.peers.send(member.id, Message::WallClock(unix));
+        self.peers.send_within_groups(&Message::WallClock(unix));
+    }
+
+    /// Says that there is work for the replicas of `group`.
+    pub fn want(&mut self, group: GroupId) {
+        for &replica in self.config.map.replicas(group) {
+            self.peers.want(replica, self.now);
         }
     }
 

@@ -21,8 +21,11 @@ mod peers;
 pub mod planted;
 mod repair;
 mod schedule;
+mod shares;
 pub mod state;
 mod timed;
 pub mod wire;
 
+pub use call::refuse_by;
 pub use node::Node;
+pub use shares::may_take;

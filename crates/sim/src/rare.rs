@@ -32,6 +32,8 @@ rare! {
     TickMissed,
     StartedTooLate,
     RunCancelled,
+    /// A cell host had no CPU for a call that its node had admitted.
+    RefusedByHost,
     CodeUnusable,
     CodeFetchedFromPeer,
     PowerLostInCommit,

@@ -65,6 +65,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
         lease: ActivationLease {
             id: ActivationId(IDS.fetch_add(1, Ordering::Relaxed)),
             generation: Generation(1),
+            turn_by: far,
             start_by: far,
             deadline: far,
         },
@@ -81,6 +82,12 @@ pub fn get(component: &[u8], target: &str) -> Activation {
             body: Bytes::new(),
         },
     }
+}
+
+pub fn get_as(tenant: &str, component: &[u8], target: &str) -> Activation {
+    let mut call = get(component, target);
+    call.service.tenant = tenant.parse().unwrap();
+    call
 }
 
 pub struct Node {

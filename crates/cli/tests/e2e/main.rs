@@ -13,6 +13,7 @@ mod guests;
 mod harness;
 mod keys;
 mod main_job;
+mod overload;
 mod processes;
 mod schedules;
 mod simulator;

@@ -2,12 +2,14 @@
 //!
 //! A call that was dispatched is never sent anywhere else, because it may have run.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply, Standing};
-use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
 
-use super::{Deadline, ROUTE_WAIT, rejection};
+use super::spill::{Given, choose_holder};
+use super::{Cells, Deadline, ROUTE_WAIT, rejection};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
@@ -15,11 +17,12 @@ use crate::map::{Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::is_firing;
-use crate::timed::Timed;
-use crate::wire::Message;
+use crate::shares::{OfTenant, Shared};
+use crate::wire::{Load, Message};
 
-/// How often a call without a holder looks for one.
-const PLACE_EVERY: Duration = Duration::from_millis(20);
+/// A call without a holder looks again after half the time that it has waited, within these bounds.
+const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
+const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
 const TRANSIT_MAX: Duration = Duration::from_secs(1);
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
@@ -27,8 +30,10 @@ const DEADLINE_GRACE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Entry {
-    unplaced: Timed<RequestId, Unplaced>,
-    dispatched: Timed<RequestId, Dispatched>,
+    unplaced: Shared<RequestId, Unplaced>,
+    dispatched: Shared<RequestId, Dispatched>,
+    /// How many of those each holder has. Its advert may be too old to show them.
+    at_holders: BTreeMap<NodeId, Given>,
 }
 
 struct Unplaced {
@@ -38,9 +43,22 @@ struct Unplaced {
 }
 
 struct Dispatched {
+    tenant: Name,
     holder: NodeId,
     keyed: bool,
     deadline: Deadline,
+}
+
+impl OfTenant for Unplaced {
+    fn tenant(&self) -> &Name {
+        &self.call.service.tenant
+    }
+}
+
+impl OfTenant for Dispatched {
+    fn tenant(&self) -> &Name {
+        &self.tenant
+    }
 }
 
 impl Entry {
@@ -57,26 +75,39 @@ impl Entry {
         id: RequestId,
         call: Call,
         arrived: Instant,
+        cells: &Cells,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
         let deadline = Deadline::new(&call, arrived);
-        if self.len() >= io.config.bounds.calls {
+        let (tenant, bound) = (&call.service.tenant, io.config.bounds.calls);
+        if !self.dispatched.has_room(tenant, bound.saturating_sub(self.unplaced.len()))
+            || !self.unplaced.has_room(tenant, bound)
+        {
             let problem = Code::Overloaded.because("this node has too many calls in flight");
             return reject(id, problem, call.key.is_some(), deadline, io);
         }
         let give_up = deadline.refuse_by().min(io.now + ROUTE_WAIT);
-        self.place(id, Unplaced { call, deadline, give_up }, leases, io);
+        self.place(id, Unplaced { call, deadline, give_up }, cells, leases, io);
     }
 
-    fn place(&mut self, id: RequestId, unplaced: Unplaced, leases: &RouteLeases, io: &mut Io) {
+    fn place(
+        &mut self,
+        id: RequestId,
+        unplaced: Unplaced,
+        cells: &Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         let Unplaced { ref call, deadline, give_up } = unplaced;
         let keyed = call.key.is_some();
-        let holder = choose_holder(Hash::of_service(&call.service), leases, io);
+        let holder = self.choose(call, cells, leases, io);
         match holder.filter(|_| io.now < deadline.at()) {
             Some(holder) => self.dispatch(id, unplaced.call, deadline, holder, io),
             None if io.now < give_up => {
-                self.unplaced.insert(id, give_up.min(io.now + PLACE_EVERY), unplaced);
+                let pause =
+                    ((io.now - deadline.arrived) / 2).clamp(PLACE_AFTER_MIN, PLACE_AFTER_MAX);
+                self.unplaced.insert(id, give_up.min(io.now + pause), unplaced);
             }
             None => {
                 let detail = format_args!("no replica can answer for {} just now", call.service);
@@ -99,13 +130,46 @@ impl Entry {
         holder: NodeId,
         io: &mut Io,
     ) {
-        let keyed = call.key.is_some();
+        let (tenant, keyed) = (call.service.tenant.clone(), call.key.is_some());
         let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
         let accept_by = io.peers.translate(holder, accept_by, io.now);
         let waited = io.now - deadline.arrived;
         io.send(holder, Message::Dispatch { id, call, waited, accept_by });
-        let dispatched = Dispatched { holder, keyed, deadline };
+        let dispatched = Dispatched { tenant, holder, keyed, deadline };
+        self.at_holders.entry(holder).or_default().calls += 1;
         self.dispatched.insert(id, deadline.at() + DEADLINE_GRACE, dispatched);
+    }
+
+    fn choose(
+        &mut self,
+        call: &Call,
+        cells: &Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) -> Option<NodeId> {
+        let (service, lot, node) = (Hash::of_service(&call.service), io.lot(), io.config.node);
+        let group = io.config.map.shard_of(service);
+        let leased_here = leases.current(group, io.now).is_some();
+        if !leased_here {
+            io.want(group);
+        }
+        let look = |holder: NodeId, load: Load| {
+            let given = self.at_holders.entry(holder).or_default();
+            let has_cell = match holder == node {
+                true => cells.has_cell_for(&call.service.tenant, given.calls),
+                false => given.leaves_cell(load, io.now),
+            };
+            (has_cell, given.calls)
+        };
+        choose_holder(service, group, leased_here, look, lot, io)
+    }
+
+    fn take(&mut self, id: RequestId) -> Option<Dispatched> {
+        self.dispatched.remove(id).inspect(|dispatched| self.count_out(dispatched))
+    }
+
+    fn count_out(&mut self, dispatched: &Dispatched) {
+        self.at_holders.get_mut(&dispatched.holder).expect("it was counted").calls -= 1;
     }
 
     pub fn result(
@@ -116,7 +180,7 @@ impl Entry {
         valid_until: Instant,
         io: &mut Io,
     ) {
-        let Some(dispatched) = self.dispatched.remove(id) else { return };
+        let Some(dispatched) = self.take(id) else { return };
         assert_eq!(from, dispatched.holder, "only the holder knows of a call");
         let valid_until =
             if io.planted(Bug::NoReceiverFence) { Instant::NEVER } else { valid_until };
@@ -128,16 +192,17 @@ impl Entry {
 
     pub fn hung_up(&mut self, id: RequestId, io: &mut Io) {
         self.unplaced.remove(id);
-        if let Some(dispatched) = self.dispatched.remove(id) {
+        if let Some(dispatched) = self.take(id) {
             io.send(dispatched.holder, Message::Abandon { id });
         }
     }
 
-    pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
+    pub fn poll(&mut self, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
         while let Some((id, unplaced)) = self.unplaced.pop_due(io.now) {
-            self.place(id, unplaced, leases, io);
+            self.place(id, unplaced, cells, leases, io);
         }
         while let Some((id, dispatched)) = self.dispatched.pop_due(io.now) {
+            self.count_out(&dispatched);
             let problem = Code::DeadlineExceeded.because("no result came before the deadline");
             dispatched.abandon(id, problem, io);
         }
@@ -151,7 +216,7 @@ impl Entry {
     }
 
     pub fn lose(&mut self, id: RequestId, io: &mut Io) {
-        if let Some(dispatched) = self.dispatched.remove(id) {
+        if let Some(dispatched) = self.take(id) {
             io.note(Note::HolderLost, None);
             let problem = Code::LeaseLost.because("contact with the call's holder was lost");
             dispatched.abandon(id, problem, io);
@@ -165,21 +230,6 @@ impl Dispatched {
         let reply = Reply::unrecorded(problem, self.keyed);
         send_reply(id, reply, Instant::NEVER, self.deadline, io);
     }
-}
-
-/// This node if it can, as a hop costs more than a wake. Otherwise the service's home: the first
-/// replica that can, in an order of the service's own, so that its code is warm in one place.
-fn choose_holder(service: Hash, leases: &RouteLeases, io: &Io) -> Option<NodeId> {
-    let (node, group) = (io.config.node, io.config.map.shard_of(service));
-    let serves = |replica: &NodeId| {
-        io.peers.is_responsive(*replica, io.now)
-            && io.peers.advert(*replica, io.now).is_some_and(|it| it.serves.contains(&group))
-    };
-    let local = leases.current(group, io.now).map(|_| node);
-    let others = io.config.map.replicas(group).iter().copied().filter(|replica| *replica != node);
-    let home = || others.filter(serves).max_by_key(|replica| service.mix(replica.0.into()));
-    // A node whose cell hosts all seem stuck does not advertise, but is still better than nobody.
-    local.filter(serves).or_else(home).or(local)
 }
 
 fn reject(id: RequestId, problem: Problem, keyed: bool, deadline: Deadline, io: &mut Io) {

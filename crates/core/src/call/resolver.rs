@@ -21,15 +21,15 @@ use crate::lease::RouteLeases;
 use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
+use crate::shares::{OfTenant, Shared};
 use crate::state::{self, Found, Query};
-use crate::timed::Timed;
 
 #[derive(Default)]
 pub(crate) struct Resolver {
     cache: RouteCache,
     /// However many calls wait for a service, it is read once.
     lookups: BTreeMap<ServiceId, Lookup>,
-    waiting: Timed<CallId, Held>,
+    waiting: Shared<CallId, Held>,
 }
 
 struct Lookup {
@@ -74,7 +74,8 @@ impl Resolver {
         if let Some(route) = self.cache.get(&held.call.service) {
             return pin(held, route, leases, io);
         }
-        if self.waiting.len().max(self.lookups.len()) >= io.config.bounds.calls {
+        let bound = io.config.bounds.calls;
+        if !self.waiting.has_room(held.tenant(), bound) || self.lookups.len() >= bound {
             let problem = Code::Overloaded.because("too many calls wait for their routes");
             return held.reject(problem, io);
         }
@@ -181,7 +182,7 @@ fn pin(mut held: Held, route: Route, leases: &RouteLeases, io: &mut Io) {
     };
     let (schedules, request) = (&release.stable.schedules, &held.call.request);
     let lot = match request.schedule() {
-        None => Hash(io.config.boot.0).mix(io.number()),
+        None => io.lot(),
         Some(cron) if schedules.iter().any(|it| it.is_named(cron, &request.target)) => {
             Release::STABLE_LOT
         }

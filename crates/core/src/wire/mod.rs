@@ -55,6 +55,8 @@ pub struct Envelope {
     pub to: Option<Boot>,
     /// Rises with each envelope from one boot to one peer on one lane.
     pub sequence: u64,
+    /// The sender has work for the receiver, and wants to hear from it on every tick.
+    pub eager: bool,
     pub messages: Vec<Message>,
 }
 
@@ -136,7 +138,7 @@ pub enum LeaderMessage {
     RenewClaims(Vec<Token>),
 }
 
-/// What a node can do for others. Sent on every tick and on every change.
+/// What a node can do for others. It is also the heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advert {
     /// The groups that it leads, with their terms.
@@ -144,6 +146,15 @@ pub struct Advert {
     /// The shards whose calls it takes.
     pub serves: Vec<GroupId>,
     pub ready: bool,
+    pub load: Load,
+}
+
+/// How busy a node was at its last tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub free_cells: u32,
+    /// The share of its calls that should go to other replicas, if any is better off.
+    pub spare_percent: u8,
 }
 
 /// A replica's answer to a roll call.
@@ -227,7 +238,7 @@ pub fn decode(bytes: &[u8]) -> Result<Envelope, WireError> {
 }
 
 /// The length of a value's encoding, found without copying it.
-pub(crate) fn size_of(value: &impl Serialize) -> usize {
+pub fn size_of(value: &impl Serialize) -> usize {
     let counter = postcard::ser_flavors::Size::default();
     postcard::serialize_with_flavor(value, counter).expect("our types encode")
 }

@@ -181,9 +181,9 @@ impl Founding {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use torpor_core::disk::Trust;
+
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
     use crate::code::CodeFiles;
