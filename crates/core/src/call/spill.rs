@@ -1,8 +1,8 @@
 //! Which replica gets a call: where it needs no hop or finds its code warm, unless that one is busy.
 //!
-//! A holder advertises the share of its calls that it would like to be spared. The share jumps while
-//! calls wait and sinks slowly when they do not, so it settles near what the holder can take. A plain
-//! "busy" would send all calls away on one tick, and all back on the next.
+//! A holder advertises the share of its calls that it would like to be spared. The share jumps, the
+//! higher the longer calls wait, and sinks slowly when they do not, so it settles near what the holder
+//! can take. A plain "busy" would send all calls away on one tick, and back on the next.
 
 use std::time::Duration;
 

@@ -10,6 +10,9 @@ use super::CallDraft;
 use crate::dice::{ms, secs};
 use crate::world::World;
 
+/// Enough keys at once for the ledgers of three nodes to fall behind.
+const LEDGER_STORM_CALLS: u64 = 1200;
+
 #[derive(Clone)]
 pub struct Stream {
     /// Each call goes to any one of these, through any one of the entries that is up.
@@ -78,16 +81,16 @@ impl World {
         let tenant = self.dice.pick(&self.clients.services).tenant;
         let mut services = self.clients.services.clone();
         services.retain(|service| service.tenant == tenant);
-        let (target, calls, span) = self.dice.pick(&[
-            ("/echo", 500, ms(5)),
-            ("/echo", 500, ms(80)),
-            ("/work/1500", 400, ms(200)),
-            ("/work/8000", 150, ms(400)),
-            ("/spin", 100, ms(500)),
-            ("/sleep/700", 200, ms(500)),
+        let (target, calls, span) = self.dice.weighted(&[
+            (1, ("/echo", LEDGER_STORM_CALLS, ms(60))),
+            (3, ("/echo", 200, ms(5))),
+            (3, ("/work/1500", 250, ms(150))),
+            (2, ("/work/8000", 100, ms(300))),
+            (3, ("/spin", 60, ms(400))),
+            (3, ("/sleep/700", 150, ms(500))),
         ]);
         let mut stream = self.stream(&services, target, calls * 1000 / span.as_millis() as u64);
-        stream.keyed = self.dice.percent(35);
+        stream.keyed = calls == LEDGER_STORM_CALLS || self.dice.percent(25);
         stream.timeout = self.dice.pick(&[ms(15), ms(80), secs(1), secs(5)]);
         if self.dice.percent(50) {
             stream.entries = vec![self.dice.pick(&stream.entries)];

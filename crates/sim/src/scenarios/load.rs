@@ -7,6 +7,7 @@ use std::time::Duration;
 use torpor_check::history::{Call, Record};
 use torpor_core::config::Bounds;
 use torpor_core::map::NodeId;
+use torpor_core::note::Note;
 use torpor_model::{Code, Instant, ServiceId};
 
 use super::catalog::deploy_all;
@@ -14,6 +15,7 @@ use super::{calls, forbid, measure, measure_ms, succeeded};
 use crate::clients::Stream;
 use crate::dice::{ms, secs};
 use crate::observer::node_index;
+use crate::rare::State;
 use crate::setup::Setup;
 use crate::world::{Script, World};
 
@@ -21,8 +23,8 @@ const CELLS: u32 = 64;
 
 /// What a call may take beyond its guest's own time, while its tenant is within its means.
 const OVERHEAD_MAX: Duration = ms(10);
-/// One queue wait, and the hops and commits around it.
-const REFUSAL_MAX: Duration = ms(115);
+/// A spilled call may wait for a cell once, and then share a CPU.
+const SPILL_OVERHEAD_MAX: Duration = ms(115);
 /// From the end of an overload until all is normal.
 const CALMING: Duration = secs(2);
 /// From the end of an overload until no call is spilled.
@@ -104,6 +106,10 @@ pub fn overload(world: &mut World) -> Script {
         measure_failures(world, &format!("after {what}"), &normal)?;
         let (usual, now) = (took(90, sent_in(world, &before).iter()), took(90, normal.iter()));
         measure_ms(world, &format!("p90 after {what}"), now, usual + OVERHEAD_MAX)?;
+        // One queue wait, on top of the hops and commits that any such call has.
+        let most = world.setup.bounds[0].queue_wait + usual.saturating_sub(kind.takes);
+        let refusal = took(99, sent_in(world, &overloaded).iter().filter(|it| !succeeded(it)));
+        measure_ms(world, &format!("p99 refusal, {what}"), refusal, most + OVERHEAD_MAX)?;
     }
     require_no_election(world, elections)
 }
@@ -119,10 +125,7 @@ fn judge_overload(world: &mut World, what: &str, span: &Range<Instant>, capacity
     };
     let least = in_second(span.end).min(in_second(span.end - secs(1)));
     let unused = 100u64.saturating_sub(least * 100 / capacity);
-    measure(world, &format!("% of capacity unused, {what}"), unused, 10)?;
-    let sent = sent_in(world, span);
-    let refusal = took(99, sent.iter().filter(|call| !succeeded(call)));
-    measure_ms(world, &format!("p99 refusal, {what}"), refusal, REFUSAL_MAX)
+    measure(world, &format!("% of capacity unused, {what}"), unused, 10)
 }
 
 pub fn noisy_tenants(world: &mut World) -> Script {
@@ -147,7 +150,24 @@ pub fn noisy_tenants(world: &mut World) -> Script {
         measure_failures(world, &format!("beside {name}"), &sent)?;
         measure_ms(world, &format!("p99 beside {name}"), took(99, sent.iter()), OVERHEAD_MAX)?;
     }
+    swamp_ledger(world, stream)?;
     require_no_election(world, elections)
+}
+
+/// Commits are slow, and one tenant sends far more keys than they can carry.
+fn swamp_ledger(world: &mut World, modest: Stream) -> Script {
+    const SPAN: Duration = ms(300);
+    let services = add_tenant(world, "swamp", 1)?;
+    let swamp = world.stream(&services, "/work/50", 15_000 * node_count(world));
+    world.setup.sync_time = ms(30);
+    world.start_stream(Stream { keyed: true, ..swamp }, SPAN);
+    let span = offer(world, Stream { keyed: true, ..modest }, SPAN);
+    world.wait_for_answers()?;
+    let mut sent = sent_in(world, &span);
+    sent.retain(|call| call.service != services[0]);
+    measure_failures(world, "beside a swamped ledger", &sent)?;
+    let shed = world.reached.contains_key(&State::Note(Note::LedgerBusy));
+    measure(world, "swamped ledgers that shed nothing", u64::from(!shed), 0)
 }
 
 fn node_count(world: &World) -> u64 {
@@ -186,6 +206,8 @@ pub fn spill(world: &mut World) -> Script {
             ..world.stream(&services, kind.target, 2 * kind.capacity)
         };
         let light = Stream { per_second: kind.capacity / 4, ..heavy.clone() };
+        // An entry that has been idle sends its first calls to whichever replica it heard last.
+        offer(world, light.clone(), secs(1));
         let before = offer(world, light.clone(), secs(1));
         let during = offer(world, heavy, secs(4));
         let after = offer(world, light, RETURNING + secs(1));
@@ -193,7 +215,7 @@ pub fn spill(world: &mut World) -> Script {
         let sent = sent_in(world, &(during.start + LEARNING..during.end));
         measure_failures(world, kind.name, &sent)?;
         let overhead = took(99, sent.iter()).saturating_sub(kind.takes);
-        measure_ms(world, &format!("p99 overhead, {}", kind.name), overhead, REFUSAL_MAX)?;
+        measure_ms(world, &format!("p99 overhead, {}", kind.name), overhead, SPILL_OVERHEAD_MAX)?;
         let mut holders = holders_in(world, &before);
         holders.extend(holders_in(world, &(after.start + RETURNING..after.end)));
         measure(
