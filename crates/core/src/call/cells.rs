@@ -35,8 +35,6 @@ use crate::wire::Load;
 const REPAIRS_MAX: u8 = 2;
 /// A line stands once its first call has waited this part of the longest wait.
 const STANDING_PARTS: u32 = 4;
-/// A node is crowded while less than this part of its cells is free.
-const CROWDED_PARTS: u64 = 3;
 
 pub(crate) struct Cells {
     hosts: Hosts,
@@ -316,8 +314,8 @@ impl Cells {
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
         let free_cells = self.hosts.free_cells() as u32;
-        let crowded = u64::from(free_cells) * CROWDED_PARTS < self.counts().total;
-        self.load = Load { free_cells, spare_percent: self.pressure.tick(crowded) };
+        let CellCounts { busy, total } = self.counts();
+        self.load = Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total) };
     }
 
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {

@@ -22,10 +22,12 @@ const CEILINGS: [(Duration, u8); 3] = [
     (Duration::from_millis(4), 50),
 ];
 /// Calls that mostly sleep do not wait at all until the cells run out, and by then it is too late.
+const CROWDED_PERCENT: u64 = 66;
 const CROWDED_CEILING: u8 = 75;
-/// The share sinks only while waits are shorter. Time slices keep the wait for a first turn short
-/// until a host is far behind, so sinking any further would end in refusals.
-const WAIT_AT_EASE: Duration = Duration::from_millis(1);
+/// The share sinks only while waits and busy cells are within these. Both signals lag behind the
+/// load, so sinking any further would end in refusals.
+const AT_EASE_WAIT: Duration = Duration::from_millis(1);
+const AT_EASE_PERCENT: u64 = 50;
 const SINK_PERCENT_PER_TICK: u8 = 2;
 /// A hop and a wake are worth it only to a replica that asks to be spared this much less, unless
 /// the first is about to refuse calls.
@@ -44,15 +46,17 @@ impl Pressure {
         (self.waited, self.calls) = (self.waited + waited, self.calls + 1);
     }
 
-    /// `crowded` says that few cells are free.
-    pub fn tick(&mut self, crowded: bool) -> u8 {
+    pub fn tick(&mut self, busy_cells_percent: u64) -> u8 {
+        let crowded = busy_cells_percent > CROWDED_PERCENT;
+        let at_ease =
+            busy_cells_percent <= AT_EASE_PERCENT && self.waited <= AT_EASE_WAIT * self.calls;
         let exceeded = CEILINGS.iter().find(|(wait, _)| self.waited > *wait * self.calls);
         let ceiling = exceeded.map_or(0, |(_, ceiling)| *ceiling);
         let ceiling = if crowded { ceiling.max(CROWDED_CEILING) } else { ceiling };
         let spare_percent = match ceiling.checked_sub(self.spare_percent) {
             Some(gap) => self.spare_percent + gap.div_ceil(2),
-            None if self.waited > WAIT_AT_EASE * self.calls => self.spare_percent,
-            None => self.spare_percent.saturating_sub(SINK_PERCENT_PER_TICK),
+            None if at_ease => self.spare_percent.saturating_sub(SINK_PERCENT_PER_TICK),
+            None => self.spare_percent,
         };
         *self = Pressure { spare_percent, ..Pressure::default() };
         spare_percent
@@ -147,11 +151,11 @@ mod tests {
             let busy = (100 - u32::from(spared)) * 3 > 100;
             pressure.observe(if busy { 2 * CEILINGS[0].0 } else { Duration::ZERO });
             busy_ticks += u32::from(busy);
-            spared = pressure.tick(false);
+            spared = pressure.tick(0);
             assert!((50..90).contains(&spared), "{spared}");
         }
         assert!(busy_ticks < 15, "{busy_ticks}");
-        (0..50).for_each(|_| spared = pressure.tick(false));
+        (0..50).for_each(|_| spared = pressure.tick(0));
         assert_eq!(spared, 0);
     }
 
@@ -161,7 +165,7 @@ mod tests {
             let mut pressure = Pressure::default();
             for _ in 0..20 {
                 pressure.observe(Duration::from_millis(wait_ms));
-                pressure.tick(false);
+                pressure.tick(0);
             }
             let spare_percent = pressure.spare_percent;
             Offer { replica: NodeId(1), spare_percent, has_cell: true, given: 0 }
