@@ -13,6 +13,9 @@ All times here are simulated. No seed is given, because seeds change meaning wit
 | A group had no leader for over 10 s after the faults had healed. 1 of 20,000. | After six failed terms the backoff made *every* timeout 16 times as long, and the only replica with a long enough log had to wait its turn. | The backoff is one wait at the start of each term, of at most 7.5 s. | The random sweep; `slow-disks` shows that the backoff still does its job |
 | A group of two refused for ever, though its disks were destroyed one after the other. 1 of 1,000 seeds with two nodes. | A rebuilt node said that it was ready one write before its disk said that it was whole. A power cut in between made it lost again, and by then the next disk had gone. | Ready waits for that write. | `disk-after-disk` |
 | The code of an acknowledged deploy was gone from every disk. 1 of 3,000. | A machine that is put back in time with its witness looks whole, and only a lost disk waited for its code. It was ready before it had fetched what it had helped make durable, and then the next machine was put back. | Every restarted replica is ready only once it has applied its floor and has its code. It waits at most 10 s for code, which may be gone for good. | `machine-after-machine` |
+| An entry refused a third of its calls beside idle replicas. 12 of the first 24 seeds of `spill` failed on such calls. | Any wait over 4 ms drove a holder's spared share to 100%, so a holder that refused found nobody better off. | The share is graded by the wait, and spared calls go where the entry has the fewest. | `spill`, `a_holder_that_refuses_can_spill_to_one_that_is_merely_busy` |
+| Sleeping calls were refused while other replicas had cells. | An entry counted its calls against free cells that already left them out. And such calls show no wait until the last cell is gone. | Only calls since the advert count, and busy cells raise the share. | `spill`, `calls_that_an_advert_shows_are_not_counted_again` |
+| Under steady load, a holder refused a few calls or kept them for over 115 ms. 5 of 200. | Its share sank until it was overloaded again, and waits are reported late. | It sinks only while waits are under 1 ms and half the cells are free. | `spill` |
 
 ## Bugs that a review found first
 
@@ -34,6 +37,8 @@ The random scenario could not have found the second or the fourth: it heals befo
   3 s service and no timeout from the client, answers came after as much as 5 s under faults.
   If only the lane for calls hangs, while heartbeats pass and the connection does not
   break, such a call waits for the longest timeout that any service may have.
+- **An idle entry does not know a service's home to be alive**, as quiet peers beat slowly. Its first calls go to
+  whichever replica it heard last, and may wake the service there too.
 - **Rejected changes take a leader's room for 10 s each.** With room for one request, a single wrong `If-Match`
   held up every change to that shard for that long. With the default bound it takes 1,600 rejections a second.
 
