@@ -12,7 +12,9 @@ use http::{Method, StatusCode};
 use tokio::sync::Semaphore;
 use torpor_check::history::{Action, Change, ChangeResult, Record};
 use torpor_model::api::{Acknowledgment, ChangeBody};
-use torpor_model::{CallKey, Digest, Executed, Generation, GenerationRecord, Instant, ServiceId};
+use torpor_model::{
+    CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Schedule, ServiceId,
+};
 
 use crate::control::{Ask, Attempt, Control};
 use crate::plan::{Plan, Service, Step};
@@ -106,6 +108,20 @@ impl Changer {
         log.records.push(Change { service, key: None, action, start, end, result }.into());
         log.generations.entry(id.clone()).or_default().push(generation);
         Ok(true)
+    }
+
+    /// Deploys the service's first version again, with a schedule.
+    pub async fn schedule(
+        &self,
+        id: &ServiceId,
+        kind: Kind,
+        size_kb: u32,
+        schedule: &Schedule,
+    ) -> Result<()> {
+        let (digest, _) = synthesize(id, kind, 1, size_kb).await?;
+        let (component, schedules) = (Some(digest), Some(vec![schedule.clone()]));
+        let body = ChangeBody { component, schedules, ..ChangeBody::default() };
+        self.change(id, Action::Deploy { version: 1 }, &body).await.map(drop)
     }
 
     /// Makes the trace's changes at their times. Returns what went wrong with any.

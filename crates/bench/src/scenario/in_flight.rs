@@ -46,7 +46,8 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
         Ok((all.succeeded(), most, format!("{name}: {most} at once, {all}")))
     };
 
-    // This goes first, so that the steps find their code loaded and their cells used before.
+    // The first round loads the code and touches each cell's memory, and is not reported.
+    hold(wanted, LONG_WAIT, summary).await?;
     let (_, _, long) = hold(wanted + wanted / 50, LONG_WAIT, summary).await?;
     summary.note(format_args!("in-flight: {cells} cells per node\n       {long}"));
     let mut reached = 0;
@@ -56,7 +57,7 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
         if !succeeded {
             break;
         }
-        reached = most;
+        reached = most.max(reached);
     }
     let text = format_args!("{reached} of {wanted} calls waited 100 ms at once with 99.9% success");
     summary.target(reached >= wanted as usize, text);

@@ -6,6 +6,7 @@
 mod in_flight;
 mod noisy;
 mod overload;
+mod scheduled;
 mod stage;
 mod storm;
 mod tally;
@@ -52,6 +53,8 @@ pub struct Options {
 enum Scenario {
     /// Every dormant service is woken from cold within one second, beside warm traffic
     Storm,
+    /// The same storm, fired by the cluster's own schedules
+    Schedules,
     /// Three times the capacity is offered, and then half of it
     Overload,
     /// Modest tenants beside each kind of noisy one, and beside all of them
@@ -105,6 +108,7 @@ pub fn run(options: &Options) -> Result<bool> {
         for scenario in &options.scenarios {
             match scenario {
                 Scenario::Storm => storm::play(&setting, &mut summary).await?,
+                Scenario::Schedules => scheduled::play(&setting, &mut summary).await?,
                 Scenario::Overload => overload::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
                 Scenario::InFlight => in_flight::play(&setting, &mut summary).await?,

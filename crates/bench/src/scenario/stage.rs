@@ -11,6 +11,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use torpor_check::Rules;
 use torpor_check::history::Record;
 use torpor_model::api::NodeStatus;
+use torpor_model::{Instant, Schedule};
 
 use super::tally::{Seen, Tally};
 use super::traffic::{Fleet, Phase, Stream};
@@ -42,7 +43,7 @@ pub struct Stage<'a> {
     options: &'a Options,
     cluster: Cluster,
     entries: Arc<Entries>,
-    control: Arc<Control>,
+    pub control: Arc<Control>,
     changer: Changer,
     sender_cores: CpuSet,
     phases: u64,
@@ -51,6 +52,7 @@ pub struct Stage<'a> {
 /// What a phase saw.
 pub struct Played {
     seen: Vec<Seen>,
+    pub start: Instant,
     pub elections: u64,
     /// Of all Torpor's processes.
     pub cpu: Duration,
@@ -105,6 +107,12 @@ impl<'a> Stage<'a> {
         Ok(())
     }
 
+    /// Makes this the only schedule of each of the services.
+    pub async fn schedule(&self, fleet: &Fleet, schedule: &Schedule) -> Result<()> {
+        let give = |id| self.changer.schedule(id, fleet.kind, self.options.size_kb, schedule);
+        stream::iter(&fleet.services).map(give).buffer_unordered(PARALLEL_MAX).try_collect().await
+    }
+
     pub async fn restart_cold(&mut self) -> Result<()> {
         eprintln!("restarting every node with a cold page cache");
         let nodes = self.entries.nodes.len();
@@ -149,7 +157,7 @@ impl<'a> Stage<'a> {
             torpor_check::check(&observed.records, &Rules { allowance, ..Rules::default() });
         let graded = figures::grade(&plan, &observed, &verdict);
         let seen = graded.iter().zip(streams).map(|(it, stream)| Seen::new(stream, it, start));
-        let played = Played { seen: seen.collect(), elections, cpu, uploading };
+        let played = Played { seen: seen.collect(), start, elections, cpu, uploading };
 
         let all = played.tally(|_| true);
         eprintln!("{name}: {}; {}; {:.1?} of CPU", all.outcomes(), all.parts(), played.cpu);

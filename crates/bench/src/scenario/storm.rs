@@ -15,8 +15,8 @@ const WARM_TENANTS: u32 = 20;
 const WARM_CALLS_PER_S: u32 = 5000;
 /// The warm services have until then to be woken on every node.
 const STORM_START_S: f64 = 3.0;
-const WAKE_P99_MS_MAX: f64 = 20.0;
-const WARM_P99_MS_MAX: f64 = 5.0;
+pub const WAKE_P99_MS_MAX: f64 = 20.0;
+pub const WARM_P99_MS_MAX: f64 = 5.0;
 
 const WARM: usize = 0;
 const WAKES: usize = 1;

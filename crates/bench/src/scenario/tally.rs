@@ -57,6 +57,10 @@ impl Seen {
     }
 }
 
+pub fn is_enough(good: usize, calls: usize) -> bool {
+    good * 1000 >= calls * SUCCESS_PER_MILLE
+}
+
 pub struct Tally<'a>(pub Vec<&'a Seen>);
 
 impl Tally<'_> {
@@ -73,7 +77,7 @@ impl Tally<'_> {
     }
 
     pub fn succeeded(&self) -> bool {
-        self.good() * 1000 >= self.0.len() * SUCCESS_PER_MILLE
+        is_enough(self.good(), self.0.len())
     }
 
     /// The median and the 99th percentile in milliseconds, which are zero if no call has a value.
