@@ -212,11 +212,11 @@ async fn wake(
         biased;
         _ = unwanted => return Err(Ending::Cancelled),
         permit = host.code.permit(&service.tenant, *component) => permit,
-        () = async { host.machine.sleep_until(lease.turn_by).await } => {
-            let cause = "the tenant has too much code waiting to be loaded";
-            return Err(Ending::Failed(Code::Overloaded.because(cause)));
-        }
+        () = async { host.machine.sleep_until(lease.turn_by).await } => None,
     };
+    let too_much =
+        || Ending::Failed(Code::Overloaded.because("too much code is waiting to be loaded"));
+    let permit = permit.ok_or_else(too_much)?;
     if now() >= lease.start_by {
         return Err(Ending::TooLate);
     }

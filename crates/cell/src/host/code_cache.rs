@@ -2,6 +2,7 @@
 //!
 //! Each entry holds a descriptor and a few mappings. Evicted code lives on until the calls that use
 //! it end. A tenant has only a few loads at once, so its reads cannot bury another tenant's.
+//! So has the whole host, so a storm waits where it can still be refused, and not at the disk.
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -27,12 +28,18 @@ const ENTRIES_MAX: u64 = 4096;
 const DESCRIPTORS_PER_CELL: u64 = 2;
 const DESCRIPTORS_SPARE: u64 = 64;
 const LOADS_PER_TENANT_MAX: usize = 8;
+/// Enough to keep a disk busy. More would only wait there, each holding a cell.
+const LOADS_MAX: usize = 4 * LOADS_PER_TENANT_MAX;
+/// Of a host's cells, one in this many may wait for a load, which leaves the rest to loaded code.
+const CELLS_PER_WAITER: usize = 4;
+/// A small host can still take a burst.
+const WAITERS_MIN: usize = 64;
 
 /// Every call that wants the code waits on the same cell, so it is loaded once.
 type Loading = Arc<OnceCell<Option<Handler>>>;
 
 /// The right to start a load. Joining one needs none.
-pub(super) type Permit = Option<OwnedSemaphorePermit>;
+pub(super) type Permit = Option<[OwnedSemaphorePermit; 2]>;
 
 pub(super) struct CodeCache {
     linker: Linker,
@@ -41,6 +48,9 @@ pub(super) struct CodeCache {
     /// No entry weighs less, which bounds their number.
     entry_bytes_min: u64,
     cells: usize,
+    loads: Arc<Semaphore>,
+    /// Places in the line for `loads`.
+    waiters: Semaphore,
     entries: Mutex<Entries>,
 }
 
@@ -78,6 +88,8 @@ impl CodeCache {
             code_dir: settings.code_dir.clone().into(),
             entry_bytes_min: settings.cache_bytes_max.div_ceil(entries_max),
             cells: settings.cells as usize,
+            loads: Arc::new(Semaphore::new(LOADS_MAX)),
+            waiters: Semaphore::new((settings.cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN)),
             entries: Mutex::new(entries),
         })
     }
@@ -90,12 +102,12 @@ impl CodeCache {
         self.entries().loaded.get(digest).cloned()
     }
 
-    /// Safe to cancel.
-    pub async fn permit(&self, tenant: &Name, digest: Digest) -> Permit {
+    /// None if too many calls wait already. Safe to cancel.
+    pub async fn permit(&self, tenant: &Name, digest: Digest) -> Option<Permit> {
         let permits = {
             let Entries { loading, permits, .. } = &mut *self.entries();
             if loading.contains_key(&digest) {
-                return None;
+                return Some(None);
             }
             if permits.len() >= 2 * self.cells {
                 permits.retain(|_, permits| Arc::strong_count(permits) > 1);
@@ -103,7 +115,9 @@ impl CodeCache {
             let fresh = || Arc::new(Semaphore::new(LOADS_PER_TENANT_MAX));
             permits.entry(tenant.clone()).or_insert_with(fresh).clone()
         };
-        permits.acquire_owned().await.ok()
+        let of_tenant = permits.acquire_owned().await.ok()?;
+        let _place = self.waiters.try_acquire().ok()?;
+        Some(Some([of_tenant, self.loads.clone().acquire_owned().await.ok()?]))
     }
 
     /// The code, if it is usable. It must not be cancelled.

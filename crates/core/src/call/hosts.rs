@@ -12,7 +12,8 @@ use crate::note::Note;
 /// Counted in ticks, so that a node that was itself frozen does not blame its hosts.
 const AVOID_AFTER_TICKS: u32 = 3;
 const KILL_AFTER_TICKS: u32 = 50;
-/// A component stays on its own host, where it is loaded, until that is this much busier than another.
+/// A component stays on its own host, where it is loaded, until that is this much busier than
+/// another, and half as busy again. Among busy hosts, a small difference is not worth a wake.
 const SPILL_CELLS: u32 = 2;
 
 pub(super) struct Hosts {
@@ -94,7 +95,8 @@ impl Hosts {
         let count = self.hosts.len();
         let own = (component.prefix() % count as u64) as usize;
         let cost = |(index, host): &(usize, &Host)| {
-            (host.busy + u32::from(*index != own) * SPILL_CELLS, (index + count - own) % count)
+            let toll = if *index == own { 0 } else { SPILL_CELLS + host.busy / 2 };
+            (host.busy + toll, (index + count - own) % count)
         };
         let free = self.usable().filter(|(_, host)| host.busy < self.cells_per_host);
         HostId(free.min_by_key(cost).expect("a cell is free").0 as u16)
