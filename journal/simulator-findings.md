@@ -41,6 +41,7 @@ The random scenario could not have found the second or the fourth: it heals befo
   whichever replica it heard last, and may wake the service there too.
 - **Rejected changes take a leader's room for 10 s each.** With room for one request, a single wrong `If-Match`
   held up every change to that shard for that long. With the default bound it takes 1,600 rejections a second.
+  That room is now shared like any other, so such a tenant holds up only its own changes.
 
 ## Checks that were wrong
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
 use super::{Confirmable, Leader, Purpose};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
@@ -12,9 +12,8 @@ use crate::map::NodeId;
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::WallTime;
-use crate::shares::Tally;
+use crate::shares::{OfTenant, Shared, Tally};
 use crate::state::{CallRecord, Command, Finish, Found, Query, Token};
-use crate::timed::Timed;
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
 /// The ledger is behind when a commit takes this long with this many calls waiting. Either alone may
@@ -39,11 +38,24 @@ pub(super) struct Requests {
     unacknowledged: BTreeMap<(u64, Requester), Found>,
     /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
     /// long as one can come.
-    rejected: Timed<Requester, Problem>,
+    rejected: Shared<Requester, Rejection>,
+}
+
+struct Rejection {
+    tenant: Name,
+    problem: Problem,
+}
+
+impl OfTenant for Rejection {
+    fn tenant(&self) -> &Name {
+        &self.tenant
+    }
 }
 
 enum Subject {
-    Change,
+    Change {
+        tenant: Name,
+    },
     /// `claim` is the token that the requester wants the key claimed for.
     Call {
         service: ServiceId,
@@ -84,7 +96,9 @@ impl Subject {
             claim,
         };
         match op {
-            Op::Command(Command::Change(_), _) => Subject::Change,
+            Op::Command(Command::Change(it), _) => {
+                Subject::Change { tenant: it.service.tenant.clone() }
+            }
             Op::Command(Command::Begin(it), _) => call(&it.service, &it.key, Some(it.token)),
             Op::Command(Command::Finish(it), _) => call(&it.service, &it.key, None),
             Op::Query(Query::Call { service, key }) => call(service, key, None),
@@ -100,7 +114,7 @@ impl Leader {
         if repeat || ask.term != self.term || io.now >= ask.expires {
             return;
         }
-        if let Some(problem) = self.requests.rejected.get(requester) {
+        if let Some(Rejection { problem, .. }) = self.requests.rejected.get(requester) {
             return self.send_answer(requester, Found::Rejected(problem.clone()), io);
         }
         if !self.has_room(&ask.op, io) {
@@ -126,7 +140,10 @@ impl Leader {
         match op {
             // Work that is already done is never turned away. The holders' bounds bound it.
             Op::Command(Command::Finish(_), _) => true,
-            Op::Command(Command::Change(_), _) => self.requests.len() < bound,
+            Op::Command(Command::Change(change), _) => {
+                let left = bound.saturating_sub(self.requests.open.len());
+                self.requests.rejected.has_room(&change.service.tenant, left)
+            }
             Op::Command(Command::Begin(begin), _)
                 if self.is_behind(io.now)
                     && self.requests.calls.holds_average_or_more(&begin.service.tenant) =>
@@ -178,11 +195,12 @@ impl Leader {
     /// Takes the result of a request's command or query.
     pub(crate) fn found(&mut self, requester: Requester, found: Found, io: &mut Io) {
         match (&self.requests.open[&requester], &found) {
-            (Subject::Change, Found::Rejected(problem)) => {
+            (Subject::Change { tenant }, Found::Rejected(problem)) => {
                 let until = io.now + stretch(CONTROL_TIMEOUT);
-                self.requests.rejected.insert(requester, until, problem.clone());
+                let rejection = Rejection { tenant: tenant.clone(), problem: problem.clone() };
+                self.requests.rejected.insert(requester, until, rejection);
             }
-            (Subject::Change, Found::Changed { replayed: true, .. }) => {
+            (Subject::Change { .. }, Found::Changed { replayed: true, .. }) => {
                 io.note(Note::ChangeReplayed, self.group);
             }
             (Subject::Call { .. }, Found::Rejected(_)) => io.note(Note::LedgerFull, self.group),
