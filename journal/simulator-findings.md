@@ -16,6 +16,7 @@ All times here are simulated. No seed is given, because seeds change meaning wit
 | An entry refused a third of its calls beside idle replicas. 12 of the first 24 seeds of `spill` failed on such calls. | Any wait over 4 ms drove a holder's spared share to 100%, so a holder that refused found nobody better off. | The share is graded by the wait, and spared calls go where the entry has the fewest. | `spill`, `a_holder_that_refuses_can_spill_to_one_that_is_merely_busy` |
 | Sleeping calls were refused while other replicas had cells. | An entry counted its calls against free cells that already left them out. And such calls show no wait until the last cell is gone. | Only calls since the advert count, and busy cells raise the share. | `spill`, `calls_that_an_advert_shows_are_not_counted_again` |
 | Under steady load, a holder refused a few calls or kept them for over 115 ms. 5 of 200. | Its share sank until it was overloaded again, and waits are reported late. | It sinks only while waits are under 1 ms and half the cells are free. | `spill` |
+| A keyed call started 2.15 s after its entry had answered. 1 of 20,000. | Its holder heard of a broken link 1.7 s late, and then still gave the orphan 500 ms to start. | An orphan starts within a lease of its dispatch, or not at all. | The random sweep |
 
 ## Bugs that a review found first
 

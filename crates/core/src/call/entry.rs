@@ -24,7 +24,7 @@ use crate::wire::{Load, Message};
 const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
 const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
-const TRANSIT_MAX: Duration = Duration::from_secs(1);
+pub(super) const TRANSIT_MAX: Duration = Duration::from_secs(1);
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
 const DEADLINE_GRACE: Duration = Duration::from_millis(20);
 

@@ -26,7 +26,7 @@ pub(crate) use self::cells::Cells;
 pub(crate) use self::entry::Entry;
 pub(crate) use self::keyed::{Keyed, in_progress};
 pub(crate) use self::resolver::Resolver;
-use crate::config::Boot;
+use crate::config::{Boot, LEASE, shrink, stretch};
 use crate::event::RequestId;
 use crate::io::Io;
 use crate::lease::LeaseRun;
@@ -89,6 +89,7 @@ pub(crate) struct Held {
     id: CallId,
     call: Call,
     deadline: Deadline,
+    accept_by: Instant,
 }
 
 /// A call that is pinned to a generation, under the route lease that vouched for it.
@@ -115,7 +116,9 @@ impl Job {
     /// Nobody waits for this keyed call. It may still start at once, because its client is likely to
     /// ask again with the same key, and a refusal would be final.
     fn orphan(&mut self, now: Instant) {
-        self.start_by = self.start_by.min(now + ROUTE_WAIT);
+        // The news may be late: the entry can have given up at any time since it sent the call.
+        let latest = self.held.accept_by + (shrink(LEASE) - stretch(entry::TRANSIT_MAX));
+        self.start_by = self.start_by.min(now + ROUTE_WAIT).min(latest);
     }
 }
 

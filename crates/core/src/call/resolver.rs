@@ -65,7 +65,7 @@ impl Resolver {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        let held = Held { id, deadline: Deadline::new(&call, io.now - waited), call };
+        let held = Held { id, deadline: Deadline::new(&call, io.now - waited), call, accept_by };
         if io.now >= accept_by && !io.planted(Bug::RunAbandoned) {
             io.note(Note::DispatchTooOld, None);
             let problem = Code::RouteUnavailable.because("the call reached its holder too late");
