@@ -18,6 +18,13 @@ All times here are simulated. No seed is given, because seeds change meaning wit
 | Under steady load, a holder refused a few calls or kept them for over 115 ms. 5 of 200. | Its share sank until it was overloaded again, and waits are reported late. | It sinks only while waits are under 1 ms and half the cells are free. | `spill` |
 | A keyed call started 2.15 s after its entry had answered. 1 of 20,000. | Its holder heard of a broken link 1.7 s late, and then still gave the orphan 500 ms to start. | An orphan starts within a lease of its dispatch, or not at all. | The random sweep |
 
+Two more came from the first large sweep with schedules:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A firing started 2.6 s after the deploy that removed its schedule. 5 of 40,000. | It had been pinned before the deploy, and then waited for a repair of its code. | A firing starts within a lease of being pinned, or is refused and tried again. |
+| A schedule seemed not to run after the healing. 22 of 40,000. It looked like a check that was too strict. | It did run, but reported too little lateness. The due time was put on the monotonic clock, which cannot go back past a reboot. | Lateness is counted on the wall clock. |
+
 ## Bugs that a review found first
 
 Four were found by reading, before the simulator ran. Its faults then gained slow lanes and steadily slow

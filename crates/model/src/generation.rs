@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::ROUTES_MAX;
+use crate::limits::{ROUTES_MAX, VARIABLES_MAX};
 use crate::text::{Invalid, quote};
 use crate::{Digest, Limits, Name, Schedule};
 
@@ -125,6 +125,12 @@ impl Revision {
     pub fn validate(&self) -> Result<(), Invalid> {
         self.limits.validate()?;
         self.validate_routes()?;
+        let count = self.variables.len();
+        if count > VARIABLES_MAX {
+            return Err(Invalid(format!(
+                "a service has up to {VARIABLES_MAX} variables, not {count}"
+            )));
+        }
         for (key, value) in &self.variables {
             if key.is_empty() || key.contains(['=', '\0']) || value.contains('\0') {
                 return Err(Invalid(format!(

@@ -20,7 +20,10 @@ pub const CHANGE_BYTES_MAX: usize = 64 * KIB;
 pub const ROUTES_MAX: usize = 32;
 pub const SCHEDULES_MAX: usize = 16;
 pub const SCHEDULE_PATH_BYTES_MAX: usize = KIB;
+pub const VARIABLES_MAX: usize = 256;
 pub const PAGE_ITEMS_MAX: usize = 1000;
+/// A page of generations ends early once they take this much in the store.
+pub const PAGE_BYTES_MAX: usize = 512 * KIB;
 
 pub const MEMORY_MAX: Size = Size(1024 * MIB as u64);
 pub const TIMEOUT_MAX: Span = Span(Duration::from_secs(15 * 60));
@@ -99,8 +102,14 @@ impl FromStr for Span {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
-        let invalid = |_| Invalid(format!("{} is not a duration, such as \"30s\"", quote(text)));
-        humantime::parse_duration(text).map(Span).map_err(invalid)
+        // The parser panics on a sum that ends exactly at the largest duration. No such text can.
+        let modest = text.len() <= 64
+            && text
+                .split(|it: char| !it.is_ascii_digit() && !it.is_whitespace())
+                .all(|it| it.trim().len() <= 10);
+        let span = modest.then(|| humantime::parse_duration(text).ok()).flatten();
+        span.map(Span)
+            .ok_or_else(|| Invalid(format!("{} is not a duration, such as \"30s\"", quote(text))))
     }
 }
 
@@ -126,6 +135,13 @@ mod tests {
         assert_eq!(serde_json::from_str::<Limits>(&json).unwrap(), limits);
         let binary = postcard::to_stdvec(&limits).unwrap();
         assert_eq!(postcard::from_bytes::<Limits>(&binary).unwrap(), limits);
+    }
+
+    #[test]
+    fn a_duration_at_the_edge_of_overflow_is_refused() {
+        for text in ["18446744073709551615s 1000ms", "1844674407 3709551615s 1000ms"] {
+            assert!(text.parse::<Span>().is_err(), "{text}");
+        }
     }
 
     #[test]

@@ -125,3 +125,21 @@ fn each_route_has_its_own_component_found_beside_the_manifest() {
         assert!(cluster.call(0, "app", path).send().text().starts_with(start), "{path}");
     }
 }
+
+#[test]
+fn a_history_of_large_generations_comes_in_short_pages() {
+    let cluster = Cluster::start(1);
+    let variables = |count: usize| -> String {
+        let lines = (0..count).map(|index| format!("v{index} = '{}'\n", "x".repeat(200)));
+        format!("[variables]\n{}", lines.collect::<String>())
+    };
+    cluster.manifest("hello", HELLO, &variables(257));
+    cluster.cli(&["deploy"]).fails(1, "up to 256 variables, not 257");
+    cluster.deploy("hello", HELLO, &variables(256));
+    for _ in 1..30 {
+        cluster.change(&["rollback", "--to", "1"]);
+    }
+    let page = cluster.control(0, "S/hello/generations").send().json(200);
+    assert!(page["items"].as_array().unwrap().len() < 15 && page["next"].is_string());
+    assert_eq!(cluster.cli(&["history", "--json"]).json().as_array().unwrap().len(), 30);
+}

@@ -9,7 +9,7 @@ use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
 
 use super::spill::{Given, choose_holder};
-use super::{Cells, Deadline, ROUTE_WAIT, rejection};
+use super::{Cells, Deadline, ROUTE_WAIT, never_started, rejection};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
@@ -247,9 +247,7 @@ fn send_reply(
     // another outcome, so it is left for the next request with its key.
     if reply.kind() == OutcomeKind::Refusal && io.now >= deadline.at() {
         let problem = match reply.standing {
-            Standing::Unkeyed => {
-                Code::DeadlineExceeded.because("the deadline passed before the guest started")
-            }
+            Standing::Unkeyed => never_started(),
             _ => {
                 reply.standing = Standing::Undecided;
                 Code::OutcomeUnavailable.because("the key's outcome came after the deadline")

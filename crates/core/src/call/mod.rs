@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Digest, GenerationRecord, Instant, Name, Problem, Revision};
+use torpor_model::{Code, Digest, Executed, GenerationRecord, Instant, Name, Problem, Revision};
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::entry::Entry;
@@ -162,6 +162,11 @@ impl Held {
     fn reject(&self, problem: Problem, io: &mut Io) {
         self.id.reply(rejection(problem, self.call.key.is_some(), self.deadline, io), io);
     }
+}
+
+fn never_started() -> Problem {
+    let problem = Code::DeadlineExceeded.because("the deadline passed before the guest started");
+    Problem { executed: Executed::No, ..problem }
 }
 
 /// The reply to a call that ends before it has a cell or a claim.

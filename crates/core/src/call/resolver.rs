@@ -13,7 +13,8 @@ use torpor_model::{
 };
 
 use super::route_cache::{Route, RouteCache};
-use super::{CallId, Deadline, Held, Job, ROUTE_WAIT};
+use super::{CallId, Deadline, Held, Job, ROUTE_WAIT, never_started};
+use crate::config::{LEASE, shrink};
 use crate::disk::{Read, ReadId};
 use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
@@ -195,7 +196,13 @@ fn pin(mut held: Held, route: Route, leases: &RouteLeases, io: &mut Io) {
         return unrouted(held, problem, io);
     };
     held.deadline = held.deadline.capped(revision.limits.timeout.0);
-    let job = Job { held, lease, record: record.clone(), lot, component, start_by: Instant::NEVER };
+    if io.now >= held.deadline.at() {
+        return held.reject(never_started(), io);
+    }
+    // A firing is tried again when it is refused, so it never waits long on a schedule that may be gone.
+    let is_firing = held.call.request.schedule().is_some();
+    let start_by = if is_firing { io.now + shrink(LEASE) } else { Instant::NEVER };
+    let job = Job { held, lease, record: record.clone(), lot, component, start_by };
     io.signal(if job.is_keyed() { Signal::Claim(job) } else { Signal::Admit(job) });
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use torpor_model::api::{ClusterStatus, GroupStatus, MemberStatus};
 use torpor_model::call::Standing;
+use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
 
 use super::listing::page;
@@ -15,7 +16,7 @@ use crate::io::Io;
 use crate::map::{ClusterMap, GroupId, Hash, Member};
 use crate::planted::Bug;
 use crate::state::{self, ChangeCommand, Command, Found, Query, Receipt};
-use crate::wire::{Guard, Op};
+use crate::wire::{self, Guard, Op};
 
 /// For how long a change that is repeated with its `Idempotency-Key` does nothing.
 const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
@@ -142,7 +143,10 @@ fn generations(
             Err(state::not_found(service))
         }
         ControlRequest::History { limit, .. } => {
-            Ok(ControlReply::History(page(records, *limit, |last| last.generation.to_string())))
+            let fit = state::count_within(PAGE_BYTES_MAX, records.iter().map(wire::size_of));
+            Ok(ControlReply::History(page(records, fit.min(*limit), |last| {
+                last.generation.to_string()
+            })))
         }
         _ => unreachable!("{request:?} asks for no generations"),
     }

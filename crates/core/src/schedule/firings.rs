@@ -48,7 +48,7 @@ pub(crate) struct Firings {
 
 struct Claimed {
     due: Due,
-    due_at: Instant,
+    claimed_at: WallTime,
     expires_at: Instant,
     called_at: Instant,
     /// The record of the latest attempt.
@@ -71,7 +71,8 @@ impl Firings {
 
     pub(super) fn add(&mut self, due: Due, time: WallTime, io: &mut Io) {
         let (due_at, expires_at) = (time.instant(due.due_ms), time.instant(due.expires_ms));
-        let claimed = Claimed { due, due_at, expires_at, called_at: io.now, firing: None };
+        let claimed =
+            Claimed { due, claimed_at: time, expires_at, called_at: io.now, firing: None };
         self.wait(Box::new(claimed), due_at, io);
     }
 
@@ -165,11 +166,12 @@ impl Claimed {
 
     fn record(&self, reply: Reply, now: Instant) -> Firing {
         let us = |span: Duration| span.as_micros() as u64;
+        let since_due = |at| self.claimed_at.since(self.due.due_ms, at);
         let timing = FiringTiming {
-            late_us: us(self.called_at - self.due_at + reply.timing.queue),
+            late_us: us(since_due(self.called_at) + reply.timing.queue),
             wake_us: reply.timing.wake.map(us),
             run_us: us(reply.timing.run),
-            overhead_us: us(now - reply.timing.run - self.due_at),
+            overhead_us: us(since_due(now).saturating_sub(reply.timing.run)),
         };
         let (outcome, status, problem) = match reply.outcome {
             Outcome::Success(response) => (OutcomeKind::Success, response.status, None),

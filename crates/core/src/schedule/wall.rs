@@ -57,9 +57,26 @@ impl WallTime {
         self.unix.as_millis() as u64
     }
 
+    /// How long after `unix_ms` it is `at`. That may be longer than this machine has been up.
+    pub fn since(self, unix_ms: u64, at: Instant) -> Duration {
+        (self.unix + (at - self.at)).saturating_sub(Duration::from_millis(unix_ms))
+    }
+
     /// When it was or will be `unix_ms`, if no clock is set in between.
     pub fn instant(self, unix_ms: u64) -> Instant {
         let then = Duration::from_millis(unix_ms);
         self.at + then.saturating_sub(self.unix) - self.unix.saturating_sub(then)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lateness_reaches_back_before_the_machine_started() {
+        let (uptime, hour) = (Duration::from_secs(3), Duration::from_secs(3600));
+        let time = WallTime { unix: hour, latest_ms: 0, at: Instant(0) + uptime };
+        assert_eq!(time.since(0, time.at + uptime), hour + uptime);
     }
 }

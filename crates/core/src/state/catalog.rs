@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::{Change, ServiceSummary};
+use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::{
     Canary, Cause, Code, Digest, Generation, GenerationRecord, Name, Problem, Release, Revision,
     ServiceId, Size,
@@ -84,7 +85,16 @@ pub(super) fn generations(
     limit: usize,
 ) -> Result<Vec<StoredGeneration>, DiskError> {
     let end = Key::of_service(Space::Generation, service).end();
-    generation_key(service, from).scan(rows, &end, limit)
+    let found = rows.scan(&generation_key(service, from).0, &end.0, limit)?;
+    // More than a page, which shows that there is a next one.
+    let wanted = count_within(2 * PAGE_BYTES_MAX, found.iter().map(|row| row.value.len()));
+    found[..wanted].iter().map(|row| rows::decode(&row.value)).collect()
+}
+
+/// How many of the first `sizes` it takes to reach `bytes`, or else all of them.
+pub(crate) fn count_within(bytes: usize, sizes: impl Iterator<Item = usize>) -> usize {
+    let before = sizes.scan(0, |total, size| Some(std::mem::replace(total, *total + size)));
+    before.take_while(|before| *before < bytes).count()
 }
 
 pub(super) fn services(

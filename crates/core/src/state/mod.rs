@@ -22,6 +22,7 @@ use torpor_model::api::ServiceSummary;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
+pub(crate) use self::catalog::count_within;
 pub use self::catalog::{ChangeCommand, Receipt, StoredGeneration};
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
