@@ -55,7 +55,13 @@ The random scenario could not have found the second or the fourth: it heals befo
 
 | Check | Why it was wrong | Now |
 |---|---|---|
-| Every call ends by its service's timeout | See above. Also, a key is looked up while its service does not exist. | Such calls are held to their client's timeout, and every holder to the service's. |
-| A new deploy is acknowledged within 10 s of the healing | One attempt may itself wait 10 s for room at the leader. | 20 s, and clients stop retrying at the healing. |
+| A new deploy is acknowledged within 10 s of the healing | One attempt may itself wait 10 s for room at the leader. | 20 s, also for calls and reads, and clients stop retrying at the healing. |
 | Every node is ready within 10 s of the healing | Slow disks were not healed: a sync that had begun could take 10 s more, and a snapshot of one row per 30 ms sync took longer still. | The 10 s start when the disks are well. |
-| No guest starts more than a lease after its call was given up | Twice in 25,000 seeds the word to abandon a keyed call was lost, the broken link was reported seconds late, and the holder was in touch with the entry all along. It could not know, and the client had been told `undecided`. | The bound stretches only for a call whose word has not arrived, on a holder that has heard from its entry within a lease. |
+| No guest starts more than a lease after its call was given up | Twice in 25,000 seeds the word to abandon a keyed call was lost, the broken link was reported seconds late, and the holder was in touch with the entry all along. It could not know, and the client had been told `undecided`. | Only a call whose word has not arrived is excused, on a holder that has heard from its entry within a lease. Our first version stretched the bound for all calls of such a run, which a review caught. |
+
+An independent review of these changes found that three checks ask less than they could:
+
+- A forwarded call, and a keyed call to a service that does not exist, are held only to their client's timeout. The first
+  check, of the service's timeout, was right: it shows the limit of the design above, which is still open.
+- The schedules' audit deploys again before it asks for progress, which would hide a timer that only a deploy re-arms.
+- A leader's table of requests is checked for leaks in one seed of ten, because it takes 10 s to drain.

@@ -45,7 +45,16 @@ pub fn read(start: u64, end: u64, generation: Option<u64>) -> Read {
 /// A run of generation 1 whose nonce is its call's ID.
 pub fn run(call: u64, start: u64, end: u64) -> Run {
     let (start, end, generation) = (ms(start), ms(end), Generation(1));
-    Run { service: service(), call, holder: 1, generation, nonce: call, start, end }
+    Run {
+        service: service(),
+        call,
+        holder: 1,
+        generation,
+        nonce: call,
+        start,
+        end,
+        unwarned: false,
+    }
 }
 
 pub fn fault(node: Node, kind: FaultKind, start: u64, end: u64) -> Record {

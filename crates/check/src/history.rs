@@ -196,6 +196,9 @@ pub struct Run {
     pub start: Instant,
     /// No later than the guest's end: `start` if that is not known.
     pub end: Instant,
+    /// Its call was given up, but word of that had not reached a holder that was otherwise in touch
+    /// with the entry. No holder could have known better.
+    pub unwarned: bool,
 }
 
 /// A guest that really started for a schedule's tick. It is recorded in place of a `Run`.

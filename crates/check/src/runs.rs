@@ -27,7 +27,9 @@ pub fn check(service: &Service, catalog: &Catalog, rules: &Rules, findings: &mut
         let floor = catalog.acknowledged.before(call.start);
         let ran_before = by_call.insert(call.id, run).is_some()
             || same_key.is_some_and(|earlier| run.start < earlier.start + rules.key_retention);
-        let abandoned = call.answer().is_some() && call.end + rules.abandoned_after < run.start;
+        let abandoned = !run.unwarned
+            && call.answer().is_some()
+            && call.end + rules.abandoned_after < run.start;
         for (broken, rule, how) in [
             (ran_before, Rule::RanTwice, "again"),
             (was_refused(call, run, service, rules), Rule::RunUnexplained, "though refused"),

@@ -115,6 +115,7 @@ impl World {
         let call = call_of(request);
         trace!(self, "n{} starts a guest for call {call}, with the nonce {nonce}", node.0);
         let run = Run {
+            unwarned: false,
             service: service.clone(),
             call,
             holder: node_index(node),

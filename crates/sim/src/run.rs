@@ -81,7 +81,7 @@ impl World {
             key_retention: shortest(self.setup.workload.key_retention),
             allowance: STEP_DELAY_MAX * 2,
             faults_recorded: true,
-            abandoned_after: longest(LEASE).max(self.observer.abandoned_unheard_max),
+            abandoned_after: longest(LEASE),
         };
         for violation in torpor_check::check(&self.history, &rules).examples {
             self.add_failure(failure(&format!("{:?}", violation.rule), violation));

@@ -19,7 +19,6 @@ use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
 use super::node_index;
 use crate::clock::longest;
 use crate::guests;
-use crate::process::STEP_DELAY_MAX;
 use crate::world::World;
 
 /// For each node, the latest moment of its own that can have influenced this one.
@@ -78,17 +77,16 @@ impl World {
         holder: NodeId,
         service: &ServiceId,
         nonce: u64,
-        run: Record,
+        mut run: Record,
     ) -> usize {
         if self.now > self.lease_bound(holder, service) {
             self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
         }
-        if let Record::Run(run) = &run
-            && let Some(&(entry, since)) = self.observer.abandoning.get(&run.call)
+        if let Record::Run(run) = &mut run
+            && let Some(&entry) = self.observer.abandoning.get(&run.call)
             && self.process(holder).heard.0[node_index(entry) as usize] + longest(LEASE) > self.now
         {
-            let unheard = &mut self.observer.abandoned_unheard_max;
-            *unheard = (self.now - since + STEP_DELAY_MAX).max(*unheard);
+            run.unwarned = true;
         }
         let fenced =
             Fenced { holder, good_until: Instant(0), taken_in_time: false, offered_in_time: false };

@@ -3,7 +3,6 @@
 mod leases;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use torpor_check::history::{self, FaultKind};
 use torpor_core::disk::{LogEntry, Write};
@@ -43,11 +42,8 @@ pub struct Observer {
     pub dispatches: Vec<Dispatch>,
     /// Every upload that was acknowledged, with its shard.
     pub uploads: BTreeSet<(GroupId, Digest)>,
-    /// The longest that a guest started after its call was given up, with word of that still on its
-    /// way and its holder otherwise in touch with the entry. No holder can do better.
-    pub abandoned_unheard_max: Duration,
-    /// For each call: the entry that gave it up, and when, until its holder is told.
-    abandoning: BTreeMap<u64, (NodeId, Instant)>,
+    /// For each call: the entry that gave it up, until its holder is told.
+    abandoning: BTreeMap<u64, NodeId>,
     /// The start of each fault that is still going on.
     unwell: BTreeMap<(NodeId, u8), Instant>,
     committed: BTreeMap<(GroupId, u64), LogEntry>,
@@ -158,7 +154,7 @@ impl World {
                 self.observer.dispatches.push(Dispatch { call, holder: to, sent: self.now });
                 self.reach(Rare::Forwarded);
             }
-            Message::Abandon { id } => _ = self.observer.abandoning.insert(id.0, (from, self.now)),
+            Message::Abandon { id } => _ = self.observer.abandoning.insert(id.0, from),
             Message::Advert(advert) => {
                 for &(group, term) in &advert.leads {
                     let first = *self.observer.leaders.entry((group, term)).or_insert(from);
