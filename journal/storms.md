@@ -1,0 +1,72 @@
+# Storms, overload and noise on real processes
+
+[Performance](../docs/performance.md) has the machine, the commands and the figures of `af8cdd5`. This is how
+they came about. There were two rounds of measurement, on two machines of one kind, with many changes between
+them. So no gain below can be given to one change alone.
+
+## Against the baseline
+
+20,000 services on five nodes at 20,000 calls a second. Every promise held in every run. Times are p50 / p99
+in milliseconds.
+
+| Build | Success | Wake | Warm | Keyed | Load tool's lateness | Calls per core |
+|---|---|---|---|---|---|---|
+| `baseline` (`a96de09`) | 99.947% | 8.5 / 663 | 3.8 / 484 | 53 / 663 | 0.17 / 59 | 996 |
+| | 100% | 9.1 / 305 | 4.4 / 215 | 57 / 312 | 0.18 / 115 | 994 |
+| | 100% | 9.2 / 259 | 4.4 / 172 | 60 / 276 | 0.19 / 67 | 982 |
+| `af8cdd5` | 99.861% | 3.8 / 61 | 1.9 / 47 | 33 / 97 | 0.10 / 2 | 1,030 |
+
+The new build refuses more. Some of its gain in the tail may be the machine's: in the first round even a
+cluster with no noise had a p99 of 57 ms, against 2.5 ms in the second, and we did not find out why.
+
+## Before and after
+
+| | `81ae615` | `af8cdd5` |
+|---|---|---|
+| Storm: wakes that succeed | 18.4%, 24.0% | 28.8%, 26.0% |
+| Storm: p99 of those | 980, 968 ms | 173, 213 ms |
+| Storm: wakes that miss their deadline | 861, 545 | 0, 1 |
+| Storm: warm calls that succeed | 16.8%, 14.9% | 24.6%, 22.6% |
+| Overload, worst second: 1 ms, trivial, and both keyed | 80%, 0%, 74%, 75% | 86%, 51%, 86%, 91% |
+| Overload, trivial: capacity, late answers | 30,830, 462,921 | 21,475, 40,046 |
+| Modest tenants' p99 beside spinners, sleepers, flood, crawler, uploads | 141, 160, 165, 119, 50 ms | 9, 5, 43, 5, 12 ms |
+| Modest tenants' success beside hogs, and beside all | 98.3%, 30% | 98.1%, 51% |
+
+The fall in trivial capacity is unexplained. The search moves in steps of a half, and this is one step.
+
+## The storm
+
+**The disk rules the target out.** 50,000 files of 272 KB are 13.6 GB, and `fio` read 2.0 GB/s at that size.
+Storms reached about 3 GB/s. A file shrinks to 87 KB under `zstd -1`, and `fio` made 27,400 reads a second of
+that size, so compression alone would not do either. We did not build it.
+
+**So does the CPU.** The storm's five seconds took 40 s of CPU, of which the warm traffic explains about 14.
+That leaves 26 s for a storm in which 14,423 wakes succeeded. With code read ahead, schedules still took 1.9 s.
+The largest symbol in a profile was `_raw_spin_unlock_irqrestore`, in every kind of thread, which we read as
+the cost of waking another virtual CPU. A call crosses threads six times.
+
+**Loads had no bound for a host.** Each of 1,000 tenants could have eight, and the median load took 336 ms.
+A host now runs 32, and lets a quarter of its cells wait for one. A call also stays on the host that has its
+code until that host is half as busy again as another. The median load fell to 24 ms.
+
+We expected that to protect warm calls, and it did not. The wait moved to before a call's first turn, where
+its median is 106 ms. Our untested guess: sharing is by tenant, so 20 warm tenants get little beside 1,000
+waking ones, and nothing prefers code that is loaded.
+
+## The other misses
+
+| Miss | Evidence | Reading |
+|---|---|---|
+| Late answers to a flood of trivial calls | Clients saw refusals after 2,068 ms at p99, and `Server-Timing` showed a queue of 812 ms | Requests wait unread in HTTP/2 connections, where no deadline runs yet. Refusing a trivial call saves too little to catch up |
+| Slow keyed refusals | A median of 149 ms | A refusal is recorded before it is sent |
+| Failures beside hogs | 2% in all three runs | Cause not found |
+| Calls in flight | At 100,000 a second the nodes used 58 s of CPU for a phase of 2 s | The machine is full at about 70,000 calls a second |
+
+Nothing was tried against these after they were measured.
+
+## What the load tool needed
+
+- HTTP/2, because 20,000 descriptors cannot hold 30,000 calls over HTTP/1.1.
+- Nodes confined to a few cores for overload, so that the senders can offer three times their capacity.
+- A `cpu` guest that counts only the time in which it runs. It used to spin until a time of day, so calls that
+  shared a core overlapped their work. The baseline's tool has the old guest, which does less under contention.
