@@ -18,12 +18,15 @@ All times here are simulated. No seed is given, because seeds change meaning wit
 | Under steady load, a holder refused a few calls or kept them for over 115 ms. 5 of 200. | Its share sank until it was overloaded again, and waits are reported late. | It sinks only while waits are under 1 ms and half the cells are free. | `spill` |
 | A keyed call started 2.15 s after its entry had answered. 1 of 20,000. | Its holder heard of a broken link 1.7 s late, and then still gave the orphan 500 ms to start. | An orphan starts within a lease of its dispatch, or not at all. | The random sweep |
 
-Two more came from the first large sweep with schedules:
+Five more came from the first sweeps of 40,000 and 100,000 seeds:
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | A firing started 2.6 s after the deploy that removed its schedule. 5 of 40,000. | It had been pinned before the deploy, and then waited for a repair of its code. | A firing starts within a lease of being pinned, or is refused and tried again. |
 | A schedule seemed not to run after the healing. 22 of 40,000. It looked like a check that was too strict. | It did run, but reported too little lateness. The due time was put on the monotonic clock, which cannot go back past a reboot. | Lateness is counted on the wall clock. |
+| A call whose guest had run was told `key_reused`, with `executed: no`. 2 of 100,000. | Recording its outcome took longer than a retention of 1 s. By then another request had the key, and the holder judged that record as if it were a duplicate. | A call that has run accepts only its own record, and is otherwise `outcome_unavailable`. |
+| A schedule never fired again after clocks jumped ahead and back. 6 of 100,000. | A slow schedule was still behind, but its place in the index had been put after the cursor, in the false future. The rewind moved only schedules that were ahead. | The rewind places every schedule anew. |
+| A keyed call started 2.1 s after its entry had given it up. 1 of 100,000. | The word to abandon it overtook its dispatch, and so found nothing to abandon. | A dispatch that was overtaken is refused. |
 
 ## Bugs that a review found first
 

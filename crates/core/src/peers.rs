@@ -118,6 +118,7 @@ impl Session {
         let Envelope { sequence, messages, .. } = envelope;
         // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
         let of_calls = messages.first().is_some_and(|message| message.lane() == Lane::Calls);
+        let overtaken = of_calls && sequence < self.calls.highest;
         if of_calls && !self.calls.is_first(sequence) {
             return;
         }
@@ -128,6 +129,11 @@ impl Session {
                     (self.advert, self.advert_sequence) = (advert, sequence);
                 }
                 Message::Advert(_) => {}
+                // Word that the call was given up may be what overtook it, so it is only refused.
+                Message::Dispatch { id, call, waited, .. } if overtaken => {
+                    let accept_by = Instant(0);
+                    received.messages.push(Message::Dispatch { id, call, waited, accept_by });
+                }
                 other => received.messages.push(other),
             }
         }

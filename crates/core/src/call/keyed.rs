@@ -157,12 +157,16 @@ impl Keyed {
         let mut call = self.calls.remove(id).expect("an ask is cancelled with its call");
         call.ask = None;
         match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
+            // Its own record expired, and another request has the key now. This one did run.
+            (Found::Call(record), Stage::Recording { .. }) if record.token != call.token => {
+                call.give_up(expired(), io);
+            }
             (Found::Call(record), stage) => self.follow(call, record, stage, io),
             (_, Stage::Recalling(problem)) | (Found::Rejected(problem), Stage::Claiming(_)) => {
                 call.give_up(problem, io);
             }
             (Found::Rejected(_), Stage::Watching) => call.give_up(in_progress(), io),
-            _ => call.give_up(Code::OutcomeUnavailable.because("the key's record expired"), io),
+            _ => call.give_up(expired(), io),
         }
     }
 
@@ -275,6 +279,10 @@ impl KeyedCall {
         self.cancel_ask(io);
         self.reply(rejection(problem, true, self.deadline, io), io);
     }
+}
+
+fn expired() -> Problem {
+    Code::OutcomeUnavailable.because("the key's record expired")
 }
 
 pub(crate) fn in_progress() -> Problem {

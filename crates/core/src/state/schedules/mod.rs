@@ -272,9 +272,9 @@ fn rewind(
     timeline.rewind = batch.get(BATCH_MAX).map(|next| (to_ms, next.key.to_vec()));
     for row in batch.iter().take(BATCH_MAX) {
         let mut progress: Progress = rows::decode(&row.value)?;
-        if progress.rewind(to_ms) {
-            progress.advance(rows, timeline)?;
-        }
+        progress.rewind(to_ms);
+        // Even one that was behind has a place after the old cursor, which may be years away.
+        progress.advance(rows, timeline)?;
     }
     Ok(())
 }

@@ -147,16 +147,14 @@ impl Progress {
         }
     }
 
-    /// Returns whether the schedule was ahead of `to_ms`.
-    pub fn rewind(&mut self, to_ms: u64) -> bool {
+    /// Takes the next tick back to the first after `to_ms`, if it is later than that.
+    pub fn rewind(&mut self, to_ms: u64) {
         let tick_ms = tick_after(&self.status.schedule, to_ms);
-        let ahead = tick_ms < self.status.next_tick_unix_ms;
-        if ahead {
+        if tick_ms < self.status.next_tick_unix_ms {
             self.status.next_tick_unix_ms = tick_ms;
             self.status.rewinds += 1;
             self.report(ScheduleEvent::Rewound { to_unix_ms: to_ms });
         }
-        ahead
     }
 
     fn report(&mut self, event: ScheduleEvent) {
