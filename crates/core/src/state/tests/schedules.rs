@@ -160,3 +160,15 @@ fn a_wrong_future_is_remembered_even_if_nothing_fired_there() {
     let outlook = Group::with_schedule().step(claim);
     assert_eq!((outlook.claimed, outlook.reached_ms), (vec![], YEAR_MS));
 }
+
+#[test]
+fn a_schedule_that_was_behind_when_the_clocks_jumped_comes_back_with_them() {
+    let mut group = Group::with_schedule();
+    let slow = group.claim(MINUTE_MS);
+    group.schedule("other", &[every_minute("/")], 100);
+    group.fire(YEAR_MS);
+    group.record(&slow);
+    group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
+    group.fire(2 * MINUTE_MS);
+    assert_eq!(group.statuses()[0].fired, 2);
+}
