@@ -18,7 +18,8 @@ const GROWTH_STEPS: [usize; 3] = [30, 300, 3000];
 /// Services that are deployed at the same time.
 const BATCH: usize = 250;
 
-const SETTLING: Duration = secs(2);
+/// Nodes that had work for each other beat quickly for 30 s more, however many services there are.
+const SETTLING: Duration = secs(32);
 const IDLE_SPAN: Duration = secs(3);
 
 fn add_services(world: &mut World, count: usize) -> Script {
