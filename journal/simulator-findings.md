@@ -61,7 +61,7 @@ The random scenario could not have found the second or the fourth: it heals befo
 | A new deploy is acknowledged within 10 s of the healing | One attempt may itself wait 10 s for room at the leader. | 20 s, also for calls and reads, and clients stop retrying at the healing. |
 | Every node is ready within 10 s of the healing | Slow disks were not healed: a sync that had begun could take 10 s more, and a snapshot of one row per 30 ms sync took longer still. | The 10 s start when the disks are well. |
 | No guest starts more than a lease after its call was given up | Twice in 25,000 seeds the word to abandon a keyed call was lost, the broken link was reported seconds late, and the holder was in touch with the entry all along. It could not know, and the client had been told `undecided`. | Only a call whose word has not arrived is excused, on a holder that has heard from its entry within a lease. Our first version stretched the bound for all calls of such a run, which a review caught. |
-| Two seconds after its deploys, a cluster sends no more than an empty one | Since pairs go quiet, a cluster of ten is not idle until 30 s after its last work. 8 of 48 seeds compared a quiet cluster with a busy one. | The same bounds, after 32 s. |
+| Two seconds after its deploys, a cluster sends no more than an empty one | Since pairs go quiet, a cluster of ten is not idle until 30 s after its last work. 8 of 48 seeds compared a quiet cluster with a busy one. | The same bounds after 32 s. A review showed that this alone hid short-lived work, so the first sample stays too: no reads or commits, and no more traffic at 3,000 services than at 300. |
 
 An independent review of these changes found that three checks ask less than they could:
 

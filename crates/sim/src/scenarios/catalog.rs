@@ -18,8 +18,9 @@ const GROWTH_STEPS: [usize; 3] = [30, 300, 3000];
 /// Services that are deployed at the same time.
 const BATCH: usize = 250;
 
+const SETTLING: Duration = secs(2);
 /// Nodes that had work for each other beat quickly for 30 s more, however many services there are.
-const SETTLING: Duration = secs(32);
+const QUIETING: Duration = secs(27);
 const IDLE_SPAN: Duration = secs(3);
 
 fn add_services(world: &mut World, count: usize) -> Script {
@@ -100,27 +101,40 @@ pub fn wake_storm(world: &mut World) -> Script {
 
 pub fn growth(world: &mut World) -> Script {
     prepare(world)?;
-    let base = idle_work(world);
+    let (_, empty) = idle_work(world);
+    let mut roused = None;
     for size in GROWTH_STEPS {
         add_services(world, size - world.clients.services.len())?;
-        let work = idle_work(world);
-        // Clocks drift, so the span holds a tick more or less.
-        for (kind, done, most) in [
-            ("envelopes", work.envelopes, base.envelopes * 11 / 10),
-            ("messages", work.messages, base.messages * 11 / 10),
-            ("commits", work.writes, 0),
-            ("reads", work.reads, 0),
-        ] {
-            measure(world, &format!("idle {kind} with {size:4} services"), done, most)?;
-        }
+        let (early, late) = idle_work(world);
+        // The first step may leave some pairs of nodes quiet, so the second sets the early bound.
+        compare(world, &format!("just after {size:4} services"), early, roused.unwrap_or(early))?;
+        compare(world, &format!("with {size:4} quiet services"), late, empty)?;
+        roused = (size > GROWTH_STEPS[0]).then_some(early);
     }
     call_all(world, "/echo", secs(2))?;
     forbid(world, "a dormant service did not answer", |call| !succeeded(call))
 }
 
-fn idle_work(world: &mut World) -> Work {
-    world.run_for(SETTLING);
-    world.observer.work = Work::default();
-    world.run_for(IDLE_SPAN);
-    world.observer.work
+fn compare(world: &mut World, when: &str, work: Work, base: Work) -> Script {
+    // Clocks drift, so the span holds a tick more or less.
+    for (kind, done, most) in [
+        ("envelopes", work.envelopes, base.envelopes * 11 / 10),
+        ("messages", work.messages, base.messages * 11 / 10),
+        ("commits", work.writes, 0),
+        ("reads", work.reads, 0),
+    ] {
+        measure(world, &format!("idle {kind} {when}"), done, most)?;
+    }
+    Ok(())
+}
+
+/// What the nodes do soon after their last work, and once all pairs are quiet.
+fn idle_work(world: &mut World) -> (Work, Work) {
+    let mut sample = |wait| {
+        world.run_for(wait);
+        world.observer.work = Work::default();
+        world.run_for(IDLE_SPAN);
+        world.observer.work
+    };
+    (sample(SETTLING), sample(QUIETING))
 }
