@@ -15,7 +15,7 @@ use torpor_model::Instant;
 use crate::config::{Boot, Config, LEASE, shrink};
 use crate::event::Effect;
 use crate::map::{GroupId, NodeId};
-use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Message, Stamp};
+use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Load, Message, Stamp};
 
 /// A peer that is silent for this long gets no new calls.
 const SILENCE_MAX: Duration = Duration::from_millis(250);
@@ -323,6 +323,12 @@ impl Peers {
             return Some(&self.advert);
         }
         self.session(node).filter(|_| self.is_present(node, now)).map(|session| &session.advert)
+    }
+
+    /// The node's load, if it takes the calls of `group` just now.
+    pub fn offer(&self, node: NodeId, group: GroupId, now: Instant) -> Option<Load> {
+        let advert = self.advert(node, now)?;
+        (advert.serves.contains(&group) && self.is_responsive(node, now)).then_some(advert.load)
     }
 
     /// Of `replicas`, the one that claims to lead `group` in the highest term, and that term.

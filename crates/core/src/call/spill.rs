@@ -102,9 +102,8 @@ pub(super) fn choose_holder(
 ) -> Option<NodeId> {
     let node = io.config.node;
     let offer = |replica: NodeId| {
-        let advert = io.peers.advert(replica, io.now)?;
-        let serves = advert.serves.contains(&group) && io.peers.is_responsive(replica, io.now);
-        (serves && (replica != node || leased_here)).then_some((replica, advert.load))
+        let load = io.peers.offer(replica, group, io.now)?;
+        (replica != node || leased_here).then_some((replica, load))
     };
     let offers = || io.config.map.replicas(group).iter().copied().filter_map(offer);
     // This node comes first, as a hop costs more than a wake. The others follow in an order of the

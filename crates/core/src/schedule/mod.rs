@@ -177,10 +177,7 @@ impl Scheduler {
 
 /// The replicas that take a shard's calls just now.
 fn holders(group: GroupId, io: &Io) -> Vec<NodeId> {
-    let serves = |node: &NodeId| {
-        io.peers.is_responsive(*node, io.now)
-            && io.peers.advert(*node, io.now).is_some_and(|it| it.serves.contains(&group))
-    };
+    let serves = |node: &NodeId| io.peers.offer(*node, group, io.now).is_some();
     io.config.map.replicas(group).iter().copied().filter(serves).collect()
 }
 
