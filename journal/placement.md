@@ -31,6 +31,9 @@ Our first sketch let the remainder (12 nodes, say) wrap around to the first node
 nodes seven shards and two nodes two. The last set now takes in the remainder and forms a small ring,
 and every node holds exactly five. A test checks this for 1 to 43 nodes.
 
+We tested zones only at 30 nodes, and missed that a ring of seven puts one zone on both sides of its seam. So at 12, 27,
+42 and so on, one zone of three holds a quorum of some shards. That is still open.
+
 ## Who runs a call
 
 | Option | Hops | Copies of warm code |
