@@ -32,7 +32,8 @@ nodes seven shards and two nodes two. The last set now takes in the remainder an
 and every node holds exactly five. A test checks this for 1 to 43 nodes.
 
 We tested zones only at 30 nodes, and missed that a ring of seven puts one zone on both sides of its seam. So at 12, 27,
-42 and so on, one zone of three holds a quorum of some shards. That is still open.
+42 and so on, one zone of three holds a quorum of some shards. No order of seven helps, so those sizes now end in two
+rings of six, and the test covers every size up to 200.
 
 ## Who runs a call
 

@@ -93,24 +93,25 @@ pub struct ClusterMap {
 impl ClusterMap {
     /// Places one shard per member, so that all hold equally many and each leads one.
     ///
-    /// Members form disjoint sets of five, and the last set takes in the remainder. Few distinct
+    /// Members form disjoint sets of five, and the last sets take in the remainder. Few distinct
     /// sets make it unlikely that a random loss of machines hits a majority of any one.
     pub fn found(members: Vec<Member>) -> ClusterMap {
         assert!(!members.is_empty(), "a cluster has a member");
         let nodes = interleave_zones(&members);
         let count = nodes.len();
         let replicas = if count <= WHOLE_CLUSTER_NODES_MAX { count } else { REPLICAS };
-        let last_set = (count / replicas - 1) * replicas;
-        let shard = |index: usize| {
-            let first = (index / replicas * replicas).min(last_set);
-            let set = if first == last_set { &nodes[first..] } else { &nodes[first..][..replicas] };
-            Shard {
-                group: GroupId(index as u32 + 1),
-                start: Hash(u64::MAX / count as u64 * index as u64),
-                replicas: set.iter().cycle().skip(index - first).take(replicas).copied().collect(),
+        let mut shards = Vec::new();
+        for size in set_sizes(count, replicas) {
+            let ring = nodes[shards.len()..][..size].iter().cycle();
+            for turn in 0..size {
+                let index = shards.len();
+                shards.push(Shard {
+                    group: GroupId(index as u32 + 1),
+                    start: Hash(u64::MAX / count as u64 * index as u64),
+                    replicas: ring.clone().skip(turn).take(replicas).copied().collect(),
+                });
             }
-        };
-        let shards = (0..count).map(shard).collect();
+        }
         ClusterMap { epoch: 1, root: nodes[..replicas].to_vec(), shards, members }
     }
 
@@ -141,6 +142,18 @@ impl ClusterMap {
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == node)
     }
+}
+
+/// A set larger than `replicas` is a ring. No ring has seven members: of three zones one would have
+/// three of them, and in every order some five neighbours include all three.
+fn set_sizes(count: usize, replicas: usize) -> Vec<usize> {
+    let mut sizes = vec![replicas; count / replicas];
+    match (count % replicas, sizes.as_mut_slice()) {
+        (2, [.., before, last]) => (*before, *last) = (replicas + 1, replicas + 1),
+        (remainder, [.., last]) => *last += remainder,
+        (_, []) => unreachable!("there are enough members for one set"),
+    }
+    sizes
 }
 
 /// Orders members so that neighbours lie in different zones wherever there is a choice.
@@ -191,11 +204,14 @@ pub(crate) mod tests {
 
     #[test]
     fn no_zone_of_three_holds_a_quorum() {
-        let map = map_of(30);
-        for group in map.groups() {
-            for zone in ["z0", "z1", "z2"] {
-                let inside = |node: &&NodeId| map.member(**node).unwrap().zone == zone;
-                assert!(map.replicas(group).iter().filter(inside).count() < map.quorum(group));
+        for count in 3..=200 {
+            let map = map_of(count);
+            for group in map.groups() {
+                for zone in ["z0", "z1", "z2"] {
+                    let inside = |node: &&NodeId| map.member(**node).unwrap().zone == zone;
+                    let held = map.replicas(group).iter().filter(inside).count();
+                    assert!(held < map.quorum(group), "{group} of {count} nodes");
+                }
             }
         }
     }

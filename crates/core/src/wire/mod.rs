@@ -17,7 +17,7 @@ use crate::map::{GroupId, NodeId};
 use crate::state::{Command, Found, Query, Token};
 
 /// The first byte of every encoded envelope.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// An envelope is closed once it holds this much.
 pub(crate) const ENVELOPE_BYTES_FULL: usize = 1 << 20;
