@@ -15,5 +15,6 @@ mod keys;
 mod main_job;
 mod overload;
 mod processes;
+mod released;
 mod schedules;
 mod simulator;

@@ -1,0 +1,137 @@
+//! This build opens what a released one stored, and serves all of it.
+//!
+//! `scripts/record-release` made the archive: three killed nodes, and what they had answered. Never
+//! record it again with a later build.
+
+use std::fs;
+use std::net::TcpListener;
+
+use serde_json::Value;
+
+use crate::harness::{Ask, Cluster, repo, wait_until};
+
+const ARCHIVE: &str = "crates/cli/tests/releases/0.1.0.tar.zst";
+const NODES: [&str; 3] = ["n1", "n2", "n3"];
+const LISTENERS: [&str; 3] = ["calls_listen", "control_listen", "peer_listen"];
+
+fn unpack() -> Cluster {
+    let cluster = Cluster::unfounded(NODES.len());
+    let packed = ruzstd::decoding::StreamingDecoder::new(fs::File::open(repo(ARCHIVE)).unwrap());
+    tar::Archive::new(packed.unwrap()).unpack(cluster.path("")).unwrap();
+    move_to_free_ports(&cluster);
+    cluster
+}
+
+/// The ports lie on a loopback address of their own, so that no other test takes one meanwhile.
+fn move_to_free_ports(cluster: &Cluster) {
+    let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+    let taken = NODES.map(|_| LISTENERS.map(|_| TcpListener::bind((host.as_str(), 0)).unwrap()));
+    let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string().into();
+    for (name, own) in NODES.iter().zip(&taken) {
+        let path = cluster.path(&format!(".torpor/{name}.toml"));
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        for (setting, listener) in LISTENERS.iter().zip(own) {
+            config[*setting] = address(listener);
+        }
+        for (peer, [_, _, listener]) in NODES.iter().zip(&taken).filter(|(peer, _)| *peer != name) {
+            config["peers"][*peer] = address(listener);
+        }
+        fs::write(path, config.to_string()).unwrap();
+    }
+}
+
+fn recorded(cluster: &Cluster, name: &str) -> String {
+    fs::read_to_string(cluster.path(&format!("answers/{name}"))).unwrap()
+}
+
+/// Whether `now` says all that `then` said. Objects may have gained fields.
+fn covers(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => {
+            then.iter().all(|(name, then)| covers(&now[name], then))
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| covers(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+fn assert_catalog(cluster: &Cluster, node: usize) {
+    let answers: Value = serde_json::from_str(&recorded(cluster, "control.json")).unwrap();
+    for (path, then) in answers.as_object().unwrap() {
+        let now = cluster.control(node, &format!("/v1/tenants/default/services{path}"));
+        let now = now.send().json(200);
+        assert!(covers(&now, then), "{path} was {then}, and is {now}");
+    }
+    let token = recorded(cluster, "acme.token");
+    let as_acme = |path| cluster.anonymous(node, path).token(token.trim()).send();
+    assert_eq!(as_acme("/v1/tenants/acme/services/shop").json(200)["generation"], 1);
+    assert_ne!(as_acme("S/hello").status, 200);
+    let repeat = cluster.control(node, "S/hello/generations").key("undo");
+    assert_eq!(repeat.post(r#"{"rollback_to": 2}"#).send().json(201)["generation"], 4);
+}
+
+fn assert_calls(cluster: &Cluster, node: usize) {
+    cluster.assert_hello(node..node + 1, 4, "two");
+    let shop = Ask::new(&cluster.file.nodes[node].calls, "shop.acme.localhost", "/");
+    assert_eq!(shop.send().text().trim(), "acme");
+    cluster.call(node, "gone", "/").send().problem(404, "service_not_found");
+    for side in ["stable", "canary"] {
+        wait_until(side, || cluster.call(node, "canary", "/").send().text().trim() == side);
+    }
+
+    let keyed = |key, path| cluster.call(node, "probe", path).key(key).send();
+    for (key, nonce) in [("success", "nonce"), ("last", "last-nonce")] {
+        let answer = keyed(key, "/nonce");
+        assert_eq!((answer.text(), answer.replayed()), (&*recorded(cluster, nonce), true));
+    }
+    keyed("failure", "/trap").problem(502, "guest_trapped");
+    keyed("failure", "/nonce").problem(422, "key_reused");
+    keyed("open", "/sleep/900000").problem(502, "lease_lost");
+}
+
+fn assert_schedule_goes_on(cluster: &Cluster) {
+    let fired = |page: Value| page["items"][0]["fired"].as_u64().unwrap();
+    let now = || fired(cluster.control(0, "S/probe/schedules").send().json(200));
+    let at_start = now();
+    assert!(at_start >= fired(recorded(cluster, "schedules.json").parse().unwrap()));
+    wait_until("the schedule to fire", || now() > at_start);
+}
+
+fn assert_all(cluster: &Cluster) {
+    for node in cluster.nodes() {
+        assert_catalog(cluster, node);
+        assert_calls(cluster, node);
+    }
+    assert_schedule_goes_on(cluster);
+}
+
+#[test]
+fn a_released_cluster_opens_whole_and_takes_changes() {
+    let mut cluster = unpack();
+    cluster.up(&[]);
+    assert_all(&cluster);
+    cluster.power_cut();
+    assert_all(&cluster);
+
+    assert_eq!(cluster.change(&["rollback", "gone", "--to", "1"]), 3);
+    assert_eq!(cluster.call(1, "gone", "/").send().text().trim(), "back");
+    assert_eq!(cluster.change(&["rollout", "canary", "100"]), 4);
+    assert_eq!(cluster.deploy_hello("five"), 5);
+    cluster.assert_hello(0..3, 5, "five");
+}
+
+/// The empty node applies every released log entry again, and no native code is of any use.
+#[test]
+fn a_released_log_and_released_components_rebuild_a_node() {
+    let mut cluster = unpack();
+    fs::remove_dir_all(cluster.path(".torpor/n3")).unwrap();
+    for name in &NODES[..2] {
+        let native = cluster.path(&format!(".torpor/{name}/code/native"));
+        let engine = fs::read_dir(&native).unwrap().next().unwrap().unwrap().path();
+        fs::rename(engine, native.join("0000000000000000")).unwrap();
+    }
+    cluster.up(&[]);
+    assert_all(&cluster);
+}
