@@ -78,6 +78,7 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
         component,
         limits: Limits::default(),
         variables: Default::default(),
+        secrets: Default::default(),
         response_bytes_max: BODY_BYTES_MAX,
         request: Request { method, authority, target, headers: Vec::new(), body: "".into() },
     })

@@ -176,6 +176,7 @@ impl Stream {
             component,
             limits: Limits::default(),
             variables: Default::default(),
+            secrets: Default::default(),
             response_bytes_max: 1 << 20,
             request: Request { method, authority, target, headers: Vec::new(), body: "".into() },
         })

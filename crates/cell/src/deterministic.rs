@@ -19,6 +19,7 @@ use wasmtime::Store;
 use crate::compiler::build::build;
 use crate::engine;
 use crate::guest::{self, Budget, Handler, Linker, Machine, State, Wait};
+use crate::host::Switchboard;
 
 /// A guest yields after this much fuel, and each step costs `STEP`, however early it yields.
 const FUEL_PER_STEP: u64 = 50_000;
@@ -147,6 +148,10 @@ impl Machine for VirtualMachine {
 
     fn random(&self) -> StdRng {
         StdRng::from_rng(&mut self.world().random)
+    }
+
+    fn switchboard(&self) -> Option<&Switchboard> {
+        None
     }
 
     fn arm(&self, store: &mut Store<State>) {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Code, Digest, Instant, Outcome, Problem};
+use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
+use torpor_model::{Code, Digest, Instant, Name, Outcome, Problem};
 
 use crate::control::{ControlReply, ControlRequest};
 use crate::disk::{Read, ReadId, ReadResult, Write, Written};
@@ -15,7 +16,7 @@ use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::wire::{Envelope, Lane};
 
-/// The driver's name for a call or a control request, below 2^63 and never used twice in a boot.
+/// The driver's name for a call or a control request, below 2^62 and never used twice in a boot.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
 )]
@@ -75,6 +76,11 @@ pub enum Event {
     /// The host's process is dead, and none of its activations will report.
     HostDown(HostId),
     Finished(HostId, Finished),
+    Guest(FromGuest),
+    Outbound {
+        id: HostCallId,
+        result: HostResult,
+    },
 }
 
 #[derive(Debug)]
@@ -135,6 +141,19 @@ pub enum Effect {
     },
     /// Gets `Event::HostDown`, and `Event::HostUp` for the replacement.
     KillHost(HostId),
+    /// Answers a guest's host call.
+    Answer {
+        host: HostId,
+        id: HostCallId,
+        result: HostResult,
+    },
+    /// Gets one `Event::Outbound`, unless it is aborted first. It is never sent twice.
+    SendOutbound {
+        id: HostCallId,
+        tenant: Name,
+        outbound: Box<Outbound>,
+    },
+    AbortOutbound(HostCallId),
 
     Note {
         note: Note,

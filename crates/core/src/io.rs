@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use torpor_model::call::Call;
+use torpor_model::host_call::{HostCallId, HostResult};
 use torpor_model::{Digest, Instant, ServiceId};
 
 use crate::asks::{Asker, Asks};
@@ -41,6 +42,14 @@ pub(crate) enum Signal {
     },
     /// The entry's reply to that.
     Fired(RequestId, FencedReply),
+    /// A guest calls another service.
+    Nest(RequestId, Call),
+    /// The entry's reply to that.
+    Nested(RequestId, FencedReply),
+    /// The guest no longer waits for it.
+    HangUp(RequestId),
+    /// A host call has its result.
+    Answer(HostCallId, HostResult),
     LeaseLapsed(GroupId),
     CodeUnusable(Digest, GroupId),
     CodeRepaired {

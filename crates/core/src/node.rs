@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::Instant;
 use torpor_model::api::{NodeStatus, ReplicaStatus};
+use torpor_model::host_call::FromGuest;
 
 use crate::asks::Asker;
-use crate::call::{CallId, Cells, Entry, Keyed, Resolver};
+use crate::call::{CallId, Cells, Entry, HostCalls, Keyed, Resolver};
 use crate::config::{Config, TICK};
 use crate::consensus::Replica;
 use crate::control::{Control, ControlReply, ControlRequest};
@@ -36,6 +37,7 @@ pub struct Node {
     resolver: Resolver,
     keyed: Keyed,
     cells: Cells,
+    host_calls: HostCalls,
     control: Control,
     repair: Repair,
 }
@@ -60,6 +62,7 @@ impl Node {
             resolver: Resolver::default(),
             keyed: Keyed::default(),
             cells: Cells::new(&io.config.bounds),
+            host_calls: HostCalls::default(),
             control: Control::default(),
             repair: Repair::new(recovered.wanted_count),
             io,
@@ -94,8 +97,18 @@ impl Node {
             Event::CodeFetched { component, synced } => self.repair.fetched(component, synced, io),
             Event::HostUp(host) => self.cells.host_up(host),
             Event::HostBeat(host) => self.cells.host_beat(host),
-            Event::HostDown(host) => self.cells.host_down(host, io),
-            Event::Finished(_, finished) => self.cells.finished(finished, leases, io),
+            Event::HostDown(host) => {
+                self.host_calls.host_down(host, io);
+                self.cells.host_down(host, io);
+            }
+            Event::Finished(_, finished) => {
+                self.host_calls.activation_ended(finished.id, io);
+                self.cells.finished(finished, leases, io);
+            }
+            Event::Guest(FromGuest::Call(id, call)) => {
+                self.host_calls.call(id, call, &self.cells, leases, io);
+            }
+            Event::Outbound { id, result } => self.host_calls.answer(id, result, io),
         }
         self.settle();
     }
@@ -112,6 +125,7 @@ impl Node {
         loop {
             let (io, leases) = (&mut self.io, &self.leases);
             self.cells.poll(leases, io);
+            self.host_calls.poll(io);
             self.keyed.poll(io);
             self.resolver.poll(io);
             self.entry.poll(&self.cells, leases, io);
@@ -133,7 +147,7 @@ impl Node {
 
     pub fn next_wakeup(&self) -> Instant {
         let calls = [self.entry.next_due(), self.resolver.next_due(), self.keyed.next_due()];
-        let others = [self.cells.next_due(), self.control.next_due()];
+        let others = [self.cells.next_due(), self.host_calls.next_due(), self.control.next_due()];
         let leaders =
             self.groups.values().filter_map(|group| Some(group.leader.as_ref()?.next_due()));
         calls.into_iter().chain(others).chain(leaders).fold(self.next_tick, Instant::min)
@@ -180,6 +194,12 @@ impl Node {
                         firings.replied(id, reply, io);
                     }
                 }
+                Signal::Nest(id, call) => {
+                    self.entry.call(id, call, io.now, &self.cells, leases, io)
+                }
+                Signal::Nested(id, reply) => self.host_calls.replied(id, reply, io),
+                Signal::HangUp(id) => self.entry.hung_up(id, io),
+                Signal::Answer(id, result) => self.host_calls.answer(id, result, io),
                 Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
                 Signal::CodeUnusable(component, group) => self.repair.hurry(component, group, io),
                 Signal::CodeRepaired { component, whole } => {
@@ -348,13 +368,14 @@ impl Node {
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 9] {
+    pub fn gauges(&self) -> [(&'static str, usize); 10] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         [
             ("entry_calls", self.entry.len()),
             ("resolving_calls", self.resolver.len()),
             ("keyed_calls", self.keyed.len()),
             ("admitted_calls", self.cells.len()),
+            ("host_calls", self.host_calls.len()),
             ("control_requests", self.control.len()),
             ("asks", self.io.asks.len()),
             ("reads", self.io.reads.len()),

@@ -1,6 +1,7 @@
 //! What passes between a node and its cell hosts. Both read the same machine's clock.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -35,8 +36,19 @@ pub struct Activation {
     pub component: Digest,
     pub limits: Limits,
     pub variables: BTreeMap<String, String>,
+    pub secrets: Secrets,
     pub response_bytes_max: usize,
     pub request: Request,
+}
+
+/// Plain values by name. Printing them shows only the names.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secrets(pub BTreeMap<String, String>);
+
+impl fmt::Debug for Secrets {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.0.keys()).finish()
+    }
 }
 
 /// Sent exactly once per activation, after the guest has really stopped and its cell is free.

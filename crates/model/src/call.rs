@@ -9,6 +9,8 @@ use crate::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId}
 
 /// The names of the headers that Torpor reads and sets.
 pub mod header {
+    /// Only Torpor sets headers whose names start with this.
+    pub const PREFIX: &str = "torpor-";
     pub const TIMEOUT_MS: &str = "torpor-timeout-ms";
     pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
     pub const OUTCOME: &str = "torpor-outcome";
@@ -16,7 +18,11 @@ pub mod header {
     pub const REPLAYED: &str = "torpor-replayed";
     pub const SCHEDULE: &str = "torpor-schedule";
     pub const TICK: &str = "torpor-tick";
+    pub const CALLER: &str = "torpor-caller";
+    pub const DEPTH: &str = "torpor-depth";
     pub const SERVER_TIMING: &str = "server-timing";
+    pub const TRACEPARENT: &str = "traceparent";
+    pub const TRACESTATE: &str = "tracestate";
 }
 
 /// Lower-case names and raw values, in order.
@@ -43,6 +49,16 @@ pub struct Request {
 }
 
 impl Request {
+    pub fn header(&self, name: &str) -> Option<&[u8]> {
+        self.headers.iter().find(|header| header.0 == name).map(|header| &*header.1)
+    }
+
+    /// How many guests wait, one behind the other, for the answer to this request.
+    pub fn depth(&self) -> u32 {
+        let depth = self.header(header::DEPTH).and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        depth.unwrap_or(0)
+    }
+
     /// For a firing, the expression of its schedule. No client's request has this header.
     pub fn schedule(&self) -> Option<&[u8]> {
         let (_, cron) = self.headers.first().filter(|(name, _)| name == header::SCHEDULE)?;

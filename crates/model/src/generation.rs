@@ -139,10 +139,7 @@ impl Revision {
                 )));
             }
         }
-        // Accepting these would promise something that no node does.
-        if self.capabilities != Capabilities::default() {
-            return Err(Invalid("this version of Torpor cannot grant capabilities".into()));
-        }
+        self.capabilities.validate()?;
         crate::schedule::validate(self)
     }
 

@@ -17,6 +17,8 @@ pub const HEADER_BYTES_MAX: usize = 64 * KIB;
 pub const KEY_BYTES_MAX: usize = 255;
 /// The JSON of one change, which bounds a revision.
 pub const CHANGE_BYTES_MAX: usize = 64 * KIB;
+/// A client's call has depth 0, and a call from its guest to another service has depth 1.
+pub const CALL_DEPTH_MAX: u32 = 8;
 pub const ROUTES_MAX: usize = 32;
 pub const SCHEDULES_MAX: usize = 16;
 pub const SCHEDULE_PATH_BYTES_MAX: usize = KIB;

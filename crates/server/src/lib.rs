@@ -10,6 +10,7 @@ mod edge;
 mod links;
 mod metrics;
 mod net;
+mod outbound;
 mod pool;
 mod process;
 mod responses;

@@ -22,6 +22,7 @@ use crate::edge::{CallEdge, ControlEdge, Health, Listener, Watched};
 use crate::links::{self, Links};
 use crate::metrics::Metrics;
 use crate::net;
+use crate::outbound::Outbound;
 use crate::responses::Room;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
@@ -93,6 +94,7 @@ fn serve(
         links: links.clone(),
         disk,
         hosts,
+        outbound: Outbound::new(calls.handle().clone(), inputs.clone()),
         code: code.clone(),
         read_ahead,
         metrics: metrics.clone(),

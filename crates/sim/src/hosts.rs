@@ -50,7 +50,7 @@ impl Host {
         self.life % 2 == 1
     }
 
-    fn takes_orders(&self) -> bool {
+    pub fn takes_orders(&self) -> bool {
         self.is_alive() && self.attached == self.life
     }
 }

@@ -12,6 +12,7 @@ mod dice;
 mod disk;
 mod faults;
 mod guests;
+mod host_calls;
 mod hosts;
 mod machine;
 mod network;

@@ -200,6 +200,9 @@ impl World {
             Effect::Run { host, activation } => self.run_on_host(node, host, activation),
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),
             Effect::KillHost(host) => self.kill_attached_host(node, host),
+            Effect::Answer { host, id, result } => self.answer_guest(node, host, id, result),
+            Effect::SendOutbound { id, outbound, .. } => self.send_outbound(node, id, *outbound),
+            Effect::AbortOutbound(_) => {}
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }
     }

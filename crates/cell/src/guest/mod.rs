@@ -25,6 +25,7 @@ use self::memory::Limiter;
 pub(crate) use self::memory::{Budget, host_is_short};
 pub(crate) use self::state::State;
 use crate::detail::plain;
+use crate::host::Switchboard;
 
 pub(crate) type Wait<'a> = Pin<Box<dyn Future<Output = ()> + Send + 'a>>;
 
@@ -37,6 +38,9 @@ pub(crate) trait Machine: Send + Sync {
     fn sleep_until(&self, at: Instant) -> Wait<'_>;
 
     fn random(&self) -> StdRng;
+
+    /// None where there is no node to ask, and every host call is denied.
+    fn switchboard(&self) -> Option<&Switchboard>;
 
     /// Makes the store's guest yield at short intervals, whatever its code does.
     fn arm(&self, store: &mut Store<State>);

@@ -16,6 +16,7 @@ use torpor_model::activation::{Activation, ActivationId, Ending, Finished};
 use torpor_model::{Code, Instant};
 use torpor_turns::{Decision, Turns};
 
+use super::Switchboard;
 use super::code_cache::CodeCache;
 use super::machine::RealMachine;
 use super::process::Settings;
@@ -66,9 +67,9 @@ impl Wake for CallWaker {
 }
 
 impl Calls {
-    pub fn new(settings: &Settings) -> anyhow::Result<Calls> {
+    pub fn new(settings: &Settings, switchboard: Arc<Switchboard>) -> anyhow::Result<Calls> {
         let code = CodeCache::new(settings)?;
-        let machine = RealMachine::start(code.engine().clone())?;
+        let machine = RealMachine::start(code.engine().clone(), switchboard)?;
         let host = Host { code, machine, budget: Budget::new(settings.memory_bytes_max) };
         Ok(Calls {
             cells: settings.cells as usize,

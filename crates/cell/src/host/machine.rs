@@ -14,6 +14,7 @@ use rustix::time::ClockId;
 use torpor_model::Instant;
 use wasmtime::{Engine, Store};
 
+use super::Switchboard;
 use crate::clock::{self, now};
 use crate::guest::{Machine, State, Wait};
 
@@ -22,10 +23,11 @@ const TICK: Duration = Duration::from_millis(1);
 pub(super) struct RealMachine {
     guest_running: Arc<AtomicBool>,
     ticker: Thread,
+    switchboard: Arc<Switchboard>,
 }
 
 impl RealMachine {
-    pub fn start(engine: Engine) -> io::Result<Arc<RealMachine>> {
+    pub fn start(engine: Engine, switchboard: Arc<Switchboard>) -> io::Result<Arc<RealMachine>> {
         let guest_running = Arc::new(AtomicBool::new(false));
         let running = guest_running.clone();
         let ticker = thread::Builder::new().name("epoch-ticker".into()).spawn(move || {
@@ -38,7 +40,7 @@ impl RealMachine {
             }
         })?;
         let ticker = ticker.thread().clone();
-        Ok(Arc::new(RealMachine { guest_running, ticker }))
+        Ok(Arc::new(RealMachine { guest_running, ticker, switchboard }))
     }
 }
 
@@ -61,6 +63,10 @@ impl Machine for RealMachine {
 
     fn random(&self) -> StdRng {
         StdRng::from_rng(&mut rand::rng())
+    }
+
+    fn switchboard(&self) -> Option<&Switchboard> {
+        Some(&self.switchboard)
     }
 
     fn arm(&self, store: &mut Store<State>) {

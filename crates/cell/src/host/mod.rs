@@ -10,6 +10,7 @@ mod code_file;
 mod code_pages;
 mod machine;
 mod process;
+mod switchboard;
 
 use std::io;
 use std::path::PathBuf;
@@ -20,16 +21,18 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Notify, mpsc};
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
+use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 
 use self::process::Settings;
 pub use self::process::cell_host_main;
+pub(crate) use self::switchboard::Switchboard;
 use crate::child::{ChildCommand, Place, Supervisor};
 use crate::engine::CELLS_MAX;
 use crate::now;
 use crate::wire::Wire;
 
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A cell needs a run and a cancel. The rest is for cancels that crossed their `Finished`.
+/// A cell needs a run, a cancel and its answers. The rest is for those that crossed a `Finished`.
 const ORDERS_PER_CELL_MAX: usize = 64;
 
 #[derive(Clone, Debug)]
@@ -71,6 +74,7 @@ pub enum HostEvent {
     /// The host's event loop is turning.
     Beat(HostId),
     Finished(HostId, Finished),
+    Guest(FromGuest),
     /// The process is dead and reaped, and its unfinished calls will never finish.
     Down(HostId),
 }
@@ -101,12 +105,14 @@ impl Link {
 enum Order {
     Run(Box<Activation>),
     Cancel(ActivationId),
+    Answer(HostCallId, Box<HostResult>),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Report {
     Beat,
     Finished(Finished),
+    Guest(FromGuest),
 }
 
 /// No method blocks or needs a runtime. Dropping it kills and reaps the processes.
@@ -147,6 +153,12 @@ impl Hosts {
     pub fn cancel(&self, host: HostId, id: ActivationId) {
         if let Some(link) = &*self.link(host) {
             link.send(Order::Cancel(id));
+        }
+    }
+
+    pub fn answer(&self, host: HostId, id: HostCallId, result: HostResult) {
+        if let Some(link) = &*self.link(host) {
+            link.send(Order::Answer(id, Box::new(result)));
         }
     }
 
@@ -206,8 +218,10 @@ async fn relay(
             last_beat = now();
             events.send(HostEvent::Beat(host)).await.ok()?;
         }
-        if let Report::Finished(finished) = report {
-            events.send(HostEvent::Finished(host, finished)).await.ok()?;
+        match report {
+            Report::Beat => {}
+            Report::Finished(it) => events.send(HostEvent::Finished(host, it)).await.ok()?,
+            Report::Guest(it) => events.send(HostEvent::Guest(it)).await.ok()?,
         }
     }
 }

@@ -1,13 +1,14 @@
 //! A cell host process: one event loop, which gives its calls turns between looks at its socket.
 
 use std::ffi::OsString;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::MissedTickBehavior;
 
 use super::calls::Calls;
-use super::{BEAT_INTERVAL, Order, Report};
+use super::{BEAT_INTERVAL, Order, Report, Switchboard};
 use crate::wire::Wire;
 use crate::{child, now};
 
@@ -32,7 +33,9 @@ pub fn cell_host_main() -> anyhow::Result<()> {
 }
 
 async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
-    let mut calls = Calls::new(&settings)?;
+    let (switchboard, mut from_guests) = Switchboard::new();
+    let switchboard = Arc::new(switchboard);
+    let mut calls = Calls::new(&settings, switchboard.clone())?;
     wire.queue(&());
     let mut beats = tokio::time::interval(BEAT_INTERVAL);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -46,9 +49,11 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
                 match order? {
                     Order::Run(activation) => calls.arrive(activation),
                     Order::Cancel(id) => calls.cancel(id),
+                    Order::Answer(id, result) => switchboard.answer(id, *result),
                 }
                 busy = true;
             }
+            Some(message) = from_guests.recv(), if may_run => wire.queue(&Report::Guest(message)),
             () = pause(&calls, busy, may_run) => {
                 busy = calls.give_turns(now() + BATCH, may_run);
                 calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));

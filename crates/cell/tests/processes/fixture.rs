@@ -73,6 +73,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
         component: Digest::of(component),
         limits: Limits { cpu: Span(10 * PATIENCE), ..Limits::default() },
         variables: BTreeMap::new(),
+        secrets: Default::default(),
         response_bytes_max: BODY_BYTES_MAX,
         request: Request {
             method: "GET".into(),

@@ -102,6 +102,12 @@ impl Cells {
         self.load
     }
 
+    /// The job that an activation runs, unless that has been concluded.
+    pub fn running(&self, activation: ActivationId) -> Option<(HostId, &Job)> {
+        let (host, id, _) = self.activations.get(&activation)?;
+        Some((*host, &self.jobs.get(*id)?.job))
+    }
+
     /// Whether a new call would start at once, when this node's entry has `given` it calls already.
     pub fn has_cell_for(&self, tenant: &Name, given: u32) -> bool {
         // Some of those may still be on their way here, through a read or a claim.
@@ -171,6 +177,7 @@ impl Cells {
             component: job.component,
             limits: revision.limits,
             variables: revision.variables.clone(),
+            secrets: Default::default(),
             response_bytes_max: if job.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX },
             request: job.held.call.request.clone(),
         };

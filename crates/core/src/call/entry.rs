@@ -8,6 +8,7 @@ use std::time::Duration;
 use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
 
+use super::host_calls::is_nested;
 use super::spill::{Given, choose_holder};
 use super::{Cells, Deadline, ROUTE_WAIT, never_started, rejection};
 use crate::event::{Effect, FencedReply, RequestId};
@@ -256,8 +257,9 @@ fn send_reply(
         reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
     }
     let reply = FencedReply { reply, valid_until };
-    match is_firing(id) {
-        true => io.signal(Signal::Fired(id, reply)),
-        false => io.effects.push(Effect::Reply { id, reply }),
+    match id {
+        _ if is_firing(id) => io.signal(Signal::Fired(id, reply)),
+        _ if is_nested(id) => io.signal(Signal::Nested(id, reply)),
+        _ => io.effects.push(Effect::Reply { id, reply }),
     }
 }

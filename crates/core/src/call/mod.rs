@@ -9,6 +9,7 @@
 
 mod cells;
 mod entry;
+mod host_calls;
 mod hosts;
 mod keyed;
 mod queue;
@@ -24,6 +25,7 @@ use torpor_model::{Code, Digest, Executed, GenerationRecord, Instant, Name, Prob
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::entry::Entry;
+pub(crate) use self::host_calls::HostCalls;
 pub(crate) use self::keyed::{Keyed, in_progress};
 pub(crate) use self::resolver::Resolver;
 use crate::config::{Boot, LEASE, shrink, stretch};

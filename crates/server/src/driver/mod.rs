@@ -31,6 +31,7 @@ pub(crate) use self::seat::ControlSeat;
 use crate::code::{CodeService, ReadAhead};
 use crate::links::Links;
 use crate::metrics::Metrics;
+use crate::outbound::Outbound;
 use crate::responses::Room;
 
 /// Leaves the front three quarters of a contested core, for heartbeats and refusals.
@@ -41,6 +42,7 @@ pub(crate) struct Outputs {
     pub links: Arc<Links>,
     pub disk: DiskThreads,
     pub hosts: Hosts,
+    pub outbound: Outbound,
     pub code: Arc<CodeService>,
     pub read_ahead: ReadAhead,
     pub metrics: Arc<Metrics>,
@@ -147,6 +149,7 @@ impl Driver {
             }
             Input::Host(HostEvent::Beat(host)) => Event::HostBeat(host),
             Input::Host(HostEvent::Finished(host, finished)) => Event::Finished(host, finished),
+            Input::Host(HostEvent::Guest(message)) => Event::Guest(message),
             Input::Host(HostEvent::Down(host)) => Event::HostDown(host),
         })
     }
@@ -186,6 +189,11 @@ impl Driver {
             Effect::Run { host, activation } => hosts.run(host, activation),
             Effect::Cancel { host, id } => hosts.cancel(host, id),
             Effect::KillHost(host) => hosts.kill(host),
+            Effect::Answer { host, id, result } => hosts.answer(host, id, result),
+            Effect::SendOutbound { id, tenant, outbound } => {
+                self.outputs.outbound.send(id, tenant, *outbound);
+            }
+            Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
             Effect::Note { note, group } => self.note(note, group),
         }
     }

@@ -1,0 +1,58 @@
+//! A guest's call to another service of its tenant: an ordinary call through this node's entry.
+//!
+//! Its caller and its depth travel in `Torpor-*` headers, which neither clients nor guests can set.
+//! Its deadline falls just before its caller's, so that the caller can still answer a timeout.
+
+use std::time::Duration;
+
+use torpor_model::call::{Call, Request, header};
+use torpor_model::host_call::ServiceCall;
+use torpor_model::limits::CALL_DEPTH_MAX;
+use torpor_model::{CallKey, Code, Problem, ServiceId};
+
+use crate::call::Job;
+use crate::event::RequestId;
+use crate::io::{Io, Signal};
+
+/// Marks the requests that guests make, apart from the driver's and the scheduler's.
+const NESTED_BIT: u64 = 1 << 62;
+/// More than an entry waits past a deadline before it reports it.
+const CALLER_MARGIN: Duration = Duration::from_millis(50);
+
+pub(crate) fn is_nested(id: RequestId) -> bool {
+    id.0 & NESTED_BIT != 0
+}
+
+pub(super) fn begin(call: ServiceCall, job: &Job, io: &mut Io) -> Result<RequestId, Problem> {
+    let (ServiceCall { service, mut request, timeout }, parent) = (call, &job.held.call);
+    let depth = parent.request.depth() + 1;
+    if depth > CALL_DEPTH_MAX {
+        let detail = format!("calls between services nest {CALL_DEPTH_MAX} deep at most");
+        return Err(Code::InvalidRequest.because(detail));
+    }
+    let key = request.header(header::IDEMPOTENCY_KEY).map(String::from_utf8_lossy);
+    let key = key.map(|key| CallKey::from_header(&key)).transpose();
+    let key = key.map_err(|invalid| Code::InvalidRequest.because(invalid))?;
+
+    request.headers.retain(|(name, _)| !name.starts_with(header::PREFIX));
+    pass_trace(&parent.request, &mut request);
+    request.headers.push((header::CALLER.into(), parent.service.service.to_string().into()));
+    request.headers.push((header::DEPTH.into(), depth.to_string().into()));
+
+    let left = job.held.deadline.at() - io.now;
+    let left = left - CALLER_MARGIN.min(left / 4);
+    let timeout = Some(timeout.map_or(left, |asked| asked.min(left)));
+    let service = ServiceId { tenant: parent.service.tenant.clone(), service };
+    let id = RequestId(NESTED_BIT | io.number());
+    io.signal(Signal::Nest(id, Call { service, key, timeout, request }));
+    Ok(id)
+}
+
+/// A guest that knows nothing of tracing still keeps its caller's trace whole.
+pub(super) fn pass_trace(parent: &Request, child: &mut Request) {
+    if child.header(header::TRACEPARENT).is_none() {
+        let traces = |name: &str| name == header::TRACEPARENT || name == header::TRACESTATE;
+        child.headers.retain(|(name, _)| !traces(name));
+        child.headers.extend(parent.headers.iter().filter(|(name, _)| traces(name)).cloned());
+    }
+}

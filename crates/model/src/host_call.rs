@@ -1,0 +1,104 @@
+//! What a running guest asks of its node, and what it is answered.
+//!
+//! A cell host decides nothing and holds no grant. It passes each host call to its node, whose core
+//! checks the activation lease, the grant and the bounds.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::activation::ActivationId;
+use crate::call::{Reply, Request, Response};
+use crate::key_value::{KeyValueCall, KeyValueReply};
+use crate::{Name, Problem};
+
+/// The host calls that one activation may have unanswered. Further ones wait in its host.
+pub const HOST_CALLS_AT_ONCE_MAX: usize = 16;
+/// The host calls that one activation may make in all.
+pub const HOST_CALLS_MAX: u32 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostCallId {
+    pub activation: ActivationId,
+    /// Counts the activation's host calls from 0.
+    pub number: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromGuest {
+    /// Gets one answer, unless the activation ends first.
+    Call(HostCallId, HostCall),
+}
+
+/// One variant for each capability.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostCall {
+    Outbound(Outbound),
+    Service(ServiceCall),
+    KeyValue(KeyValueCall),
+}
+
+/// A request to a server outside the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outbound {
+    pub scheme: Scheme,
+    pub request: Request,
+    pub connect_timeout: Option<Duration>,
+    pub first_byte_timeout: Option<Duration>,
+    pub between_bytes_timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scheme {
+    Http,
+    Https,
+}
+
+/// A call to another service of the guest's tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceCall {
+    pub service: Name,
+    pub request: Request,
+    /// The caller's own deadline caps it.
+    pub timeout: Option<Duration>,
+}
+
+pub type HostResult = Result<HostReply, HostFailure>;
+
+/// Each has the variant of its call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostReply {
+    Outbound(Response),
+    Service(Reply),
+    KeyValue(KeyValueReply),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostFailure {
+    /// The revision has no grant for this. The text says which grant is missing.
+    Denied(String),
+    Problem(Problem),
+    Network(NetworkFailure),
+}
+
+impl From<Problem> for HostFailure {
+    fn from(problem: Problem) -> Self {
+        HostFailure::Problem(problem)
+    }
+}
+
+/// How a granted outbound request can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NetworkFailure {
+    NameUnknown,
+    /// The name stands only for addresses that the operator has not opened to guests.
+    AddressProhibited,
+    ConnectionRefused,
+    ConnectTimeout,
+    Certificate,
+    Tls,
+    ResponseTimeout,
+    /// The connection ended, or the server did not speak HTTP.
+    ResponseIncomplete,
+    ResponseTooLarge,
+}

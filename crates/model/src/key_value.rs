@@ -1,0 +1,81 @@
+//! What a guest can do to a key-value store of its service. Each operation is atomic.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::text::quote;
+use crate::{Code, Problem, Size};
+
+pub const KEY_BYTES_MAX: usize = 512;
+/// The keys and values of one operation together, and so also the largest value.
+pub const OPERATION_BYTES_MAX: usize = 512 << 10;
+pub const OPERATION_KEYS_MAX: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyValueCall {
+    pub store: String,
+    pub op: KeyValueOp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyValueOp {
+    /// Only checks the grant. Gets `Done`.
+    Open,
+    /// Gets `Values`, in the order of the keys.
+    Get(Vec<String>),
+    /// Gets `Flag`.
+    Exists(String),
+    /// Gets one page of `Keys`.
+    Keys { cursor: Option<String> },
+    /// Gets `Done`.
+    Set(Vec<(String, Bytes)>),
+    /// Gets `Done`.
+    Delete(Vec<String>),
+    /// Gets `Counter`. A counter is stored as decimal text, and an absent one is zero.
+    Increment { key: String, delta: i64 },
+    /// Sets the key if it holds `expected`. Gets `Flag`, which says whether it did.
+    Swap { key: String, expected: Option<Bytes>, value: Bytes },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyValueReply {
+    Done,
+    Values(Vec<Option<Bytes>>),
+    Flag(bool),
+    Keys { keys: Vec<String>, cursor: Option<String> },
+    Counter(i64),
+}
+
+impl KeyValueCall {
+    pub fn validate(&self) -> Result<(), Problem> {
+        let entries: Vec<(&str, usize)> = match &self.op {
+            KeyValueOp::Open => Vec::new(),
+            KeyValueOp::Keys { cursor } => cursor.iter().map(|it| (it.as_str(), 0)).collect(),
+            KeyValueOp::Get(keys) | KeyValueOp::Delete(keys) => {
+                keys.iter().map(|key| (key.as_str(), 0)).collect()
+            }
+            KeyValueOp::Exists(key) | KeyValueOp::Increment { key, .. } => vec![(key, 0)],
+            KeyValueOp::Set(pairs) => pairs.iter().map(|it| (it.0.as_str(), it.1.len())).collect(),
+            KeyValueOp::Swap { key, expected, value } => {
+                vec![(key, value.len().max(expected.as_ref().map_or(0, Bytes::len)))]
+            }
+        };
+        if entries.len() > OPERATION_KEYS_MAX {
+            let count = entries.len();
+            let detail =
+                format!("one operation takes up to {OPERATION_KEYS_MAX} keys, not {count}");
+            return Err(Code::InvalidRequest.because(detail));
+        }
+        if let Some((key, _)) = entries.iter().find(|(key, _)| key.len() > KEY_BYTES_MAX) {
+            let detail = format!("the key {} is over {KEY_BYTES_MAX} bytes long", quote(key));
+            return Err(Code::InvalidRequest.because(detail));
+        }
+        if entries.iter().map(|(key, bytes)| key.len() + bytes).sum::<usize>() > OPERATION_BYTES_MAX
+        {
+            let limit = Size(OPERATION_BYTES_MAX as u64);
+            let detail = format!("the keys and values of one operation are over {limit}");
+            return Err(Code::BodyTooLarge.because(detail));
+        }
+        Ok(())
+    }
+}
