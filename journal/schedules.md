@@ -74,8 +74,10 @@ cache: 0 of the 3,000 native files were cached 18 s before the tick, and 600 wer
 No tick ran twice or went unreported. Its first check of progress asked every schedule to run again after the faults, and 21 of 300 seeds
 failed for lack of progress. The ones looked at had one cell, or room for one or two firings, and guests that slept for
 longer than their period: the load never ended. The audit now ends all schedules but one, as it ends the clients. The
-weakness is real, though: ticks are claimed in order of time, so one tenant that fills a shard's table of firings delays
-the others.
+weakness was real, though: ticks are claimed in order of time, so one tenant that filled a shard's table of firings made
+the others miss theirs. An index for each tenant would have needed a cursor for each. Instead a claim names the tenants
+that have their share, and moves their entries further down the one index. The pause doubles, so a tick is moved only
+about nine times in a grace of a minute. `crowded-schedules` is the test.
 
 Two seeds in 1,500 then showed a real fault. The claimed tick of a removed schedule was refused by its holder and tried
 again for 9 s, while it kept its place in the table. The leader now withdraws it when it applies the change.

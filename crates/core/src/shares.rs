@@ -38,6 +38,11 @@ impl Tally {
         self.held(tenant) * self.held.len() >= self.total
     }
 
+    /// The tenants that may take none of the `free` units.
+    pub fn sated(&self, free: usize) -> impl Iterator<Item = &Name> {
+        self.held.iter().filter(move |(_, held)| !may_take(**held, free)).map(|(tenant, _)| tenant)
+    }
+
     pub fn add(&mut self, tenant: &Name) {
         *self.held.entry(tenant.clone()).or_default() += 1;
         self.total += 1;

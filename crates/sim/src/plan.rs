@@ -53,6 +53,7 @@ scenarios! {
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
     ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
+    CrowdedSchedules "crowded-schedules" 1 "One tenant has more slow firings than a shard holds, and another misses no tick",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",
 }
 

@@ -57,7 +57,7 @@ impl World {
                 let mut schedule = Schedule::new(cron.parse().expect("it is valid"), path);
                 schedule.jitter = Span(self.dice.pick(&[ms(0), ms(300), secs(5)]));
                 schedule.grace = Span(self.dice.pick(&[secs(1), secs(3), secs(60)]));
-                add(schedule, revision);
+                add_schedule(schedule, revision);
             }
         }
     }
@@ -124,7 +124,7 @@ impl World {
             let Some(status) = statuses.last() else { continue };
             let (upload, mut change) = self.draft_deploy(&service, 100);
             if let (None, Change::Deploy { revision, .. }) = (&kept, &mut change) {
-                add(status.schedule.clone(), revision);
+                add_schedule(status.schedule.clone(), revision);
                 kept = Some((service.clone(), status.since));
             }
             self.deploy_draft(&service, None, (upload, change))?;
@@ -153,7 +153,7 @@ impl World {
     }
 }
 
-fn add(schedule: Schedule, revision: &mut Revision) {
+pub fn add_schedule(schedule: Schedule, revision: &mut Revision) {
     let names = revision.variables.entry(SCHEDULES_VARIABLE.into()).or_default();
     *names += &name(schedule.cron.as_str(), &schedule.path);
     revision.schedules.push(schedule);

@@ -3,19 +3,20 @@
 //! A firing is an ordinary call through this node's entry. It is made again only after a reply
 //! which proves that the guest did not run.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_model::call::{Call, Reply, Request, header};
 use torpor_model::schedule::{Firing, FiringTiming, format_tick};
-use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind};
+use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind};
 
 use super::{WallTime, holder, holders};
 use crate::event::{FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::map::{GroupId, Hash};
 use crate::note::Note;
+use crate::shares::Tally;
 use crate::state::schedules::{Due, Ended, Place};
 use crate::timed::Timed;
 
@@ -40,10 +41,15 @@ pub(crate) fn is_firing(id: RequestId) -> bool {
 #[derive(Default)]
 pub(crate) struct Firings {
     waiting: Timed<RequestId, Box<Claimed>>,
+    /// Those that are due, in a line for each tenant. The tenants take turns at the window.
+    lines: BTreeMap<Name, VecDeque<(RequestId, Box<Claimed>)>>,
+    turns: VecDeque<Name>,
     /// The entry ends each of these by its deadline.
     calling: BTreeMap<RequestId, Box<Claimed>>,
     window: Timed<RequestId, ()>,
     pub(super) ended: VecDeque<Ended>,
+    /// All of the above.
+    tally: Tally,
 }
 
 struct Claimed {
@@ -57,20 +63,27 @@ struct Claimed {
 
 impl Firings {
     pub fn len(&self) -> usize {
-        self.waiting.len() + self.calling.len() + self.ended.len()
+        self.tally.total()
     }
 
     pub(super) fn room(&self, io: &Io) -> usize {
         io.config.bounds.calls.div_ceil(ENTRY_PARTS).saturating_sub(self.len())
     }
 
+    /// The tenants that have their share of the room.
+    pub(super) fn sated(&self, io: &Io) -> BTreeSet<Name> {
+        self.tally.sated(self.room(io)).cloned().collect()
+    }
+
     pub(super) fn next_due(&self) -> Instant {
         let full = self.window.len() >= WINDOW_CALLS;
-        self.waiting.next_due().max(if full { self.window.next_due() } else { Instant(0) })
+        let ready = if self.turns.is_empty() { self.waiting.next_due() } else { Instant(0) };
+        ready.max(if full { self.window.next_due() } else { Instant(0) })
     }
 
     pub(super) fn add(&mut self, due: Due, time: WallTime, io: &mut Io) {
         let (due_at, expires_at) = (time.instant(due.due_ms), time.instant(due.expires_ms));
+        self.tally.add(&due.service.tenant);
         let claimed =
             Claimed { due, claimed_at: time, expires_at, called_at: io.now, firing: None };
         self.wait(Box::new(claimed), due_at, io);
@@ -85,9 +98,15 @@ impl Firings {
             return;
         }
         while self.window.pop_due(io.now).is_some() {}
+        while let Some((id, claimed)) = self.waiting.pop_due(io.now) {
+            let tenant = &claimed.due.service.tenant;
+            let line = self.lines.entry(tenant.clone()).or_default();
+            self.turns.extend(line.is_empty().then(|| tenant.clone()));
+            line.push_back((id, claimed));
+        }
         let holders = holders(group, io);
         while self.window.len() < WINDOW_CALLS
-            && let Some((id, mut claimed)) = self.waiting.pop_due(io.now)
+            && let Some((id, mut claimed)) = self.next_in_turn()
         {
             if io.now > claimed.expires_at {
                 self.end(*claimed);
@@ -108,13 +127,31 @@ impl Firings {
         }
     }
 
+    fn next_in_turn(&mut self) -> Option<(RequestId, Box<Claimed>)> {
+        let tenant = self.turns.pop_front()?;
+        let line = self.lines.get_mut(&tenant).expect("a turn has its line");
+        let next = line.pop_front();
+        match line.is_empty() {
+            true => _ = self.lines.remove(&tenant),
+            false => self.turns.push_back(tenant),
+        }
+        next
+    }
+
+    /// The outcomes of the first `count` that ended are in the log.
+    pub(super) fn recorded(&mut self, count: usize) {
+        self.ended.drain(..count).for_each(|ended| self.tally.remove(&ended.service.tenant));
+    }
+
     /// Its schedule is gone, so every further attempt would be refused.
     pub(super) fn withdraw(&mut self, place: Place) {
         for id in self.waiting.keys_where(|_, claimed| claimed.due.place == place) {
-            self.waiting.remove(id);
+            let claimed = self.waiting.remove(id).expect("just found");
+            self.tally.remove(&claimed.due.service.tenant);
         }
-        let calling = self.calling.values_mut().filter(|claimed| claimed.due.place == place);
-        calling.for_each(|claimed| claimed.expires_at = Instant(0));
+        let lined = self.lines.values_mut().flatten().map(|(_, claimed)| claimed);
+        let due = lined.chain(self.calling.values_mut());
+        due.filter(|it| it.due.place == place).for_each(|it| it.expires_at = Instant(0));
     }
 
     pub fn is_calling(&self, id: RequestId) -> bool {

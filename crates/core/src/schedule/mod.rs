@@ -104,8 +104,7 @@ impl Scheduler {
         self.firings.poll(self.group, io);
         self.read_ahead.poll(self.group, term, self.outlook.next, io);
         if !self.firings.ended.is_empty() {
-            let urgent =
-                self.firings.ended.len() >= RECORD_FIRINGS_MAX || self.firings.room(io) == 0;
+            let urgent = self.firings.ended.len() >= RECORD_FIRINGS_MAX.min(self.firings.room(io));
             let wait = if urgent { Duration::ZERO } else { RECORD_AFTER };
             self.record_at = self.record_at.min(io.now + wait);
         }
@@ -149,17 +148,21 @@ impl Scheduler {
             self.advance_at = time.instant(claim_ms);
             return None;
         }
-        let limit = self.firings.room(io).min(BATCH_MAX);
+        // One batch may all be one tenant's, and must still leave room for others.
+        let limit = self.firings.room(io).div_ceil(2).min(BATCH_MAX);
         // A little more than must be, so that ticks close together share an entry.
         let until_ms = now_ms + ahead_ms + ahead_ms / 4;
         self.claimed_at = Some(time);
-        (limit > 0).then_some(ScheduleCommand::Claim { now_ms, until_ms, limit })
+        (limit > 0).then(|| match self.firings.sated(io) {
+            sated if sated.is_empty() => ScheduleCommand::Claim { now_ms, until_ms, limit },
+            sated => ScheduleCommand::ClaimExcept { now_ms, until_ms, limit, sated },
+        })
     }
 
     /// Takes the result of a step, or without one, of a change to some service's schedules.
     pub fn applied(&mut self, step: Option<Step>, mut outlook: Outlook, io: &mut Io) {
         if step == Some(Step::Record) {
-            self.firings.ended.drain(..self.recording);
+            self.firings.recorded(self.recording);
             self.record_at = Instant::NEVER;
         }
         if step == Some(Step::Advance) {

@@ -32,6 +32,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
         Scenario::Schedules => calm(&[3]),
+        Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
@@ -48,6 +49,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Random | Scenario::RealGuests => random(world),
         Scenario::PausedHolder => paused_holder::play(world)?,
         Scenario::Schedules => schedules::play(world)?,
+        Scenario::CrowdedSchedules => schedules::crowded(world)?,
         Scenario::WakeStorm => catalog::wake_storm(world)?,
         Scenario::CatalogGrowth => catalog::growth(world)?,
         Scenario::Overload => load::overload(world)?,

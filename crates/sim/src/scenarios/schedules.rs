@@ -1,13 +1,19 @@
-//! Schedules through a wrong clock, a failover, an outage, and clocks that are all wrong at once.
+//! Schedules through wrong clocks, a failover and an outage, and beside a tenant that has too many.
 
-use torpor_model::ServiceId;
+use std::time::Duration;
+
+use torpor_model::api::Change;
 use torpor_model::schedule::ScheduleStatus;
+use torpor_model::{Schedule, ServiceId, Span};
 
 use super::{measure, prepare};
 use crate::dice::{ms, secs};
+use crate::schedules::add_schedule;
+use crate::setup::Setup;
 use crate::world::{Script, World, failure};
 
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
+const OUTAGE: Duration = secs(70);
 
 pub fn play(world: &mut World) -> Script {
     (world.setup.workload.scheduled_percent, world.setup.workload.services) = (100, 2);
@@ -28,10 +34,13 @@ pub fn play(world: &mut World) -> Script {
     world.stop(leader, secs(3));
     world.run_for(secs(6));
 
-    world.nodes().for_each(|node| world.cut_power(node, secs(70)));
+    world.nodes().for_each(|node| world.cut_power(node, OUTAGE));
     world.run_for(secs(80));
     let after_outage = quick(world, &service)?;
-    expect("an outage is reported", after_outage.missed >= 10, &after_outage)?;
+    // It ticks every second. Jitter can carry one more tick into the grace.
+    let Schedule { jitter, grace, .. } = after_outage.schedule;
+    let expired = (OUTAGE - grace.0).as_secs() - u64::from(!jitter.0.is_zero());
+    expect("an outage is reported", after_outage.missed >= expired, &after_outage)?;
 
     // Far enough that schedules follow the clocks back, and near enough that they get there again.
     for error_ms in [130_000, 0] {
@@ -46,6 +55,54 @@ pub fn play(world: &mut World) -> Script {
         last.rewinds == 1 && last.fired > rewound.fired + 30,
         &last,
     )
+}
+
+/// A shard holds 32 firings.
+pub fn crowded_setup(mut calm: Setup) -> Setup {
+    calm.bounds.iter_mut().for_each(|bounds| bounds.calls = 128);
+    calm
+}
+
+pub fn crowded(world: &mut World) -> Script {
+    world.wait_until_ready()?;
+    let (greedy, modest) =
+        (world.name_services_of("greedy", 20), world.name_services_of("modest", 6));
+    let slow: Vec<_> = (0..16).map(|index| format!("/sleep/{}", 2500 + index)).collect();
+    greedy.iter().try_for_each(|service| deploy_ticking(world, service, &slow, secs(10)))?;
+    modest.iter().try_for_each(|it| deploy_ticking(world, it, &["/echo".into()], secs(1)))?;
+    world.run_for(secs(15));
+    for service in &modest {
+        let status = quick(world, service)?;
+        expect("it misses no tick", status.missed == 0 && status.fired >= 14, &status)?;
+    }
+    // A leader is lost with ticks that are put off. The checkers must still account for each.
+    let shard = world.shard_of(&greedy[0]);
+    let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
+    world.stop(leader, secs(1));
+    world.run_for(secs(15));
+    let mut statuses = Vec::new();
+    for service in &greedy {
+        statuses.extend(world.read_schedules(service)?);
+        world.deploy(service, None)?;
+    }
+    let stuck = statuses.iter().filter(|status| status.fired + status.missed == 0).count();
+    measure(world, "schedules with no tick accounted for", stuck as u64, 0)?;
+    modest.iter().try_for_each(|service| world.deploy(service, None))
+}
+
+fn deploy_ticking(
+    world: &mut World,
+    service: &ServiceId,
+    paths: &[String],
+    grace: Duration,
+) -> Script {
+    let (upload, mut change) = world.draft_deploy(service, 100);
+    let Change::Deploy { revision, .. } = &mut change else { unreachable!("it is a deploy") };
+    for path in paths {
+        let schedule = Schedule::new("* * * * * *".parse().expect("it is valid"), path);
+        add_schedule(Schedule { grace: Span(grace), ..schedule }, revision);
+    }
+    world.deploy_draft(service, None, (upload, change))
 }
 
 /// The schedule whose guest answers at once.

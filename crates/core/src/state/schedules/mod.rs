@@ -8,11 +8,14 @@
 mod progress;
 mod timeline;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::schedule::{Firing, MissCause, ScheduleStatus};
-use torpor_model::{Code, Digest, Generation, GenerationRecord, Problem, Schedule, ServiceId};
+use torpor_model::{
+    Code, Digest, Generation, GenerationRecord, Name, Problem, Schedule, ServiceId,
+};
 
 use self::progress::Progress;
 use self::timeline::Timeline;
@@ -22,6 +25,8 @@ use crate::planted::{Bug, Planted};
 
 /// Schedules that one entry works on, which bounds the time that applying it takes.
 pub(crate) const BATCH_MAX: usize = 1024;
+/// A tick that is put off comes up again after as long as it is late, but no sooner than this.
+const PUT_OFF_MIN_MS: u64 = 250;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScheduleCommand {
@@ -38,6 +43,13 @@ pub enum ScheduleCommand {
     Rewind {
         to_ms: u64,
     },
+    /// As `Claim`, but the ticks of `sated` tenants are put off, so that others get past them.
+    ClaimExcept {
+        now_ms: u64,
+        until_ms: u64,
+        limit: usize,
+        sated: BTreeSet<Name>,
+    },
 }
 
 /// From a schedule's service, expression and path. Tenants cannot make two collide.
@@ -47,7 +59,7 @@ pub struct ScheduleId([u8; 16]);
 /// A place in the index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
-    /// The due time, unless the cursor had passed that already.
+    /// The due time, unless the cursor had passed that already, or the tick was put off.
     pub(crate) unix_ms: u64,
     id: ScheduleId,
 }
@@ -210,13 +222,33 @@ impl ScheduleCommand {
                 let batch = index(rows, timeline.cursor.key_after(), until_ms, limit)?;
                 claimed = claim(rows, batch, now_ms, &mut timeline)?;
             }
+            ScheduleCommand::ClaimExcept { now_ms, until_ms, limit, sated }
+                if timeline.rewind.is_none() =>
+            {
+                let (mut batch, mut passed) = (Vec::new(), Vec::new());
+                for due in index(rows, timeline.cursor.key_after(), until_ms, BATCH_MAX)? {
+                    match sated.contains(&due.service.tenant) && now_ms <= due.expires_ms {
+                        true => passed.push(due),
+                        false if batch.len() < limit => batch.push(due),
+                        false => break,
+                    }
+                }
+                for due in passed {
+                    let pause_ms = now_ms.saturating_sub(due.due_ms).max(PUT_OFF_MIN_MS);
+                    let progress = Progress::load(rows, &due.service, due.place.id)?;
+                    progress.put_off(until_ms + pause_ms, rows)?;
+                }
+                claimed = claim(rows, batch, now_ms, &mut timeline)?;
+            }
             ScheduleCommand::Record(batch) => {
                 batch.into_iter().try_for_each(|ended| record(rows, ended, &timeline))?;
             }
             ScheduleCommand::Rewind { to_ms } if timeline.claims(rows, 1)?.is_empty() => {
                 rewind(rows, to_ms, &mut timeline, planted)?;
             }
-            ScheduleCommand::Claim { .. } | ScheduleCommand::Rewind { .. } => {}
+            ScheduleCommand::Claim { .. }
+            | ScheduleCommand::ClaimExcept { .. }
+            | ScheduleCommand::Rewind { .. } => {}
         }
         Ok(Outlook { claimed, ..timeline.store(rows)? })
     }

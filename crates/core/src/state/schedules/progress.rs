@@ -104,6 +104,13 @@ impl Progress {
         self.store(rows)
     }
 
+    /// Moves its entry in the index to a later time, for the same tick.
+    pub fn put_off(mut self, unix_ms: u64, rows: &mut impl RowsMut) -> Result<(), DiskError> {
+        rows.delete(&self.place().key().0)?;
+        self.due.place.unix_ms = unix_ms;
+        self.store(rows)
+    }
+
     fn aim(&mut self, timeline: &Timeline) {
         let (schedule, due) = (&self.status.schedule, &mut self.due);
         due.tick_ms = self.status.next_tick_unix_ms;
