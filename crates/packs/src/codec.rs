@@ -1,0 +1,58 @@
+//! How a section of a record is compressed.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::record::Damaged;
+
+const ZSTD_LEVEL: i32 = 3;
+
+thread_local! {
+    /// Making a context costs more than a small section does.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Codec {
+    Raw = 0,
+    Lz4 = 1,
+    Zstd = 2,
+}
+
+impl Codec {
+    pub(crate) fn from_byte(byte: u8) -> Result<Codec, Damaged> {
+        [Codec::Raw, Codec::Lz4, Codec::Zstd].get(usize::from(byte)).copied().ok_or(Damaged)
+    }
+
+    /// Bytes that do not shrink stay raw.
+    pub(crate) fn compress(self, plain: &[u8]) -> (Codec, Cow<'_, [u8]>) {
+        let stored = match self {
+            Codec::Raw => None,
+            Codec::Lz4 => Some(lz4_flex::block::compress(plain)),
+            Codec::Zstd => COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok()),
+        };
+        match stored.filter(|stored| stored.len() < plain.len()) {
+            Some(stored) => (self, stored.into()),
+            None => (Codec::Raw, plain.into()),
+        }
+    }
+
+    /// Fills the whole of `plain`.
+    pub(crate) fn expand(self, stored: &[u8], plain: &mut [u8]) -> Result<(), Damaged> {
+        let filled = match self {
+            Codec::Raw => plain.get_mut(..stored.len()).map(|start| {
+                start.copy_from_slice(stored);
+                stored.len()
+            }),
+            Codec::Lz4 => lz4_flex::block::decompress_into(stored, plain).ok(),
+            Codec::Zstd => {
+                DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(stored, plain).ok())
+            }
+        };
+        if filled == Some(plain.len()) { Ok(()) } else { Err(Damaged) }
+    }
+}

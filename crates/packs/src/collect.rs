@@ -1,0 +1,202 @@
+//! Dropping the records that nobody names, and giving their room back.
+//!
+//! A collection keeps what its caller marks, whatever was stored or claimed since it began, and the
+//! shared records that those need. It runs beside all other work, but not beside another collection.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{fs, io};
+
+use torpor_model::Digest;
+
+use crate::index::{Slot, Table};
+use crate::layout;
+use crate::packs::{Packs, lock};
+use crate::record::Record;
+
+/// A pack is rewritten once less than this part of it is in use, in percent.
+const LIVE_PERCENT_MIN: u64 = 70;
+/// Each start begins a pack. Beyond this many short ones, they are joined.
+const SHORT_PACKS_MAX: usize = 16;
+/// Moved with one sync, for which an upload may have to wait.
+const MOVE_BYTES: usize = 4 << 20;
+/// The slots that one walk of the index gathers for moving, but for those of one pack.
+const MOVE_SLOTS_MAX: u64 = 1 << 18;
+
+/// The names that are in use. It takes eight bytes for each.
+pub struct Marks {
+    table: Table,
+    keys: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Collected {
+    pub records: u64,
+    pub freed_bytes: u64,
+}
+
+impl Marks {
+    pub fn add(&mut self, name: Digest) {
+        self.keys.push(self.table.key(name).high);
+    }
+}
+
+impl Packs {
+    /// Forgets any collection that began before.
+    pub fn begin_collection(&self) -> io::Result<Marks> {
+        // With the writer, so that no record is between its claims and its slot.
+        self.write(|writer| {
+            *lock(&self.claimed) = Some(HashSet::new());
+            Ok(Marks { table: writer.index.table, keys: Vec::new() })
+        })
+    }
+
+    pub fn collect(&self, mut marks: Marks) -> io::Result<Collected> {
+        marks.keys.sort_unstable();
+        let (mut records, mut shared) = (0, HashMap::new());
+        let unmarked = |slot: &&Slot| marks.keys.binary_search(&slot.key.high).is_err();
+        self.index().walk(|slots| {
+            for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)).filter(unmarked) {
+                match slot.is(Slot::SHARED) {
+                    true => _ = shared.insert(slot.key.high, *slot),
+                    false => records += u64::from(self.drop_unclaimed(*slot)?),
+                }
+            }
+            Ok(())
+        })?;
+        drop(marks);
+        // A record must not come back after a crash without what it needs.
+        self.checkpoint()?;
+        self.spare_needed(&mut shared)?;
+        for slot in shared.into_values() {
+            records += u64::from(self.drop_unclaimed(slot)?);
+        }
+        *lock(&self.claimed) = None;
+        Ok(Collected { records, freed_bytes: self.compact()? })
+    }
+
+    fn drop_unclaimed(&self, slot: Slot) -> io::Result<bool> {
+        self.write(|writer| {
+            let claimed = lock(&self.claimed);
+            if claimed.as_ref().expect("a collection has begun").contains(&slot.key.high) {
+                return Ok(false);
+            }
+            writer.changed = true;
+            let header = slot.is(Slot::SHARED).then(|| self.header(slot)).flatten();
+            let (index, offset) = (&writer.index, slot.offset.into());
+            let slots = header.map(|header| index.table.slots(&header, slot.pack, offset, true));
+            for of_shape in slots.iter().flatten().filter(|it| it.is(Slot::SHAPE)) {
+                index.remove(*of_shape)?;
+            }
+            index.remove(slot)
+        })
+    }
+
+    /// Takes out of `shared` all that some record needs.
+    fn spare_needed(&self, shared: &mut HashMap<u64, Slot>) -> io::Result<()> {
+        let index = self.index();
+        index.walk(|slots| {
+            for slot in slots.iter().filter(|slot| slot.is(Slot::NEEDS)) {
+                if shared.is_empty() {
+                    break;
+                }
+                match self.header(*slot) {
+                    Some(header) => {
+                        let keys = header.needs.iter().map(|need| index.table.key(*need).high);
+                        keys.for_each(|key| _ = shared.remove(&key));
+                    }
+                    // What it needs is unknown, and the failure to read it may pass.
+                    None => shared.clear(),
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Moves what is in use out of the packs that are wasteful, and deletes those.
+    fn compact(&self) -> io::Result<u64> {
+        let (lengths, pack_bytes) =
+            self.write(|writer| Ok((writer.packs.clone(), u64::from(writer.options.pack_bytes))))?;
+        let mut live: BTreeMap<u32, (u64, u64)> = BTreeMap::new();
+        self.index().walk(|slots| {
+            for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)) {
+                let (count, bytes) = live.entry(slot.pack).or_default();
+                (*count, *bytes) = (*count + 1, *bytes + u64::from(slot.record_bytes));
+            }
+            Ok(())
+        })?;
+        let is_short = |length: u64| length < pack_bytes / SHORT_PACKS_MAX as u64;
+        let joining =
+            lengths.values().filter(|length| is_short(**length)).count() > SHORT_PACKS_MAX;
+        let (mut freed_bytes, mut batch, mut batch_slots) = (0, Vec::new(), 0);
+        for (&pack, &length) in &lengths {
+            let (count, bytes) = live.get(&pack).copied().unwrap_or_default();
+            if bytes * 100 < length * LIVE_PERCENT_MIN || (joining && is_short(length)) {
+                batch.push(pack);
+                batch_slots += count;
+                freed_bytes += length.saturating_sub(bytes);
+            }
+            if batch_slots >= MOVE_SLOTS_MAX {
+                self.empty(&std::mem::take(&mut batch))?;
+                batch_slots = 0;
+            }
+        }
+        self.empty(&batch).map(|()| freed_bytes)
+    }
+
+    /// `packs` are in order.
+    fn empty(&self, packs: &[u32]) -> io::Result<()> {
+        if packs.is_empty() {
+            return Ok(());
+        }
+        self.write(|writer| {
+            writer.tail.take_if(|_| packs.contains(&writer.newest));
+            Ok(())
+        })?;
+        let mut held: BTreeMap<_, _> = packs.iter().map(|pack| (*pack, Vec::new())).collect();
+        self.index().walk(|slots| {
+            slots.iter().for_each(|slot| _ = held.get_mut(&slot.pack).map(|it| it.push(*slot)));
+            Ok(())
+        })?;
+        // The emptiest first, because a full disk has room for nothing else.
+        let mut held: Vec<_> = held.into_iter().collect();
+        held.sort_by_key(|(_, slots)| {
+            slots.iter().map(|it| u64::from(it.record_bytes)).sum::<u64>()
+        });
+        for (pack, mut slots) in held {
+            slots.sort_by_key(|slot| (slot.is(Slot::SHAPE), slot.offset));
+            self.move_out(pack, slots)?;
+            self.write(|writer| {
+                writer.changed = true;
+                Ok(writer.packs.remove(&pack))
+            })?;
+            self.checkpoint()?;
+            fs::remove_file(layout::pack_path(&self.dir, pack))?;
+        }
+        Ok(())
+    }
+
+    fn move_out(&self, pack: u32, slots: Vec<Slot>) -> io::Result<()> {
+        // A pack that cannot even be opened is left alone, as the cause may pass.
+        let file = fs::File::open(layout::pack_path(&self.dir, pack))?;
+        let mut slots = slots.into_iter().peekable();
+        while slots.peek().is_some() {
+            let (mut batch, mut bytes) = (Vec::<(Slot, Option<Record>)>::new(), 0);
+            while let Some(slot) = slots.next_if(|_| bytes < MOVE_BYTES) {
+                let (offset, length) = (slot.offset.into(), slot.record_bytes as usize);
+                let read = || layout::read_record(&file, offset, length);
+                batch.push((slot, (!slot.is(Slot::SHAPE)).then(read).flatten()));
+                bytes += length;
+            }
+            self.write(|writer| {
+                let place = |slot: Slot| (slot.pack, slot.offset);
+                batch.retain(|(slot, _)| {
+                    writer.index.get(slot.key).map(place) == Some(place(*slot))
+                });
+                writer.append(&batch.iter().filter_map(|it| it.1.clone()).collect::<Vec<_>>())?;
+                // Those that are left could not be read, or are the shapes of dropped records.
+                batch.iter().try_for_each(|(slot, _)| writer.index.remove(*slot).map(drop))
+            })?;
+        }
+        Ok(())
+    }
+}

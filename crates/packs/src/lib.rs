@@ -1,0 +1,25 @@
+//! A node's code on disk: append-only packs of [`Record`]s, and a hash index of their names.
+//!
+//! One process writes, through [`Packs`]. Any number read, through [`Reader`], with no lock and no
+//! right to write. Neither keeps anything in memory for a record, or visits one when it starts.
+//!
+//! The packs are the truth. The index names only what is durable in them, and can be made again from
+//! them. A pack's bytes never change, and a pack's number is never used twice.
+
+mod codec;
+mod collect;
+mod index;
+mod layout;
+mod open;
+mod packs;
+mod reader;
+mod record;
+mod scrub;
+mod writer;
+
+pub use self::codec::Codec;
+pub use self::collect::{Collected, Marks};
+pub use self::packs::{Holding, Options, Packs, PutError};
+pub use self::reader::{Found, ReadError, Reader, Run, Wait};
+pub use self::record::{Damaged, Draft, HEADER_BYTES, Header, NEEDS_MAX, Record};
+pub use self::scrub::Scrubbed;

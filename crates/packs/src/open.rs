@@ -1,0 +1,128 @@
+//! Checkpoints, and opening a code folder in whatever state it was left.
+//!
+//! A checkpoint says how much of each pack the synced index covers, so a start reads only what was
+//! written after it. If it does not fit the files or the engine, the index is made again.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::index::{Index, Slot};
+use crate::layout;
+use crate::packs::Options;
+use crate::writer::Writer;
+
+/// The last byte is the version of the whole folder.
+const MAGIC: [u8; 8] = *b"torpor\x03\x01";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub seed: u64,
+    pub engine: u64,
+    pub packs: BTreeMap<u32, u64>,
+    pub newest: u32,
+    pub notes: Notes,
+}
+
+/// What else outlives a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// No record was lost since the owner last compared them with what it should have.
+    pub complete: bool,
+    /// The pack and the offset at which the scrub goes on.
+    pub scrubbed: (u32, u64),
+}
+
+fn path(dir: &Path) -> PathBuf {
+    dir.join("checkpoint")
+}
+
+impl Checkpoint {
+    pub fn of(writer: &Writer, notes: Notes) -> Checkpoint {
+        let (seed, engine) = (writer.index.table.seed, writer.options.engine);
+        Checkpoint { seed, engine, packs: writer.packs.clone(), newest: writer.newest, notes }
+    }
+
+    /// The index must have been synced since the checkpoint was taken.
+    pub fn store(&self, dir: &Path) -> io::Result<()> {
+        let mut bytes = postcard::to_extend(self, MAGIC.to_vec()).expect("it encodes");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        layout::replace(&path(dir), |mut file| file.write_all(&bytes)).map(drop)
+    }
+
+    /// None if it is absent or damaged.
+    fn load(dir: &Path) -> io::Result<Option<Checkpoint>> {
+        let bytes = fs::read(path(dir)).unwrap_or_default();
+        let sealed = bytes.split_last_chunk();
+        let Some((body, _)) = sealed.filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum)
+        else {
+            return Ok(None);
+        };
+        let fields = body.strip_prefix(&MAGIC).ok_or_else(|| {
+            io::Error::other("a newer version of Torpor wrote this folder; run that version")
+        })?;
+        Ok(postcard::from_bytes(fields).ok())
+    }
+}
+
+pub(crate) fn open(dir: &Path, options: Options, seed: u64) -> io::Result<(Writer, Notes)> {
+    DirBuilder::new().recursive(true).mode(0o700).create(layout::packs_dir(dir))?;
+    dir.ancestors().take(2).filter(|it| it.exists()).try_for_each(layout::sync_folder)?;
+    let lengths = layout::list_packs(dir)?;
+    let last = Checkpoint::load(dir)?.unwrap_or_default();
+    let covered = |(pack, end): (&u32, &u64)| lengths.get(pack).is_some_and(|length| length >= end);
+    let fits = last.engine == options.engine && last.packs.iter().all(covered);
+    let kept = Index::open(dir).filter(|index| fits && index.table.seed == last.seed);
+    let (index, known, notes) = match kept {
+        Some(index) => (index, last.packs.clone(), last.notes),
+        None => {
+            // A crash from here on must not leave a checkpoint that vouches for half an index.
+            Checkpoint { newest: last.newest, ..Checkpoint::default() }.store(dir)?;
+            (Index::create(dir, seed)?, BTreeMap::new(), Notes::default())
+        }
+    };
+    let rebuilt = known.is_empty() && !notes.complete;
+    let newest = lengths.keys().fold(last.newest, |newest, pack| newest.max(*pack));
+    let (dir, index, packs) = (dir.to_owned(), Arc::new(index), BTreeMap::new());
+    let mut writer = Writer { dir, options, index, packs, newest, tail: None, changed: rebuilt };
+    for (&pack, &length) in &lengths {
+        if !rebuilt && pack <= last.newest && !known.contains_key(&pack) {
+            // Compaction had emptied it.
+            fs::remove_file(layout::pack_path(&writer.dir, pack))?;
+            continue;
+        }
+        let start = known.get(&pack).copied().unwrap_or(0);
+        if start < length {
+            let synced = last.packs.get(&pack).copied().unwrap_or(0).min(length);
+            replay(&mut writer, pack, start, synced)?;
+        }
+        writer.packs.insert(pack, length);
+    }
+    Ok((writer, notes))
+}
+
+/// Indexes the records of a pack from `end` on. Those that end after `synced` may be torn.
+fn replay(writer: &mut Writer, pack: u32, mut end: u64, synced: u64) -> io::Result<()> {
+    let file = File::open(layout::pack_path(&writer.dir, pack))?;
+    // The last process may have died between its write and its sync.
+    file.sync_data()?;
+    while let Some((offset, header)) = layout::next_header(&file, end) {
+        end = offset + header.record_bytes() as u64;
+        let read = || layout::read_record(&file, offset, header.record_bytes());
+        let sound = end <= synced || read().is_some_and(|record| record.verify().is_ok());
+        let usable = sound && writer.options.runs(&header);
+        let slots = writer.index.table.slots(&header, pack, offset, usable);
+        let earlier = writer.index.get(slots[0].key);
+        let elsewhere = |it: &Slot| (it.pack, it.offset) != (pack, slots[0].offset);
+        if usable || earlier.filter(elsewhere).is_none_or(|it| sound && it.is(Slot::UNUSABLE)) {
+            slots.into_iter().try_for_each(|slot| writer.set(slot))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,290 @@
+//! The one owner of a code folder. Everything here blocks, and any thread may call it.
+//!
+//! Those who store at the same time share one write and one sync. Lookups wait for neither. A record
+//! is stored only once all that it needs is there.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use rustix::rand::{GetRandomFlags, getrandom};
+use torpor_model::Digest;
+
+use crate::index::{self, Index, Slot};
+use crate::layout;
+use crate::open::{self, Checkpoint, Notes};
+use crate::record::{Header, Record};
+use crate::writer::Writer;
+
+/// On a small disk, one part in this many is kept free instead.
+const SPARE_PARTS: u64 = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The fingerprint of this node's engine. Native code for another is kept, but is unusable.
+    pub engine: u64,
+    /// A pack takes no more records once it is this long.
+    pub pack_bytes: u32,
+    /// Code leaves this much of the disk to the node's other files, and to compaction.
+    pub spare_bytes: u64,
+}
+
+impl Options {
+    pub fn new(engine: u64) -> Options {
+        Options { engine, pack_bytes: 128 << 20, spare_bytes: 512 << 20 }
+    }
+
+    pub(crate) fn runs(&self, header: &Header) -> bool {
+        header.engine.is_none_or(|engine| engine == self.engine)
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum PutError {
+    #[error("it needs shared code that is not here")]
+    Needs(Vec<Digest>),
+    #[error("it is damaged, or was compiled for another engine")]
+    Unusable,
+    #[error("{0}")]
+    Disk(Arc<io::Error>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub packs: usize,
+    pub bytes: u64,
+}
+
+type Answer = Arc<OnceLock<Result<(), PutError>>>;
+
+/// Its locks are taken in the order of its fields.
+pub struct Packs {
+    pub(crate) dir: PathBuf,
+    options: Options,
+    /// As the last checkpoint has them. Held while one is written.
+    stored_notes: Mutex<Notes>,
+    writer: Mutex<Writer>,
+    /// At most one entry for each thread.
+    waiting: Mutex<Vec<(Vec<Record>, Answer)>>,
+    /// What was stored or claimed since a collection began, while one is under way.
+    pub(crate) claimed: Mutex<Option<HashSet<u64>>>,
+    /// The writer's, for those who must not wait for it.
+    index: Mutex<Arc<Index>>,
+    pub(crate) notes: Mutex<Notes>,
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+impl Packs {
+    /// Makes the folder if need be. The caller must keep other writers out of it.
+    pub fn open(dir: &Path, options: Options) -> io::Result<Packs> {
+        let mut seed = [0; 8];
+        getrandom(&mut seed, GetRandomFlags::empty())?;
+        let (writer, notes) = open::open(dir, options, u64::from_le_bytes(seed))?;
+        Ok(Packs {
+            dir: dir.to_owned(),
+            options,
+            stored_notes: Mutex::new(notes),
+            waiting: Mutex::default(),
+            claimed: Mutex::default(),
+            index: Mutex::new(writer.index.clone()),
+            writer: Mutex::new(writer),
+            notes: Mutex::new(notes),
+        })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// False if records may have been lost or have become unusable, until [`Packs::set_complete`].
+    pub fn is_complete(&self) -> bool {
+        lock(&self.notes).complete
+    }
+
+    pub fn set_complete(&self) {
+        lock(&self.notes).complete = true;
+    }
+
+    /// Whether a record is durable and, as far as is known, usable.
+    pub fn has(&self, name: Digest) -> bool {
+        self.slot(name).is_some_and(|slot| !slot.is(Slot::UNUSABLE))
+    }
+
+    /// Like [`Packs::has`], and a collection that is under way will keep the record.
+    pub fn claim(&self, name: Digest) -> bool {
+        let key = self.index().table.key(name);
+        lock(&self.claimed).iter_mut().for_each(|claimed| _ = claimed.insert(key.high));
+        self.has(name)
+    }
+
+    pub fn size_bytes(&self, name: Digest) -> Option<usize> {
+        self.slot(name).map(|slot| slot.record_bytes as usize)
+    }
+
+    /// A record that is sound and usable, with all that it needs. If it proves not to be, it counts as
+    /// absent from then on.
+    pub fn get(&self, name: Digest) -> Option<Record> {
+        let (slot, record) = self.read(name)?;
+        let record = record.filter(|record| self.is_whole(record));
+        if record.is_none() {
+            self.condemn(slot);
+        }
+        record.filter(|_| !slot.is(Slot::UNUSABLE))
+    }
+
+    pub(crate) fn is_whole(&self, record: &Record) -> bool {
+        record.verify().is_ok() && record.header().needs.iter().all(|need| self.has(*need))
+    }
+
+    /// Whatever is left of a record, which may be damaged or for another engine.
+    pub fn salvage(&self, name: Digest) -> Option<Record> {
+        self.read(name)?.1
+    }
+
+    /// The names of a few shared records that have this shape.
+    pub fn of_shape(&self, shape: Digest) -> Vec<Digest> {
+        let index = self.index();
+        let high = index.table.shape_high(shape);
+        let Ok(bucket) = index.bucket(high) else { return Vec::new() };
+        let headers = index::matching(&bucket, high).filter_map(|(_, slot)| self.header(slot));
+        let names = headers.filter(|it| it.shape == Some(shape)).map(|header| header.name);
+        names.filter(|name| self.has(*name)).collect()
+    }
+
+    /// Makes all the records durable, or says why not. A sound copy is not written again.
+    pub fn put(&self, records: &[Record]) -> Result<(), PutError> {
+        if !records.iter().all(|it| self.options.runs(it.header()) && it.verify().is_ok()) {
+            return Err(PutError::Unusable);
+        }
+        // Reading a copy that is damaged condemns it.
+        records.iter().for_each(|record| _ = self.get(record.name()));
+        let answer = Answer::default();
+        lock(&self.waiting).push((records.to_vec(), answer.clone()));
+        let done = self.write(|writer| {
+            let waiting = std::mem::take(&mut *lock(&self.waiting));
+            self.put_together(waiting, writer);
+            Ok(())
+        });
+        lock(&self.waiting).retain(|(_, other)| !Arc::ptr_eq(other, &answer));
+        answer.get_or_init(|| done.map_err(|error| PutError::Disk(error.into()))).clone()
+    }
+
+    fn put_together(&self, waiting: Vec<(Vec<Record>, Answer)>, writer: &mut Writer) {
+        let (mut new, mut coming, mut answers) = (Vec::new(), HashSet::new(), Vec::new());
+        for (mut records, answer) in waiting {
+            let given: HashSet<_> = records.iter().map(Record::name).collect();
+            let needs = records.iter().flat_map(|record| &record.header().needs).copied();
+            let mut lacking = needs.collect::<std::collections::BTreeSet<_>>();
+            lacking.retain(|need| !self.claim(*need) && !given.contains(need));
+            if !lacking.is_empty() {
+                _ = answer.set(Err(PutError::Needs(lacking.into_iter().collect())));
+                continue;
+            }
+            records.retain(|record| !self.claim(record.name()));
+            match records.is_empty() {
+                true => _ = answer.set(Ok(())),
+                false => answers.push(answer),
+            }
+            new.extend(records.into_iter().filter(|record| coming.insert(record.name())));
+        }
+        // After a crash, whatever is left of the batch has what it needs.
+        new.sort_by_key(|record| !record.header().shared);
+        let stored = self.check_room(&new).and_then(|()| writer.append(&new));
+        let stored = stored.map_err(|error| PutError::Disk(error.into()));
+        answers.iter().for_each(|answer| _ = answer.set(stored.clone()));
+    }
+
+    fn check_room(&self, records: &[Record]) -> io::Result<()> {
+        let disk = rustix::fs::statvfs(&self.dir)?;
+        let spare = self.options.spare_bytes.min(disk.f_blocks * disk.f_frsize / SPARE_PARTS);
+        let bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();
+        let fits = bytes + spare <= disk.f_bavail * disk.f_frsize;
+        if fits {
+            Ok(())
+        } else {
+            Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"))
+        }
+    }
+
+    /// Syncs the index, so that the next start has less to read. Does nothing if nothing changed.
+    pub fn checkpoint(&self) -> io::Result<()> {
+        let mut stored_notes = lock(&self.stored_notes);
+        let (checkpoint, index, changed) = self.write(|writer| {
+            let checkpoint = Checkpoint::of(writer, *lock(&self.notes));
+            Ok((checkpoint, writer.index.clone(), std::mem::take(&mut writer.changed)))
+        })?;
+        if changed || checkpoint.notes != *stored_notes {
+            let stored = index.file.sync_data().and_then(|()| checkpoint.store(&self.dir));
+            stored.inspect_err(|_| lock(&self.writer).changed = true)?;
+            *stored_notes = checkpoint.notes;
+        }
+        Ok(())
+    }
+
+    pub fn holding(&self) -> Holding {
+        let packs = &lock(&self.writer).packs;
+        Holding { packs: packs.len(), bytes: packs.values().sum() }
+    }
+
+    pub(crate) fn write<T>(
+        &self,
+        work: impl FnOnce(&mut Writer) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let writer = &mut *lock(&self.writer);
+        if writer.is_orphaned() {
+            // The seed stays, because a collection that is under way holds keys.
+            _ = std::fs::remove_file(layout::index_path(&self.dir));
+            let (newest, seed) = (writer.newest, writer.index.table.seed);
+            (*writer, *lock(&self.notes)) = open::open(&self.dir, self.options, seed)?;
+            writer.newest = writer.newest.max(newest);
+            *lock(&self.index) = writer.index.clone();
+        }
+        let result = work(writer);
+        *lock(&self.index) = writer.index.clone();
+        result
+    }
+
+    pub(crate) fn index(&self) -> Arc<Index> {
+        lock(&self.index).clone()
+    }
+
+    fn slot(&self, name: Digest) -> Option<Slot> {
+        let index = self.index();
+        index.get(index.table.key(name))
+    }
+
+    fn read(&self, name: Digest) -> Option<(Slot, Option<Record>)> {
+        let attempt = || {
+            let slot = self.slot(name)?;
+            Some((slot, self.record(slot).filter(|record| record.name() == name)))
+        };
+        // Compaction may have moved the record just then.
+        attempt().filter(|(_, record)| record.is_some()).or_else(attempt)
+    }
+
+    pub(crate) fn record(&self, slot: Slot) -> Option<Record> {
+        layout::read_record(&self.pack(slot.pack)?, slot.offset.into(), slot.record_bytes as usize)
+    }
+
+    pub(crate) fn header(&self, slot: Slot) -> Option<Header> {
+        layout::read_header(&self.pack(slot.pack)?, slot.offset.into())
+    }
+
+    pub(crate) fn pack(&self, pack: u32) -> Option<File> {
+        File::open(layout::pack_path(&self.dir, pack)).ok()
+    }
+
+    /// Marks a record as unusable, unless it has been replaced. Returns whether that is news.
+    pub(crate) fn condemn(&self, slot: Slot) -> bool {
+        let condemn = |writer: &mut Writer| match writer.index.get(slot.key) == Some(slot) {
+            true => writer.set(Slot { flags: slot.flags | Slot::UNUSABLE, ..slot }).map(|()| true),
+            false => Ok(false),
+        };
+        !slot.is(Slot::UNUSABLE) && self.write(condemn).unwrap_or(false)
+    }
+}

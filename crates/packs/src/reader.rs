@@ -1,0 +1,156 @@
+//! Reading what a cell host runs, from another process: a page of the index, then one extent.
+//!
+//! A reader keeps nothing open, so it has nothing to refresh when the index grows or a pack goes.
+
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags};
+use rustix::io::ReadWriteFlags;
+use torpor_model::Digest;
+
+use crate::index::{self, Slot, TABLE_BYTES, Table};
+use crate::layout::{self, PAGE_BYTES};
+use crate::record::{Damaged, HEADER_BYTES, Header};
+
+/// Whether a read may wait for the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    No,
+    Yes,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// Only with [`Wait::No`], and then for any failure of the file system.
+    #[error("it is not in the page cache")]
+    WouldBlock,
+    #[error("this node has no usable copy")]
+    Absent,
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
+    #[error("it cannot be read: {0}")]
+    Io(#[from] io::Error),
+}
+
+#[derive(Clone, Debug)]
+pub struct Reader {
+    dir: PathBuf,
+}
+
+/// Where a record's header and `run` lie.
+#[derive(Debug)]
+pub struct Found {
+    pub name: Digest,
+    pub file: File,
+    pub offset: u64,
+    pub bytes: usize,
+}
+
+/// A record's header, and its `run` as stored.
+#[derive(Debug)]
+pub struct Run {
+    header: Header,
+    stored: Bytes,
+}
+
+impl Reader {
+    pub fn new(dir: impl Into<PathBuf>) -> Reader {
+        Reader { dir: dir.into() }
+    }
+
+    pub fn find(&self, name: Digest, wait: Wait) -> Result<Found, ReadError> {
+        let attempt = || {
+            let slot = self.slot(name, wait)?;
+            let file = open(&layout::pack_path(&self.dir, slot.pack), wait)?;
+            Ok(Found { name, file, offset: slot.offset.into(), bytes: slot.head_bytes as usize })
+        };
+        // Compaction may have moved the record just then.
+        attempt().or_else(|error| match error {
+            ReadError::WouldBlock => Err(error),
+            _ => attempt(),
+        })
+    }
+
+    fn slot(&self, name: Digest, wait: Wait) -> Result<Slot, ReadError> {
+        let file = open(&layout::index_path(&self.dir), wait)?;
+        let (mut table, mut bucket) = ([0; TABLE_BYTES], [0; PAGE_BYTES]);
+        read(&file, 0, &mut table, wait)?;
+        let table = Table::parse(&table).ok_or(Damaged)?;
+        let key = table.key(name);
+        read(&file, table.bucket_offset(key.high), &mut bucket, wait)?;
+        let slot = index::find(&bucket, key).map(|(_, slot)| slot);
+        slot.filter(|slot| !slot.is(Slot::UNUSABLE)).ok_or(ReadError::Absent)
+    }
+}
+
+impl Found {
+    pub fn read(&self, wait: Wait) -> Result<Run, ReadError> {
+        let mut bytes = vec![0; self.bytes];
+        read(&self.file, self.offset, &mut bytes, wait)?;
+        Ok(Run::parse(self.name, bytes.into())?)
+    }
+
+    /// Has the kernel start to read it.
+    pub fn read_ahead(&self) -> io::Result<()> {
+        let bytes = std::num::NonZero::new(self.bytes as u64);
+        Ok(rustix::fs::fadvise(&self.file, self.offset, bytes, Advice::WillNeed)?)
+    }
+}
+
+impl Run {
+    /// `bytes` are the extent that was found for `name`.
+    pub fn parse(name: Digest, bytes: Bytes) -> Result<Run, Damaged> {
+        let header = Header::parse(&bytes)?;
+        if header.name != name || header.head_bytes() != bytes.len() {
+            return Err(Damaged);
+        }
+        Ok(Run { header, stored: bytes.slice(HEADER_BYTES..) })
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn plain_bytes(&self) -> usize {
+        self.header.run.plain_bytes as usize
+    }
+
+    /// Verifies it too. `plain` must be [`Run::plain_bytes`] long.
+    pub fn expand_into(&self, plain: &mut [u8]) -> Result<(), Damaged> {
+        self.header.run.expand_into(&self.stored, plain)
+    }
+
+    /// Verifies it too.
+    pub fn expand(self) -> Result<Bytes, Damaged> {
+        self.header.run.expand(self.stored)
+    }
+}
+
+fn open(path: &Path, wait: Wait) -> Result<File, ReadError> {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let file = match wait {
+        Wait::Yes => File::open(path)?,
+        Wait::No => rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)
+            .map_err(|_| ReadError::WouldBlock)?
+            .into(),
+    };
+    // What lies next to a record or a bucket has nothing to do with it.
+    rustix::fs::fadvise(&file, 0, None, Advice::Random).map_err(io::Error::from)?;
+    Ok(file)
+}
+
+fn read(file: &File, offset: u64, buffer: &mut [u8], wait: Wait) -> Result<(), ReadError> {
+    if wait == Wait::Yes {
+        return Ok(file.read_exact_at(buffer, offset)?);
+    }
+    let wanted = buffer.len();
+    match rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
+    {
+        Ok(cached) if cached == wanted => Ok(()),
+        _ => Err(ReadError::WouldBlock),
+    }
+}

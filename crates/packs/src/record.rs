@@ -1,0 +1,230 @@
+//! One part of some code, as it is stored and as it is sent: a header, `run`, and `rest`.
+//!
+//! `run` is what a cell host reads, and `rest` is whatever else must be kept. Each has its own
+//! checksum, so one can outlive damage to the other. Checksums find damage, not forgery: records
+//! must come only from this node or an authenticated peer.
+
+use bytes::{Buf, BufMut, Bytes};
+use torpor_model::Digest;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::codec::Codec;
+
+pub const HEADER_BYTES: usize = 192;
+pub const NEEDS_MAX: usize = 2;
+
+/// The last byte is the version.
+const MAGIC: [u8; 8] = *b"torpor\x01\x01";
+/// With one of each, a record still fits 32 bits after a full pack.
+const SECTION_BYTES_MAX: usize = 3 << 29;
+const NONE: Digest = Digest([0; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it is truncated or damaged")]
+pub struct Damaged;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Draft<'a> {
+    pub name: Digest,
+    /// The fingerprint of the engine that can use `run`, unless any can.
+    pub engine: Option<u64>,
+    /// A shared record needs no other, and lives for as long as another needs it.
+    pub shared: bool,
+    /// A second name, which several shared records may have.
+    pub shape: Option<Digest>,
+    pub needs: &'a [Digest],
+    pub run: &'a [u8],
+    pub run_codec: Codec,
+    pub rest: &'a [u8],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub name: Digest,
+    pub engine: Option<u64>,
+    pub shared: bool,
+    pub shape: Option<Digest>,
+    pub needs: Vec<Digest>,
+    pub(crate) run: Section,
+    rest: Section,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Section {
+    pub codec: Codec,
+    pub stored_bytes: u32,
+    pub plain_bytes: u32,
+    checksum: u64,
+}
+
+/// Its header is sound and its length is right. Its sections are checked when they are used.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    header: Header,
+    bytes: Bytes,
+}
+
+impl Draft<'_> {
+    pub fn seal(self) -> Record {
+        let Draft { name, engine, shared, shape, needs, .. } = self;
+        assert!(needs.len() <= if shared { 0 } else { NEEDS_MAX });
+        let (run_codec, run_stored) = self.run_codec.compress(self.run);
+        let (rest_codec, rest_stored) = Codec::Zstd.compress(self.rest);
+        let run = Section::of(run_codec, self.run, &run_stored);
+        let rest = Section::of(rest_codec, self.rest, &rest_stored);
+        let header = Header { name, engine, shared, shape, needs: needs.to_vec(), run, rest };
+        let bytes = [&header.encode()[..], &run_stored, &rest_stored].concat().into();
+        Record { header, bytes }
+    }
+}
+
+impl Section {
+    fn of(codec: Codec, plain: &[u8], stored: &[u8]) -> Section {
+        assert!(plain.len() <= SECTION_BYTES_MAX, "compilers bound their output");
+        let (stored_bytes, plain_bytes) = (stored.len() as u32, plain.len() as u32);
+        Section { codec, stored_bytes, plain_bytes, checksum: xxh3_64(stored) }
+    }
+
+    fn encode(self, out: &mut Vec<u8>) {
+        out.put_u8(self.codec as u8);
+        out.put_u32_le(self.stored_bytes);
+        out.put_u32_le(self.plain_bytes);
+        out.put_u64_le(self.checksum);
+    }
+
+    fn decode(fields: &mut &[u8]) -> Result<Section, Damaged> {
+        let codec = Codec::from_byte(fields.get_u8())?;
+        let (stored_bytes, plain_bytes) = (fields.get_u32_le(), fields.get_u32_le());
+        let section = Section { codec, stored_bytes, plain_bytes, checksum: fields.get_u64_le() };
+        let fits = stored_bytes <= plain_bytes && plain_bytes as usize <= SECTION_BYTES_MAX;
+        if fits { Ok(section) } else { Err(Damaged) }
+    }
+
+    fn verify(self, stored: &[u8]) -> Result<(), Damaged> {
+        if xxh3_64(stored) == self.checksum { Ok(()) } else { Err(Damaged) }
+    }
+
+    pub fn expand_into(self, stored: &[u8], plain: &mut [u8]) -> Result<(), Damaged> {
+        self.verify(stored)?;
+        self.codec.expand(stored, plain)
+    }
+
+    pub fn expand(self, stored: Bytes) -> Result<Bytes, Damaged> {
+        if self.codec == Codec::Raw {
+            return self.verify(&stored).map(|()| stored);
+        }
+        let mut plain = vec![0; self.plain_bytes as usize];
+        self.expand_into(&stored, &mut plain).map(|()| plain.into())
+    }
+}
+
+impl Header {
+    fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(HEADER_BYTES);
+        out.put_slice(&MAGIC);
+        let needs = (0..NEEDS_MAX).map(|place| self.needs.get(place).copied());
+        for digest in [Some(self.name), self.shape].into_iter().chain(needs) {
+            out.put_slice(&digest.unwrap_or(NONE).0);
+        }
+        out.put_u8(self.shared.into());
+        out.put_u8(self.engine.is_some().into());
+        out.put_u64_le(self.engine.unwrap_or(0));
+        self.run.encode(&mut out);
+        self.rest.encode(&mut out);
+        out.resize(HEADER_BYTES - size_of::<u32>(), 0);
+        out.put_u32_le(xxh3_64(&out) as u32);
+        out
+    }
+
+    /// Reads the start of `bytes`.
+    pub fn parse(bytes: &[u8]) -> Result<Header, Damaged> {
+        let header = bytes.get(..HEADER_BYTES).ok_or(Damaged)?;
+        let (fields, checksum) = header.split_last_chunk().ok_or(Damaged)?;
+        let sound = xxh3_64(fields) as u32 == u32::from_le_bytes(*checksum);
+        let fields = &mut fields.strip_prefix(&MAGIC).filter(|_| sound).ok_or(Damaged)?;
+        let mut digest = || {
+            let mut digest = NONE;
+            fields.copy_to_slice(&mut digest.0);
+            Some(digest).filter(|digest| *digest != NONE)
+        };
+        let (name, shape) = (digest().unwrap_or(NONE), digest());
+        let needs = (0..NEEDS_MAX).filter_map(|_| digest()).collect();
+        let (shared, native) = (fields.get_u8() != 0, fields.get_u8() != 0);
+        let engine = Some(fields.get_u64_le()).filter(|_| native);
+        let (run, rest) = (Section::decode(fields)?, Section::decode(fields)?);
+        Ok(Header { name, engine, shared, shape, needs, run, rest })
+    }
+
+    /// The header and `run`.
+    pub(crate) fn head_bytes(&self) -> usize {
+        HEADER_BYTES + self.run.stored_bytes as usize
+    }
+
+    pub fn record_bytes(&self) -> usize {
+        self.head_bytes() + self.rest.stored_bytes as usize
+    }
+}
+
+impl Record {
+    /// Takes the first record off `bytes`.
+    pub fn take(bytes: &mut Bytes) -> Result<Record, Damaged> {
+        let header = Header::parse(bytes)?;
+        if bytes.len() < header.record_bytes() {
+            return Err(Damaged);
+        }
+        Ok(Record { bytes: bytes.split_to(header.record_bytes()), header })
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn name(&self) -> Digest {
+        self.header.name
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn verify(&self) -> Result<(), Damaged> {
+        let (head, rest) = self.bytes.split_at(self.header.head_bytes());
+        self.header.run.verify(&head[HEADER_BYTES..])?;
+        self.header.rest.verify(rest)
+    }
+
+    pub fn run(&self) -> Result<Bytes, Damaged> {
+        self.header.run.expand(self.bytes.slice(HEADER_BYTES..self.header.head_bytes()))
+    }
+
+    pub fn rest(&self) -> Result<Bytes, Damaged> {
+        self.header.rest.expand(self.bytes.slice(self.header.head_bytes()..))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_and_every_cut_is_caught() {
+        for run_codec in [Codec::Raw, Codec::Lz4, Codec::Zstd] {
+            let (name, needs) = (Digest::of(b"name"), &[Digest::of(b"need")]);
+            let (run, rest, shape) = (&[7; 99][..], &[9; 99][..], Some(Digest::of(b"shape")));
+            let draft =
+                Draft { name, engine: Some(0), shared: false, shape, needs, run, run_codec, rest };
+            let record = draft.seal();
+            assert_eq!(Record::take(&mut record.bytes.clone()).as_ref(), Ok(&record));
+            assert_eq!(
+                (record.run(), record.rest()),
+                (Ok(vec![7; 99].into()), Ok(vec![9; 99].into()))
+            );
+            for bit in 0..record.bytes.len() * 8 {
+                let mut damaged = record.bytes.to_vec();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                assert!(Record::take(&mut damaged.into()).and_then(|it| it.verify()).is_err());
+                assert!(Record::take(&mut record.bytes.slice(..bit / 8)).is_err());
+            }
+        }
+    }
+}

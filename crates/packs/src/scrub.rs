@@ -1,0 +1,79 @@
+//! Reading every record again, a little at a time, to find damage before a call does.
+
+use std::io;
+use std::num::NonZero;
+
+use rustix::fs::{Advice, fadvise};
+
+use crate::index::Slot;
+use crate::layout;
+use crate::packs::{Packs, lock};
+use crate::record::Header;
+
+/// What a record counts for at least, because a small one costs more than its bytes.
+const RECORD_COST_BYTES_MIN: u64 = 16 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scrubbed {
+    /// Records that count as absent from now on.
+    pub damaged: u64,
+    /// The next step starts again from the first pack.
+    pub finished: bool,
+}
+
+impl Packs {
+    /// Checks about `budget_bytes` more. The place is kept across restarts.
+    pub fn scrub(&self, budget_bytes: u64) -> io::Result<Scrubbed> {
+        let (at, offset) = lock(&self.notes).scrubbed;
+        let next =
+            self.write(|it| Ok(it.packs.range(at..).next().map(|(pack, end)| (*pack, *end))));
+        let Some((pack, length)) = next? else {
+            lock(&self.notes).scrubbed = (0, 0);
+            return Ok(Scrubbed { damaged: 0, finished: true });
+        };
+        let start = if pack == at { offset } else { 0 };
+        let file = self.pack(pack);
+        let (mut end, mut spent, mut damaged) = (start, 0, 0);
+        while end < length && spent < budget_bytes {
+            let Some((offset, header)) = file.as_ref().and_then(|it| layout::next_header(it, end))
+            else {
+                damaged += self.scrub_by_index(pack, end)?;
+                end = length;
+                break;
+            };
+            damaged += u64::from(self.scrub_record(&header, pack, offset));
+            end = offset + header.record_bytes() as u64;
+            spent += RECORD_COST_BYTES_MIN.max(header.record_bytes() as u64);
+        }
+        if let (Some(file), Some(bytes)) = (file, NonZero::new(end.saturating_sub(start))) {
+            // Dormant code must not fill the page cache, and the next pass must reach the disk.
+            fadvise(file, start, Some(bytes), Advice::DontNeed)?;
+        }
+        lock(&self.notes).scrubbed = if end < length { (pack, end) } else { (pack + 1, 0) };
+        Ok(Scrubbed { damaged, finished: false })
+    }
+
+    /// Whether it found new damage.
+    fn scrub_record(&self, header: &Header, pack: u32, offset: u64) -> bool {
+        let index = self.index();
+        let slot = index.get(index.table.key(header.name));
+        let here = slot.filter(|slot| (slot.pack, u64::from(slot.offset)) == (pack, offset));
+        here.is_some_and(|slot| self.scrub_slot(slot))
+    }
+
+    fn scrub_slot(&self, slot: Slot) -> bool {
+        !self.record(slot).is_some_and(|record| self.is_whole(&record)) && self.condemn(slot)
+    }
+
+    /// After a header that is damaged, only the index knows where the pack's records are.
+    fn scrub_by_index(&self, pack: u32, from: u64) -> io::Result<u64> {
+        let after = |it: &&Slot| it.pack == pack && u64::from(it.offset) >= from;
+        let mut damaged = 0;
+        self.index().walk(|slots| {
+            let slots = slots.iter().filter(after).filter(|slot| !slot.is(Slot::SHAPE));
+            damaged += slots.filter(|slot| self.scrub_slot(**slot)).count() as u64;
+            Ok(())
+        })?;
+        Ok(damaged)
+    }
+}

@@ -1,0 +1,113 @@
+//! The end of the packs, and every change to the index. Its owner keeps it behind one lock.
+//!
+//! A slot is written only after its record is synced. No pack is written again after a restart or a
+//! failure, because nobody knows what its end holds.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::index::{Index, Slot};
+use crate::layout::{self, PAGE_BYTES};
+use crate::packs::Options;
+use crate::record::Record;
+
+const WRITE_BYTES: usize = 256 << 10;
+
+pub(crate) struct Writer {
+    pub dir: PathBuf,
+    pub options: Options,
+    pub index: Arc<Index>,
+    /// The length of each pack, up to which the index knows it.
+    pub packs: BTreeMap<u32, u64>,
+    /// The number of the newest pack that there ever was.
+    pub newest: u32,
+    /// The newest pack, while it is written.
+    pub tail: Option<File>,
+    /// Whether the last checkpoint is out of date.
+    pub changed: bool,
+}
+
+impl Writer {
+    /// Whether somebody deleted the files that are being written.
+    pub fn is_orphaned(&self) -> bool {
+        let deleted = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
+        deleted(&self.index.file) || self.tail.as_ref().is_some_and(deleted)
+    }
+
+    /// Stores all the records with one sync.
+    pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.changed = true;
+        let mut rest = records;
+        while !rest.is_empty() {
+            let tail = self.take_tail()?;
+            let start = self.packs[&self.newest];
+            let (offsets, end) = match self.write(&tail, start, rest) {
+                Ok(written) => written,
+                Err(error) => return self.give_up(tail, start).and(Err(error)),
+            };
+            self.tail = Some(tail);
+            self.packs.insert(self.newest, end);
+            for (record, &offset) in rest.iter().zip(&offsets) {
+                let usable = self.options.runs(record.header()) && record.verify().is_ok();
+                let slots = self.index.table.slots(record.header(), self.newest, offset, usable);
+                slots.into_iter().try_for_each(|slot| self.set(slot))?;
+            }
+            rest = &rest[offsets.len()..];
+        }
+        Ok(())
+    }
+
+    /// Writes as many records as the pack takes. Returns their offsets, and the pack's length.
+    fn write(&self, tail: &File, mut end: u64, records: &[Record]) -> io::Result<(Vec<u64>, u64)> {
+        let (mut out, mut offsets) = (BufWriter::with_capacity(WRITE_BYTES, tail), Vec::new());
+        for record in records {
+            if end >= u64::from(self.options.pack_bytes) {
+                break;
+            }
+            let offset = layout::place(record.header(), end);
+            out.write_all(&[0; PAGE_BYTES][..(offset - end) as usize])?;
+            out.write_all(record.bytes())?;
+            offsets.push(offset);
+            end = offset + record.bytes().len() as u64;
+        }
+        out.flush()?;
+        tail.sync_data()?;
+        Ok((offsets, end))
+    }
+
+    fn take_tail(&mut self) -> io::Result<File> {
+        let has_room = |_: &File| self.packs[&self.newest] < u64::from(self.options.pack_bytes);
+        if let Some(tail) = self.tail.take().filter(has_room) {
+            return Ok(tail);
+        }
+        self.newest += 1;
+        let tail = layout::create(&layout::pack_path(&self.dir, self.newest))?;
+        self.packs.insert(self.newest, 0);
+        layout::sync_folder(&layout::packs_dir(&self.dir))?;
+        Ok(tail)
+    }
+
+    /// Gives back the room that a failed write took, which the node's other files may need.
+    fn give_up(&mut self, tail: File, start: u64) -> io::Result<()> {
+        if start > 0 {
+            return tail.set_len(start);
+        }
+        self.packs.remove(&self.newest);
+        std::fs::remove_file(layout::pack_path(&self.dir, self.newest))
+    }
+
+    pub fn set(&mut self, slot: Slot) -> io::Result<()> {
+        self.changed = true;
+        while !self.index.set(slot)? {
+            self.index = Arc::new(self.index.doubled(&self.dir)?);
+        }
+        Ok(())
+    }
+}

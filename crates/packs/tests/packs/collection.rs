@@ -1,0 +1,73 @@
+//! A collection drops exactly what nobody names, and gives the room back.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use torpor_packs::{Collected, Packs};
+
+use crate::fixture::*;
+
+fn collect(
+    packs: &Packs,
+    kept: impl IntoIterator<Item = u64>,
+    meanwhile: impl FnOnce(),
+) -> Collected {
+    let mut marks = packs.begin_collection().unwrap();
+    kept.into_iter().for_each(|number| marks.add(name(number)));
+    meanwhile();
+    packs.collect(marks).unwrap()
+}
+
+#[test]
+fn what_is_marked_claimed_or_stored_meanwhile_stays_readable_throughout() {
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    put(&packs, 0..2000);
+    let (before, done) = (packs.holding().bytes, AtomicBool::new(false));
+    let collected = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let numbers = (0..2000).step_by(10).cycle();
+            let mut numbers = numbers.take_while(|_| !done.load(Ordering::Relaxed));
+            assert!(numbers.all(|number| loads(dir.path(), number)));
+        });
+        let collected = collect(&packs, (0..2000).step_by(10), || {
+            assert!(packs.claim(name(1)));
+            packs.put(&[record(2), record(2000)]).unwrap();
+        });
+        done.store(true, Ordering::Relaxed);
+        collected
+    });
+    assert_eq!(collected.records, 1798);
+    assert!(packs.holding().bytes < before / 10);
+    assert_eq!(packs.holding().packs, pack_files(dir.path()).len());
+    drop(packs);
+    let packs = open(dir.path());
+    for number in 0..=2000 {
+        let kept = number % 10 == 0 || number < 3;
+        assert_eq!((packs.has(name(number)), loads(dir.path(), number)), (kept, kept), "{number}");
+    }
+}
+
+#[test]
+fn a_shared_record_lives_exactly_as_long_as_another_needs_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    packs.put(&[shared(1), needing(2, 1), needing(3, 1)]).unwrap();
+    put(&packs, 10..50);
+    collect(&packs, [3], || {});
+    assert_eq!([1, 2, 3].map(|number| loads(dir.path(), number)), [true, false, true]);
+    assert_eq!(packs.of_shape(shape()), [name(1)]);
+
+    collect(&packs, [], || packs.put(&[needing(4, 1)]).unwrap());
+    assert_eq!([1, 3, 4].map(|number| loads(dir.path(), number)), [true, false, true]);
+    assert_eq!(collect(&packs, [], || {}).records, 2);
+    assert_eq!((packs.of_shape(shape()), packs.holding().bytes), (vec![], 0));
+}
+
+#[test]
+fn the_short_packs_of_many_starts_are_joined() {
+    let dir = tempfile::tempdir().unwrap();
+    (0..20).for_each(|number| put(&open(dir.path()), number..number + 1));
+    collect(&open(dir.path()), 0..20, || {});
+    assert_eq!(pack_files(dir.path()).len(), 1);
+    assert!((0..20).all(|number| loads(dir.path(), number)));
+}

@@ -1,0 +1,5 @@
+//! The code store on real files.
+
+mod collection;
+mod fixture;
+mod recovery;
