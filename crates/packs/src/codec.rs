@@ -3,11 +3,14 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 
+use lz4::block::CompressionMode;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::record::Damaged;
 
 const ZSTD_LEVEL: i32 = 3;
+/// Code is compressed once and read at every wake, so a slow search for matches pays.
+const LZ4_LEVEL: i32 = 6;
 
 thread_local! {
     /// Making a context costs more than a small section does.
@@ -32,7 +35,12 @@ impl Codec {
     pub(crate) fn compress(self, plain: &[u8]) -> (Codec, Cow<'_, [u8]>) {
         let stored = match self {
             Codec::Raw => None,
-            Codec::Lz4 => Some(lz4_flex::block::compress(plain)),
+            Codec::Lz4 => lz4::block::compress(
+                plain,
+                Some(CompressionMode::HIGHCOMPRESSION(LZ4_LEVEL)),
+                false,
+            )
+            .ok(),
             Codec::Zstd => COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok()),
         };
         match stored.filter(|stored| stored.len() < plain.len()) {
@@ -48,7 +56,9 @@ impl Codec {
                 start.copy_from_slice(stored);
                 stored.len()
             }),
-            Codec::Lz4 => lz4_flex::block::decompress_into(stored, plain).ok(),
+            Codec::Lz4 => {
+                lz4::block::decompress_to_buffer(stored, plain.len().try_into().ok(), plain).ok()
+            }
             Codec::Zstd => {
                 DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(stored, plain).ok())
             }

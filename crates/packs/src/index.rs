@@ -47,7 +47,7 @@ pub(crate) struct Slot {
 }
 
 /// What the header of an index says.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Table {
     pub seed: u64,
     buckets: u32,

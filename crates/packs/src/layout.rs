@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::codec::Codec;
@@ -42,6 +42,10 @@ pub(crate) fn list_packs(dir: &Path) -> io::Result<BTreeMap<u32, u64>> {
 
 pub(crate) fn create(path: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+pub(crate) fn is_deleted(file: &File) -> bool {
+    file.metadata().is_ok_and(|it| it.nlink() == 0)
 }
 
 pub(crate) fn sync_folder(dir: &Path) -> io::Result<()> {

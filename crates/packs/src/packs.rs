@@ -226,6 +226,11 @@ impl Packs {
         Ok(())
     }
 
+    /// Brings the index into the page cache, which leaves a wake with one read from the disk.
+    pub fn read_index_ahead(&self) -> io::Result<()> {
+        self.index().walk(|_| Ok(()))
+    }
+
     pub fn holding(&self) -> Holding {
         let packs = &lock(&self.writer).packs;
         Holding { packs: packs.len(), bytes: packs.values().sum() }

@@ -1,11 +1,13 @@
 //! Reading what a cell host runs, from another process: a page of the index, then one extent.
 //!
-//! A reader keeps nothing open, so it has nothing to refresh when the index grows or a pack goes.
+//! A reader keeps a few files open. What it reads from a pack that has since been deleted is still right.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags};
@@ -14,7 +16,10 @@ use torpor_model::Digest;
 
 use crate::index::{self, Slot, TABLE_BYTES, Table};
 use crate::layout::{self, PAGE_BYTES};
+use crate::packs::lock;
 use crate::record::{Damaged, HEADER_BYTES, Header};
+
+const OPEN_PACKS_MAX: usize = 256;
 
 /// Whether a read may wait for the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,13 +44,22 @@ pub enum ReadError {
 #[derive(Clone, Debug)]
 pub struct Reader {
     dir: PathBuf,
+    open: Arc<Mutex<Open>>,
+}
+
+#[derive(Debug, Default)]
+struct Open {
+    index: Option<(Arc<File>, Table)>,
+    /// The oldest first.
+    packs: VecDeque<(u32, Arc<File>)>,
 }
 
 /// Where a record's header and `run` lie.
 #[derive(Debug)]
 pub struct Found {
     pub name: Digest,
-    pub file: File,
+    pub pack: u32,
+    pub file: Arc<File>,
     pub offset: u64,
     pub bytes: usize,
 }
@@ -58,15 +72,26 @@ pub struct Run {
 }
 
 impl Reader {
+    pub const DESCRIPTORS_MAX: usize = OPEN_PACKS_MAX + 1;
+
     pub fn new(dir: impl Into<PathBuf>) -> Reader {
-        Reader { dir: dir.into() }
+        Reader { dir: dir.into(), open: Arc::default() }
+    }
+
+    /// Call it every few seconds: a deleted pack keeps its room for as long as it is open.
+    pub fn close_deleted(&self) {
+        lock(&self.open).packs.retain(|(_, file)| !layout::is_deleted(file));
+    }
+
+    pub fn pack_path(&self, pack: u32) -> PathBuf {
+        layout::pack_path(&self.dir, pack)
     }
 
     pub fn find(&self, name: Digest, wait: Wait) -> Result<Found, ReadError> {
         let attempt = || {
             let slot = self.slot(name, wait)?;
-            let file = open(&layout::pack_path(&self.dir, slot.pack), wait)?;
-            Ok(Found { name, file, offset: slot.offset.into(), bytes: slot.head_bytes as usize })
+            let (pack, offset, bytes) = (slot.pack, slot.offset.into(), slot.head_bytes as usize);
+            Ok(Found { name, pack, file: self.pack(pack, wait)?, offset, bytes })
         };
         // Compaction may have moved the record just then.
         attempt().or_else(|error| match error {
@@ -76,14 +101,34 @@ impl Reader {
     }
 
     fn slot(&self, name: Digest, wait: Wait) -> Result<Slot, ReadError> {
-        let file = open(&layout::index_path(&self.dir), wait)?;
-        let (mut table, mut bucket) = ([0; TABLE_BYTES], [0; PAGE_BYTES]);
-        read(&file, 0, &mut table, wait)?;
-        let table = Table::parse(&table).ok_or(Damaged)?;
+        let ((file, table), mut bucket) = (self.index(wait)?, [0; PAGE_BYTES]);
         let key = table.key(name);
         read(&file, table.bucket_offset(key.high), &mut bucket, wait)?;
         let slot = index::find(&bucket, key).map(|(_, slot)| slot);
         slot.filter(|slot| !slot.is(Slot::UNUSABLE)).ok_or(ReadError::Absent)
+    }
+
+    fn index(&self, wait: Wait) -> Result<(Arc<File>, Table), ReadError> {
+        let known = lock(&self.open).index.clone();
+        if let Some(index) = known.filter(|(file, _)| !layout::is_deleted(file)) {
+            return Ok(index);
+        }
+        let (file, mut table) = (open(&layout::index_path(&self.dir), wait)?, [0; TABLE_BYTES]);
+        read(&file, 0, &mut table, wait)?;
+        let index = (Arc::new(file), Table::parse(&table).ok_or(Damaged)?);
+        *lock(&self.open) = Open { index: Some(index.clone()), packs: VecDeque::new() };
+        Ok(index)
+    }
+
+    fn pack(&self, pack: u32, wait: Wait) -> Result<Arc<File>, ReadError> {
+        if let Some((_, file)) = lock(&self.open).packs.iter().find(|(open, _)| *open == pack) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(open(&self.pack_path(pack), wait)?);
+        let packs = &mut lock(&self.open).packs;
+        packs.drain(..packs.len().saturating_sub(OPEN_PACKS_MAX - 1));
+        packs.push_back((pack, file.clone()));
+        Ok(file)
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Header {
     pub shared: bool,
     pub shape: Option<Digest>,
     pub needs: Vec<Digest>,
+    /// A number that the record's maker attached, or zero.
+    pub note: u64,
     pub(crate) run: Section,
     rest: Section,
 }
@@ -72,7 +74,8 @@ impl Draft<'_> {
         let (rest_codec, rest_stored) = Codec::Zstd.compress(self.rest);
         let run = Section::of(run_codec, self.run, &run_stored);
         let rest = Section::of(rest_codec, self.rest, &rest_stored);
-        let header = Header { name, engine, shared, shape, needs: needs.to_vec(), run, rest };
+        let header =
+            Header { name, engine, shared, shape, needs: needs.to_vec(), note: 0, run, rest };
         let bytes = [&header.encode()[..], &run_stored, &rest_stored].concat().into();
         Record { header, bytes }
     }
@@ -131,7 +134,7 @@ impl Header {
         out.put_u64_le(self.engine.unwrap_or(0));
         self.run.encode(&mut out);
         self.rest.encode(&mut out);
-        out.resize(HEADER_BYTES - size_of::<u32>(), 0);
+        out.put_u64_le(self.note);
         out.put_u32_le(xxh3_64(&out) as u32);
         out
     }
@@ -152,7 +155,7 @@ impl Header {
         let (shared, native) = (fields.get_u8() != 0, fields.get_u8() != 0);
         let engine = Some(fields.get_u64_le()).filter(|_| native);
         let (run, rest) = (Section::decode(fields)?, Section::decode(fields)?);
-        Ok(Header { name, engine, shared, shape, needs, run, rest })
+        Ok(Header { name, engine, shared, shape, needs, note: fields.get_u64_le(), run, rest })
     }
 
     /// The header and `run`.
@@ -173,6 +176,11 @@ impl Record {
             return Err(Damaged);
         }
         Ok(Record { bytes: bytes.split_to(header.record_bytes()), header })
+    }
+
+    pub fn with_note(self, note: u64) -> Record {
+        let header = Header { note, ..self.header };
+        Record { bytes: [&header.encode(), &self.bytes[HEADER_BYTES..]].concat().into(), header }
     }
 
     pub fn header(&self) -> &Header {

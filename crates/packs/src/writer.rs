@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -34,8 +33,7 @@ pub(crate) struct Writer {
 impl Writer {
     /// Whether somebody deleted the files that are being written.
     pub fn is_orphaned(&self) -> bool {
-        let deleted = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
-        deleted(&self.index.file) || self.tail.as_ref().is_some_and(deleted)
+        layout::is_deleted(&self.index.file) || self.tail.as_ref().is_some_and(layout::is_deleted)
     }
 
     /// Stores all the records with one sync.
