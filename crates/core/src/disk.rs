@@ -113,7 +113,7 @@ impl Write {
     pub fn founding(map: &ClusterMap, node: NodeId) -> Write {
         let found = |group| {
             let command = if group == GroupId::ROOT {
-                Command::PublishMap(map.clone())
+                Command::PublishMap(map.into())
             } else {
                 Command::Mark
             };

@@ -147,7 +147,7 @@ pub struct CellCounts {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
-    /// 0 is the root; every other group is a shard.
+    /// A group gets a new number whenever it moves or splits.
     pub group: u32,
     pub leads: bool,
     pub votes: bool,
@@ -162,6 +162,8 @@ pub struct ClusterStatus {
     pub map_epoch: u64,
     pub members: Vec<MemberStatus>,
     pub groups: Vec<GroupStatus>,
+    /// Groups that are being moved or split.
+    pub moves: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,12 +173,39 @@ pub struct MemberStatus {
     pub peer: String,
     pub alive: bool,
     pub ready: bool,
+    pub membership: Membership,
+    /// The groups that it replicates, or is about to. A drain is done at zero.
+    pub groups: u32,
+}
+
+/// What the root has decided about a member. Only an active one is given replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    /// Admitted, and not heard from yet.
+    Joining,
+    Active,
+    /// Silent for so long that it is being replaced. It is active again once it answers.
+    Dead,
+    /// Gives up its replicas, and goes on taking calls as an entry.
+    Draining,
+    /// Gives up its replicas, and is then removed.
+    Leaving,
+}
+
+/// Each can be repeated without harm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberChange {
+    Join { name: Name, zone: String, peer: String },
+    Drain { name: Name },
+    Remove { name: Name },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
-    /// 0 is the root; every other group is a shard.
     pub group: u32,
+    /// Every other group is a shard.
+    pub root: bool,
     pub leader: Option<Name>,
     pub replicas: Vec<Name>,
 }

@@ -24,6 +24,7 @@ pub const SCHEDULES_MAX: usize = 16;
 pub const SCHEDULE_PATH_BYTES_MAX: usize = KIB;
 pub const VARIABLES_MAX: usize = 256;
 pub const PAGE_ITEMS_MAX: usize = 1000;
+pub const MEMBERS_MAX: usize = 1000;
 /// A page of generations ends early once they take this much in the store.
 pub const PAGE_BYTES_MAX: usize = 512 * KIB;
 

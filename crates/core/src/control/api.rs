@@ -1,10 +1,14 @@
 //! The control requests that a node takes, once its driver has parsed and authorised them.
 
+use std::sync::Arc;
+
 use torpor_model::activation::ComponentFacts;
-use torpor_model::api::{Change, ClusterStatus, NodeStatus, Page, ServiceSummary};
+use torpor_model::api::{Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary};
 use torpor_model::call::Reply;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
+
+use crate::map::ClusterMap;
 
 /// Each variant names the [`ControlReply`] that it gets when it succeeds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +46,8 @@ pub enum ControlRequest {
     Node,
     /// `Cluster`.
     Cluster,
+    /// `Map`, as the root has it after the change.
+    Member(MemberChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,4 +63,5 @@ pub enum ControlReply {
     Authorized,
     Node(NodeStatus),
     Cluster(ClusterStatus),
+    Map(Arc<ClusterMap>),
 }

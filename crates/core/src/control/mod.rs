@@ -60,7 +60,7 @@ impl Control {
                 self.advance_upload(id, io);
             }
             // Those who run a cluster need its status most when the root is down.
-            ControlRequest::Cluster if io.leader(GroupId::ROOT).is_none() => {
+            ControlRequest::Cluster if io.leader(io.config.map.root.group).is_none() => {
                 reply(id, Ok(cluster_status(&io.config.map, io)), io);
             }
             request => {

@@ -1,5 +1,6 @@
 //! What each control request asks of which group, and what the answer means to its client.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,9 @@ use super::{ControlReply, ControlRequest};
 use crate::call::in_progress;
 use crate::config::CONTROL_TIMEOUT;
 use crate::io::Io;
-use crate::map::{ClusterMap, GroupId, Hash, Member};
+use crate::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use crate::planted::Bug;
+use crate::state::placement::PlacementCommand;
 use crate::state::{self, ChangeCommand, Command, Found, Query, Receipt};
 use crate::wire::{self, Guard, Op};
 
@@ -73,7 +75,11 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let op = Op::Query(Query::Services { tenant, after, limit: limit + 1 });
             return io.config.map.shards.iter().map(|shard| (shard.group, op.clone())).collect();
         }
-        ControlRequest::Cluster => return vec![(GroupId::ROOT, Op::Query(Query::Map))],
+        ControlRequest::Cluster => return vec![(io.config.map.root.group, Op::Query(Query::Map))],
+        ControlRequest::Member(change) => {
+            let command = Command::Placement(PlacementCommand::Member(change));
+            return vec![(io.config.map.root.group, Op::Command(command, Guard::None))];
+        }
         ControlRequest::Upload { .. } | ControlRequest::Node => unreachable!("taken earlier"),
     };
     vec![(io.config.map.shard_of(hash), op)]
@@ -101,6 +107,7 @@ pub(super) fn reply(
         (ControlRequest::Cluster, Found::Map(map)) => Ok(cluster_status(&map, io)),
         (ControlRequest::Cluster, _) => Ok(cluster_status(&io.config.map, io)),
         (_, Found::Rejected(problem)) => Err(problem),
+        (_, Found::Map(map)) => Ok(ControlReply::Map(map)),
         (ControlRequest::CheckToken { .. }, Found::Stored { .. }) => Ok(ControlReply::Authorized),
         (ControlRequest::CheckToken { .. }, _) => {
             Err(Code::Unauthorized.because("an unknown token"))
@@ -155,14 +162,20 @@ fn generations(
 /// The members and groups of `map`, as this node sees them.
 pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
     let name = |node| map.member(node).expect("a replica is a member").name.clone();
+    let mut groups = BTreeMap::<NodeId, u32>::new();
+    let replicas = map.all().flat_map(|shard| shard.replicas.iter().copied());
+    let learners = map.open_moves().flat_map(|it| map.learners(it.from));
+    replicas.chain(learners).for_each(|node| *groups.entry(node).or_default() += 1);
     let member = |member: &Member| {
-        let alive = io.peers.is_linked(member.id, io.now);
-        let ready = alive && io.peers.advert(member.id, io.now).is_some_and(|advert| advert.ready);
-        let Member { name, zone, peer, .. } = member.clone();
-        MemberStatus { name, zone, peer, alive, ready }
+        let Member { id, name, zone, peer } = member.clone();
+        let alive = io.peers.is_linked(id, io.now);
+        let ready = alive && io.peers.advert(id, io.now).is_some_and(|advert| advert.ready);
+        let (membership, groups) = (map.seats[&id].membership, groups.get(&id).map_or(0, |it| *it));
+        MemberStatus { name, zone, peer, alive, ready, membership, groups }
     };
     let group = |group: GroupId| GroupStatus {
         group: group.0,
+        root: group.is_root(),
         leader: io.leader(group).map(|(leader, _)| name(leader)),
         replicas: map.replicas(group).iter().copied().map(name).collect(),
     };
@@ -170,5 +183,6 @@ pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
         map_epoch: map.epoch,
         members: map.members.iter().map(member).collect(),
         groups: map.groups().map(group).collect(),
+        moves: map.open_moves().count() as u32,
     })
 }

@@ -106,6 +106,12 @@ fn forget_by(rows: &mut impl RowsMut, key: &Key) -> Result<(), DiskError> {
     }
 }
 
+/// Charges for a kept row that came from another group, given the value of its expiry row.
+pub(super) fn charge_again(rows: &mut impl RowsMut, expiry: &[u8]) -> Result<(), DiskError> {
+    let Expiry { account: Some(account), bytes, .. } = rows::decode(expiry)? else { return Ok(()) };
+    account.put(rows, &(usage(rows, &account)? + bytes))
+}
+
 pub(super) fn usage(rows: &impl Rows, account: &Key) -> Result<u64, DiskError> {
     Ok(account.get(rows)?.unwrap_or(0))
 }

@@ -6,7 +6,9 @@
 
 mod catalog;
 mod expiry;
+mod home;
 mod ledger;
+pub(crate) mod placement;
 mod rows;
 pub(crate) mod schedules;
 mod tenants;
@@ -25,12 +27,14 @@ use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Pr
 pub(crate) use self::catalog::count_within;
 pub use self::catalog::{ChangeCommand, Receipt, StoredGeneration};
 pub use self::expiry::{GroupClock, GroupTime};
+pub use self::home::inherit;
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
+use self::placement::{Learned, PlacementCommand};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
 use crate::disk::LogEntry;
-use crate::map::ClusterMap;
+use crate::map::{ClusterMap, FoundingMap};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -38,7 +42,7 @@ pub enum Command {
     Mark,
     /// Forgets records whose time is up.
     Sweep,
-    PublishMap(ClusterMap),
+    PublishMap(FoundingMap),
     RecordCode {
         service: ServiceId,
         component: Digest,
@@ -55,6 +59,7 @@ pub enum Command {
         token: Digest,
     },
     Schedules(ScheduleCommand),
+    Placement(PlacementCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +103,7 @@ pub enum Found {
     Stored {
         created: bool,
     },
-    Map(ClusterMap),
+    Map(Arc<ClusterMap>),
     /// `index` is the entry that made the generation, which is an earlier one if `replayed`.
     Changed {
         generation: Generation,
@@ -135,6 +140,7 @@ pub struct Applied {
     pub(crate) route: Option<(ServiceId, Arc<GenerationRecord>)>,
     pub(crate) clock: GroupClock,
     pub(crate) schedules: Option<Box<Outlook>>,
+    pub(crate) placement: Option<Box<Learned>>,
 }
 
 /// The data of a log entry.
@@ -156,8 +162,17 @@ pub fn apply(
     let mut clock = GroupClock::load(rows)?;
     clock.now = clock.now.max(time);
     let (mut route, mut outlook) = (None, None);
+    let mut learned = None;
     let found = match command {
-        Command::Mark => Found::Nothing,
+        Command::Mark => {
+            learned = Learned::load(rows)?;
+            Found::Nothing
+        }
+        Command::Placement(command) => {
+            let found = command.apply(rows)?;
+            learned = Learned::load(rows)?;
+            found
+        }
         Command::Sweep => clock.sweep(rows).map(|()| Found::Nothing)?,
         Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
         Command::RecordCode { service, component, facts } => {
@@ -183,12 +198,12 @@ pub fn apply(
         }
     };
     clock.store(rows)?;
-    Ok(Applied { found, route, clock, schedules: outlook.map(Box::new) })
+    Ok(Applied { found, route, clock, schedules: outlook.map(Box::new), placement: learned })
 }
 
 pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
     Ok(match query {
-        Query::Map => Key::new(Space::Map).get(rows)?.map_or(Found::Nothing, Found::Map),
+        Query::Map => placement::map(rows)?.map_or(Found::Nothing, Found::Map),
         Query::Generations { service, from, limit } => {
             Found::Generations(catalog::generations(rows, service, *from, *limit)?)
         }

@@ -35,9 +35,21 @@ pub trait RowsMut: Rows {
     fn delete(&mut self, key: &[u8]) -> Result<(), DiskError>;
 }
 
-/// The first byte of a key.
-#[derive(Clone, Copy)]
-pub(super) enum Space {
+macro_rules! spaces {
+    ($($(#[$doc:meta])* $space:ident = $byte:literal,)*) => {
+        /// The first byte of a key. Each needs a rule in `home.rs`.
+        #[derive(Clone, Copy)]
+        pub(super) enum Space { $($(#[$doc])* $space = $byte,)* }
+
+        impl Space {
+            pub fn of(byte: u8) -> Option<Space> {
+                match byte { $($byte => Some(Space::$space),)* _ => None }
+            }
+        }
+    };
+}
+
+spaces! {
     Clock = 1,
     Map = 2,
     Generation = 3,

@@ -15,9 +15,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use torpor_core::map::{ClusterMap, Member, NodeId};
+use torpor_core::map::{ClusterMap, FoundingMap, Member, NodeId};
 use torpor_model::{Digest, Name};
 
 use super::token;
@@ -35,7 +35,33 @@ pub(crate) struct Charter {
     version: u32,
     pub cluster_id: Name,
     pub operator_token: Digest,
+    /// The map as of this member's start in the cluster, which one with an empty disk goes by.
+    #[serde(serialize_with = "write_map", deserialize_with = "read_map")]
     pub map: Arc<ClusterMap>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum StoredMap {
+    Founding(FoundingMap),
+    /// In hex, as the root stores it.
+    Joined(String),
+}
+
+fn write_map<S: Serializer>(map: &ClusterMap, to: S) -> Result<S::Ok, S::Error> {
+    match map.epoch {
+        1 => StoredMap::Founding(map.into()),
+        _ => StoredMap::Joined(hex::encode(map.encode())),
+    }
+    .serialize(to)
+}
+
+fn read_map<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<ClusterMap>, D::Error> {
+    let map = match StoredMap::deserialize(from)? {
+        StoredMap::Founding(founding) => Some((&founding).into()),
+        StoredMap::Joined(text) => hex::decode(text).ok().and_then(|it| ClusterMap::decode(&it)),
+    };
+    map.map(Arc::new).ok_or_else(|| serde::de::Error::custom("its map is damaged"))
 }
 
 impl Charter {

@@ -10,14 +10,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use torpor_core::map::{ClusterMap, Member, NodeId};
 use torpor_model::Name;
+use torpor_model::limits::MEMBERS_MAX;
 
 use super::config::{NodeConfig, check_address};
 use super::credentials::{Authority, Charter, read_file};
 use super::token;
 use crate::driver::disk::found_store;
 use crate::durable::{create_folder, remove_folder, sync_folder, write_durably};
-
-const MEMBERS_MAX: usize = 1000;
 
 const DRAFT_FOLDER: &str = ".founding";
 const COMMITTED_FOLDER: &str = ".founded";

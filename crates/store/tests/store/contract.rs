@@ -58,7 +58,7 @@ fn a_query_sees_only_its_own_group() {
     let (_, store) = FaultyDisk::founded();
     run_script(&store);
     let ask = |group| store.read(&Read::Query { group, query: Query::Map }).unwrap();
-    assert_eq!(ask(GroupId::ROOT), ReadResult::Query(Found::Map(map())));
+    assert_eq!(ask(GroupId::ROOT), ReadResult::Query(Found::Map(map().into())));
     assert_eq!(ask(SHARD), ReadResult::Query(Found::Nothing));
     assert_eq!(ask(GroupId(99)), ReadResult::Query(Found::Nothing));
 }

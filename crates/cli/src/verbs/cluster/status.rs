@@ -8,24 +8,30 @@ use crate::settings::Settings;
 
 pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     let status: ClusterStatus = settings.client()?.get("/v1/cluster".into()).await?;
-    let members =
-        output::table(["NODE", "ZONE", "PEER", "STATE"], status.members.iter().map(member));
+    let heads = ["NODE", "ZONE", "PEER", "STATE", "MEMBERSHIP", "GROUPS"];
+    let members = output::table(heads, status.members.iter().map(member));
     let groups = output::table(["GROUP", "LEADER", "REPLICAS"], status.groups.iter().map(group));
-    output::result(settings, &status, format_args!("{members}\n{groups}"))
+    let moves = match status.moves {
+        0 => String::new(),
+        moves => format!("\nGroups that are moving: {moves}"),
+    };
+    output::result(settings, &status, format_args!("{members}\n{groups}{moves}"))
 }
 
-fn member(MemberStatus { name, zone, peer, alive, ready }: &MemberStatus) -> [String; 4] {
+fn member(member: &MemberStatus) -> [String; 6] {
+    let MemberStatus { name, zone, peer, alive, ready, membership, groups } = member;
     let state = match (alive, ready) {
         (false, _) => "silent",
         (true, false) => "catching up",
         (true, true) => "ready",
     };
-    [name.to_string(), zone.clone(), peer.clone(), state.into()]
+    let membership = format!("{membership:?}").to_lowercase();
+    [name.to_string(), zone.clone(), peer.clone(), state.into(), membership, groups.to_string()]
 }
 
-fn group(GroupStatus { group, leader, replicas }: &GroupStatus) -> [String; 3] {
+fn group(GroupStatus { group, root, leader, replicas }: &GroupStatus) -> [String; 3] {
     [
-        crate::local::readiness::group_name(*group),
+        crate::local::readiness::group_name(if *root { 0 } else { *group }),
         leader.as_ref().map_or("unknown", Name::as_str).into(),
         replicas.iter().map(Name::as_str).collect::<Vec<_>>().join(" "),
     ]

@@ -62,6 +62,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         ControlReply::Schedules(items) => json(OK, &Page { items, next: None }),
         ControlReply::Node(status) => json(OK, &status),
         ControlReply::Cluster(status) => json(OK, &status),
+        ControlReply::Map(map) => json(OK, &serde_json::json!({"map_epoch": map.epoch})),
         ControlReply::Stored { .. } | ControlReply::Authorized => unreachable!("{reply:?}"),
     }
 }

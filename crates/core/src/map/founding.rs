@@ -1,93 +1,29 @@
-//! The cluster map: who the members are, and which of them replicate which range of hashes.
+//! The map that a cluster is founded with. Charters and the root's first entry store it, so its
+//! layout never changes.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{CallKey, Name, ServiceId};
-use xxhash_rust::xxh3::Xxh3Default;
+use torpor_model::api::Membership;
 
-/// Replicas per group in a cluster too large for every node to hold everything.
-const REPLICAS: usize = 5;
+use super::{ClusterMap, GroupId, Hash, Member, NodeId, REPLICAS, Seat, Shard};
+
 /// A cluster founded with up to this many nodes keeps every group on every node.
 const WHOLE_CLUSTER_NODES_MAX: usize = 9;
 
-/// Starts at 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u16);
-
-/// A Raft group: the root, or a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId(pub u32);
-
-impl GroupId {
-    pub const ROOT: GroupId = GroupId(0);
-}
-
-impl fmt::Display for GroupId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if *self == GroupId::ROOT { f.write_str("the root") } else { write!(f, "shard {}", self.0) }
-    }
-}
-
-/// Where something lies among the shards. Stored keys are ordered by it, so it may never change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Hash(pub u64);
-
-impl Hash {
-    pub fn of_tenant(tenant: &Name) -> Hash {
-        Hash::of(&[tenant.as_str()])
-    }
-
-    pub fn of_service(id: &ServiceId) -> Hash {
-        Hash::of(&[id.tenant.as_str(), id.service.as_str()])
-    }
-
-    /// Includes the key, so that one busy service's ledger spreads over all shards.
-    pub fn of_call(id: &ServiceId, key: &CallKey) -> Hash {
-        Hash::of(&[id.tenant.as_str(), id.service.as_str(), key.as_str()])
-    }
-
-    fn of(parts: &[&str]) -> Hash {
-        let mut hasher = Xxh3Default::new();
-        for part in parts {
-            hasher.update(part.as_bytes());
-            hasher.update(&[0]);
-        }
-        Hash(hasher.digest())
-    }
-
-    /// An unrelated hash for each `salt`.
-    pub(crate) fn mix(self, salt: u64) -> u64 {
-        xxhash_rust::xxh3::xxh3_64_with_seed(&self.0.to_le_bytes(), salt)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    pub id: NodeId,
-    pub name: Name,
-    pub zone: String,
-    /// Where its peer listener is reached, as `host:port`.
-    pub peer: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shard {
-    pub group: GroupId,
-    /// The shard holds the hashes from here to the start of the next.
-    pub start: Hash,
-    /// In the order in which they stand for election.
-    pub replicas: Vec<NodeId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterMap {
-    pub epoch: u64,
+pub struct FoundingMap {
+    epoch: u64,
     pub members: Vec<Member>,
-    pub root: Vec<NodeId>,
-    /// Ordered by `start`, and the first starts at zero.
-    pub shards: Vec<Shard>,
+    root: Vec<NodeId>,
+    shards: Vec<FoundingShard>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct FoundingShard {
+    group: GroupId,
+    start: Hash,
+    replicas: Vec<NodeId>,
 }
 
 impl ClusterMap {
@@ -105,42 +41,59 @@ impl ClusterMap {
             let ring = nodes[shards.len()..][..size].iter().cycle();
             for turn in 0..size {
                 let index = shards.len();
-                shards.push(Shard {
+                shards.push(FoundingShard {
                     group: GroupId(index as u32 + 1),
                     start: Hash(u64::MAX / count as u64 * index as u64),
                     replicas: ring.clone().skip(turn).take(replicas).copied().collect(),
                 });
             }
         }
-        ClusterMap { epoch: 1, root: nodes[..replicas].to_vec(), shards, members }
+        (&FoundingMap { epoch: 1, root: nodes[..replicas].to_vec(), shards, members }).into()
     }
+}
 
-    pub fn shard_of(&self, hash: Hash) -> GroupId {
-        self.shards[self.shards.partition_point(|shard| shard.start <= hash) - 1].group
-    }
-
-    /// Empty for a group that the map does not have.
-    pub fn replicas(&self, group: GroupId) -> &[NodeId] {
-        match group.0.checked_sub(1) {
-            None => &self.root,
-            Some(index) => self.shards.get(index as usize).map_or(&[], |shard| &shard.replicas),
+impl From<&ClusterMap> for FoundingMap {
+    fn from(map: &ClusterMap) -> FoundingMap {
+        assert_eq!(map.epoch, 1, "only a new cluster's map founds one");
+        let shard = |shard: &Shard| FoundingShard {
+            group: shard.group,
+            start: shard.start,
+            replicas: shard.replicas.clone(),
+        };
+        FoundingMap {
+            epoch: map.epoch,
+            members: map.members.clone(),
+            root: map.root.replicas.clone(),
+            shards: map.shards.iter().map(shard).collect(),
         }
     }
+}
 
-    pub fn quorum(&self, group: GroupId) -> usize {
-        self.replicas(group).len() / 2 + 1
-    }
-
-    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        std::iter::once(GroupId::ROOT).chain(self.shards.iter().map(|shard| shard.group))
-    }
-
-    pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
-        self.groups().filter(move |group| self.replicas(*group).contains(&node))
-    }
-
-    pub fn member(&self, node: NodeId) -> Option<&Member> {
-        self.members.iter().find(|member| member.id == node)
+impl From<&FoundingMap> for ClusterMap {
+    fn from(founding: &FoundingMap) -> ClusterMap {
+        // Nodes that share a shard, directly or through others, are one pool.
+        let mut pools = BTreeMap::<NodeId, u16>::new();
+        for FoundingShard { replicas, .. } in &founding.shards {
+            let known = replicas.iter().find_map(|node| pools.get(node).copied());
+            pools.extend(replicas.iter().map(|node| (*node, known.unwrap_or(replicas[0].0))));
+        }
+        let seat = |member: &Member| {
+            let pool = pools.get(&member.id).copied().unwrap_or_default();
+            (member.id, Seat { membership: Membership::Active, pool })
+        };
+        let shard = |it: &FoundingShard| Shard::new(it.group, it.start, it.replicas.clone());
+        let founders = founding.shards.len();
+        ClusterMap {
+            epoch: founding.epoch,
+            members: founding.members.clone(),
+            seats: founding.members.iter().map(seat).collect(),
+            removed: Vec::new(),
+            whole_up_to: if founders <= WHOLE_CLUSTER_NODES_MAX { founders } else { 0 },
+            groups_named: founders as u32,
+            moves: Vec::new(),
+            root: Shard::new(GroupId::ROOT, Hash(0), founding.root.clone()),
+            shards: founding.shards.iter().map(shard).collect::<Vec<_>>().into(),
+        }
     }
 }
 
@@ -170,13 +123,13 @@ fn interleave_zones(members: &[Member]) -> Vec<NodeId> {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+pub(super) mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
 
     /// A cluster whose nodes are listed zone by zone, in three zones.
-    pub(crate) fn map_of(count: u16) -> ClusterMap {
+    pub fn map_of(count: u16) -> ClusterMap {
         let member = |index: u16| Member {
             id: NodeId(index + 1),
             name: format!("n{}", index + 1).parse().unwrap(),

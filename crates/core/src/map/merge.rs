@@ -1,0 +1,99 @@
+//! How maps that know different things become one.
+//!
+//! The root's decisions are ordered by epoch. The groups' verdicts need no order: for each hash, the
+//! group with the higher ID is the later. So any two maps merge, in any order, with no root.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, GroupId, Shard};
+
+/// Higher for a map that knows all that another does, and more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MapVersion(u128);
+
+/// What a group has committed about its move.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Each has its origin.
+    Released(Vec<Shard>),
+    GivenUp(GroupId),
+}
+
+fn later<'a>(one: &'a Shard, other: &'a Shard) -> &'a Shard {
+    if (one.group, one.given_up) >= (other.group, other.given_up) { one } else { other }
+}
+
+impl ClusterMap {
+    pub fn version(&self) -> MapVersion {
+        let weight = |shard: &Shard| {
+            let range = self.range(shard.group);
+            let progress = u128::from(shard.group.0) << 31 | u128::from(shard.given_up.0);
+            (u128::from(range.end().0 - range.start().0) + 1) * progress
+        };
+        MapVersion(self.all().map(weight).sum::<u128>() + u128::from(self.epoch))
+    }
+
+    pub fn merged(&self, other: &ClusterMap) -> ClusterMap {
+        let stands = |shard: &&Shard| {
+            later(self.shard_at(shard.start), other.shard_at(shard.start)) == *shard
+        };
+        let mut shards: Vec<_> = self.shards.iter().chain(&*other.shards).filter(stands).collect();
+        shards.sort_by_key(|shard| shard.start);
+        shards.dedup();
+        ClusterMap {
+            root: later(&self.root, &other.root).clone(),
+            shards: shards.into_iter().cloned().collect::<Vec<_>>().into(),
+            ..if self.epoch >= other.epoch { self } else { other }.clone()
+        }
+    }
+
+    /// None if the map has gone past that verdict of `group`.
+    pub fn with_verdict(&self, group: GroupId, verdict: Verdict) -> Option<ClusterMap> {
+        let shard = self.group(group)?;
+        let mut heirs = match verdict {
+            Verdict::Released(heirs) => heirs,
+            Verdict::GivenUp(attempt) if attempt <= shard.given_up => return None,
+            Verdict::GivenUp(given_up) => vec![Shard { given_up, ..shard.clone() }],
+        };
+        let mut map = self.clone();
+        match self.shards.places.get(&group) {
+            None => map.root = heirs.remove(0),
+            Some(&place) => {
+                let mut shards = Vec::from(map.shards);
+                shards.splice(place..=place, heirs);
+                map.shards = shards.into();
+            }
+        }
+        Some(map)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::{Hash, map_of};
+
+    fn split(map: &ClusterMap, group: u32, first: u32) -> ClusterMap {
+        let (range, replicas) = (map.range(GroupId(group)), map.root.replicas.clone());
+        let starts = [*range.start(), Hash(range.start().0.midpoint(range.end().0))];
+        let heir = |(start, id)| Shard::new(GroupId(id), start, replicas.clone());
+        let heirs = starts.into_iter().zip(first..).map(heir).collect();
+        map.with_verdict(GroupId(group), Verdict::Released(heirs)).unwrap()
+    }
+
+    #[test]
+    fn maps_merge_to_the_same_in_any_order_and_only_gain() {
+        let founded = map_of(3);
+        let twice = split(&split(&founded, 1, 4), 5, 8);
+        let given_up = founded.with_verdict(GroupId(3), Verdict::GivenUp(GroupId(10))).unwrap();
+        let decided = ClusterMap { epoch: 2, ..split(&founded, 2, 6) };
+        let all = twice.merged(&given_up).merged(&decided);
+        assert_eq!(all, decided.merged(&given_up.merged(&twice)));
+        let groups: Vec<_> = all.shards.iter().map(|it| (it.group.0, it.given_up.0)).collect();
+        assert_eq!(groups, [(4, 0), (8, 0), (9, 0), (6, 0), (7, 0), (3, 10)]);
+        for part in [&twice, &given_up, &decided] {
+            assert!(founded.version() < part.version() && part.version() < all.version());
+            assert_eq!(all.merged(part), all);
+        }
+    }
+}
