@@ -81,6 +81,10 @@ pub struct Bounds {
     pub history_generations: u32,
     /// Recorded outcomes of one service in one shard. Beyond it, new keys get `quota_exceeded`.
     pub ledger_bytes: u64,
+    /// Hot services of other nodes' shards that run here. Beyond it, calls are forwarded as ever.
+    pub hot_services: usize,
+    /// The calls through this entry in half a second that make such a service hot.
+    pub hot_calls: u32,
 }
 
 impl Bounds {
@@ -99,6 +103,8 @@ impl Bounds {
             chunk_bytes: 1 << 20,
             history_generations: 100,
             ledger_bytes: 1 << 30,
+            hot_services: 256,
+            hot_calls: 16,
         }
     }
 }

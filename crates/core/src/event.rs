@@ -166,6 +166,8 @@ pub enum Effect {
 pub struct FencedReply {
     pub(crate) reply: Reply,
     pub(crate) valid_until: Instant,
+    /// How many holders sent the call back untouched, before this reply.
+    pub redirects: u8,
 }
 
 impl FencedReply {

@@ -12,7 +12,7 @@ use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::state::Applied;
-use crate::wire::{GroupMessage, LeaderMessage};
+use crate::wire::GroupMessage;
 
 pub(crate) struct Group {
     id: GroupId,
@@ -85,15 +85,18 @@ impl Group {
         leases: &mut RouteLeases,
         io: &mut Io,
     ) {
+        let before = self.replica.applied();
         let Progress { installed, applied } = self.replica.written(results, io);
         self.follow_role(io);
         if installed {
             resolver.state_replaced(self.id, io);
+            leases.sublessor.state_replaced(self.id, before);
         }
         let mut routes_changed = installed;
         for (position, applied) in applied {
             if let Some((service, record)) = &applied.route {
                 resolver.route_changed(service, record, leases, io);
+                leases.sublessor.route_changed(self.id, position.index, service, record, io);
                 routes_changed = true;
             }
             match (&mut self.leader, self.elected) {
@@ -104,10 +107,9 @@ impl Group {
                 (None, _) => {}
             }
         }
-        let applied = self.replica.applied();
-        leases.applied(self.id, applied, io);
+        leases.applied(self.id, self.replica.applied(), io);
         if let Some(leader) = self.replica.leader().filter(|_| routes_changed) {
-            io.send_to_leader(leader, self.id, LeaderMessage::Confirm { applied });
+            leases.confirm(self.id, leader, io);
         }
     }
 }

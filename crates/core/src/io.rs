@@ -51,6 +51,11 @@ pub(crate) enum Signal {
     /// A host call has its result.
     Answer(HostCallId, HostResult),
     LeaseLapsed(GroupId),
+    /// This entry has many calls of a service that it has no replica of.
+    Warm {
+        service: ServiceId,
+        hot: bool,
+    },
     CodeUnusable(Digest, GroupId),
     CodeRepaired {
         component: Digest,
@@ -136,6 +141,12 @@ impl Io {
         for &replica in self.config.map.replicas(group) {
             self.peers.want(replica, self.now);
         }
+    }
+
+    /// The replicas that take a shard's calls just now.
+    pub fn holders(&self, group: GroupId) -> Vec<NodeId> {
+        let serves = |node: &NodeId| self.peers.offer(*node, group, self.now).is_some();
+        self.config.map.replicas(group).iter().copied().filter(serves).collect()
     }
 
     pub fn send_to_leader(&mut self, leader: NodeId, group: GroupId, message: LeaderMessage) {

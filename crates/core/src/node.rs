@@ -15,7 +15,7 @@ use crate::disk::{ReadId, ReadResult, Recovered, Write, Written};
 use crate::event::{Effect, Event};
 use crate::group::Group;
 use crate::io::{Io, Reader, Signal};
-use crate::lease::RouteLeases;
+use crate::lease::{RouteLeases, Stay, receive_sublease};
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
@@ -45,7 +45,7 @@ pub struct Node {
 impl Node {
     pub fn new(config: Config, mut recovered: Recovered, now: Instant) -> Node {
         let io = Io::new(config, now);
-        let (mut groups, mut leases) = (BTreeMap::new(), RouteLeases::default());
+        let (mut groups, mut leases) = (BTreeMap::new(), RouteLeases::new(now));
         for id in io.config.map.groups_of(io.config.node) {
             let replica = Replica::new(id, recovered.groups.remove(&id).unwrap_or_default(), &io);
             if id != GroupId::ROOT {
@@ -163,6 +163,8 @@ impl Node {
         let stalled = self.write_ticks >= Some(WRITE_TICKS_MAX);
         let io = &mut self.io;
         self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));
+        self.leases.sublessor.tick(io);
+        self.leases.outposts.tick(io);
         self.cells.tick(io);
         self.keyed.tick(io);
         self.control.tick(io);
@@ -201,9 +203,11 @@ impl Node {
                 Signal::HangUp(id) => self.entry.hung_up(id, io),
                 Signal::Answer(id, result) => self.host_calls.answer(id, result, io),
                 Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
+                Signal::Warm { service, hot } => self.leases.outposts.warm(service, hot, io),
                 Signal::CodeUnusable(component, group) => self.repair.hurry(component, group, io),
                 Signal::CodeRepaired { component, whole } => {
                     self.cells.code_repaired(component, whole, leases, io);
+                    self.leases.outposts.code_fetched(component, whole, io);
                 }
             }
         }
@@ -250,6 +254,22 @@ impl Node {
             }
             Message::Result { id, reply, valid_until } => {
                 self.entry.result(from, id, reply, valid_until, io);
+            }
+            Message::Return { id, call } => self.entry.returned(id, call, io),
+            Message::AskTimeout { id, service } => {
+                let pinned =
+                    self.keyed.timeout_of(call_id(id)).or(self.cells.timeout_of(call_id(id)));
+                let known = pinned.or_else(|| self.resolver.timeout_of(&service, &self.leases, io));
+                if let Some(timeout) = known {
+                    io.send(from, Message::Timeout { id, timeout, pinned: pinned.is_some() });
+                }
+            }
+            Message::Timeout { id, timeout, pinned } => {
+                self.entry.learn_timeout(id, timeout, pinned, io)
+            }
+            Message::Sublease(service, number, message) => {
+                let stay = Stay { node: from, boot, number };
+                receive_sublease(service, stay, message, &mut self.leases, &mut self.resolver, io);
             }
             Message::Abandon { id } => self.abandon(call_id(id)),
             Message::Disown { id } => self.entry.lose(id, io),
@@ -368,7 +388,7 @@ impl Node {
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 10] {
+    pub fn gauges(&self) -> [(&'static str, usize); 12] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         [
             ("entry_calls", self.entry.len()),
@@ -376,6 +396,8 @@ impl Node {
             ("keyed_calls", self.keyed.len()),
             ("admitted_calls", self.cells.len()),
             ("host_calls", self.host_calls.len()),
+            ("hot_services", self.leases.outposts.len()),
+            ("subleases", self.leases.sublessor.len()),
             ("control_requests", self.control.len()),
             ("asks", self.io.asks.len()),
             ("reads", self.io.reads.len()),

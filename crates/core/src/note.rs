@@ -30,6 +30,11 @@ notes! {
     SnapshotAbandoned "gave up on a snapshot",
     LeaseLapsed "the route lease lapsed",
     HolderOutlived "acknowledged a change after a holder's lease ran out",
+    OutpostOutlived "confirmed a change after an outpost's sublease ran out",
+    OutpostSwitched "moved a hot service to its next generation",
+    OutpostLackedCode "forwards a hot service's calls until its next generation's code is here",
+    SubleaseLapsed "the sublease of a hot service lapsed",
+    CallReturned "places a call again, because its holder had no lease",
     LookupOvertaken "a route changed while it was being read",
     ChangeReplayed "answered a repeated change from its receipt",
     DispatchTooOld "dropped a call that its entry may have given up",
@@ -55,6 +60,8 @@ impl Note {
         matches!(
             self,
             LookupOvertaken
+                | CallReturned
+                | OutpostSwitched
                 | DispatchTooOld
                 | HolderLost
                 | ResultFenced

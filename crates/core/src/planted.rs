@@ -18,6 +18,8 @@ bugs! {
     NoNewLeaderWait,
     /// A route change is acknowledged when it commits, whatever the holders know.
     NoHolderWait,
+    /// A replica confirms a change, whatever the outposts under it know.
+    NoOutpostWait,
     /// A node judges leases by the time of its last step.
     CachedNow,
     /// A holder counts its route lease from the grant's arrival.

@@ -38,6 +38,10 @@ impl Tally {
         self.held(tenant) * self.held.len() >= self.total
     }
 
+    pub fn has_room(&self, tenant: &Name, bound: usize) -> bool {
+        may_take(self.held(tenant), bound.saturating_sub(self.total))
+    }
+
     /// The tenants that may take none of the `free` units.
     pub fn sated(&self, free: usize) -> impl Iterator<Item = &Name> {
         self.held.iter().filter(move |(_, held)| !may_take(**held, free)).map(|(tenant, _)| tenant)
@@ -83,7 +87,7 @@ impl<K, V> Deref for Shared<K, V> {
 
 impl<K: Copy + Ord, V: OfTenant> Shared<K, V> {
     pub fn has_room(&self, tenant: &Name, bound: usize) -> bool {
-        may_take(self.tally.held(tenant), bound.saturating_sub(self.table.len()))
+        self.tally.has_room(tenant, bound)
     }
 
     pub fn insert(&mut self, key: K, due: Instant, value: V) {

@@ -198,5 +198,7 @@ fn draw_bounds(dice: &mut Dice) -> Bounds {
         chunk_bytes: [1, 300, 2000],
         history_generations: [1, 3],
         ledger_bytes: [300, 3000],
+        hot_services: [1, 2],
+        hot_calls: [1, 2],
     }
 }

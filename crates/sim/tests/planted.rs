@@ -13,10 +13,12 @@ fn assert_caught(bug: Bug) {
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
         Bug::RewindRefires => Scenario::Schedules,
+        Bug::NoOutpostWait => Scenario::HotFaults,
         _ => Scenario::Random,
     };
     let caught = (0..SEEDS_MAX).find_map(|seed| {
-        let plan = Plan { seed, scenario, nodes: Some(3), planted: Planted::with(bug) };
+        let nodes = (scenario != Scenario::HotFaults).then_some(3);
+        let plan = Plan { seed, scenario, nodes, planted: Planted::with(bug) };
         let failures = run(&plan, None).unwrap().failures;
         let found = failures.into_iter().find(|it| !NOT_CHECKERS.contains(&it.rule.as_str()))?;
         Some((plan, found))

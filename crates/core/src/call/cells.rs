@@ -108,6 +108,10 @@ impl Cells {
         Some((*host, &self.jobs.get(*id)?.job))
     }
 
+    pub fn timeout_of(&self, id: CallId) -> Option<Duration> {
+        Some(self.jobs.get(id)?.job.held.deadline.timeout)
+    }
+
     /// Whether a new call would start at once, when this node's entry has `given` it calls already.
     pub fn has_cell_for(&self, tenant: &Name, given: u32) -> bool {
         // Some of those may still be on their way here, through a read or a claim.

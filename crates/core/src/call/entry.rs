@@ -1,17 +1,18 @@
 //! The entry: picks a holder for each call, dispatches it once, and fences the result.
 //!
-//! A call that was dispatched is never sent anywhere else, because it may have run.
+//! A call that was dispatched may have run. So it goes nowhere else, unless its holder sends it back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::call::{Call, Reply, Standing};
-use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
+use torpor_model::call::{Call, Reply};
+use torpor_model::{Code, Instant, Name, OutcomeKind};
 
-use super::host_calls::is_nested;
+use super::dispatched::{Client, Dispatched};
+use super::heat::Heat;
 use super::spill::{Given, choose_holder};
-use super::{Cells, Deadline, ROUTE_WAIT, never_started, rejection};
-use crate::event::{Effect, FencedReply, RequestId};
+use super::{Cells, Deadline, ROUTE_WAIT};
+use crate::event::RequestId;
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
 use crate::map::{Hash, NodeId};
@@ -26,8 +27,13 @@ const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
 const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
 pub(super) const TRANSIT_MAX: Duration = Duration::from_secs(1);
-/// The holder ends a call at its deadline. The entry waits this much longer to hear how.
-const DEADLINE_GRACE: Duration = Duration::from_millis(20);
+const REDIRECTS_MAX: u8 = 3;
+/// A call that its holder refused, or kept waiting for this long, heats its service more. So one
+/// whose calls are few and heavy spreads too.
+const STRAINED_WAIT: Duration = Duration::from_millis(25);
+const STRAINED_WEIGHT: u32 = 4;
+/// A service stays warm at this part of the calls that made it hot.
+const WARM_PARTS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Entry {
@@ -35,19 +41,13 @@ pub(crate) struct Entry {
     dispatched: Shared<RequestId, Dispatched>,
     /// How many of those each holder has. Its advert may be too old to show them.
     at_holders: BTreeMap<NodeId, Given>,
+    heat: Heat,
 }
 
 struct Unplaced {
+    client: Client,
     call: Call,
-    deadline: Deadline,
     give_up: Instant,
-}
-
-struct Dispatched {
-    tenant: Name,
-    holder: NodeId,
-    keyed: bool,
-    deadline: Deadline,
 }
 
 impl OfTenant for Unplaced {
@@ -56,10 +56,14 @@ impl OfTenant for Unplaced {
     }
 }
 
-impl OfTenant for Dispatched {
-    fn tenant(&self) -> &Name {
-        &self.tenant
+impl Unplaced {
+    fn new(client: Client, call: Call, now: Instant) -> Unplaced {
+        Unplaced { client, call, give_up: client.deadline.refuse_by().min(now + ROUTE_WAIT) }
     }
+}
+
+fn client(id: RequestId, call: &Call, arrived: Instant) -> Client {
+    Client { id, keyed: call.key.is_some(), deadline: Deadline::new(call, arrived), redirects: 0 }
 }
 
 impl Entry {
@@ -80,65 +84,54 @@ impl Entry {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        let deadline = Deadline::new(&call, arrived);
+        let client = client(id, &call, arrived);
         let (tenant, bound) = (&call.service.tenant, io.config.bounds.calls);
         if !self.dispatched.has_room(tenant, bound.saturating_sub(self.unplaced.len()))
             || !self.unplaced.has_room(tenant, bound)
         {
             let problem = Code::Overloaded.because("this node has too many calls in flight");
-            return reject(id, problem, call.key.is_some(), deadline, io);
+            return client.reject(problem, io);
         }
-        let give_up = deadline.refuse_by().min(io.now + ROUTE_WAIT);
-        self.place(id, Unplaced { call, deadline, give_up }, cells, leases, io);
+        self.place(Unplaced::new(client, call, io.now), cells, leases, io);
     }
 
-    fn place(
-        &mut self,
-        id: RequestId,
-        unplaced: Unplaced,
-        cells: &Cells,
-        leases: &RouteLeases,
-        io: &mut Io,
-    ) {
-        let Unplaced { ref call, deadline, give_up } = unplaced;
-        let keyed = call.key.is_some();
-        let holder = self.choose(call, cells, leases, io);
-        match holder.filter(|_| io.now < deadline.at()) {
-            Some(holder) => self.dispatch(id, unplaced.call, deadline, holder, io),
-            None if io.now < give_up => {
-                let pause =
-                    ((io.now - deadline.arrived) / 2).clamp(PLACE_AFTER_MIN, PLACE_AFTER_MAX);
-                self.unplaced.insert(id, give_up.min(io.now + pause), unplaced);
-            }
-            None => {
-                let detail = format_args!("no replica can answer for {} just now", call.service);
-                reject(id, Code::RouteUnavailable.because(detail), keyed, deadline, io);
-            }
+    fn place(&mut self, unplaced: Unplaced, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
+        let holder = self.choose(&unplaced.call, cells, leases, io);
+        match holder.filter(|_| io.now < unplaced.client.deadline.at()) {
+            Some(holder) => self.dispatch(unplaced.client, unplaced.call, holder, io),
+            None => self.place_later(unplaced, io),
         }
+    }
+
+    fn place_later(&mut self, unplaced: Unplaced, io: &mut Io) {
+        let Unplaced { client, ref call, give_up } = unplaced;
+        if io.now >= give_up || client.redirects > REDIRECTS_MAX {
+            let detail = format_args!("no replica can answer for {} just now", call.service);
+            return client.reject(Code::RouteUnavailable.because(detail), io);
+        }
+        let waited = io.now - client.deadline.arrived;
+        let pause = (waited / 2).clamp(PLACE_AFTER_MIN, PLACE_AFTER_MAX);
+        self.unplaced.insert(client.id, give_up.min(io.now + pause), unplaced);
     }
 
     /// Takes a schedule's firing, which its scheduler has bounded and placed.
     pub fn fire(&mut self, id: RequestId, call: Call, holder: NodeId, io: &mut Io) {
-        let deadline = Deadline::new(&call, io.now);
-        self.dispatch(id, call, deadline, holder, io);
+        self.dispatch(client(id, &call, io.now), call, holder, io);
     }
 
-    fn dispatch(
-        &mut self,
-        id: RequestId,
-        call: Call,
-        deadline: Deadline,
-        holder: NodeId,
-        io: &mut Io,
-    ) {
-        let (tenant, keyed) = (call.service.tenant.clone(), call.key.is_some());
+    fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
+        let (id, deadline) = (client.id, client.deadline);
+        let dispatched = Dispatched::new(client, call.service.clone(), holder, io);
         let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
         let accept_by = io.peers.translate(holder, accept_by, io.now);
         let waited = io.now - deadline.arrived;
         io.send(holder, Message::Dispatch { id, call, waited, accept_by });
-        let dispatched = Dispatched { tenant, holder, keyed, deadline };
         self.at_holders.entry(holder).or_default().calls += 1;
-        self.dispatched.insert(id, deadline.at() + DEADLINE_GRACE, dispatched);
+        self.wait(dispatched, io);
+    }
+
+    fn wait(&mut self, dispatched: Dispatched, io: &Io) {
+        self.dispatched.insert(dispatched.client.id, dispatched.next_due(io.now), dispatched);
     }
 
     fn choose(
@@ -150,7 +143,8 @@ impl Entry {
     ) -> Option<NodeId> {
         let (service, lot, node) = (Hash::of_service(&call.service), io.lot(), io.config.node);
         let group = io.config.map.shard_of(service);
-        let leased_here = leases.current(group, io.now).is_some();
+        let leased_here = leases.current(group, io.now).is_some()
+            || leases.outposts.route(&call.service, io.now).is_some();
         if !leased_here {
             io.want(group);
         }
@@ -162,7 +156,9 @@ impl Entry {
             };
             (has_cell, given.calls)
         };
-        choose_holder(service, group, leased_here, look, lot, io)
+        let own = (leased_here && cells.can_run()).then(|| cells.load());
+        // A node whose cell hosts all seem stuck offers nothing, but is still better than nobody.
+        choose_holder(service, group, own, look, lot, io).or(leased_here.then_some(node))
     }
 
     fn take(&mut self, id: RequestId) -> Option<Dispatched> {
@@ -188,7 +184,40 @@ impl Entry {
         if io.now >= valid_until {
             io.note(Note::ResultFenced, None);
         }
-        send_reply(id, reply, valid_until, dispatched.deadline, io);
+        let client = dispatched.capped();
+        self.count_heat(dispatched, &reply, io);
+        client.reply(reply, valid_until, io);
+    }
+
+    /// Only a service that exists gets hot, and only where it has no replica.
+    fn count_heat(&mut self, Dispatched { service, .. }: Dispatched, reply: &Reply, io: &mut Io) {
+        let (hash, map) = (Hash::of_service(&service), &io.config.map);
+        if reply.generation.is_none() || map.replicas(map.shard_of(hash)).contains(&io.config.node)
+        {
+            return;
+        }
+        let strained = reply.kind() == OutcomeKind::Refusal || reply.timing.queue > STRAINED_WAIT;
+        let heat = self.heat.add(hash, if strained { STRAINED_WEIGHT } else { 1 }, io.now);
+        let hot_calls = io.config.bounds.hot_calls;
+        if heat > hot_calls / WARM_PARTS {
+            io.signal(Signal::Warm { service, hot: heat >= hot_calls });
+        }
+    }
+
+    /// The holder had no lease for the call, and did nothing with it.
+    pub fn returned(&mut self, id: RequestId, call: Call, io: &mut Io) {
+        let Some(Dispatched { client, .. }) = self.take(id) else { return };
+        io.note(Note::CallReturned, None);
+        // A firing is placed again by its scheduler.
+        let redirects = if is_firing(id) { u8::MAX } else { client.redirects + 1 };
+        self.place_later(Unplaced::new(Client { redirects, ..client }, call, io.now), io);
+    }
+
+    pub fn learn_timeout(&mut self, id: RequestId, timeout: Duration, pinned: bool, io: &Io) {
+        if let Some(mut dispatched) = self.dispatched.remove(id) {
+            dispatched.learn_timeout(timeout, pinned);
+            self.wait(dispatched, io);
+        }
     }
 
     pub fn hung_up(&mut self, id: RequestId, io: &mut Io) {
@@ -199,13 +228,18 @@ impl Entry {
     }
 
     pub fn poll(&mut self, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
-        while let Some((id, unplaced)) = self.unplaced.pop_due(io.now) {
-            self.place(id, unplaced, cells, leases, io);
+        while let Some((_, unplaced)) = self.unplaced.pop_due(io.now) {
+            self.place(unplaced, cells, leases, io);
         }
-        while let Some((id, dispatched)) = self.dispatched.pop_due(io.now) {
+        while let Some((_, mut dispatched)) = self.dispatched.pop_due(io.now) {
+            if io.now < dispatched.given_up_at() {
+                dispatched.ask_timeout(io);
+                self.wait(dispatched, io);
+                continue;
+            }
             self.count_out(&dispatched);
             let problem = Code::DeadlineExceeded.because("no result came before the deadline");
-            dispatched.abandon(id, problem, io);
+            dispatched.abandon(problem, io);
         }
     }
 
@@ -220,46 +254,7 @@ impl Entry {
         if let Some(dispatched) = self.take(id) {
             io.note(Note::HolderLost, None);
             let problem = Code::LeaseLost.because("contact with the call's holder was lost");
-            dispatched.abandon(id, problem, io);
+            dispatched.abandon(problem, io);
         }
-    }
-}
-
-impl Dispatched {
-    fn abandon(self, id: RequestId, problem: Problem, io: &mut Io) {
-        io.send(self.holder, Message::Abandon { id });
-        let reply = Reply::unrecorded(problem, self.keyed);
-        send_reply(id, reply, Instant::NEVER, self.deadline, io);
-    }
-}
-
-fn reject(id: RequestId, problem: Problem, keyed: bool, deadline: Deadline, io: &mut Io) {
-    send_reply(id, rejection(problem, keyed, deadline, io), Instant::NEVER, deadline, io);
-}
-
-fn send_reply(
-    id: RequestId,
-    mut reply: Reply,
-    valid_until: Instant,
-    deadline: Deadline,
-    io: &mut Io,
-) {
-    // A refusal promises that there was time to try elsewhere. A recorded one may not become
-    // another outcome, so it is left for the next request with its key.
-    if reply.kind() == OutcomeKind::Refusal && io.now >= deadline.at() {
-        let problem = match reply.standing {
-            Standing::Unkeyed => never_started(),
-            _ => {
-                reply.standing = Standing::Undecided;
-                Code::OutcomeUnavailable.because("the key's outcome came after the deadline")
-            }
-        };
-        reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
-    }
-    let reply = FencedReply { reply, valid_until };
-    match id {
-        _ if is_firing(id) => io.signal(Signal::Fired(id, reply)),
-        _ if is_nested(id) => io.signal(Signal::Nested(id, reply)),
-        _ => io.effects.push(Effect::Reply { id, reply }),
     }
 }

@@ -68,6 +68,10 @@ impl Keyed {
         self.calls.next_due()
     }
 
+    pub fn timeout_of(&self, id: CallId) -> Option<Duration> {
+        Some(self.calls.get(id)?.deadline.timeout)
+    }
+
     fn open(&self, held: &Held, io: &mut Io) -> Option<KeyedCall> {
         if !self.calls.has_room(held.tenant(), io.config.bounds.calls) {
             held.reject(Code::Overloaded.because("too many calls with a key are in flight"), io);

@@ -8,7 +8,9 @@
 //! They are often the same node, and then the same messages pass between them without a wire.
 
 mod cells;
+mod dispatched;
 mod entry;
+mod heat;
 mod host_calls;
 mod hosts;
 mod keyed;
@@ -28,6 +30,7 @@ pub(crate) use self::entry::Entry;
 pub(crate) use self::host_calls::HostCalls;
 pub(crate) use self::keyed::{Keyed, in_progress};
 pub(crate) use self::resolver::Resolver;
+pub(crate) use self::spill::home;
 use crate::config::{Boot, LEASE, shrink, stretch};
 use crate::event::RequestId;
 use crate::io::Io;
@@ -134,17 +137,19 @@ pub(crate) struct Conclusion {
 impl CallId {
     /// Sends the entry the holder's last word, unless that entry is gone.
     fn conclude(self, conclusion: Conclusion, io: &mut Io) {
-        if io.peers.boot(self.entry) == Some(self.boot) {
-            let valid_until = io.peers.translate(self.entry, conclusion.valid_until, io.now);
-            let reply = conclusion.reply;
-            io.send(self.entry, Message::Result { id: self.request, reply, valid_until });
-        }
+        let valid_until = io.peers.translate(self.entry, conclusion.valid_until, io.now);
+        self.tell(Message::Result { id: self.request, reply: conclusion.reply, valid_until }, io);
     }
 
     /// Tells the entry that no result will come, in case it has not given up itself.
     pub fn disown(self, io: &mut Io) {
+        self.tell(Message::Disown { id: self.request }, io);
+    }
+
+    /// Sends a message to the entry, unless that is gone.
+    fn tell(self, message: Message, io: &mut Io) {
         if io.peers.boot(self.entry) == Some(self.boot) {
-            io.send(self.entry, Message::Disown { id: self.request });
+            io.send(self.entry, message);
         }
     }
 
@@ -161,6 +166,11 @@ impl OfTenant for Held {
 }
 
 impl Held {
+    /// This node may not answer for the call's service, but another may.
+    fn send_back(self, io: &mut Io) {
+        self.id.tell(Message::Return { id: self.id.request, call: self.call }, io);
+    }
+
     fn reject(&self, problem: Problem, io: &mut Io) {
         self.id.reply(rejection(problem, self.call.key.is_some(), self.deadline, io), io);
     }

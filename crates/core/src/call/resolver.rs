@@ -1,7 +1,7 @@
 //! The holder's first stage: pins each call to its service's current generation.
 //!
 //! A call is pinned only under a route lease that runs after the call arrived, and only to a route
-//! that reflects every entry applied so far.
+//! that reflects every entry applied so far. At an outpost, a sublease stands for both.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::config::{LEASE, shrink};
 use crate::disk::{Read, ReadId};
 use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
-use crate::lease::RouteLeases;
+use crate::lease::{LeaseRun, RouteLeases};
 use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
@@ -72,8 +72,15 @@ impl Resolver {
             let problem = Code::RouteUnavailable.because("the call reached its holder too late");
             return held.reject(problem, io);
         }
-        if let Some(route) = self.cache.get(&held.call.service) {
-            return pin(held, route, leases, io);
+        let service = &held.call.service;
+        let Some(lease) = leases.current(shard_of(service, io), io.now) else {
+            return match leases.outposts.route(service, io.now) {
+                Some((lease, record)) => pin(held, Some(record.clone()), lease, io),
+                None => held.send_back(io),
+            };
+        };
+        if let Some(route) = self.cache.get(service) {
+            return pin(held, route, lease, io);
         }
         let bound = io.config.bounds.calls;
         if !self.waiting.has_room(held.tenant(), bound) || self.lookups.len() >= bound {
@@ -84,15 +91,44 @@ impl Resolver {
         self.waiting.insert(id, held.deadline.refuse_by().min(io.now + ROUTE_WAIT), held);
     }
 
-    /// Reads what these services' next calls will need. It leaves half its room to calls.
+    /// Reads what these services' next calls will need.
     pub fn read_ahead(&mut self, soon: Vec<(ServiceId, Digest)>, io: &mut Io) {
         io.effects.push(Effect::ReadCodeAhead(soon.iter().map(|(_, code)| *code).collect()));
         for (service, _) in soon {
-            if self.cache.get(&service).is_none() && self.lookups.len() < io.config.bounds.calls / 2
-            {
-                self.look_up(&service, io);
-            }
+            self.at_hand(&service, io);
         }
+    }
+
+    /// The route, if it is in memory. Otherwise it is read, unless that takes room that calls need.
+    fn at_hand(&mut self, service: &ServiceId, io: &mut Io) -> Route {
+        let route = self.cache.get(service);
+        if route.is_none() && self.lookups.len() < io.config.bounds.calls.div_ceil(2) {
+            self.look_up(service, io);
+        }
+        route.flatten()
+    }
+
+    /// The current generation and the end of the route lease, for a peer that will ask again.
+    pub fn current(
+        &mut self,
+        service: &ServiceId,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) -> Option<(Arc<GenerationRecord>, Instant)> {
+        let lease_ends = leases.ends(leases.current(shard_of(service, io), io.now)?, io.now)?;
+        Some((self.at_hand(service, io)?, lease_ends))
+    }
+
+    /// The longest that a call of the current generation may take.
+    pub fn timeout_of(
+        &mut self,
+        service: &ServiceId,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) -> Option<Duration> {
+        let (record, _) = self.current(service, leases, io)?;
+        let release = record.release.as_ref()?;
+        [0, Release::STABLE_LOT].map(|lot| release.revision(lot).limits.timeout.0).into_iter().max()
     }
 
     fn look_up(&mut self, service: &ServiceId, io: &mut Io) -> &mut Lookup {
@@ -145,7 +181,10 @@ impl Resolver {
         self.cache.put(service, route.clone(), io.config.bounds.route_cache_bytes);
         let calls = self.lookups.remove(service).map(|lookup| lookup.calls);
         for held in calls.into_iter().flatten().filter_map(|id| self.waiting.remove(id)) {
-            pin(held, route.clone(), leases, io);
+            match leases.current(shard_of(service, io), io.now) {
+                Some(lease) => pin(held, route.clone(), lease, io),
+                None => held.send_back(io),
+            }
         }
     }
 
@@ -170,12 +209,8 @@ impl Resolver {
     }
 }
 
-fn pin(mut held: Held, route: Route, leases: &RouteLeases, io: &mut Io) {
+fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
     let service = &held.call.service;
-    let Some(lease) = leases.current(shard_of(service, io), io.now) else {
-        let detail = format!("the holder has no route lease for {service}");
-        return held.reject(Code::RouteUnavailable.because(detail), io);
-    };
     let Some((record, release)) = route.as_ref().and_then(|it| Some((it, it.release.as_ref()?)))
     else {
         let problem = state::not_found(service);

@@ -82,6 +82,12 @@ impl Given {
     }
 }
 
+/// The service's home among `holders`, or the one that is `turns` after it.
+pub(crate) fn home(service: Hash, turns: usize, holders: &[NodeId]) -> Option<NodeId> {
+    let home = (0..holders.len()).max_by_key(|index| service.mix(holders[*index].0.into()))?;
+    Some(holders[(home + turns) % holders.len()])
+}
+
 /// What an entry knows of a replica.
 struct Offer {
     replica: NodeId,
@@ -90,29 +96,27 @@ struct Offer {
     given: u32,
 }
 
-/// The entry's side. `look` says whether a replica with that load seems to have a cell free, and how
+/// The entry's side. `own` is its load, if it can run the call itself.
+/// `look` says whether a replica with that load seems to have a cell free, and how
 /// many of this entry's calls it has.
 pub(super) fn choose_holder(
     service: Hash,
     group: GroupId,
-    leased_here: bool,
+    own: Option<Load>,
     mut look: impl FnMut(NodeId, Load) -> (bool, u32),
     lot: u64,
     io: &Io,
 ) -> Option<NodeId> {
     let node = io.config.node;
     let offer = |replica: NodeId| {
-        let load = io.peers.offer(replica, group, io.now)?;
-        (replica != node || leased_here).then_some((replica, load))
+        let load = if replica == node { own } else { io.peers.offer(replica, group, io.now) };
+        Some((replica, load?))
     };
     let offers = || io.config.map.replicas(group).iter().copied().filter_map(offer);
     // This node comes first, as a hop costs more than a wake. The others follow in an order of the
     // service's own, so that its code is warm in as few places as its load allows.
     let rank = |(replica, _): &(NodeId, Load)| (*replica == node, service.mix(replica.0.into()));
-    let Some(first) = offer(node).or_else(|| offers().max_by_key(rank)) else {
-        // A node whose cell hosts all seem stuck offers nothing, but is still better than nobody.
-        return leased_here.then_some(node);
-    };
+    let first = offer(node).or_else(|| offers().max_by_key(rank))?;
     let mut weigh = |(replica, load): (NodeId, Load)| {
         let (has_cell, given) = look(replica, load);
         Offer { replica, spare_percent: load.spare_percent, has_cell, given }

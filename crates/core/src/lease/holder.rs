@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
+use super::outposts::Outposts;
+use super::sublessor::Sublessor;
 use crate::config::LEASE;
 use crate::io::{Io, Signal};
 use crate::map::{GroupId, NodeId};
@@ -18,15 +20,23 @@ const RENEW_AFTER: Duration = Duration::from_millis(150);
 const WAITING_GRANTS_MAX: usize = 32;
 
 /// One stretch of a route lease without a gap. A call's activation lease ends with it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LeaseRun {
     pub group: GroupId,
     number: u64,
+    sublet: bool,
 }
 
-#[derive(Default)]
+impl LeaseRun {
+    pub(super) fn sublet(group: GroupId, number: u64) -> LeaseRun {
+        LeaseRun { group, number, sublet: true }
+    }
+}
+
 pub(crate) struct RouteLeases {
     leases: BTreeMap<GroupId, RouteLease>,
+    pub sublessor: Sublessor,
+    pub outposts: Outposts,
 }
 
 #[derive(Default)]
@@ -42,17 +52,28 @@ struct RouteLease {
 }
 
 impl RouteLeases {
+    pub fn new(now: Instant) -> RouteLeases {
+        RouteLeases {
+            leases: BTreeMap::new(),
+            sublessor: Sublessor::new(now),
+            outposts: Outposts::default(),
+        }
+    }
+
     pub fn add(&mut self, group: GroupId, applied: u64) {
         self.leases.insert(group, RouteLease { applied, ..RouteLease::default() });
     }
 
     pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {
         let lease = self.leases.get(&group)?;
-        (now < lease.ends?).then_some(LeaseRun { group, number: lease.runs })
+        (now < lease.ends?).then_some(LeaseRun { group, number: lease.runs, sublet: false })
     }
 
     /// When `run` ends unless it is renewed, or none if it is over.
     pub fn ends(&self, run: LeaseRun, now: Instant) -> Option<Instant> {
+        if run.sublet {
+            return self.outposts.ends(run, now);
+        }
         self.current(run.group, now).filter(|current| *current == run)?;
         self.leases[&run.group].ends
     }
@@ -64,9 +85,21 @@ impl RouteLeases {
         if let Some(leader) = leader
             && lease.granted_until - io.now <= LEASE - RENEW_AFTER
         {
-            let renew = LeaderMessage::RenewLease { asked: io.now, applied: lease.applied };
-            io.send_to_leader(leader, group, renew);
+            let applied = self.confirmable(group, io);
+            io.send_to_leader(leader, group, LeaderMessage::RenewLease { asked: io.now, applied });
         }
+    }
+
+    /// Tells the leader which changes neither this node nor an outpost under it can miss.
+    pub fn confirm(&self, group: GroupId, leader: NodeId, io: &mut Io) {
+        let applied = self.confirmable(group, io);
+        io.send_to_leader(leader, group, LeaderMessage::Confirm { applied });
+    }
+
+    fn confirmable(&self, group: GroupId, io: &Io) -> u64 {
+        let applied = self.leases.get(&group).map_or(0, |lease| lease.applied);
+        let ceiling = self.sublessor.ceiling(group, io.now);
+        if io.planted(Bug::NoOutpostWait) { applied } else { applied.min(ceiling) }
     }
 
     pub fn granted(&mut self, group: GroupId, asked: Instant, index: u64, io: &mut Io) {

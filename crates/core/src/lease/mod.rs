@@ -4,9 +4,55 @@
 //! new as the lease's log index. The leader acknowledges a change only when no lease with an older
 //! index can still be in use. The holder counts from when it asked and the leader from when it
 //! granted, each allowing for drift, so the holder's view always ends first.
+//!
+//! A hot service also runs on *outposts*: entries that are no replicas. Each takes a *sublease* for
+//! that one service from any replica, which then confirms a change only once the outpost has.
 
 mod grantor;
 mod holder;
+mod outposts;
+mod sublessor;
+
+use std::time::Duration;
 
 pub(crate) use grantor::Grantor;
 pub(crate) use holder::{LeaseRun, RouteLeases};
+pub(crate) use sublessor::Stay;
+use torpor_model::ServiceId;
+
+use crate::call::Resolver;
+use crate::io::Io;
+use crate::map::Hash;
+use crate::wire::SubleaseMessage;
+
+/// How long an outpost can do without replicas, and how long a change waits for a silent outpost.
+const SUBLEASE: Duration = Duration::from_secs(1);
+
+/// Takes a message between an outpost and a replica, at either end.
+pub(crate) fn receive_sublease(
+    service: ServiceId,
+    stay: Stay,
+    message: SubleaseMessage,
+    leases: &mut RouteLeases,
+    resolver: &mut Resolver,
+    io: &mut Io,
+) {
+    let group = io.config.map.shard_of(Hash::of_service(&service));
+    if let SubleaseMessage::Renew { floor, .. } | SubleaseMessage::Confirm { floor } = message
+        && leases.sublessor.confirm(stay, floor)
+        && let Some((leader, _)) = io.leader(group)
+    {
+        leases.confirm(group, leader, io);
+    }
+    match message {
+        SubleaseMessage::Renew { known, .. } => {
+            if let Some((record, lease_ends)) = resolver.current(&service, leases, io) {
+                leases.sublessor.grant(service, stay, known, &record, lease_ends, io);
+            }
+        }
+        SubleaseMessage::Confirm { .. } => {}
+        SubleaseMessage::Grant { generation, record, until } => {
+            leases.outposts.granted(&service, stay.number, generation, record, until, io);
+        }
+    }
+}

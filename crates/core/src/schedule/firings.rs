@@ -11,7 +11,8 @@ use torpor_model::call::{Call, Reply, Request, header};
 use torpor_model::schedule::{Firing, FiringTiming, format_tick};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind};
 
-use super::{WallTime, holder, holders};
+use super::WallTime;
+use crate::call::home;
 use crate::event::{FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::map::{GroupId, Hash};
@@ -104,7 +105,7 @@ impl Firings {
             self.turns.extend(line.is_empty().then(|| tenant.clone()));
             line.push_back((id, claimed));
         }
-        let holders = holders(group, io);
+        let holders = io.holders(group);
         while self.window.len() < WINDOW_CALLS
             && let Some((id, mut claimed)) = self.next_in_turn()
         {
@@ -113,7 +114,9 @@ impl Firings {
                 continue;
             }
             claimed.called_at = io.now;
-            match holder(Hash::of_service(&claimed.due.service), claimed.refusals(), &holders) {
+            // Whichever node leads, it runs at its home, and after each refusal at the next replica.
+            match home(Hash::of_service(&claimed.due.service), claimed.refusals().into(), &holders)
+            {
                 Some(holder) => {
                     io.signal(Signal::Fire { id, call: claimed.call(), holder });
                     self.window.insert(id, io.now + WINDOW_STAY, ());

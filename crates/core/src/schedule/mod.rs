@@ -20,7 +20,7 @@ pub(crate) use self::firings::is_firing;
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{WallClocks, WallTime};
 use crate::io::Io;
-use crate::map::{GroupId, Hash, NodeId};
+use crate::map::GroupId;
 use crate::note::Note;
 use crate::state::schedules::{BATCH_MAX, Outlook, ScheduleCommand};
 
@@ -176,17 +176,4 @@ impl Scheduler {
         }
         (self.outlook, self.advance_at) = (outlook, io.now);
     }
-}
-
-/// The replicas that take a shard's calls just now.
-fn holders(group: GroupId, io: &Io) -> Vec<NodeId> {
-    let serves = |node: &NodeId| io.peers.offer(*node, group, io.now).is_some();
-    io.config.map.replicas(group).iter().copied().filter(serves).collect()
-}
-
-/// Where a firing runs: at its service's home, whichever node leads, and after each refusal at the
-/// next of `holders`.
-fn holder(service: Hash, refusals: u8, holders: &[NodeId]) -> Option<NodeId> {
-    let home = (0..holders.len()).max_by_key(|index| service.mix(holders[*index].0.into()))?;
-    Some(holders[(home + usize::from(refusals)) % holders.len()])
 }

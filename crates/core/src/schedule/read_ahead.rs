@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
-use super::{WallTime, holder, holders};
+use super::WallTime;
+use crate::call::home;
 use crate::disk::Read;
 use crate::io::{Io, Reader};
 use crate::map::{GroupId, Hash};
@@ -57,10 +58,10 @@ impl ReadAhead {
 
     pub fn page(&mut self, group: GroupId, page: Vec<Due>, io: &mut Io) {
         self.read_at = io.now + if page.len() == PAGE_TICKS { PAGE_GAP } else { PASS_GAP };
-        let (holders, mut soon) = (holders(group, io), BTreeMap::<_, Vec<_>>::new());
+        let (holders, mut soon) = (io.holders(group), BTreeMap::<_, Vec<_>>::new());
         for due in page {
             if due.place > self.passed
-                && let Some(holder) = holder(Hash::of_service(&due.service), 0, &holders)
+                && let Some(holder) = home(Hash::of_service(&due.service), 0, &holders)
             {
                 self.passed = due.place;
                 soon.entry(holder).or_default().push((due.service, due.component));

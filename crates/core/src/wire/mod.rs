@@ -2,12 +2,13 @@
 
 mod raft;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Digest, Instant, ServiceId, limits};
+use torpor_model::{Digest, Generation, GenerationRecord, Instant, ServiceId, limits};
 
 pub use self::raft::RaftMessage;
 use crate::config::Boot;
@@ -99,6 +100,42 @@ pub enum Message {
     WallClock(Duration),
     /// These services will soon fire at the receiver, each with this component.
     ReadAhead(Vec<(ServiceId, Digest)>),
+    /// The holder has no lease for this call, and did nothing with it.
+    Return {
+        id: RequestId,
+        call: Call,
+    },
+    AskTimeout {
+        id: RequestId,
+        service: ServiceId,
+    },
+    /// `pinned` if the sender holds the call to this. Otherwise it is the service's `timeout`.
+    Timeout {
+        id: RequestId,
+        timeout: Duration,
+        pinned: bool,
+    },
+    /// With the number of the service's stay at the outpost.
+    Sublease(ServiceId, u64, SubleaseMessage),
+}
+
+/// Between an outpost and a replica. The outpost will start no generation below a `floor`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SubleaseMessage {
+    /// The outpost has the record of `known`.
+    Renew {
+        floor: Generation,
+        known: Generation,
+    },
+    Confirm {
+        floor: Generation,
+    },
+    /// `until` is on the receiver's clock.
+    Grant {
+        generation: Generation,
+        record: Option<Arc<GenerationRecord>>,
+        until: Instant,
+    },
 }
 
 /// A message for one replica.
@@ -208,11 +245,15 @@ impl Message {
         match self {
             Message::Dispatch { .. }
             | Message::Result { .. }
+            | Message::Return { .. }
+            | Message::AskTimeout { .. }
+            | Message::Timeout { .. }
             | Message::Abandon { .. }
             | Message::Disown { .. } => Lane::Calls,
             Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
             Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,
             Message::Answer { .. } | Message::ReadAhead(_) => Lane::Log,
+            Message::Sublease(_, _, SubleaseMessage::Grant { record: Some(_), .. }) => Lane::Log,
             _ => Lane::Control,
         }
     }

@@ -53,24 +53,24 @@ pub fn setup(calm: Setup) -> Setup {
     Setup { bounds: vec![Bounds::new(1, CELLS); calm.bounds.len()], evicted_percent: 0, ..calm }
 }
 
-fn add_tenant(world: &mut World, tenant: &str, count: usize) -> Script<Vec<ServiceId>> {
+pub fn add_tenant(world: &mut World, tenant: &str, count: usize) -> Script<Vec<ServiceId>> {
     let services = world.name_services_of(tenant, count);
     deploy_all(world, &services)?;
     Ok(services)
 }
 
 /// Starts a stream and runs to its end. Returns when it began and ended.
-fn offer(world: &mut World, stream: Stream, span: Duration) -> Range<Instant> {
+pub fn offer(world: &mut World, stream: Stream, span: Duration) -> Range<Instant> {
     world.start_stream(stream, span);
     world.run_for(span);
     world.now - span..world.now
 }
 
-fn sent_in(world: &World, span: &Range<Instant>) -> Vec<Call> {
+pub fn sent_in(world: &World, span: &Range<Instant>) -> Vec<Call> {
     calls(world).filter(|call| span.contains(&call.start)).cloned().collect()
 }
 
-fn took<'a>(percentile: usize, calls: impl Iterator<Item = &'a Call>) -> Duration {
+pub fn took<'a>(percentile: usize, calls: impl Iterator<Item = &'a Call>) -> Duration {
     let mut times: Vec<_> = calls.map(|call| call.end - call.start).collect();
     times.sort();
     times.get(times.len() * percentile / 100).copied().unwrap_or_default()
@@ -230,7 +230,7 @@ pub fn spill(world: &mut World) -> Script {
     measure(world, "calls dispatched again", (dispatches.len() - once.len()) as u64, 0)
 }
 
-fn holders_in(world: &World, span: &Range<Instant>) -> BTreeSet<NodeId> {
+pub fn holders_in(world: &World, span: &Range<Instant>) -> BTreeSet<NodeId> {
     let ran_on = |node: &NodeId| {
         world.history.iter().any(|record| {
             matches!(record, Record::Run(run) if run.holder == node_index(*node) && span.contains(&run.start))

@@ -1,6 +1,7 @@
 //! The scripts of the scenarios. Whatever one checks for itself, its history is judged as well.
 
 mod catalog;
+mod hot;
 mod load;
 mod outages;
 mod paused_holder;
@@ -26,7 +27,10 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
             Setup { real_guests: true, noises: 0, duration: secs(5), ..Setup::draw(dice, nodes) }
         }
         Scenario::Overload | Scenario::NoisyTenants => load::setup(calm(&[1, 3])),
-        Scenario::Spill => load::setup(calm(&[3, 3, 5, 10, 10])),
+        Scenario::Spill => hot::without(load::setup(calm(&[3, 3, 5, 10, 10]))),
+        Scenario::HotService => load::setup(calm(&[15, 20, 30])),
+        Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
+        Scenario::FrozenTimeout => calm(&[10]),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
@@ -46,7 +50,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
 pub fn play(world: &mut World) -> Script {
     world.nodes().for_each(|node| world.start(node));
     match world.plan.scenario {
-        Scenario::Random | Scenario::RealGuests => random(world),
+        Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),
         Scenario::PausedHolder => paused_holder::play(world)?,
         Scenario::Schedules => schedules::play(world)?,
         Scenario::CrowdedSchedules => schedules::crowded(world)?,
@@ -55,6 +59,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Overload => load::overload(world)?,
         Scenario::NoisyTenants => load::noisy_tenants(world)?,
         Scenario::Spill => load::spill(world)?,
+        Scenario::HotService => hot::play(world)?,
+        Scenario::FrozenTimeout => paused_holder::timeout(world)?,
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,

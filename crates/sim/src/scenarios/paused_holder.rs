@@ -4,8 +4,10 @@
 use torpor_core::config::LEASE;
 use torpor_core::map::GroupId;
 
-use super::{measure_ms, prepare};
+use super::{calls, measure_ms, prepare};
 use crate::audit::RECOVERY;
+use crate::clients::CallDraft;
+use crate::clock::longest;
 use crate::dice::{ms, secs};
 use crate::faults::{Ambush, Fault, Moment, SPAN_MAX, Topic};
 use crate::world::{Script, World};
@@ -46,6 +48,34 @@ pub fn play(world: &mut World) -> Script {
         world.wait_until_ready()?;
     }
     Ok(())
+}
+
+/// The holder freezes before or after it has taken a call whose client set no timeout.
+pub fn timeout(world: &mut World) -> Script {
+    const GRACE: std::time::Duration = ms(50);
+    let timeout = world.dice.pick(&[ms(5), ms(40), ms(300), ms(1200)]);
+    world.setup.workload.timeout = timeout;
+    let services = prepare(world)?;
+    for (service, delay) in services.iter().zip([ms(0), ms(1), ms(3), ms(20)]) {
+        let replicas = world.map.replicas(world.shard_of(service)).to_vec();
+        let entry = world.nodes().find(|node| !replicas.contains(node)).expect("there are ten");
+        let draft = CallDraft { target: "/sleep/2000".into(), ..CallDraft::plain(service) };
+        let (dispatched, start) = (world.observer.dispatches.len(), world.now);
+        world.call(entry, draft, Box::new(|_, _| {}));
+        let holder = world.wait_for("a dispatch", RECOVERY, |world| {
+            Some(world.observer.dispatches.get(dispatched)?.holder)
+        })?;
+        world.run_for(delay);
+        world.strike(Fault::Freeze, holder, secs(3));
+        world.run_for(secs(4));
+        let end = calls(world).find(|call| call.start == start).map_or(world.now, |call| call.end);
+        let name = format!("to answer, with the holder frozen after {delay:?}");
+        measure_ms(world, &name, end - start, longest(timeout) + GRACE)?;
+        world.wait_until_ready()?;
+    }
+    // The audit's calls must be able to succeed.
+    world.setup.workload.timeout = secs(30);
+    services.iter().try_for_each(|service| world.deploy(service, None))
 }
 
 fn ambush(world: &mut World, role: Role) -> Ambush {

@@ -1,0 +1,136 @@
+//! A call at its entry, from its dispatch to its reply.
+//!
+//! An entry that forwards a call has no route, and so does not know the service's `timeout`. Most
+//! results come too soon for that to matter. For the others it asks: first the holder, whose answer
+//! is exact, and then the other replicas, in case the holder has frozen.
+
+use std::time::Duration;
+
+use torpor_model::call::{Reply, Standing};
+use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
+
+use super::host_calls::is_nested;
+use super::{Deadline, home, never_started, rejection};
+use crate::event::{Effect, FencedReply, RequestId};
+use crate::io::{Io, Signal};
+use crate::map::{Hash, NodeId};
+use crate::schedule::is_firing;
+use crate::shares::OfTenant;
+use crate::wire::Message;
+
+/// The holder ends a call at its deadline. The entry waits this much longer to hear how.
+const DEADLINE_GRACE: Duration = Duration::from_millis(20);
+/// Doubles after each question. Three fit into the 50 ms by which any timeout may be overrun.
+const ASK_AFTER: Duration = Duration::from_millis(6);
+
+/// Whom an entry owes a reply, and by when.
+#[derive(Clone, Copy)]
+pub(super) struct Client {
+    pub id: RequestId,
+    pub keyed: bool,
+    pub deadline: Deadline,
+    /// How many holders sent the call back untouched.
+    pub redirects: u8,
+}
+
+pub(super) struct Dispatched {
+    pub client: Client,
+    pub service: ServiceId,
+    pub holder: NodeId,
+    /// The service's `timeout`, by the best word so far.
+    timeout: Option<Duration>,
+    /// The wait before the next question. None once the holder enforces what the entry knows.
+    pause: Option<Duration>,
+}
+
+impl OfTenant for Dispatched {
+    fn tenant(&self) -> &Name {
+        &self.service.tenant
+    }
+}
+
+impl Dispatched {
+    pub fn new(client: Client, service: ServiceId, holder: NodeId, io: &Io) -> Dispatched {
+        let informed = holder == io.config.node || is_firing(client.id);
+        Dispatched {
+            client,
+            service,
+            holder,
+            timeout: None,
+            pause: (!informed).then_some(ASK_AFTER),
+        }
+    }
+
+    /// The client, held to the service's `timeout` too.
+    pub fn capped(&self) -> Client {
+        let deadline = self.client.deadline.capped(self.timeout.unwrap_or(Duration::MAX));
+        Client { deadline, ..self.client }
+    }
+
+    pub fn given_up_at(&self) -> Instant {
+        self.capped().deadline.at() + DEADLINE_GRACE
+    }
+
+    pub fn next_due(&self, now: Instant) -> Instant {
+        self.pause.map_or(Instant::NEVER, |pause| now + pause).min(self.given_up_at())
+    }
+
+    pub fn ask_timeout(&mut self, io: &mut Io) {
+        let Some(pause) = self.pause else { return };
+        self.pause = Some(pause * 2);
+        let mut asked = vec![self.holder];
+        if pause > ASK_AFTER && self.timeout.is_none() {
+            let hash = Hash::of_service(&self.service);
+            let mut others = io.holders(io.config.map.shard_of(hash));
+            others.retain(|other| *other != self.holder);
+            // One may have to read the route first, so each is asked twice before the next is tried.
+            let asked_before = (pause.as_millis() / ASK_AFTER.as_millis()).ilog2() as usize - 1;
+            asked.extend(home(hash, asked_before / 2, &others));
+        }
+        for node in asked {
+            io.send(
+                node,
+                Message::AskTimeout { id: self.client.id, service: self.service.clone() },
+            );
+        }
+    }
+
+    /// `pinned` is the holder's word. Any other is of the generation that was current just then.
+    pub fn learn_timeout(&mut self, timeout: Duration, pinned: bool) {
+        if self.pause.is_some() {
+            (self.timeout, self.pause) = (Some(timeout), self.pause.filter(|_| !pinned));
+        }
+    }
+
+    pub fn abandon(self, problem: Problem, io: &mut Io) {
+        io.send(self.holder, Message::Abandon { id: self.client.id });
+        self.capped().reply(Reply::unrecorded(problem, self.client.keyed), Instant::NEVER, io);
+    }
+}
+
+impl Client {
+    pub fn reject(self, problem: Problem, io: &mut Io) {
+        self.reply(rejection(problem, self.keyed, self.deadline, io), Instant::NEVER, io);
+    }
+
+    pub fn reply(self, mut reply: Reply, valid_until: Instant, io: &mut Io) {
+        // A refusal promises that there was time to try elsewhere. A recorded one may not become
+        // another outcome, so it is left for the next request with its key.
+        if reply.kind() == OutcomeKind::Refusal && io.now >= self.deadline.at() {
+            let problem = match reply.standing {
+                Standing::Unkeyed => never_started(),
+                _ => {
+                    reply.standing = Standing::Undecided;
+                    Code::OutcomeUnavailable.because("the key's outcome came after the deadline")
+                }
+            };
+            reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
+        }
+        let (id, reply) = (self.id, FencedReply { reply, valid_until, redirects: self.redirects });
+        match id {
+            _ if is_firing(id) => io.signal(Signal::Fired(id, reply)),
+            _ if is_nested(id) => io.signal(Signal::Nested(id, reply)),
+            _ => io.effects.push(Effect::Reply { id, reply }),
+        }
+    }
+}
