@@ -45,6 +45,8 @@ enum Verb {
     History(verbs::history::Arguments),
     /// Show a service's schedules, with their recent outcomes and missed ticks
     Schedules(verbs::schedules::Arguments),
+    /// Show what a service's guests printed, from all nodes
+    Logs(verbs::logs::Arguments),
     /// Call a service and print the body of its answer
     Call(verbs::call::Arguments),
     /// Show the recorded outcome of a call with a key
@@ -82,6 +84,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Status(arguments) => block_on(verbs::status::run(arguments, settings)),
         Verb::History(arguments) => block_on(verbs::history::run(arguments, settings)),
         Verb::Schedules(arguments) => block_on(verbs::schedules::run(arguments, settings)),
+        Verb::Logs(arguments) => block_on(verbs::logs::run(arguments, settings)),
         Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
         Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),

@@ -3,12 +3,20 @@
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use serde::Serialize;
 
 use crate::settings::Settings;
+
+static READER_LEFT: AtomicBool = AtomicBool::new(false);
+
+/// Whether a result could not be written, because nobody reads stdout any more.
+pub fn reader_left() -> bool {
+    READER_LEFT.load(Ordering::Relaxed)
+}
 
 pub fn progress(message: impl Display) {
     // There is nowhere left to report that stderr failed.
@@ -39,7 +47,10 @@ pub fn body(bytes: &[u8]) -> anyhow::Result<()> {
 fn write(bytes: &[u8]) -> anyhow::Result<()> {
     let mut stdout = io::stdout().lock();
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            READER_LEFT.store(true, Ordering::Relaxed);
+            Ok(())
+        }
         written => written.context("cannot write the result to stdout"),
     }
 }

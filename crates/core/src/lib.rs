@@ -14,6 +14,7 @@ mod group;
 mod io;
 mod leader;
 mod lease;
+mod logs;
 pub mod map;
 mod node;
 pub mod note;

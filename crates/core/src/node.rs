@@ -16,6 +16,7 @@ use crate::event::{Effect, Event};
 use crate::group::Group;
 use crate::io::{Io, Reader, Signal};
 use crate::lease::{RouteLeases, Stay, receive_sublease};
+use crate::logs::Logs;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
@@ -39,6 +40,7 @@ pub struct Node {
     cells: Cells,
     host_calls: HostCalls,
     control: Control,
+    logs: Logs,
     repair: Repair,
 }
 
@@ -64,6 +66,7 @@ impl Node {
             cells: Cells::new(&io.config.bounds),
             host_calls: HostCalls::default(),
             control: Control::default(),
+            logs: Logs::default(),
             repair: Repair::new(recovered.wanted_count),
             io,
         }
@@ -83,6 +86,9 @@ impl Node {
             Event::Control { id, request: ControlRequest::Node } => {
                 let reply = Ok(ControlReply::Node(self.status(now)));
                 self.io.effects.push(Effect::ControlReply { id, reply });
+            }
+            Event::Control { id, request: ControlRequest::Logs { service, after, limit } } => {
+                self.logs.request(id, service, after, limit, io);
             }
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
@@ -108,6 +114,7 @@ impl Node {
             Event::Guest(FromGuest::Call(id, call)) => {
                 self.host_calls.call(id, call, &self.cells, leases, io);
             }
+            Event::Guest(FromGuest::Output(output)) => self.logs.add(*output, io),
             Event::Outbound { id, result } => self.host_calls.answer(id, result, io),
         }
         self.settle();
@@ -130,6 +137,7 @@ impl Node {
             self.resolver.poll(io);
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
+            self.logs.poll(io);
             let has_code = self.repair.wanted_count == 0;
             self.groups.values_mut().for_each(|group| group.poll(has_code, io));
             if self.io.peers.advertise(self.advert()) {
@@ -147,7 +155,12 @@ impl Node {
 
     pub fn next_wakeup(&self) -> Instant {
         let calls = [self.entry.next_due(), self.resolver.next_due(), self.keyed.next_due()];
-        let others = [self.cells.next_due(), self.host_calls.next_due(), self.control.next_due()];
+        let others = [
+            self.cells.next_due(),
+            self.host_calls.next_due(),
+            self.logs.next_due(),
+            self.control.next_due(),
+        ];
         let leaders =
             self.groups.values().filter_map(|group| Some(group.leader.as_ref()?.next_due()));
         calls.into_iter().chain(others).chain(leaders).fold(self.next_tick, Instant::min)
@@ -273,6 +286,7 @@ impl Node {
             }
             Message::Abandon { id } => self.abandon(call_id(id)),
             Message::Disown { id } => self.entry.lose(id, io),
+            Message::Logs(message) => self.logs.receive(from, message, io),
             Message::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),
             Message::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
         }
@@ -398,7 +412,7 @@ impl Node {
             ("host_calls", self.host_calls.len()),
             ("hot_services", self.leases.outposts.len()),
             ("subleases", self.leases.sublessor.len()),
-            ("control_requests", self.control.len()),
+            ("control_requests", self.control.len() + self.logs.len()),
             ("asks", self.io.asks.len()),
             ("reads", self.io.reads.len()),
             ("firings", leaders.clone().map(|leader| leader.scheduler.firings.len()).sum()),

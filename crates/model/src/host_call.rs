@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::activation::ActivationId;
 use crate::call::{Reply, Request, Response};
 use crate::key_value::{KeyValueCall, KeyValueReply};
+use crate::logs::Output;
 use crate::{Name, Problem};
 
 /// The host calls that one activation may have unanswered. Further ones wait in its host.
@@ -28,6 +29,8 @@ pub struct HostCallId {
 pub enum FromGuest {
     /// Gets one answer, unless the activation ends first.
     Call(HostCallId, HostCall),
+    /// May come after the activation has finished.
+    Output(Box<Output>),
 }
 
 /// One variant for each capability.

@@ -14,6 +14,7 @@ pub mod grants;
 pub mod host_call;
 pub mod key_value;
 pub mod limits;
+pub mod logs;
 mod name;
 mod outcome;
 pub mod schedule;

@@ -1,4 +1,4 @@
-//! What guests may import and must export. An import is not a grant: see `state`.
+//! What guests may import and must export. An import is not a grant: the node checks each use.
 
 use wasmtime::component::Component;
 use wasmtime::error::Context;
@@ -7,7 +7,7 @@ use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
 use super::memory::Initial;
-use super::{State, clocks};
+use super::{State, clocks, config, key_value};
 
 pub(crate) struct Linker(wasmtime::component::Linker<State>);
 
@@ -28,10 +28,14 @@ impl Linker {
     pub fn new(engine: &Engine) -> Result<Linker> {
         let mut linker = wasmtime::component::Linker::new(engine);
         wasmtime_wasi::p2::add_to_linker_async(&mut linker)?;
-        wasmtime_wasi::p3::add_to_linker(&mut linker)?;
         wasmtime_wasi_http::p2::add_only_http_to_linker_async(&mut linker)?;
-        wasmtime_wasi_http::p3::add_to_linker(&mut linker)?;
+        if engine.get_concurrency_support() {
+            wasmtime_wasi::p3::add_to_linker(&mut linker)?;
+            wasmtime_wasi_http::p3::add_to_linker(&mut linker)?;
+        }
         clocks::link(&mut linker)?;
+        config::link(&mut linker)?;
+        key_value::link(&mut linker)?;
         Ok(Linker(linker))
     }
 

@@ -3,10 +3,15 @@
 //! Cell hosts and the deterministic runner share all of this, and differ only in their [`Machine`].
 
 mod clocks;
+mod config;
+mod console;
 mod exchange;
+mod key_value;
+mod line;
 mod linker;
 mod memory;
 mod meter;
+mod outgoing;
 mod state;
 
 use std::pin::Pin;
@@ -20,6 +25,7 @@ use wasmtime::Store;
 use wasmtime_wasi_http::FieldMapError;
 
 use self::exchange::Exchange;
+use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;
 pub(crate) use self::memory::{Budget, host_is_short};
@@ -54,19 +60,20 @@ pub(crate) async fn run(
     machine: Arc<dyn Machine>,
     budget: &Budget,
     handler: &Handler,
-    activation: Activation,
+    mut activation: Activation,
 ) -> Ending {
     let holding = match budget.admit(&activation, handler.initial) {
         Ok(holding) => Arc::new(holding),
         Err(problem) => return Ending::Failed(problem),
     };
-    let Activation { lease, limits, variables, response_bytes_max, request, .. } = activation;
+    let line = Line::open(machine.clone(), &holding, &mut activation);
+    let Activation { lease, limits, response_bytes_max, request, .. } = activation;
     let exchange = match Exchange::new(request, response_bytes_max, &holding) {
         Ok(exchange) => exchange,
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
     let limiter = Limiter::new(holding.clone(), limits.memory);
-    let mut store = State::store(handler.engine(), machine.clone(), limiter, &variables);
+    let mut store = State::store(handler.engine(), machine.clone(), limiter, line.0.clone());
     let guest = async {
         if machine.now() >= lease.start_by {
             return Ending::TooLate;
@@ -76,7 +83,12 @@ pub(crate) async fn run(
             Err(error) => Ending::Failed(failure(error, store.data())),
         }
     };
-    meter::run(&*machine, guest, limits.cpu, lease.deadline).await.unwrap_or_else(Ending::Failed)
+    let metered = meter::run(&*machine, guest, limits.cpu, lease.deadline);
+    let ending = line.0.logging(metered).await.unwrap_or_else(Ending::Failed);
+    if let Ending::Failed(problem) = &ending {
+        line.0.remark(problem);
+    }
+    ending
 }
 
 fn failure(error: wasmtime::Error, state: &State) -> Problem {

@@ -1,23 +1,24 @@
 //! What one call's store holds: a WASI context that grants nothing, and the caps on what the guest
 //! can make the host allocate.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
 use rand::RngExt;
 use torpor_model::limits::HEADER_BYTES_MAX;
+use torpor_model::logs::Stream;
 use wasmtime::component::ResourceTable;
 use wasmtime::{Engine, Store};
 use wasmtime_wasi::{WasiCtx, WasiCtxView, WasiView};
-use wasmtime_wasi_http::{
-    Error, RequestOptions, WasiHttpCtx, WasiHttpCtxView, WasiHttpHooks, WasiHttpView,
-};
+use wasmtime_wasi_http::{Error, WasiHttpCtx, WasiHttpCtxView, WasiHttpView};
 
 use super::Machine;
 use super::clocks::Clocks;
+use super::console::Printer;
+use super::line::Line;
 use super::memory::Limiter;
+use super::outgoing::Outgoing;
 
 /// Host resources (streams, fields, pollables) that a guest may hold at once.
 const RESOURCES_MAX: usize = 256;
@@ -25,7 +26,6 @@ const RESOURCES_MAX: usize = 256;
 const HANDLES_MAX: usize = 4096;
 /// What one host call may copy out of the guest, or be asked to make up.
 const HOST_CALL_BYTES_MAX: usize = 1 << 20;
-const BODY_CHUNK_BYTES: usize = 64 << 10;
 /// Wasmtime adds its own overhead to each field, so the exact limit is checked on the response.
 const FIELDS_BYTES_MAX: usize = 2 * HEADER_BYTES_MAX;
 
@@ -34,7 +34,8 @@ pub(crate) struct State {
     pub(super) table: ResourceTable,
     wasi: WasiCtx,
     http: WasiHttpCtx,
-    hooks: NoOutbound,
+    hooks: Outgoing,
+    pub(super) line: Arc<Line>,
     pub(super) limiter: Limiter,
 }
 
@@ -43,15 +44,16 @@ impl State {
         engine: &Engine,
         machine: Arc<dyn Machine>,
         limiter: Limiter,
-        variables: &BTreeMap<String, String>,
+        line: Arc<Line>,
     ) -> Store<State> {
         let clocks = Clocks::new(machine.clone());
         let mut state = State {
-            wasi: wasi(&*machine, clocks.clone(), variables),
+            wasi: wasi(&*machine, clocks.clone(), &line),
             clocks,
             table: ResourceTable::new(),
             http: WasiHttpCtx::new(),
-            hooks: NoOutbound,
+            hooks: Outgoing(line.clone()),
+            line,
             limiter,
         };
         state.table.set_max_capacity(RESOURCES_MAX);
@@ -61,21 +63,24 @@ impl State {
         store.limiter(|state| &mut state.limiter);
         store.set_hostcall_fuel(HOST_CALL_BYTES_MAX);
         store.set_max_component_handles(HANDLES_MAX);
-        let tasks = store.concurrent_resource_table().expect("the engine supports concurrency");
-        tasks.set_max_capacity(HANDLES_MAX);
+        if let Some(tasks) = store.concurrent_resource_table() {
+            tasks.set_max_capacity(HANDLES_MAX);
+        }
         machine.arm(&mut store);
         store
     }
 }
 
-/// No folder is opened, standard input is closed, and output is discarded as it is written.
-fn wasi(machine: &dyn Machine, clocks: Clocks, variables: &BTreeMap<String, String>) -> WasiCtx {
+/// No folder is opened, and standard input is closed.
+fn wasi(machine: &dyn Machine, clocks: Clocks, line: &Arc<Line>) -> WasiCtx {
     let mut builder = WasiCtx::builder();
-    for (key, value) in variables {
+    for (key, value) in line.settings() {
         builder.env(key, value);
     }
     let mut insecure = machine.random();
     builder
+        .stdout(Printer(line.clone(), Stream::Stdout))
+        .stderr(Printer(line.clone(), Stream::Stderr))
         .allow_tcp(false)
         .allow_udp(false)
         .allow_ip_name_lookup(false)
@@ -99,26 +104,4 @@ impl WasiHttpView for State {
     }
 }
 
-struct NoOutbound;
-
 pub(super) type Body = UnsyncBoxBody<Bytes, Error>;
-type Attempt<T> = Box<dyn Future<Output = Result<T, Error>> + Send>;
-
-impl WasiHttpHooks for NoOutbound {
-    fn send_request(
-        &mut self,
-        _request: http::Request<Body>,
-        _options: Option<RequestOptions>,
-        _delivery: Attempt<()>,
-    ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
-        Box::new(async { Err(Error::HttpRequestDenied) })
-    }
-
-    fn p2_outgoing_body_chunk_size(&mut self) -> usize {
-        BODY_CHUNK_BYTES
-    }
-
-    fn p3_outgoing_body_chunk_size(&mut self) -> usize {
-        BODY_CHUNK_BYTES
-    }
-}

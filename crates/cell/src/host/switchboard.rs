@@ -38,6 +38,11 @@ impl Switchboard {
         answered.await.ok()
     }
 
+    /// For a message that does not wait.
+    pub fn room(&self) -> Option<mpsc::Permit<'_, FromGuest>> {
+        self.to_node.try_reserve().ok()
+    }
+
     pub fn answer(&self, id: HostCallId, result: HostResult) {
         let waiting = self.waiting().remove(&id);
         if let Some((answer, _permit)) = waiting {

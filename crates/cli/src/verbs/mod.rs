@@ -7,6 +7,7 @@ pub mod deploy;
 pub mod history;
 pub mod internal;
 pub mod list;
+pub mod logs;
 pub mod node;
 pub mod outcome;
 pub mod rollback;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::{Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary};
 use torpor_model::call::Reply;
+use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
 
@@ -42,6 +43,8 @@ pub enum ControlRequest {
     AddToken { tenant: Name, token: Digest },
     /// `Authorized`.
     CheckToken { tenant: Name, token: Digest },
+    /// `Logs`: the lines after a cursor, or without one the latest. `limit` is at least 1.
+    Logs { service: ServiceId, after: Option<Cursor>, limit: usize },
     /// `Node`.
     Node,
     /// `Cluster`.
@@ -61,6 +64,7 @@ pub enum ControlReply {
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),
     Authorized,
+    Logs(LogPage),
     Node(NodeStatus),
     Cluster(ClusterStatus),
     Map(Arc<ClusterMap>),

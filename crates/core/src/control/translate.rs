@@ -80,7 +80,9 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let command = Command::Placement(PlacementCommand::Member(change));
             return vec![(io.config.map.root.group, Op::Command(command, Guard::None))];
         }
-        ControlRequest::Upload { .. } | ControlRequest::Node => unreachable!("taken earlier"),
+        ControlRequest::Upload { .. } | ControlRequest::Node | ControlRequest::Logs { .. } => {
+            unreachable!("taken earlier")
+        }
     };
     vec![(io.config.map.shard_of(hash), op)]
 }

@@ -14,6 +14,7 @@ pub use self::raft::RaftMessage;
 use crate::config::Boot;
 use crate::disk::{Chunk, LogPosition};
 use crate::event::RequestId;
+use crate::logs::LogMessage;
 use crate::map::{GroupId, NodeId};
 use crate::state::{Command, Found, Query, Token};
 
@@ -100,6 +101,7 @@ pub enum Message {
     WallClock(Duration),
     /// These services will soon fire at the receiver, each with this component.
     ReadAhead(Vec<(ServiceId, Digest)>),
+    Logs(LogMessage),
     /// The holder has no lease for this call, and did nothing with it.
     Return {
         id: RequestId,
@@ -252,7 +254,7 @@ impl Message {
             | Message::Disown { .. } => Lane::Calls,
             Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
             Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,
-            Message::Answer { .. } | Message::ReadAhead(_) => Lane::Log,
+            Message::Answer { .. } | Message::ReadAhead(_) | Message::Logs(_) => Lane::Log,
             Message::Sublease(_, _, SubleaseMessage::Grant { record: Some(_), .. }) => Lane::Log,
             _ => Lane::Control,
         }

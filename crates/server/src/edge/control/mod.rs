@@ -118,6 +118,10 @@ impl ControlEdge {
                 let (after, limit) = parse::page(head, parse::generation)?;
                 ControlRequest::History { service, after, limit }
             }
+            Route::Logs(service) => {
+                let (after, limit) = parse::page(head, |text| text.parse().ok())?;
+                ControlRequest::Logs { service, after, limit }
+            }
             Route::Service(service) => ControlRequest::Service { service },
             Route::Generation(service, generation) => {
                 ControlRequest::Generation { service, generation }

@@ -25,6 +25,7 @@ pub(super) enum Route {
     Generation(ServiceId, Generation),
     Outcome(ServiceId, CallKey),
     Schedules(ServiceId),
+    Logs(ServiceId),
 }
 
 impl Route {
@@ -48,6 +49,7 @@ impl Route {
             | Route::Change(service)
             | Route::Generation(service, _)
             | Route::Schedules(service)
+            | Route::Logs(service)
             | Route::Outcome(service, _) => Some(service),
             _ => None,
         }
@@ -105,6 +107,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                     let invalid = || Invalid("a generation is a whole number".into());
                     Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
                 }
+                ("GET", ["logs"]) => Route::Logs(id()?),
                 ("GET", ["schedules"]) => Route::Schedules(id()?),
                 // A key may hold slashes, and not every client encodes them.
                 ("GET", ["calls", key @ ..]) if !key.is_empty() => {
@@ -138,7 +141,7 @@ mod tests {
     #[test]
     fn a_bad_request_line_is_told_its_fault() {
         for (request, code, cause) in [
-            ("GET /S/logs", Code::NotFound, "no such path"),
+            ("GET /S/nothing", Code::NotFound, "no such path"),
             ("PUT /S/generations", Code::MethodNotAllowed, "only GET, HEAD, POST"),
             ("GET /S/generations/x", Code::InvalidRequest, "whole number"),
             ("PUT /S/components/md5:0", Code::InvalidRequest, "64 hex digits"),

@@ -1,0 +1,270 @@
+//! `wasi:keyvalue`: its store, atomics and batch, each function as one host call.
+//!
+//! Toolchains use two drafts. `draft2` has signed counters and compare-and-swap; the older `draft`
+//! has unsigned counters, numbers for cursors, and another result for `get-many`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use torpor_model::host_call::{HostCall, HostFailure, HostReply};
+use torpor_model::key_value::{KeyValueCall, KeyValueOp as Op, KeyValueReply as Reply};
+use wasmtime::component::{ComponentType, Linker, LinkerInstance, Lower, Resource, ResourceType};
+use wasmtime::{Result, StoreContextMut};
+
+use super::State;
+use super::line::{Line, Room};
+
+const DRAFT: &str = "0.2.0-draft";
+const DRAFT_2: &str = "0.2.0-draft2";
+
+#[derive(ComponentType, Lower)]
+#[component(variant)]
+enum Error {
+    #[component(name = "no-such-store")]
+    #[expect(dead_code, reason = "every store that is granted exists")]
+    NoSuchStore,
+    #[component(name = "access-denied")]
+    AccessDenied,
+    #[component(name = "other")]
+    Other(String),
+}
+
+#[derive(ComponentType, Lower)]
+#[component(variant)]
+enum CasError {
+    #[component(name = "store-error")]
+    Store(Error),
+    #[component(name = "cas-failed")]
+    Failed(Resource<Cas>),
+}
+
+#[derive(ComponentType, Lower)]
+#[component(record)]
+struct Keys<Cursor> {
+    keys: Vec<String>,
+    cursor: Option<Cursor>,
+}
+
+type Answer<T> = std::result::Result<T, Error>;
+type Pairs = Vec<(String, Vec<u8>)>;
+type Handle = Resource<Bucket>;
+
+#[derive(Clone)]
+struct Store {
+    line: Arc<Line>,
+    name: Arc<str>,
+}
+
+struct Bucket {
+    store: Store,
+    /// What the older draft's cursors stand for. Each took a host call, which bounds them.
+    cursors: Vec<String>,
+}
+
+/// A key, and the value that it held when it was read.
+struct Cas {
+    store: Store,
+    key: String,
+    current: Option<Bytes>,
+}
+
+impl Store {
+    async fn ask(&self, op: Op) -> Answer<Reply> {
+        let call = KeyValueCall { store: self.name.to_string(), op };
+        match self.line.call(HostCall::KeyValue(call)).await {
+            Ok(HostReply::KeyValue(reply)) => Ok(reply),
+            Err(HostFailure::Denied(_)) => Err(Error::AccessDenied),
+            Err(HostFailure::Problem(problem)) => Err(Error::Other(problem.to_string())),
+            other => unreachable!("{other:?} answers no key-value call"),
+        }
+    }
+
+    async fn change(&self, op: Op) -> Answer<()> {
+        self.ask(op).await.map(drop)
+    }
+
+    async fn flag(&self, op: Op) -> Answer<bool> {
+        let Reply::Flag(flag) = self.ask(op).await? else { unreachable!("it gets a flag") };
+        Ok(flag)
+    }
+
+    async fn get(&self, key: String) -> Answer<Option<Bytes>> {
+        Ok(self.get_many(vec![key]).await?.next().and_then(|(_, value)| value))
+    }
+
+    async fn get_many(
+        &self,
+        keys: Vec<String>,
+    ) -> Answer<impl Iterator<Item = (String, Option<Bytes>)> + use<>> {
+        let Reply::Values(values) = self.ask(Op::Get(keys.clone())).await? else {
+            unreachable!("it gets values")
+        };
+        Ok(keys.into_iter().zip(values))
+    }
+
+    async fn keys(&self, cursor: Option<String>) -> Answer<Keys<String>> {
+        let Reply::Keys { keys, cursor } = self.ask(Op::Keys { cursor }).await? else {
+            unreachable!("it gets keys")
+        };
+        Ok(Keys { keys, cursor })
+    }
+
+    async fn increment(&self, key: String, delta: i64) -> Answer<i64> {
+        let Reply::Counter(counter) = self.ask(Op::Increment { key, delta }).await? else {
+            unreachable!("it gets a counter")
+        };
+        Ok(counter)
+    }
+
+    async fn watch(self, key: String) -> Answer<Cas> {
+        let hold = |value| Room::hold(self.line.clone(), value);
+        let current = self.get(key.clone()).await?.map(hold).transpose();
+        let current = current.map_err(|problem| Error::Other(problem.to_string()))?;
+        Ok(Cas { store: self, key, current })
+    }
+}
+
+impl State {
+    fn key_value(&self, bucket: &Handle) -> Result<Store> {
+        Ok(self.table.get(bucket)?.store.clone())
+    }
+
+    fn hand_out<T: Send + 'static>(&mut self, made: Answer<T>) -> Result<Answer<Resource<T>>> {
+        Ok(match made {
+            Ok(resource) => Ok(self.table.push(resource)?),
+            Err(error) => Err(error),
+        })
+    }
+}
+
+/// Defines a function whose body may wait, and has the call's state and the guest's arguments.
+macro_rules! define {
+    ($instance:ident, $name:literal, |$state:ident $(, $argument:ident: $type:ty)*| $body:expr) => {
+        $instance.func_wrap_async(
+            $name,
+            |mut context: StoreContextMut<State>, ($($argument,)*): ($($type,)*)| {
+                Box::new(async move {
+                    let $state = context.data_mut();
+                    Ok(($body,))
+                })
+            },
+        )?
+    };
+}
+
+fn resource<T: Send + 'static>(instance: &mut LinkerInstance<State>, name: &str) -> Result<()> {
+    instance.resource(name, ResourceType::host::<T>(), |mut context, handle| {
+        context.data_mut().table.delete(Resource::<T>::new_own(handle))?;
+        Ok(())
+    })
+}
+
+pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
+    for draft in [DRAFT, DRAFT_2] {
+        link_store(linker.instance(&format!("wasi:keyvalue/store@{draft}"))?, draft)?;
+        link_batch(linker.instance(&format!("wasi:keyvalue/batch@{draft}"))?, draft)?;
+    }
+    link_atomics(linker.instance(&format!("wasi:keyvalue/atomics@{DRAFT_2}"))?)?;
+    let mut older = linker.instance(&format!("wasi:keyvalue/atomics@{DRAFT}"))?;
+    define!(older, "increment", |state, bucket: Handle, key: String, delta: u64| {
+        let out_of_range = |_| Error::Other("a counter is from 0 to 2^63 - 1".into());
+        match i64::try_from(delta).map_err(out_of_range) {
+            Ok(delta) => state.key_value(&bucket)?.increment(key, delta).await,
+            Err(error) => Err(error),
+        }
+        .and_then(|counter| u64::try_from(counter).map_err(out_of_range))
+    });
+    Ok(())
+}
+
+fn link_store(mut store: LinkerInstance<State>, draft: &str) -> Result<()> {
+    resource::<Bucket>(&mut store, "bucket")?;
+    define!(store, "open", |state, name: String| {
+        let store = Store { line: state.line.clone(), name: name.into() };
+        let opened = store.change(Op::Open).await;
+        state.hand_out(opened.map(|()| Bucket { store, cursors: Vec::new() }))?
+    });
+    define!(store, "[method]bucket.get", |state, bucket: Handle, key: String| {
+        state.key_value(&bucket)?.get(key).await.map(|value| value.map(Vec::from))
+    });
+    define!(store, "[method]bucket.set", |state, bucket: Handle, key: String, value: Vec<u8>| {
+        state.key_value(&bucket)?.change(Op::Set(vec![(key, value.into())])).await
+    });
+    define!(store, "[method]bucket.delete", |state, bucket: Handle, key: String| {
+        state.key_value(&bucket)?.change(Op::Delete(vec![key])).await
+    });
+    define!(store, "[method]bucket.exists", |state, bucket: Handle, key: String| {
+        state.key_value(&bucket)?.flag(Op::Exists(key)).await
+    });
+    if draft == DRAFT_2 {
+        define!(store, "[method]bucket.list-keys", |state, bucket: Handle, at: Option<String>| {
+            state.key_value(&bucket)?.keys(at).await
+        });
+    } else {
+        define!(store, "[method]bucket.list-keys", |state, bucket: Handle, at: Option<u64>| {
+            state.table.get_mut(&bucket)?.numbered_keys(at).await
+        });
+    }
+    Ok(())
+}
+
+impl Bucket {
+    async fn numbered_keys(&mut self, cursor: Option<u64>) -> Answer<Keys<u64>> {
+        let unknown = || Error::Other("the cursor is not from this bucket".into());
+        let find = |number: u64| self.cursors.get(number as usize).cloned().ok_or_else(unknown);
+        let Keys { keys, cursor } = self.store.keys(cursor.map(find).transpose()?).await?;
+        let number = cursor.is_some().then_some(self.cursors.len() as u64);
+        self.cursors.extend(cursor);
+        Ok(Keys { keys, cursor: number })
+    }
+}
+
+fn link_batch(mut batch: LinkerInstance<State>, draft: &str) -> Result<()> {
+    define!(batch, "set-many", |state, bucket: Handle, pairs: Pairs| {
+        let pairs = pairs.into_iter().map(|(key, value)| (key, value.into())).collect();
+        state.key_value(&bucket)?.change(Op::Set(pairs)).await
+    });
+    define!(batch, "delete-many", |state, bucket: Handle, keys: Vec<String>| {
+        state.key_value(&bucket)?.change(Op::Delete(keys)).await
+    });
+    if draft == DRAFT_2 {
+        define!(batch, "get-many", |state, bucket: Handle, keys: Vec<String>| {
+            let found = state.key_value(&bucket)?.get_many(keys).await;
+            found.map(|found| Vec::from_iter(found.map(|(key, it)| (key, it.map(Vec::from)))))
+        });
+    } else {
+        define!(batch, "get-many", |state, bucket: Handle, keys: Vec<String>| {
+            let found = state.key_value(&bucket)?.get_many(keys).await;
+            found.map(|found| Vec::from_iter(found.map(|(key, it)| Some((key, Vec::from(it?))))))
+        });
+    }
+    Ok(())
+}
+
+fn link_atomics(mut atomics: LinkerInstance<State>) -> Result<()> {
+    resource::<Cas>(&mut atomics, "cas")?;
+    define!(atomics, "increment", |state, bucket: Handle, key: String, delta: i64| {
+        state.key_value(&bucket)?.increment(key, delta).await
+    });
+    define!(atomics, "[static]cas.new", |state, bucket: Handle, key: String| {
+        let watched = state.key_value(&bucket)?.watch(key).await;
+        state.hand_out(watched)?
+    });
+    define!(atomics, "[method]cas.current", |state, cas: Resource<Cas>| {
+        Answer::Ok(state.table.get(&cas)?.current.as_deref().map(Vec::from))
+    });
+    define!(atomics, "swap", |state, cas: Resource<Cas>, value: Vec<u8>| {
+        let Cas { store, key, current } = state.table.delete(cas)?;
+        let swap = Op::Swap { key: key.clone(), expected: current, value: value.into() };
+        match store.flag(swap).await {
+            Ok(true) => Ok(()),
+            // The interface promises a handle with the latest value, for another try.
+            Ok(false) => {
+                let watched = store.watch(key).await;
+                Err(state.hand_out(watched)?.map_or_else(CasError::Store, CasError::Failed))
+            }
+            Err(error) => Err(CasError::Store(error)),
+        }
+    });
+    Ok(())
+}

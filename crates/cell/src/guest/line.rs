@@ -1,0 +1,205 @@
+//! One call's line to its node, which all its capabilities share.
+//!
+//! Wasmtime's own tasks may keep the line a moment past the call's end. So it holds the call's memory
+//! only weakly, and the call hangs up by a guard of its own.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
+
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+use torpor_model::activation::{Activation, ActivationId, Secrets};
+use torpor_model::call::header;
+use torpor_model::host_call::{
+    FromGuest, HOST_CALLS_AT_ONCE_MAX, HostCall, HostCallId, HostFailure, HostResult,
+};
+use torpor_model::limits::BODY_BYTES_MAX;
+use torpor_model::logs::{Output, Stream, TraceId};
+use torpor_model::{Code, Generation, Problem, ServiceId, Size};
+
+use super::Machine;
+use super::console::Console;
+use super::memory::{Holding, host_is_short};
+
+/// The bodies of host calls that one call may have in its host at once.
+const BUFFERED_BYTES_MAX: usize = 4 * BODY_BYTES_MAX;
+
+pub(super) struct Line {
+    machine: Arc<dyn Machine>,
+    holding: Weak<Holding>,
+    service: ServiceId,
+    generation: Generation,
+    activation: ActivationId,
+    trace_id: Option<TraceId>,
+    variables: BTreeMap<String, String>,
+    secrets: Secrets,
+    next_number: AtomicU32,
+    /// Made by the first host call, so that other calls do not pay for it.
+    at_once: OnceLock<Arc<Semaphore>>,
+    console: Mutex<Console>,
+    buffered: Mutex<Buffered>,
+}
+
+/// The host's budget is charged for the peak, like a linear memory, which never shrinks either.
+#[derive(Default)]
+struct Buffered {
+    bytes: usize,
+    peak_bytes: usize,
+}
+
+impl Line {
+    /// Takes the activation's variables and secrets.
+    pub fn open(
+        machine: Arc<dyn Machine>,
+        holding: &Arc<Holding>,
+        activation: &mut Activation,
+    ) -> OpenLine {
+        OpenLine(Arc::new(Line {
+            machine,
+            holding: Arc::downgrade(holding),
+            service: activation.service.clone(),
+            generation: activation.lease.generation,
+            activation: activation.lease.id,
+            trace_id: activation.request.header(header::TRACEPARENT).and_then(TraceId::of),
+            variables: std::mem::take(&mut activation.variables),
+            secrets: std::mem::take(&mut activation.secrets),
+            next_number: AtomicU32::new(0),
+            at_once: OnceLock::new(),
+            console: Mutex::default(),
+            buffered: Mutex::default(),
+        }))
+    }
+
+    /// The variables and the secrets, as the guest sees them.
+    pub fn settings(&self) -> impl Iterator<Item = (&String, &String)> {
+        let unshadowed = self.variables.iter().filter(|it| !self.secrets.0.contains_key(it.0));
+        unshadowed.chain(&self.secrets.0)
+    }
+
+    /// A denial also goes to the log, because the guest's error has no room for its reason.
+    pub async fn call(&self, call: HostCall) -> HostResult {
+        let no_node = || Err(HostFailure::Denied("this guest runs without a node".into()));
+        let Some(switchboard) = self.machine.switchboard() else { return no_node() };
+        let at_once = self.at_once.get_or_init(|| Semaphore::new(HOST_CALLS_AT_ONCE_MAX).into());
+        let permit = at_once.clone().acquire_owned().await.expect("it is never closed");
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let id = HostCallId { activation: self.activation, number };
+        let result = switchboard.call(id, call, permit).await.unwrap_or_else(no_node);
+        if let Err(HostFailure::Denied(reason)) = &result {
+            self.remark(format_args!("denied: {reason}"));
+        }
+        result
+    }
+
+    pub fn print(&self, stream: Stream, bytes: &[u8]) {
+        self.console().print(stream, bytes, &self.secrets);
+    }
+
+    pub fn remark(&self, text: impl std::fmt::Display) {
+        self.console().remark(&text.to_string(), &self.secrets);
+    }
+
+    /// Runs `guest`, and sends what it printed after each of its turns.
+    pub async fn logging<T>(&self, guest: impl Future<Output = T>) -> T {
+        let mut guest = pin!(guest);
+        poll_fn(|context| {
+            let progress = guest.as_mut().poll(context);
+            if progress.is_pending() {
+                self.send_lines();
+            }
+            progress
+        })
+        .await
+    }
+
+    fn send_lines(&self) {
+        let mut console = self.console();
+        if console.has_lines()
+            && let Some(room) = self.machine.switchboard().and_then(|it| it.room())
+        {
+            room.send(FromGuest::Output(Box::new(Output {
+                service: self.service.clone(),
+                generation: self.generation,
+                activation: self.activation,
+                trace_id: self.trace_id,
+                lines: console.take_lines(),
+            })));
+        }
+    }
+
+    fn console(&self) -> MutexGuard<'_, Console> {
+        self.console.lock().expect("a panic ends the host")
+    }
+
+    fn buffered(&self) -> MutexGuard<'_, Buffered> {
+        self.buffered.lock().expect("a panic ends the host")
+    }
+}
+
+/// Dropping it sends the last output, and forgets the host calls that are unanswered.
+pub(super) struct OpenLine(pub Arc<Line>);
+
+impl Drop for OpenLine {
+    fn drop(&mut self) {
+        let line = &self.0;
+        line.console().close(&line.secrets);
+        line.send_lines();
+        if let (Some(_), Some(switchboard)) = (line.at_once.get(), line.machine.switchboard()) {
+            switchboard.hang_up(line.activation);
+        }
+    }
+}
+
+/// Room in the host for one body, which is given back when this is dropped.
+pub(super) struct Room {
+    line: Arc<Line>,
+    bytes: usize,
+}
+
+impl Room {
+    pub fn new(line: Arc<Line>) -> Room {
+        Room { line, bytes: 0 }
+    }
+
+    pub fn grow(&mut self, bytes: usize) -> Result<(), Problem> {
+        let mut buffered = self.line.buffered();
+        let total = buffered.bytes + bytes;
+        if total > BUFFERED_BYTES_MAX {
+            let limit = Size(BUFFERED_BYTES_MAX as u64);
+            let detail = format!("the bodies that one call holds at once are over {limit}");
+            return Err(Code::MemoryExceeded.because(detail));
+        }
+        let above_peak = total.saturating_sub(buffered.peak_bytes);
+        if !self.line.holding.upgrade().is_some_and(|holding| holding.take(above_peak as u64)) {
+            return Err(host_is_short());
+        }
+        *buffered = Buffered { bytes: total, peak_bytes: buffered.peak_bytes + above_peak };
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    /// The same bytes, which now keep their room for as long as any part of them is left.
+    pub fn hold(line: Arc<Line>, bytes: Bytes) -> Result<Bytes, Problem> {
+        struct Held {
+            bytes: Bytes,
+            _room: Room,
+        }
+        impl AsRef<[u8]> for Held {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+        let mut _room = Room::new(line);
+        _room.grow(bytes.len())?;
+        Ok(Bytes::from_owner(Held { bytes, _room }))
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.line.buffered().bytes -= self.bytes;
+    }
+}

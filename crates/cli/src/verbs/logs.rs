@@ -1,0 +1,63 @@
+//! `torpor logs`.
+
+use std::time::Duration;
+
+use torpor_model::Name;
+use torpor_model::limits::PAGE_ITEMS_MAX;
+use torpor_model::logs::{LogLine, LogPage};
+
+use crate::client::service_path;
+use crate::output;
+use crate::settings::{Service, Settings};
+
+/// How long a follower waits after it has found nothing new.
+const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    service: Service,
+    /// Go on printing new lines, until interrupted
+    #[arg(long)]
+    follow: bool,
+    /// How many of the latest lines to start with
+    #[arg(long, short = 'n', value_name = "N", default_value_t = 100,
+        value_parser = clap::value_parser!(u64).range(1..=PAGE_ITEMS_MAX as u64))]
+    lines: u64,
+}
+
+pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let (client, path) = (settings.client()?, service_path(&arguments.service.id(settings)?));
+    let mut page: LogPage = client.get(format!("{path}/logs?limit={}", arguments.lines)).await?;
+    if page.items.is_empty() {
+        // A mistyped name should not look like a quiet service.
+        client.get::<serde::de::IgnoredAny>(path.clone()).await?;
+    }
+    let mut silent: Vec<Name> = Vec::new();
+    loop {
+        for node in page.silent.iter().filter(|node| !silent.contains(node)) {
+            output::progress(format_args!("{node} does not answer, so its lines are missing"));
+        }
+        for line in &page.items {
+            output::result(settings, line, describe(line))?;
+        }
+        if !arguments.follow || output::reader_left() {
+            return Ok(());
+        }
+        if page.items.is_empty() {
+            tokio::time::sleep(FOLLOW_PAUSE).await;
+        }
+        silent = page.silent;
+        page =
+            client.get(format!("{path}/logs?limit={PAGE_ITEMS_MAX}&after={}", page.next)).await?;
+    }
+}
+
+fn describe(line: &LogLine) -> String {
+    let LogLine { unix_us, node, generation, activation, trace_id, stream, text } = line;
+    let (time, stream) = (output::time(unix_us / 1000), stream.as_str());
+    let trace = trace_id.map(|id| format!(" trace={id}")).unwrap_or_default();
+    // A line end in the text would let it pass for another line.
+    let text = text.replace('\n', "\\n");
+    format!("{time} gen={generation} call={node}/{}{trace} {stream}: {text}", activation.0)
+}

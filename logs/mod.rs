@@ -1,0 +1,165 @@
+//! Guests' output: kept by the node that ran them, and gathered from all nodes for a reader.
+//!
+//! Printing sends nothing between nodes and writes nothing to disk. A reader's cursor holds its place
+//! on each node, so following a log repeats no line, and skips none that is still kept.
+
+mod kept;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::logs::{Cursor, LogLine, LogPage, Output, Position};
+use torpor_model::{Code, Instant, ServiceId};
+
+use self::kept::{Kept, Line};
+use crate::control::ControlReply;
+use crate::event::{Effect, RequestId};
+use crate::io::Io;
+use crate::map::NodeId;
+use crate::timed::Timed;
+use crate::wire::Message;
+
+/// A node that has not answered by then is named as silent.
+const GATHER_WAIT: Duration = Duration::from_secs(1);
+const READERS_MAX: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogMessage {
+    Read { id: RequestId, service: ServiceId, from: Start, limit: usize },
+    Lines { id: RequestId, boot: u32, lines: Vec<Line> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    Latest,
+    Oldest,
+    After(Position),
+}
+
+#[derive(Default)]
+pub(crate) struct Logs {
+    kept: Kept,
+    readers: Timed<RequestId, Reader>,
+}
+
+struct Reader {
+    /// Without a cursor it wants the last lines, and with one the first.
+    wants_last: bool,
+    limit: usize,
+    next: Cursor,
+    unanswered: BTreeSet<NodeId>,
+    /// Those of them that are not waited for.
+    absent: usize,
+    /// The lines that may be on the page, by time, node and number.
+    lines: BTreeMap<(u64, NodeId, u64), (u32, Line)>,
+}
+
+impl Logs {
+    pub fn len(&self) -> usize {
+        self.readers.len()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.readers.next_due()
+    }
+
+    pub fn add(&mut self, output: Output, io: &Io) {
+        let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or_default();
+        self.kept.add(output, unix.as_micros() as u64);
+    }
+
+    pub fn request(
+        &mut self,
+        id: RequestId,
+        service: ServiceId,
+        after: Option<Cursor>,
+        limit: usize,
+        io: &mut Io,
+    ) {
+        if self.readers.len() >= READERS_MAX {
+            let reply = Err(Code::Overloaded.because("this node has too many readers of logs"));
+            return io.effects.push(Effect::ControlReply { id, reply });
+        }
+        let (wants_last, next) = (after.is_none(), after.unwrap_or_default());
+        let unanswered: BTreeSet<_> = io.config.map.members.iter().map(|it| it.id).collect();
+        let mut absent = 0;
+        for &node in &unanswered {
+            let unread = if wants_last { Start::Latest } else { Start::Oldest };
+            let from = next.0.get(&node.0.into()).copied().map_or(unread, Start::After);
+            match io.peers.is_linked(node, io.now) {
+                true => send(node, LogMessage::Read { id, service: service.clone(), from, limit }, io),
+                false => absent += 1,
+            }
+        }
+        let reader = Reader { wants_last, limit, next, unanswered, absent, lines: BTreeMap::new() };
+        self.readers.insert(id, io.now + GATHER_WAIT, reader);
+    }
+
+    pub fn receive(&mut self, node: NodeId, message: LogMessage, io: &mut Io) {
+        match message {
+            LogMessage::Read { id, service, from, limit } => {
+                let boot = io.config.boot.0 as u32;
+                let after = match from {
+                    Start::Latest => None,
+                    Start::After(position) if position.boot == boot => Some(position.number),
+                    Start::After(_) | Start::Oldest => Some(0),
+                };
+                let lines = self.kept.read(&service, after, limit);
+                send(node, LogMessage::Lines { id, boot, lines }, io);
+            }
+            LogMessage::Lines { id, boot, lines } => {
+                let Some(reader) = self.readers.get_mut(id) else { return };
+                reader.merge(node, boot, lines);
+                if reader.unanswered.len() == reader.absent {
+                    self.readers.remove(id).expect("just found").reply(id, io);
+                }
+            }
+        }
+    }
+
+    pub fn poll(&mut self, io: &mut Io) {
+        while let Some((id, reader)) = self.readers.pop_due(io.now) {
+            reader.reply(id, io);
+        }
+    }
+}
+
+/// Unlike a call, a reader is no reason for two nodes to beat faster.
+fn send(to: NodeId, message: LogMessage, io: &mut Io) {
+    match to == io.config.node {
+        true => io.send(to, Message::Logs(message)),
+        false => io.peers.send(to, Message::Logs(message)),
+    }
+}
+
+impl Reader {
+    fn merge(&mut self, node: NodeId, boot: u32, lines: Vec<Line>) {
+        if !self.unanswered.remove(&node) {
+            return;
+        }
+        // Lines that fall off the start of the last page are behind the reader too.
+        if let Some(last) = lines.last().filter(|_| self.wants_last) {
+            self.next.0.insert(node.0.into(), Position { boot, number: last.number });
+        }
+        self.lines.extend(lines.into_iter().map(|it| ((it.unix_us, node, it.number), (boot, it))));
+        while self.lines.len() > self.limit {
+            _ = if self.wants_last { self.lines.pop_first() } else { self.lines.pop_last() };
+        }
+    }
+
+    fn reply(mut self, id: RequestId, io: &mut Io) {
+        let name = |node: NodeId| io.config.map.member(node).map(|member| member.name.clone());
+        let mut items = Vec::new();
+        for ((unix_us, node, number), (boot, line)) in self.lines {
+            self.next.0.insert(node.0.into(), Position { boot, number });
+            let Line { generation, activation, trace_id, stream, text, .. } = line;
+            let line =
+                |node| LogLine { unix_us, node, generation, activation, trace_id, stream, text };
+            items.extend(name(node).map(line));
+        }
+        let silent = self.unanswered.into_iter().filter_map(name).collect();
+        let reply = Ok(ControlReply::Logs(LogPage { items, next: self.next, silent }));
+        io.effects.push(Effect::ControlReply { id, reply });
+    }
+}
