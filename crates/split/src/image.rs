@@ -1,0 +1,103 @@
+//! What is a service's own when it runs: its memory's size, its globals, and how its data differs
+//! from a base.
+//!
+//! The differences stay compressed, in chunks that expand within the CPU's cache. So writing them
+//! into a fresh instance needs no copy of the image, and can be interrupted.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::blocks::{BLOCK_BYTES, Blocks};
+use crate::{BaseMemory, Damaged, Split, Stored};
+
+const BLOCKS_PER_CHUNK: usize = 1024;
+const STEP_BYTES: usize = size_of::<u32>();
+/// A block, and the step from the number of the one before it.
+const ENTRY_BYTES: usize = BLOCK_BYTES + STEP_BYTES;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub pages: u32,
+    pub globals: Vec<u32>,
+    pub patch: Patch,
+}
+
+impl Stored for Image {}
+
+impl Image {
+    /// The base must fit the upload's memory.
+    pub fn new(split: &Split, base: &BaseMemory) -> Image {
+        assert!(base.pages <= split.pages);
+        let patch = Patch::new(&split.memory.changes(&base.blocks));
+        Image { pages: split.pages, globals: split.globals.clone(), patch }
+    }
+
+    /// The service's memory from address zero, as far as it has data.
+    pub fn expand(&self, base: &BaseMemory) -> Result<Vec<u8>, Damaged> {
+        let (mut memory, scratch) = (base.blocks.expand(self.patch.end), &mut Vec::new());
+        (0..self.patch.chunks()).try_for_each(|it| self.patch.write(it, &mut memory, scratch))?;
+        Ok(memory)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patch {
+    chunks: Vec<Chunk>,
+    /// The address after its last block.
+    end: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Chunk {
+    blocks: u16,
+    /// All the steps, then all the blocks.
+    compressed: Bytes,
+}
+
+impl Patch {
+    fn new(changes: &Blocks) -> Patch {
+        let (end, changes) = (changes.end(), changes.iter().collect::<Vec<_>>());
+        let chunks = changes.chunks(BLOCKS_PER_CHUNK).map(|blocks| {
+            let (mut plain, mut last) = (Vec::with_capacity(blocks.len() * ENTRY_BYTES), 0);
+            for (number, _) in blocks {
+                plain.extend((number - std::mem::replace(&mut last, *number)).to_le_bytes());
+            }
+            blocks.iter().for_each(|(_, block)| plain.extend_from_slice(*block));
+            let compressed = lz4::block::compress(&plain, None, false).expect("a chunk is small");
+            Chunk { blocks: blocks.len() as u16, compressed: compressed.into() }
+        });
+        Patch { chunks: chunks.collect(), end }
+    }
+
+    pub fn chunks(&self) -> usize {
+        self.chunks.len()
+    }
+
+    pub fn plain_bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| usize::from(chunk.blocks) * BLOCK_BYTES).sum()
+    }
+
+    /// Writes one chunk over a memory that started as the base.
+    pub fn write(
+        &self,
+        chunk: usize,
+        memory: &mut [u8],
+        scratch: &mut Vec<u8>,
+    ) -> Result<(), Damaged> {
+        let Chunk { blocks, compressed } = self.chunks.get(chunk).ok_or(Damaged)?;
+        let count = usize::from(*blocks);
+        scratch.resize(count * ENTRY_BYTES, 0);
+        let filled =
+            lz4::block::decompress_to_buffer(compressed, Some(scratch.len() as i32), scratch);
+        if filled.ok() != Some(scratch.len()) {
+            return Err(Damaged);
+        }
+        let (steps, blocks) = scratch.split_at(count * STEP_BYTES);
+        let (places, mut number) = (memory.as_chunks_mut::<BLOCK_BYTES>().0, 0);
+        for (step, block) in steps.as_chunks().0.iter().zip(blocks.as_chunks().0) {
+            number += u32::from_le_bytes(*step) as usize;
+            *places.get_mut(number).ok_or(Damaged)? = *block;
+        }
+        Ok(())
+    }
+}
