@@ -1,7 +1,8 @@
 #!/bin/bash
 # Usage: guests/build.sh [small|large]
 #   small  rebuilds the committed Rust components (needs cargo)
-#   large  builds the JavaScript and Python examples (needs cargo, Node 20 and Python 3)
+#   large  builds the JavaScript and Python examples, and the test guests in guests/target/large
+#          (needs cargo, Node 20, Python 3 and Go 1.24)
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
 # shellcheck source=guests/tools.sh
@@ -27,13 +28,58 @@ build_small() {
   build_rust guests/probe guests/probe.wasm
   build_rust guests/probe-p3 guests/probe_p3.wasm
   build_rust crates/bench/guest crates/bench/guest/template.wasm
+  prepare_wasm_tools
+  "$tools/bin/wasm-tools" compose "$root/guests/probe.wasm" \
+    --definitions "$root/guests/composed/dice.wat" -o "$root/guests/composed.wasm"
 }
 
-build_large() {
-  prepare_javascript
-  (cd "$root/examples/hello-js" && npm run --silent build)
+build_javascript_example() (
+  prepare_javascript examples/hello-js
+  cd "$root/examples/hello-js" && npm run --silent build
+)
+
+build_javascript_and_go() (
+  prepare_javascript guests/probe-js
+  cd "$root/guests/probe-js"
+  npm run --silent bundle
+  for app in plain hono; do
+    for copy in "${copies[@]}"; do
+      npx componentize-js "bundled/$app.js" -w wit -o "$large/$app$copy.wasm"
+    done
+  done
+  GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$large/go.wasm"
+  prepare_wasm_tools
+  local adapter=node_modules/@bytecodealliance/jco/lib/wasi_snapshot_preview1.reactor.wasm
+  "$tools/bin/wasm-tools" component embed wit "$large/go.wasm" -o "$large/go.wasm"
+  "$tools/bin/wasm-tools" component new "$large/go.wasm" --adapt $adapter -o "$large/go.wasm"
+)
+
+build_python() (
   prepare_python
-  (cd "$root/examples/hello-py" && componentize_py componentize app -o hello.wasm)
+  cd "$root/examples/hello-py"
+  python_world 2
+  componentize_py componentize app -o hello.wasm
+  cd "$root/guests/probe-py"
+  for version in 2 3; do
+    python_world $version
+    for copy in "${copies[@]}"; do
+      componentize_py componentize p$version -o "$large/python-p$version$copy.wasm"
+    done
+  done
+)
+
+build_large() {
+  local builds=() large=$tools/large
+  # No two snapshots are alike: a second build is about as far from the first as another app is.
+  local copies=("" -again)
+  mkdir -p "$large"
+  for build in build_javascript_example build_javascript_and_go build_python; do
+    $build &
+    builds+=($!)
+  done
+  for build in "${builds[@]}"; do
+    wait "$build"
+  done
 }
 
 case "${1:-small}" in

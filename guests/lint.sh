@@ -11,14 +11,29 @@ for folder in "${rust_guests[@]}"; do
   wasm_cargo "" clippy --manifest-path "$root/$folder/Cargo.toml" -- -D warnings
 done
 
-prepare_javascript
-(cd "$root/examples/hello-js" && npm run --silent lint)
+for folder in examples/hello-js guests/probe-js; do
+  prepare_javascript $folder
+  (cd "$root/$folder" && npm run --silent lint)
+done
+
+# lint_python FOLDER 2|3 FILES...
+lint_python() (
+  cd "$root/$1"
+  python_world "$2"
+  shift 2
+  rm -rf "$tools/bindings"
+  componentize_py bindings "$tools/bindings"
+  "$tools/python/bin/ruff" check --no-cache "$@"
+  "$tools/python/bin/ruff" format --no-cache --check "$@"
+  MYPYPATH=$tools/bindings "$tools/python/bin/mypy" --strict --python-version 3.14 --follow-imports=silent \
+    --cache-dir="$tools/mypy" "$@"
+)
 
 prepare_python
-cd "$root/examples/hello-py"
-rm -rf "$tools/bindings"
-componentize_py bindings "$tools/bindings"
-"$tools/python/bin/ruff" check --no-cache app.py
-"$tools/python/bin/ruff" format --no-cache --check app.py
-MYPYPATH=$tools/bindings "$tools/python/bin/mypy" --strict --follow-imports=silent \
-  --cache-dir="$tools/mypy" app.py
+lint_python examples/hello-py 2 app.py
+lint_python guests/probe-py 2 p2.py behave.py
+lint_python guests/probe-py 3 p3.py
+
+cd "$root/guests/probe-go"
+gofmt -d . | diff /dev/null -
+GOOS=wasip1 GOARCH=wasm go vet

@@ -21,8 +21,14 @@ wasm_cargo() {
     cargo "$subcommand" --quiet --locked --target wasm32-wasip2 "$@"
 }
 
+prepare_wasm_tools() {
+  cargo install --quiet --locked --debug --root "$tools" wasm-tools@1.263.0 \
+    --no-default-features --features component,compose
+}
+
+# prepare_javascript FOLDER
 prepare_javascript() (
-  cd "$root/examples/hello-js" || exit
+  cd "$root/$1" || exit
   npm install --silent --no-audit --no-fund --no-package-lock
   rm -rf wit && mkdir wit
   cp -r node_modules/@bytecodealliance/jco/lib/wit/builtin/0.2.12 wit/deps
@@ -32,19 +38,27 @@ prepare_javascript() (
 world app { export wasi:http/incoming-handler@0.2.10; import wasi:cli/environment@0.2.10; }' >wit/app.wit
 )
 
-prepare_python() (
-  cd "$root/examples/hello-py" || exit
+prepare_python() {
   python3 -m venv "$tools/python"
-  "$tools/python/bin/pip" install --quiet --disable-pip-version-check -r requirements.txt
-  # The wasip2 crate ships the WASI interface definitions.
-  local wasip2
-  wasip2=$(cargo metadata --locked --format-version 1 --manifest-path ../hello/Cargo.toml |
-    grep -o '"manifest_path":"[^"]*/wasip2-[^"/]*' | cut -d'"' -f4)
+  "$tools/python/bin/pip" install --quiet --disable-pip-version-check \
+    -r "$root/examples/hello-py/requirements.txt"
+}
+
+# python_world 2|3
+# Writes ./wit for that version of WASI, whose definitions its Rust crate ships.
+python_world() {
+  local example=hello world='include wasi:http/proxy@0.2.12; import wasi:cli/environment@0.2.12;'
+  if [[ $1 == 3 ]]; then
+    example=hello-p3 world='include wasi:http/service@0.3.2;'
+  fi
+  local crate
+  crate=$(cargo metadata --locked --format-version 1 \
+    --manifest-path "$root/examples/$example/Cargo.toml" |
+    grep -o "\"manifest_path\":\"[^\"]*/wasip$1-[^\"/]*" | cut -d'"' -f4)
   rm -rf wit && mkdir wit
-  cp -r "$wasip2/wit/deps" wit/deps
-  echo 'package local:app;
-world app { include wasi:http/proxy@0.2.12; import wasi:cli/environment@0.2.12; }' >wit/app.wit
-)
+  cp -r "$crate/wit/deps" wit/deps
+  echo "package local:app; world app { $world }" >wit/app.wit
+}
 
 componentize_py() {
   "$tools/python/bin/componentize-py" --quiet -d wit -w app "$@"
