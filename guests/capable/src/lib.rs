@@ -1,0 +1,101 @@
+//! The test guest for capabilities. The first line of a request's body is a command, and the rest is
+//! its payload. The answer is 200 with the result, or with `error: ...`.
+//!
+//! | Command | Does |
+//! |---|---|
+//! | `echo` | Answers with the request's headers, an empty line and the payload |
+//! | `fetch URL [NAME=VALUE]...` | Posts the payload with these headers; answers with the status, the headers, an empty line and the body. The name `wait` sets the timeout in ms. |
+//! | `again URL` | The same, but posts the request's whole body |
+//! | `print`, `complain` | Writes the payload to standard output, or to standard error |
+//! | `config [NAME]`, `env NAME` | Reads settings. `leak NAME` prints one. |
+//! | `sleep MS`, `trap` | |
+//! | `kv STORE get\|exists\|delete KEY`, `kv STORE set KEY` | The payload is the value |
+//! | `kv STORE increment KEY DELTA`, `kv STORE keys` | |
+//! | `kv STORE append KEY` | Adds the payload by compare-and-swap, until that succeeds |
+//! | `kv STORE get-many\|delete-many KEY...`, `kv STORE set-many KEY=VALUE...` | |
+//! | `times N` | Runs the payload as a command N times, and answers with the last result |
+
+mod key_value;
+#[cfg(not(feature = "p3"))]
+mod p2;
+#[cfg(feature = "p3")]
+mod p3;
+
+use std::time::Duration;
+
+#[cfg(not(feature = "p3"))]
+use p2 as http;
+#[cfg(feature = "p3")]
+use p3 as http;
+
+wit_bindgen::generate!({ path: "../../examples/wit", generate_all });
+
+type Headers = Vec<(String, Vec<u8>)>;
+type Result<T> = std::result::Result<T, String>;
+
+struct Fetch<'a> {
+    secure: bool,
+    authority: &'a str,
+    target: &'a str,
+    headers: Headers,
+    wait_ns: Option<u64>,
+    body: &'a str,
+}
+
+async fn answer(headers: Headers, body: Vec<u8>) -> Vec<u8> {
+    let body = String::from_utf8_lossy(&body);
+    let repeated = body.strip_prefix("times ").and_then(|rest| rest.split_once('\n'));
+    let (times, body) = repeated.unwrap_or(("1", &body));
+    let mut text = String::new();
+    for _ in 0..times.parse().unwrap() {
+        match run(&headers, body).await {
+            Ok(result) => text = result,
+            Err(error) => return format!("error: {error}").into(),
+        }
+    }
+    text.into()
+}
+
+async fn run(headers: &Headers, body: &str) -> Result<String> {
+    let (command, payload) = body.split_once('\n').unwrap_or((body, ""));
+    match command.split(' ').collect::<Vec<_>>()[..] {
+        ["echo"] => return Ok(message(headers, payload.as_bytes())),
+        ["fetch", url, ref settings @ ..] => return fetch(url, settings, payload).await,
+        ["again", url] => return fetch(url, &[], body).await,
+        ["kv", store, ref operation @ ..] => return key_value::run(store, operation, payload),
+        ["config"] => return Ok(format!("{:?}", wasi::config::store::get_all().map_err(show)?)),
+        ["config", name] => return wasi::config::store::get(name).map(show).map_err(show),
+        ["env", name] => return std::env::var(name).map_err(show),
+        ["leak", name] => println!("it is {}!", std::env::var(name).map_err(show)?),
+        ["print"] => http::print(payload).await,
+        ["complain"] => eprint!("{payload}"),
+        ["sleep", ms] => std::thread::sleep(Duration::from_millis(ms.parse().map_err(show)?)),
+        ["trap"] => panic!("as asked"),
+        _ => return Err("no such command".into()),
+    }
+    Ok("done".into())
+}
+
+async fn fetch(url: &str, settings: &[&str], body: &str) -> Result<String> {
+    let (scheme, rest) = url.split_once("://").ok_or("no scheme")?;
+    let (authority, target) = rest.split_at(rest.find('/').ok_or("no path")?);
+    let (secure, headers) = (scheme == "https", Vec::new());
+    let mut fetch = Fetch { secure, authority, target, headers, wait_ns: None, body };
+    for (name, value) in settings.iter().filter_map(|setting| setting.split_once('=')) {
+        match name {
+            "wait" => fetch.wait_ns = Some(value.parse::<u64>().map_err(show)? * 1_000_000),
+            _ => fetch.headers.push((name.into(), value.into())),
+        }
+    }
+    let (status, headers, body) = http::fetch(fetch).await?;
+    Ok(format!("{status}\n{}", message(&headers, &body)))
+}
+
+fn message(headers: &Headers, body: &[u8]) -> String {
+    let line = |(name, value): &(_, Vec<u8>)| format!("{name}: {}\n", value.escape_ascii());
+    format!("{}\n{}", headers.iter().map(line).collect::<String>(), String::from_utf8_lossy(body))
+}
+
+fn show(value: impl std::fmt::Debug) -> String {
+    format!("{value:?}")
+}

@@ -1,0 +1,61 @@
+//! HTTP and output in WASI 0.2, where every function blocks.
+
+use std::io::{Read, Write};
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use wasip2::http::outgoing_handler;
+use wasip2::http::types::{
+    Fields, IncomingBody, IncomingRequest, Method, OutgoingBody, OutgoingRequest, OutgoingResponse,
+    RequestOptions, ResponseOutparam, Scheme,
+};
+
+use crate::{Fetch, Headers, Result, show};
+
+struct Capable;
+wasip2::http::proxy::export!(Capable);
+
+impl wasip2::exports::http::incoming_handler::Guest for Capable {
+    fn handle(request: IncomingRequest, out: ResponseOutparam) {
+        let answer = crate::answer(request.headers().entries(), read(request.consume().unwrap()));
+        let Poll::Ready(bytes) = pin!(answer).poll(&mut Context::from_waker(Waker::noop())) else {
+            unreachable!("nothing here is pending")
+        };
+        let response = OutgoingResponse::new(Fields::new());
+        let body = response.body().unwrap();
+        ResponseOutparam::set(out, Ok(response));
+        write(body, &bytes);
+    }
+}
+
+pub async fn print(text: &str) {
+    print!("{text}");
+    std::io::stdout().flush().unwrap();
+}
+
+pub async fn fetch(fetch: Fetch<'_>) -> Result<(u16, Headers, Vec<u8>)> {
+    let request = OutgoingRequest::new(Fields::from_list(&fetch.headers).map_err(show)?);
+    request.set_method(&Method::Post).unwrap();
+    request.set_scheme(Some(&if fetch.secure { Scheme::Https } else { Scheme::Http })).unwrap();
+    request.set_authority(Some(fetch.authority)).map_err(show)?;
+    request.set_path_with_query(Some(fetch.target)).map_err(show)?;
+    let (options, body) = (RequestOptions::new(), request.body().unwrap());
+    options.set_first_byte_timeout(fetch.wait_ns).unwrap();
+    let response = outgoing_handler::handle(request, Some(options)).map_err(show)?;
+    write(body, fetch.body.as_bytes());
+    response.subscribe().block();
+    let response = response.get().unwrap().unwrap().map_err(show)?;
+    Ok((response.status(), response.headers().entries(), read(response.consume().unwrap())))
+}
+
+fn read(body: IncomingBody) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    body.stream().unwrap().read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+/// A body that is refused shows in its response.
+fn write(body: OutgoingBody, bytes: &[u8]) {
+    let _ = body.write().unwrap().write_all(bytes);
+    let _ = OutgoingBody::finish(body, None);
+}
