@@ -10,6 +10,7 @@ use torpor_model::call::Call;
 use torpor_model::host_call::{HostCallId, HostResult};
 use torpor_model::{Digest, Instant, ServiceId};
 
+use crate::accounts::Accounts;
 use crate::asks::{Asker, Asks};
 use crate::call::{CallId, Conclusion, Held, Job};
 use crate::config::Config;
@@ -21,6 +22,7 @@ use crate::note::Note;
 use crate::peers::Peers;
 use crate::planted::Bug;
 use crate::schedule::WallClocks;
+use crate::state::Token;
 use crate::wire::{AskId, GroupMessage, LeaderMessage, Message, Op};
 
 pub(crate) enum Signal {
@@ -61,6 +63,8 @@ pub(crate) enum Signal {
         component: Digest,
         whole: bool,
     },
+    /// A tenant's leader wants this node to count what the tenant holds.
+    Recount(torpor_model::Name),
 }
 
 /// Who waits for a read.
@@ -78,6 +82,7 @@ pub(crate) struct Io {
     pub peers: Peers,
     pub wall_clocks: WallClocks,
     pub asks: Asks,
+    pub accounts: Accounts,
     pub effects: Vec<Effect>,
     pub signals: VecDeque<Signal>,
     pub reads: BTreeMap<ReadId, Reader>,
@@ -92,6 +97,7 @@ impl Io {
             config,
             wall_clocks: WallClocks::default(),
             asks: Asks::default(),
+            accounts: Accounts::default(),
             effects: Vec::new(),
             signals: VecDeque::new(),
             reads: BTreeMap::new(),
@@ -103,6 +109,11 @@ impl Io {
     pub fn number(&mut self) -> u64 {
         self.numbers += 1;
         self.numbers
+    }
+
+    /// A name for one command, which no other in the cluster ever has.
+    pub fn token(&mut self) -> Token {
+        Token { boot: self.config.boot, number: self.number() }
     }
 
     /// A number that is as good as random, and the same in each replay.

@@ -3,6 +3,7 @@
 //! The server and the simulator both drive a [`Node`], and nothing here can tell which one does.
 //! Start at [`event`] for the boundary, and at `node.rs` for how the protocols fit together.
 
+mod accounts;
 mod asks;
 mod call;
 pub mod config;

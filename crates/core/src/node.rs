@@ -6,6 +6,7 @@ use torpor_model::Instant;
 use torpor_model::api::{NodeStatus, ReplicaStatus};
 use torpor_model::host_call::FromGuest;
 
+use crate::accounts;
 use crate::asks::Asker;
 use crate::call::{CallId, Cells, Entry, HostCalls, Keyed, Resolver};
 use crate::config::{Config, TICK};
@@ -181,6 +182,7 @@ impl Node {
         self.cells.tick(io);
         self.keyed.tick(io);
         self.control.tick(io);
+        accounts::tick(io);
         self.repair.tick(io);
         io.resend_asks();
         io.peers.beat(io.now);
@@ -215,6 +217,7 @@ impl Node {
                 Signal::Nested(id, reply) => self.host_calls.replied(id, reply, io),
                 Signal::HangUp(id) => self.entry.hung_up(id, io),
                 Signal::Answer(id, result) => self.host_calls.answer(id, result, io),
+                Signal::Recount(tenant) => self.control.recount(tenant, io),
                 Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
                 Signal::Warm { service, hot } => self.leases.outposts.warm(service, hot, io),
                 Signal::CodeUnusable(component, group) => self.repair.hurry(component, group, io),
@@ -259,6 +262,7 @@ impl Node {
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
             Message::Answer { ask, term, found } => match io.asks.answer(ask, term) {
                 Some(Asker::Control(id)) => self.control.answered(id, ask, found, io),
+                Some(Asker::Account) => accounts::answered(ask, found, io),
                 Some(Asker::Keyed(id)) => self.keyed.answered(id, found, io),
                 None => {}
             },

@@ -52,6 +52,10 @@ bugs! {
     FireInheritedClaims,
     /// Schedules that follow a clock back fire the same ticks again.
     RewindRefires,
+    /// A key-value write that is sent again takes effect again.
+    WriteWithoutReceipt,
+    /// A leader takes a key-value write however long ago its activation lease ended.
+    UnfencedWrite,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

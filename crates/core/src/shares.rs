@@ -30,7 +30,7 @@ impl Tally {
         self.total
     }
 
-    fn held(&self, tenant: &Name) -> usize {
+    pub fn held(&self, tenant: &Name) -> usize {
         self.held.get(tenant).copied().unwrap_or(0)
     }
 

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::activation::Secrets;
+use crate::secret::{self, Sealed, SealedSecrets};
 use crate::{
     Capabilities, Code, Digest, Generation, Invalid, Limits, Name, OutcomeKind, Revision, Route,
     Schedule,
@@ -25,6 +27,15 @@ pub struct ChangeBody {
     pub capabilities: Option<Capabilities>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub schedules: Option<Vec<Schedule>>,
+    /// Added to the secrets that the service has.
+    #[serde(
+        default,
+        deserialize_with = "secret::quietly",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub secrets: Option<Secrets>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sticky_header: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -49,17 +60,34 @@ pub enum Change {
         to: Generation,
     },
     Delete,
+    /// Sets a secret in every revision of the current generation, or with None deletes it.
+    Secret {
+        name: String,
+        value: Option<Sealed>,
+    },
 }
 
 impl TryFrom<ChangeBody> for Change {
     type Error = Invalid;
 
     fn try_from(body: ChangeBody) -> Result<Change, Invalid> {
+        Change::sealing(body, |_, _| Err(Invalid("this request cannot carry secrets".into())))
+    }
+}
+
+impl Change {
+    /// `seal` takes a secret's name and its value.
+    pub fn sealing(
+        body: ChangeBody,
+        seal: impl Fn(&str, &str) -> Result<Sealed, Invalid>,
+    ) -> Result<Change, Invalid> {
         let invalid = |rule: &str| Err(Invalid(rule.into()));
         let configures = body.limits.is_some()
             || body.variables.is_some()
             || body.capabilities.is_some()
             || body.schedules.is_some()
+            || body.secrets.is_some()
+            || body.sticky_header.is_some()
             || body.canary.is_some();
         let routes = match (body.component, body.routes, body.rollout, body.rollback_to) {
             (Some(component), None, None, None) => Revision::of(component).routes,
@@ -79,12 +107,16 @@ impl TryFrom<ChangeBody> for Change {
         let percent @ 1..=100 = body.canary.unwrap_or(100) else {
             return invalid("\"canary\" must be from 1 to 100");
         };
+        let seal = |(name, value): (String, String)| seal(&name, &value).map(|it| (name, it));
+        let secrets = body.secrets.unwrap_or_default().0.into_iter().map(seal);
         let revision = Revision {
             routes,
             limits: body.limits.unwrap_or_default(),
             variables: body.variables.unwrap_or_default(),
             capabilities: body.capabilities.unwrap_or_default(),
             schedules: body.schedules.unwrap_or_default(),
+            secrets: SealedSecrets(secrets.collect::<Result<_, _>>()?),
+            sticky_header: body.sticky_header.map(|name| name.to_ascii_lowercase()),
         };
         revision.validate()?;
         Ok(Change::Deploy { revision, percent })

@@ -5,7 +5,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::call::Request;
 use crate::limits::{ROUTES_MAX, VARIABLES_MAX};
+use crate::secret::SealedSecrets;
 use crate::text::{Invalid, quote};
 use crate::{Digest, Limits, Name, Schedule};
 
@@ -45,6 +47,7 @@ pub enum Cause {
     Rollout,
     RollbackTo(Generation),
     Delete,
+    Secret,
 }
 
 /// The weighted revisions that answer a service's calls.
@@ -72,16 +75,33 @@ impl Release {
             _ => &self.stable,
         }
     }
+
+    pub fn revisions(&self) -> impl Iterator<Item = &Revision> {
+        std::iter::once(&self.stable).chain(self.canary.iter().map(|canary| &canary.revision))
+    }
+
+    /// The lot of a request that bears the canary's sticky header. It stays the same through
+    /// rollouts, and differs between canaries, so that the same users do not always go first.
+    pub fn sticky_lot(&self, request: &Request) -> Option<u64> {
+        let canary = &self.canary.as_ref()?.revision;
+        let value = request.header(canary.sticky_header.as_ref()?)?;
+        Some(Digest::of_parts(&[&canary.routes[0].component.0, value]).prefix())
+    }
 }
 
 /// Code and configuration, which switch together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Revision {
     pub routes: Vec<Route>,
     pub limits: Limits,
     pub variables: BTreeMap<String, String>,
     pub capabilities: Capabilities,
     pub schedules: Vec<Schedule>,
+    #[serde(default)]
+    pub secrets: SealedSecrets,
+    /// In lower case. While this is the canary, its value chooses between the revisions.
+    pub sticky_header: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +129,8 @@ impl Revision {
             variables: BTreeMap::new(),
             capabilities: Capabilities::default(),
             schedules: Vec::new(),
+            secrets: SealedSecrets::default(),
+            sticky_header: None,
         }
     }
 
@@ -125,6 +147,8 @@ impl Revision {
     pub fn validate(&self) -> Result<(), Invalid> {
         self.limits.validate()?;
         self.validate_routes()?;
+        self.secrets.validate()?;
+        self.sticky_header.as_deref().map_or(Ok(()), validate_sticky_header)?;
         let count = self.variables.len();
         if count > VARIABLES_MAX {
             return Err(Invalid(format!(
@@ -163,6 +187,17 @@ impl Revision {
         }
         Ok(())
     }
+}
+
+fn validate_sticky_header(name: &str) -> Result<(), Invalid> {
+    const BYTES_MAX: usize = 128;
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    let reaches_guest = name != "host" && !name.starts_with(crate::call::header::PREFIX);
+    if (1..=BYTES_MAX).contains(&name.len()) && name.bytes().all(plain) && reaches_guest {
+        return Ok(());
+    }
+    let name = quote(name);
+    Err(Invalid(format!("sticky_header is {name}, but must name a header that a guest is given")))
 }
 
 #[cfg(test)]

@@ -1,4 +1,6 @@
 //! What a guest can do to a key-value store of its service. Each operation is atomic.
+//!
+//! Operations are stored in logs, and replies in receipts, by position.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -17,7 +17,10 @@ pub mod limits;
 pub mod logs;
 mod name;
 mod outcome;
+mod revision_format;
 pub mod schedule;
+pub mod secret;
+pub mod tenant;
 mod text;
 mod time;
 

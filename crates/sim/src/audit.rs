@@ -111,8 +111,14 @@ impl World {
         (upload, change): (ControlRequest, Change),
     ) -> Script {
         let (key, service) = (Some(self.new_key()), service.clone());
-        let change =
-            ControlRequest::Change { service, change, key, if_generation: None, unix_ms: 0 };
+        let change = ControlRequest::Change {
+            service,
+            change,
+            key,
+            if_generation: None,
+            unix_ms: 0,
+            author: None,
+        };
         for request in [upload, change] {
             let rejected =
                 |problem| failure("NoProgress", format_args!("{request:?} got {problem}"));

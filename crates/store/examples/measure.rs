@@ -99,6 +99,7 @@ fn deploys(numbers: std::ops::Range<u64>) -> Vec<LogEntry> {
             if_generation: None,
             unix_ms: 1 << 40,
             history_generations: 100,
+            author: None,
         });
         let facts = ComponentFacts { size_bytes: 100_000, memory_bytes_min: 1 << 20 };
         [Command::RecordCode { service, component, facts }, change]

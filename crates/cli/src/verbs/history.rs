@@ -34,6 +34,7 @@ pub fn cause(cause: Cause) -> String {
         Cause::Rollout => "rollout".into(),
         Cause::RollbackTo(generation) => format!("rollback to {generation}"),
         Cause::Delete => "delete".into(),
+        Cause::Secret => "secret".into(),
     }
 }
 

@@ -20,6 +20,7 @@ use super::hosts::Hosts;
 use super::queue::{Queue, Ticket};
 use super::spill::Pressure;
 use super::{CallId, Conclusion, Job};
+use crate::accounts::standing;
 use crate::config::Bounds;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -135,6 +136,10 @@ impl Cells {
     }
 
     pub fn admit(&mut self, job: Job, leases: &RouteLeases, io: &mut Io) {
+        let tenant = job.held.tenant();
+        if let Some(problem) = standing::refusal(tenant, self.queue.calls_of(tenant), io) {
+            return refuse(job, problem, io);
+        }
         self.enter(job, 0, leases, io);
     }
 
@@ -172,6 +177,11 @@ impl Cells {
         if io.now >= start_by {
             return refuse(job, too_late(), io);
         }
+        let key = None;
+        let secrets = match job.revision().secrets.open(key, &job.held.call.service) {
+            Ok(secrets) => secrets,
+            Err(problem) => return refuse(job, problem, io),
+        };
         let (activation, revision) = (ActivationId(io.number()), job.revision());
         let (generation, host) = (job.record.generation, self.hosts.choose(job.component));
         let turn_by = job.held.deadline.refuse_by().min(entered + io.config.bounds.queue_wait);
@@ -181,7 +191,7 @@ impl Cells {
             component: job.component,
             limits: revision.limits,
             variables: revision.variables.clone(),
-            secrets: Default::default(),
+            secrets,
             response_bytes_max: if job.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX },
             request: job.held.call.request.clone(),
         };
@@ -324,6 +334,7 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
+        self.queue.calls_by_tenant().for_each(|(it, calls)| standing::observe(it, calls, io));
         let free_cells = self.hosts.free_cells() as u32;
         let CellCounts { busy, total } = self.counts();
         self.load = Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total) };

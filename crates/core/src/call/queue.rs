@@ -30,6 +30,10 @@ struct Tenant {
 }
 
 impl Tenant {
+    fn calls(&self) -> usize {
+        self.cells + self.line.len()
+    }
+
     fn turn(&self, name: &Name) -> Option<(usize, Ticket, Name)> {
         self.line.first_key_value().map(|(ticket, _)| (self.cells, *ticket, name.clone()))
     }
@@ -38,6 +42,15 @@ impl Tenant {
 impl Queue {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// The calls of a tenant that run or wait.
+    pub fn calls_of(&self, tenant: &Name) -> usize {
+        self.tenants.get(tenant).map_or(0, Tenant::calls)
+    }
+
+    pub fn calls_by_tenant(&self) -> impl Iterator<Item = (&Name, usize)> {
+        self.tenants.iter().map(|(name, tenant)| (name, tenant.calls()))
     }
 
     /// The waiting call whose turn it is, if its tenant may have one of the free cells.

@@ -218,7 +218,7 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
     };
     let (schedules, request) = (&release.stable.schedules, &held.call.request);
     let lot = match request.schedule() {
-        None => io.lot(),
+        None => release.sticky_lot(request).unwrap_or_else(|| io.lot()),
         Some(cron) if schedules.iter().any(|it| it.is_named(cron, &request.target)) => {
             Release::STABLE_LOT
         }

@@ -7,16 +7,23 @@ use torpor_model::api::{Change, ClusterStatus, MemberChange, NodeStatus, Page, S
 use torpor_model::call::Reply;
 use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::schedule::ScheduleStatus;
+use torpor_model::tenant::TokenId;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
 
 use crate::map::ClusterMap;
+
+use super::{TenantReply, TenantRequest};
 
 /// Each variant names the [`ControlReply`] that it gets when it succeeds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ControlRequest {
     /// `Stored`. The driver has checked the digest and compiled the component, and holds its code
     /// for `Effect::PushCode` until the reply.
-    Upload { service: ServiceId, component: Digest, facts: ComponentFacts },
+    Upload {
+        service: ServiceId,
+        component: Digest,
+        facts: ComponentFacts,
+    },
     /// `Acknowledged`. An `if_generation` of zero asks that the service does not exist.
     Change {
         service: ServiceId,
@@ -24,27 +31,51 @@ pub enum ControlRequest {
         key: Option<CallKey>,
         if_generation: Option<Generation>,
         unix_ms: u64,
+        /// None for the operator.
+        author: Option<TokenId>,
     },
     /// `Generation`: the current one.
-    Service { service: ServiceId },
+    Service {
+        service: ServiceId,
+    },
     /// `Generation`.
-    Generation { service: ServiceId, generation: Generation },
+    Generation {
+        service: ServiceId,
+        generation: Generation,
+    },
     /// `History`: newest first, from the one before `after`. `limit` is at least 1.
-    History { service: ServiceId, after: Option<Generation>, limit: usize },
+    History {
+        service: ServiceId,
+        after: Option<Generation>,
+        limit: usize,
+    },
     /// `Services`. `limit` is at least 1.
-    List { tenant: Name, after: Option<Name>, limit: usize },
+    List {
+        tenant: Name,
+        after: Option<Name>,
+        limit: usize,
+    },
     /// `Outcome`.
-    Outcome { service: ServiceId, key: CallKey },
+    Outcome {
+        service: ServiceId,
+        key: CallKey,
+    },
     /// `Schedules`.
-    Schedules { service: ServiceId },
-    /// `Stored`.
-    PutTenant { tenant: Name },
-    /// `Stored`. `token` is the digest of the token.
-    AddToken { tenant: Name, token: Digest },
+    Schedules {
+        service: ServiceId,
+    },
+    Tenant(TenantRequest),
     /// `Authorized`.
-    CheckToken { tenant: Name, token: Digest },
+    CheckToken {
+        tenant: Name,
+        token: Digest,
+    },
     /// `Logs`: the lines after a cursor, or without one the latest. `limit` is at least 1.
-    Logs { service: ServiceId, after: Option<Cursor>, limit: usize },
+    Logs {
+        service: ServiceId,
+        after: Option<Cursor>,
+        limit: usize,
+    },
     /// `Node`.
     Node,
     /// `Cluster`.
@@ -68,4 +99,5 @@ pub enum ControlReply {
     Node(NodeStatus),
     Cluster(ClusterStatus),
     Map(Arc<ClusterMap>),
+    Tenant(TenantReply),
 }

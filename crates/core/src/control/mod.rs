@@ -2,29 +2,34 @@
 
 mod api;
 mod listing;
+mod tenants;
 mod translate;
 mod upload;
 
-use torpor_model::{Code, Instant, Problem};
+use torpor_model::api::Change;
+use torpor_model::{Code, Instant, Name, Problem};
 
 pub use self::api::{ControlReply, ControlRequest};
 use self::listing::Listing;
+use self::tenants::{Ended, Ending, Errands};
+pub use self::tenants::{TenantReply, TenantRequest};
 use self::translate::cluster_status;
 use self::upload::{Push, Upload};
 use crate::asks::Asker;
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
-use crate::map::{GroupId, NodeId};
-use crate::state::Found;
+use crate::map::{GroupId, Hash, NodeId};
+use crate::state::{Command, Found};
 use crate::timed::Timed;
-use crate::wire::{AskId, Op};
+use crate::wire::{AskId, Guard, Op};
 
 #[derive(Default)]
 pub(crate) struct Control {
     /// Uploads whose code is on its way to the replicas.
     uploads: Timed<RequestId, Upload>,
     asking: Timed<RequestId, Asking>,
+    errands: Errands,
 }
 
 struct Asking {
@@ -41,11 +46,11 @@ fn reply(id: RequestId, reply: Result<ControlReply, Problem>, io: &mut Io) {
 
 impl Control {
     pub fn len(&self) -> usize {
-        self.uploads.len() + self.asking.len()
+        self.uploads.len() + self.asking.len() + self.errands.len()
     }
 
     pub fn next_due(&self) -> Instant {
-        self.uploads.next_due().min(self.asking.next_due())
+        self.uploads.next_due().min(self.asking.next_due()).min(self.errands.next_due())
     }
 
     pub fn request(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
@@ -63,10 +68,40 @@ impl Control {
             ControlRequest::Cluster if io.leader(io.config.map.root.group).is_none() => {
                 reply(id, Ok(cluster_status(&io.config.map, io)), io);
             }
-            request => {
-                let ops = translate::ops(&request, io);
-                self.ask(id, request, ops, io);
+            ControlRequest::Tenant(request) => self.errands.serve(id, request, io),
+            request => match translate::ops(&request, io).as_slice() {
+                // No quota ever stops a tenant from finishing a rollout, or from giving things up.
+                [(_, Op::Command(Command::Change(command), _))]
+                    if matches!(
+                        command.change,
+                        Change::Deploy { .. } | Change::Rollback { .. }
+                    ) =>
+                {
+                    self.errands.admit(id, (request, command.clone()), io);
+                }
+                ops => self.ask(id, request, ops.to_vec(), Instant::NEVER, io),
+            },
+        }
+    }
+
+    /// The tenant's leader asks again later if this node has no room.
+    pub fn recount(&mut self, tenant: Name, io: &mut Io) {
+        if self.len() < io.config.bounds.control_requests.div_ceil(2) {
+            self.errands.recount(tenant, io);
+        }
+    }
+
+    fn errand_ended(&mut self, (id, ending, expires): Ended, io: &mut Io) {
+        match ending {
+            Ok(Ending::Admitted(change)) => {
+                let (request, command) = *change;
+                let shard = io.config.map.shard_of(Hash::of_service(&command.service));
+                let op = Op::Command(Command::Change(command), Guard::None);
+                self.ask(id, request, vec![(shard, op)], expires, io);
             }
+            Ok(Ending::Reply(answer)) => reply(id, Ok(answer), io),
+            Ok(Ending::Recounted) => unreachable!("no client asks for that"),
+            Err(problem) => reply(id, Err(problem), io),
         }
     }
 
@@ -75,9 +110,10 @@ impl Control {
         id: RequestId,
         request: ControlRequest,
         ops: Vec<(GroupId, Op)>,
+        latest: Instant,
         io: &mut Io,
     ) {
-        let expires = io.now + translate::timeout(&request);
+        let expires = latest.min(io.now + translate::timeout(&request));
         assert!(expires <= io.now + CONTROL_TIMEOUT, "leaders remember rejections no longer");
         let changes = ops.iter().any(|(_, op)| matches!(op, Op::Command(..)));
         let ask = |(group, op)| io.ask(group, op, Asker::Control(id), expires);
@@ -108,12 +144,16 @@ impl Control {
     fn end_upload(&mut self, id: RequestId, upload: Upload, durable: bool, io: &mut Io) {
         if durable {
             let (request, op) = upload.record();
-            return self.ask(id, request, vec![op], io);
+            return self.ask(id, request, vec![op], Instant::NEVER, io);
         }
         reply(id, Err(upload.failure(io)), io);
     }
 
     pub fn answered(&mut self, id: RequestId, ask: AskId, found: Found, io: &mut Io) {
+        if self.errands.has(id) {
+            let ended = self.errands.answered(id, ask, found, io);
+            return ended.into_iter().for_each(|ended| self.errand_ended(ended, io));
+        }
         let asking = self.asking.get_mut(id).expect("asks are cancelled with their request");
         asking.asks.retain(|other| *other != ask);
         let result = match (&asking.request, found) {
@@ -126,7 +166,7 @@ impl Control {
             }
             (request, found) => translate::reply(request, found, io),
         };
-        self.asking.remove(id).expect("just found").cancel(io);
+        cancel(&self.asking.remove(id).expect("just found").asks, io);
         reply(id, result, io);
     }
 
@@ -141,23 +181,29 @@ impl Control {
             let durable = upload.has_quorum(io);
             self.end_upload(id, upload, durable, io);
         }
+        while let Some(ended) = self.errands.pop_due(io) {
+            self.errand_ended(ended, io);
+        }
         while let Some((id, asking)) = self.asking.pop_due(io.now) {
-            let result = match (asking.cancel(io) && asking.changes, asking.request) {
+            let result = match (cancel(&asking.asks, io) && asking.changes, asking.request) {
                 (_, ControlRequest::Cluster) => Ok(cluster_status(&io.config.map, io)),
-                (true, _) => Err(Code::OutcomeUnavailable
-                    .because("the shard did not answer in time; the change may still take effect")),
-                (false, _) => Err(Code::ShardUnavailable.because(
-                    "a shard has no leader that answers; most of its replicas must be up",
-                )),
+                (may_change, _) => Err(unanswered(may_change)),
             };
             reply(id, result, io);
         }
     }
 }
 
-impl Asking {
-    /// Returns whether any of the asks was sent.
-    fn cancel(&self, io: &mut Io) -> bool {
-        self.asks.iter().fold(false, |sent, ask| io.asks.cancel(*ask) | sent)
+/// Returns whether any of the asks was sent.
+fn cancel(asks: &[AskId], io: &mut Io) -> bool {
+    asks.iter().fold(false, |sent, ask| io.asks.cancel(*ask) | sent)
+}
+
+fn unanswered(may_change: bool) -> Problem {
+    match may_change {
+        true => Code::OutcomeUnavailable
+            .because("the shard did not answer in time; the change may still take effect"),
+        false => Code::ShardUnavailable
+            .because("a shard has no leader that answers; most of its replicas must be up"),
     }
 }

@@ -36,7 +36,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         (Hash::of_service(service), Op::Query(query))
     };
     let (hash, op) = match request.clone() {
-        ControlRequest::Change { service, change, key, if_generation, unix_ms } => {
+        ControlRequest::Change { service, change, key, if_generation, unix_ms, author } => {
             let (hash, receipt) = (Hash::of_service(&service), receipt(key, io));
             let history_generations = io.config.bounds.history_generations;
             let change = ChangeCommand {
@@ -46,6 +46,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
                 if_generation,
                 unix_ms,
                 history_generations,
+                author,
             };
             (hash, Op::Command(Command::Change(change), Guard::None))
         }
@@ -61,13 +62,6 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Schedules { service } => {
             (Hash::of_service(&service), Op::Query(Query::Schedules { service }))
         }
-        ControlRequest::PutTenant { tenant } => {
-            (Hash::of_tenant(&tenant), Op::Command(Command::PutTenant { tenant }, Guard::None))
-        }
-        ControlRequest::AddToken { tenant, token } => (
-            Hash::of_tenant(&tenant),
-            Op::Command(Command::AddToken { tenant, token }, Guard::None),
-        ),
         ControlRequest::CheckToken { tenant, token } => {
             (Hash::of_tenant(&tenant), Op::Query(Query::Token { tenant, token }))
         }
@@ -80,7 +74,10 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let command = Command::Placement(PlacementCommand::Member(change));
             return vec![(io.config.map.root.group, Op::Command(command, Guard::None))];
         }
-        ControlRequest::Upload { .. } | ControlRequest::Node | ControlRequest::Logs { .. } => {
+        ControlRequest::Upload { .. }
+        | ControlRequest::Tenant(_)
+        | ControlRequest::Node
+        | ControlRequest::Logs { .. } => {
             unreachable!("taken earlier")
         }
     };

@@ -5,6 +5,7 @@
 
 mod claims;
 mod clock;
+mod demands;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use torpor_model::Instant;
 
 use self::claims::Claims;
 use self::clock::LeaderClock;
+use self::demands::Demands;
 pub(crate) use self::requests::Requester;
 use self::requests::Requests;
 use crate::config::Boot;
@@ -35,6 +37,7 @@ pub(crate) struct Leader {
     route_index: u64,
     grantor: Grantor,
     claims: Claims,
+    demands: Demands,
     requests: Requests,
     pub scheduler: Scheduler,
 
@@ -86,6 +89,7 @@ impl Leader {
             route_index: position.index,
             grantor: Grantor::new(presumed, elected),
             claims: Claims::new(io.now),
+            demands: Demands::default(),
             requests: Requests::default(),
             scheduler: Scheduler::new(group),
             unproposed: Vec::new(),
@@ -122,6 +126,7 @@ impl Leader {
 
     pub fn tick(&mut self, io: &Io) {
         self.claims.tick(io.now);
+        self.demands.tick(io.now);
         self.requests.tick(io.now);
         self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {

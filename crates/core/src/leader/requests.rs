@@ -12,8 +12,8 @@ use crate::map::NodeId;
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::WallTime;
-use crate::shares::{OfTenant, Shared, Tally};
-use crate::state::{CallRecord, Command, Finish, Found, Query, Token};
+use crate::shares::{OfTenant, Shared, Tally, may_take};
+use crate::state::{CallRecord, Command, Finish, Found, Query, TenantQuery, Token};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
 /// The ledger is behind when a commit takes this long with this many calls waiting. Either alone may
@@ -32,8 +32,9 @@ pub(crate) struct Requester {
 pub(super) struct Requests {
     /// A repeat of one of these is ignored.
     open: BTreeMap<Requester, Subject>,
-    /// Those of them that are about calls.
+    /// Those of them that are about calls, and those that are key-value operations.
     calls: Tally,
+    accesses: Tally,
     /// Answers that reveal a route change, by that change's index, until it may be acknowledged.
     unacknowledged: BTreeMap<(u64, Requester), Found>,
     /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
@@ -62,6 +63,13 @@ enum Subject {
         key: CallKey,
         claim: Option<Token>,
     },
+    Access {
+        tenant: Name,
+    },
+    Standing {
+        tenant: Name,
+        calls: u64,
+    },
     Other,
 }
 
@@ -71,15 +79,19 @@ impl Requests {
     }
 
     fn remember(&mut self, requester: Requester, subject: Subject) {
-        if let Subject::Call { service, .. } = &subject {
-            self.calls.add(&service.tenant);
+        match &subject {
+            Subject::Call { service, .. } => self.calls.add(&service.tenant),
+            Subject::Access { tenant } => self.accesses.add(tenant),
+            _ => {}
         }
         self.open.insert(requester, subject);
     }
 
     pub fn forget(&mut self, requester: Requester) {
-        if let Some(Subject::Call { service, .. }) = self.open.remove(&requester) {
-            self.calls.remove(&service.tenant);
+        match self.open.remove(&requester) {
+            Some(Subject::Call { service, .. }) => self.calls.remove(&service.tenant),
+            Some(Subject::Access { tenant }) => self.accesses.remove(&tenant),
+            _ => {}
         }
     }
 
@@ -102,8 +114,20 @@ impl Subject {
             Op::Command(Command::Begin(it), _) => call(&it.service, &it.key, Some(it.token)),
             Op::Command(Command::Finish(it), _) => call(&it.service, &it.key, None),
             Op::Query(Query::Call { service, key }) => call(service, key, None),
-            _ => Subject::Other,
+            Op::Query(Query::Tenant { tenant, query: TenantQuery::Standing { calls } }) => {
+                Subject::Standing { tenant: tenant.clone(), calls: *calls }
+            }
+            _ => accessor(op).map_or(Subject::Other, |it| Subject::Access { tenant: it.clone() }),
         }
+    }
+}
+
+/// The tenant whose key-value operation it is.
+fn accessor(op: &Op) -> Option<&Name> {
+    match op {
+        Op::Command(Command::KeyValue(command), _) => Some(&command.access.service.tenant),
+        Op::Query(Query::KeyValue(access)) => Some(&access.service.tenant),
+        _ => None,
     }
 }
 
@@ -151,7 +175,10 @@ impl Leader {
                 io.note(Note::LedgerBusy, self.group);
                 false
             }
-            _ => self.requests.open.len() < bound,
+            _ => {
+                let held = accessor(op).map_or(0, |tenant| self.requests.accesses.held(tenant));
+                may_take(held, bound.saturating_sub(self.requests.open.len()))
+            }
         }
     }
 
@@ -171,6 +198,11 @@ impl Leader {
                     let detail = "the result reached the ledger after its lease had ended";
                     finish.recorded = Code::LeaseLost.because(detail).into();
                 }
+            }
+            // An earlier attempt may have been in time, so this does not say that nothing happened.
+            (Command::KeyValue(_), Guard::Fence(valid_until)) if io.now >= valid_until => {
+                let detail = "the write reached its shard after the activation lease had ended";
+                return Err(Code::LeaseLost.because(detail));
             }
             // Schedules start from this time, so one node's wrong clock must not set it.
             (Command::Change(change), _) => {
@@ -202,6 +234,11 @@ impl Leader {
             }
             (Subject::Change { .. }, Found::Changed { replayed: true, .. }) => {
                 io.note(Note::ChangeReplayed, self.group);
+            }
+            (Subject::Standing { tenant, calls }, Found::Book(book)) => {
+                let standing =
+                    self.demands.standing(tenant, (requester.node, *calls), book, io.now);
+                return self.answer(requester, Found::Standing(standing), io);
             }
             (Subject::Call { .. }, Found::Rejected(_)) => io.note(Note::LedgerFull, self.group),
             (Subject::Call { .. }, Found::Call(record)) => {

@@ -9,14 +9,15 @@ use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::{Change, ServiceSummary};
 use torpor_model::limits::PAGE_BYTES_MAX;
+use torpor_model::tenant::{Holdings, TokenId};
 use torpor_model::{
     Canary, Cause, Code, Digest, Generation, GenerationRecord, Name, Problem, Release, Revision,
     ServiceId, Size,
 };
 
-use super::Found;
 use super::expiry::GroupClock;
-use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
+use super::{Found, audit, key_value, secrets, survey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredGeneration {
@@ -33,6 +34,29 @@ pub struct ChangeCommand {
     pub if_generation: Option<Generation>,
     pub unix_ms: u64,
     pub history_generations: u32,
+    /// None for the operator.
+    pub author: Option<TokenId>,
+}
+
+/// A change as version 0.1.0 logged it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnonymousChange(ServiceId, Change, Receipt, Option<Generation>, u64, u32);
+
+impl From<AnonymousChange> for ChangeCommand {
+    fn from(old: AnonymousChange) -> ChangeCommand {
+        let AnonymousChange(service, change, receipt, if_generation, unix_ms, history_generations) =
+            old;
+        let author = None;
+        ChangeCommand {
+            service,
+            change,
+            receipt,
+            if_generation,
+            unix_ms,
+            history_generations,
+            author,
+        }
+    }
 }
 
 /// Under which name, and for how long, a change is remembered so that repeating it does nothing.
@@ -47,24 +71,6 @@ struct StoredReceipt {
     change: Digest,
     generation: Generation,
     index: u64,
-}
-
-/// Why a change makes no generation.
-enum Stop {
-    Rejected(Problem),
-    Disk(DiskError),
-}
-
-impl From<Problem> for Stop {
-    fn from(problem: Problem) -> Stop {
-        Stop::Rejected(problem)
-    }
-}
-
-impl From<DiskError> for Stop {
-    fn from(error: DiskError) -> Stop {
-        Stop::Disk(error)
-    }
 }
 
 type Changed = (Found, Option<(ServiceId, Arc<GenerationRecord>)>);
@@ -116,8 +122,7 @@ impl ChangeCommand {
         index: u64,
     ) -> Result<Changed, DiskError> {
         let change = Digest::of(&rows::encode(&self.change));
-        let receipt_key =
-            Key::of_service(Space::Receipt, &self.service).bytes(&self.receipt.name.0);
+        let receipt_key = self.receipt_key();
         if let Some(StoredReceipt { change: first, generation, index }) = receipt_key.get(rows)? {
             if first != change {
                 let problem = Code::KeyReused.because("this key was used for a different change");
@@ -125,16 +130,50 @@ impl ChangeCommand {
             }
             return Ok((Found::Changed { generation, index, replayed: true }, None));
         }
-        let record = match self.next_generation(rows) {
+        let record = match Stop::settle(self.next_generation(rows))? {
             Ok(record) => Arc::new(record),
-            Err(Stop::Rejected(problem)) => return Ok((Found::Rejected(problem), None)),
-            Err(Stop::Disk(error)) => return Err(error),
+            Err(problem) => return Ok((Found::Rejected(problem), None)),
         };
         let generation = record.generation;
         self.store(rows, StoredGeneration { record: record.clone(), index })?;
         let receipt = StoredReceipt { change, generation, index };
         clock.keep(rows, receipt_key, &receipt, clock.now + self.receipt.retention, None)?;
         Ok((Found::Changed { generation, index, replayed: false }, Some((self.service, record))))
+    }
+
+    /// The same, with all that the entries of version 0.1.0 did not do where they were applied.
+    pub(super) fn apply_audited(
+        self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        index: u64,
+    ) -> Result<Changed, DiskError> {
+        let (author, deed) = (self.author, audit::describe(&self.change));
+        let changed = self.apply(rows, clock, index)?;
+        if let (_, Some((service, record))) = &changed {
+            audit::record_change(rows, (service, record, index), author, deed)?;
+            if record.release.is_none() {
+                key_value::erase(rows, clock, service, record.generation)?;
+            }
+        }
+        Ok(changed)
+    }
+
+    fn receipt_key(&self) -> Key {
+        Key::of_service(Space::Receipt, &self.service).bytes(&self.receipt.name.0)
+    }
+
+    /// What this change would add to its tenant's holdings. One that was made already adds nothing.
+    pub(super) fn growth(&self, rows: &impl Rows) -> Result<Found, DiskError> {
+        if rows.get(&self.receipt_key().0)?.is_some() {
+            return Ok(Found::Growth { growth: Holdings::default(), is_deploy: false });
+        }
+        let next = match Stop::settle(self.next_generation(rows))? {
+            Ok(next) => survey::holdings_of(rows, &self.service, next.release.as_ref())?,
+            Err(problem) => return Ok(Found::Rejected(problem)),
+        };
+        let growth = next.less(survey::holdings_now(rows, &self.service)?);
+        Ok(Found::Growth { growth, is_deploy: matches!(self.change, Change::Deploy { .. }) })
     }
 
     fn next_generation(&self, rows: &impl Rows) -> Result<GenerationRecord, Stop> {
@@ -153,13 +192,17 @@ impl ChangeCommand {
         let (cause, release) = match &self.change {
             Change::Deploy { revision, percent } => {
                 self.check_code(rows, revision)?;
-                (Cause::Deploy, Some(weigh(live, revision, *percent)?))
+                let revision = secrets::inherit(revision, live.as_ref().ok().copied())?;
+                (Cause::Deploy, Some(weigh(live, &revision, *percent)?))
             }
             Change::Rollout { percent } => {
                 let live = live?;
                 let no_canary = || Code::Conflict.because(format_args!("{service} has no canary"));
                 let canary = live.canary.as_ref().ok_or_else(no_canary)?;
                 (Cause::Rollout, Some(weigh(Ok(live), &canary.revision, *percent)?))
+            }
+            Change::Secret { name, value } => {
+                (Cause::Secret, Some(secrets::change(live?, name, value.as_ref())?))
             }
             Change::Rollback { to } if current.is_some() => {
                 (Cause::RollbackTo(*to), Some(self.release_of(rows, *to)?))
@@ -207,6 +250,7 @@ impl ChangeCommand {
         let newest_dropped = Generation(generation.0.saturating_sub(kept));
         for dropped in generations(rows, &self.service, newest_dropped, 2)? {
             rows.delete(&generation_key(&self.service, dropped.record.generation).0)?;
+            audit::forget_change(rows, &self.service, &dropped.record)?;
         }
 
         let listing = Key::new(Space::Listing).service(&self.service);

@@ -18,12 +18,15 @@ impl Command {
         Some(match self {
             Command::RecordCode { service, .. } => Hash::of_service(service),
             Command::Change(change) => Hash::of_service(&change.service),
+            Command::KeyValue(command) => command.access.hash(),
+            Command::Tenant(command) => command.hash(),
             Command::Begin(begin) => Hash::of_call(&begin.service, &begin.key),
             Command::Finish(finish) => Hash::of_call(&finish.service, &finish.key),
             Command::PutTenant { tenant } | Command::AddToken { tenant, .. } => {
                 Hash::of_tenant(tenant)
             }
             Command::Mark
+            | Command::AnonymousChange(_)
             | Command::Sweep
             | Command::PublishMap(_)
             | Command::Schedules(_)
@@ -40,8 +43,12 @@ impl Query {
                 Hash::of_service(service)
             }
             Query::Call { service, key } => Hash::of_call(service, key),
-            Query::Token { tenant, .. } => Hash::of_tenant(tenant),
-            Query::Map | Query::Services { .. } | Query::Due { .. } => return None,
+            Query::KeyValue(access) => access.hash(),
+            Query::Growth(change) => Hash::of_service(&change.service),
+            Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),
+            Query::Map | Query::Survey(_) | Query::Services { .. } | Query::Due { .. } => {
+                return None;
+            }
         })
     }
 }
@@ -64,12 +71,20 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
         Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
+        Space::Audit => hash(rest.last_chunk()),
         Space::Generation
         | Space::Code
         | Space::Receipt
         | Space::Call
         | Space::Tenant
         | Space::Token
+        | Space::Values
+        | Space::Account
+        | Space::Trash
+        | Space::Once
+        | Space::Book
+        | Space::Metered
+        | Space::AuditIndex
         | Space::Schedule => hash(rest.first_chunk()),
     };
     found.map(Home::At).ok_or_else(unknown)

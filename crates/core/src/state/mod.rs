@@ -4,13 +4,18 @@
 //! carries everything that it depends on, bounds and the time included. Commands and rows are
 //! stored by position: add variants at the end, and migrate for any other change.
 
+mod audit;
 mod catalog;
 mod expiry;
 mod home;
+mod key_value;
 mod ledger;
+mod once;
 pub(crate) mod placement;
 mod rows;
 pub(crate) mod schedules;
+mod secrets;
+mod survey;
 mod tenants;
 #[cfg(test)]
 mod tests;
@@ -22,17 +27,22 @@ use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::schedule::ScheduleStatus;
+use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
 pub(crate) use self::catalog::count_within;
-pub use self::catalog::{ChangeCommand, Receipt, StoredGeneration};
+pub use self::catalog::{AnonymousChange, ChangeCommand, Receipt, StoredGeneration};
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::inherit;
+pub use self::key_value::{Access, Accessed, KeyValueCommand};
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
 use self::placement::{Learned, PlacementCommand};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
+pub use self::survey::{Item, Items, Survey, Topic};
+pub use self::tenants::{Book, Census, Charge, TenantAction, TenantCommand, TenantQuery};
+use crate::accounts::Standing;
 use crate::disk::LogEntry;
 use crate::map::{ClusterMap, FoundingMap};
 
@@ -48,7 +58,8 @@ pub enum Command {
         component: Digest,
         facts: ComponentFacts,
     },
-    Change(ChangeCommand),
+    /// This, `PutTenant` and `AddToken` are only in logs that version 0.1.0 wrote.
+    AnonymousChange(AnonymousChange),
     Begin(Begin),
     Finish(Finish),
     PutTenant {
@@ -60,6 +71,9 @@ pub enum Command {
     },
     Schedules(ScheduleCommand),
     Placement(PlacementCommand),
+    Change(ChangeCommand),
+    KeyValue(KeyValueCommand),
+    Tenant(TenantCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +107,14 @@ pub enum Query {
         until_ms: u64,
         limit: usize,
     },
+    KeyValue(Access),
+    Tenant {
+        tenant: Name,
+        query: TenantQuery,
+    },
+    /// What this change would add to its tenant's holdings, if it were made now.
+    Growth(Box<ChangeCommand>),
+    Survey(Survey),
 }
 
 /// What a query found, or what a command left behind.
@@ -119,6 +141,25 @@ pub enum Found {
         index: u64,
     },
     Due(Vec<Due>),
+    KeyValue(Accessed),
+    Book(Book),
+    Standing(Standing),
+    Tenant {
+        created: bool,
+        quotas: Quotas,
+        usage: Usage,
+    },
+    Tokens(Vec<TokenSummary>),
+    Usage(Vec<ServiceUsage>),
+    Growth {
+        growth: Holdings,
+        is_deploy: bool,
+    },
+    /// `index` is the newest entry that made a generation which the items name.
+    Survey {
+        items: Items,
+        index: Option<u64>,
+    },
 }
 
 impl Found {
@@ -126,6 +167,7 @@ impl Found {
     pub(crate) fn route_index(&self) -> Option<u64> {
         match self {
             Found::Changed { index, .. } | Found::Schedules { index, .. } => Some(*index),
+            Found::Survey { index, .. } => *index,
             Found::Generations(stored) => stored.iter().map(|stored| stored.index).max(),
             Found::Services(listed) => listed.iter().map(|(_, index)| *index).max(),
             _ => None,
@@ -173,19 +215,27 @@ pub fn apply(
             learned = Learned::load(rows)?;
             found
         }
-        Command::Sweep => clock.sweep(rows).map(|()| Found::Nothing)?,
+        Command::Sweep => {
+            clock.sweep(rows)?;
+            key_value::sweep(rows, &mut clock).map(|()| Found::Nothing)?
+        }
         Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
         Command::RecordCode { service, component, facts } => {
             put_new(rows, catalog::code_key(&service, component), &facts)?
         }
-        Command::Change(change) => {
+        Command::AnonymousChange(change) => {
             let found;
-            (found, route) = change.apply(rows, &mut clock, entry.position.index)?;
-            if let Some((service, record)) = &route {
-                outlook = schedules::replace(rows, service, record)?;
-            }
+            (found, route) =
+                ChangeCommand::from(change).apply(rows, &mut clock, entry.position.index)?;
             found
         }
+        Command::Change(change) => {
+            let found;
+            (found, route) = change.apply_audited(rows, &mut clock, entry.position.index)?;
+            found
+        }
+        Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
+        Command::Tenant(command) => command.apply(rows, &mut clock)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, planted)?,
         Command::PutTenant { tenant } => put_new(rows, tenants::tenant_key(&tenant), &())?,
@@ -197,6 +247,9 @@ pub fn apply(
             Found::Nothing
         }
     };
+    if let Some((service, record)) = &route {
+        outlook = schedules::replace(rows, service, record)?;
+    }
     clock.store(rows)?;
     Ok(Applied { found, route, clock, schedules: outlook.map(Box::new), placement: learned })
 }
@@ -213,10 +266,14 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         Query::Call { service, key } => {
             ledger::call_key(service, key).get(rows)?.map_or(Found::Nothing, Found::Call)
         }
-        Query::Token { tenant, token } => match tenants::token_key(tenant, *token).get(rows)? {
-            Some(()) => Found::Stored { created: false },
-            None => Found::Nothing,
+        Query::Token { tenant, token } => match tenants::is_valid(rows, tenant, *token)? {
+            true => Found::Stored { created: false },
+            false => Found::Nothing,
         },
+        Query::KeyValue(access) => access.query(rows)?,
+        Query::Tenant { tenant, query } => query.query(rows, tenant)?,
+        Query::Growth(change) => change.growth(rows)?,
+        Query::Survey(survey) => survey.query(rows)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,
         Query::Due { from, until_ms, limit } => schedules::due(rows, *from, *until_ms, *limit)?,
     })

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use torpor_model::{Digest, ServiceId};
+use torpor_model::{Digest, Name, Problem, ServiceId};
 
 use crate::map::Hash;
 
@@ -22,6 +22,35 @@ pub enum DiskError {
     Failed(String),
     #[error("the store is damaged: {0}")]
     Damaged(String),
+}
+
+/// Why a command or a query ends early.
+pub(super) enum Stop {
+    Rejected(Problem),
+    Disk(DiskError),
+}
+
+impl Stop {
+    /// A rejection is a result like any other. Only the disk's errors stop the node.
+    pub fn settle<T>(result: Result<T, Stop>) -> Result<Result<T, Problem>, DiskError> {
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(Stop::Rejected(problem)) => Ok(Err(problem)),
+            Err(Stop::Disk(error)) => Err(error),
+        }
+    }
+}
+
+impl From<Problem> for Stop {
+    fn from(problem: Problem) -> Stop {
+        Stop::Rejected(problem)
+    }
+}
+
+impl From<DiskError> for Stop {
+    fn from(error: DiskError) -> Stop {
+        Stop::Disk(error)
+    }
 }
 
 pub trait Rows {
@@ -64,6 +93,14 @@ spaces! {
     Schedule = 12,
     Due = 13,
     Timeline = 14,
+    Values = 30,
+    Account = 31,
+    Trash = 32,
+    Once = 33,
+    Book = 34,
+    Metered = 35,
+    Audit = 36,
+    AuditIndex = 37,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +113,10 @@ impl Key {
 
     pub fn of_service(space: Space, id: &ServiceId) -> Key {
         Key::new(space).number(Hash::of_service(id).0).service(id)
+    }
+
+    pub fn of_tenant(space: Space, tenant: &Name) -> Key {
+        Key::new(space).number(Hash::of_tenant(tenant).0).name(tenant.as_str())
     }
 
     pub fn service(self, id: &ServiceId) -> Key {

@@ -87,6 +87,7 @@ impl Group {
             if_generation: expected.map(Generation),
             unix_ms: 0,
             history_generations: 3,
+            author: None,
         };
         match self.run(Command::Change(command)) {
             Found::Changed { generation, .. } => Ok(generation.0),

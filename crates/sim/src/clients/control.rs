@@ -99,7 +99,7 @@ impl World {
                 let answer = answer_of(reply);
                 self.history.push(Lookup { service, key, start, end, answer }.into());
             }
-            (Request::PutTenant { .. } | Request::AddToken { .. }, Ok(Reply::Stored { .. }))
+            (Request::Tenant(_), Ok(Reply::Stored { .. } | Reply::Tenant(_)))
             | (Request::CheckToken { .. }, Ok(Reply::Authorized))
             | (Request::Node, Ok(Reply::Node(_)))
             | (Request::Cluster, Ok(Reply::Cluster(_)))
@@ -144,7 +144,7 @@ impl World {
                 let version = self.components.version(revision.routes[0].component);
                 if *percent < 100 { Action::Canary { version } } else { Action::Deploy { version } }
             }
-            Change::Rollout { .. } => Action::Rollout,
+            Change::Rollout { .. } | Change::Secret { .. } => Action::Rollout,
             Change::Rollback { to } => Action::Rollback { to: *to },
             Change::Delete => Action::Delete,
         }

@@ -5,6 +5,7 @@
 mod calls;
 mod control;
 mod noise;
+mod tenants;
 mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +14,7 @@ use std::time::Duration;
 use torpor_core::control::ControlRequest;
 use torpor_core::event::RequestId;
 use torpor_core::map::NodeId;
-use torpor_model::{CallKey, Digest, Generation, Name, ServiceId};
+use torpor_model::{CallKey, Digest, Generation, ServiceId};
 
 pub use self::calls::CallDraft;
 pub use self::control::ControlResult;
@@ -34,8 +35,7 @@ pub struct Clients {
     deleted: BTreeSet<ServiceId>,
     /// The calls with keys, to be sent again.
     keyed: Vec<CallDraft>,
-    /// Whether each token was acknowledged.
-    tokens: BTreeMap<(Name, Digest), bool>,
+    tokens: Vec<tenants::Token>,
     calls: BTreeMap<RequestId, calls::OpenCall>,
     /// Their node may have answered before it heard of that.
     hung_up: BTreeSet<RequestId>,

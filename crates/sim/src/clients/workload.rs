@@ -1,12 +1,10 @@
 //! What clients think of asking. They never wait for each other, so their requests race.
 
-use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
-use torpor_model::{
-    Code, Digest, Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits,
-};
+use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits};
 
 use super::CallDraft;
 use crate::dice::{ms, secs, us};
@@ -169,7 +167,14 @@ impl World {
         let key = self.dice.percent(70).then(|| self.new_key());
         let if_generation = self.dice.percent(20).then_some(known);
         let impatient = key.is_some() && self.dice.percent(15);
-        let request = ControlRequest::Change { service, change, key, if_generation, unix_ms: 0 };
+        let request = ControlRequest::Change {
+            service,
+            change,
+            key,
+            if_generation,
+            unix_ms: 0,
+            author: None,
+        };
         if impatient {
             let (delay, twin) = (self.dice.scale(us(10), secs(1)), request.clone());
             self.after(delay, |world| world.change_and_retry(twin, RETRIES_MAX, false));
@@ -240,50 +245,11 @@ impl World {
                 let after = self.dice.pick(&[None, Some(service.service)]);
                 ControlRequest::List { tenant: service.tenant, after, limit }
             }
-            (8, _) => return self.use_token(service),
+            (8, _) => return self.use_token(service.tenant),
             _ => self.dice.pick(&[ControlRequest::Node, ControlRequest::Cluster]),
         };
         if let Some(entry) = self.workload_entry() {
             self.control(entry, request, Box::new(|_, _| {}));
         }
-    }
-
-    /// A token works from its acknowledgment on, and only if somebody added it for that tenant.
-    fn use_token(&mut self, ServiceId { tenant, .. }: ServiceId) {
-        let Some(entry) = self.workload_entry() else { return };
-        let token = Digest::of(&self.dice.number(0..=1).to_le_bytes());
-        let name = (tenant.clone(), token);
-        if self.dice.percent(50) {
-            self.clients.tokens.entry(name.clone()).or_default();
-            let put = ControlRequest::PutTenant { tenant: tenant.clone() };
-            self.control(entry, put, Box::new(|_, _| {}));
-            return self.control(
-                entry,
-                ControlRequest::AddToken { tenant, token },
-                Box::new(|world, result| {
-                    world.clients.tokens.extend(result.is_ok().then_some((name, true)));
-                }),
-            );
-        }
-        let acknowledged = self.clients.tokens.get(&name) == Some(&true);
-        self.control(
-            entry,
-            ControlRequest::CheckToken { tenant, token },
-            Box::new(move |world, result| {
-                let wrong = match &result {
-                    Ok(reply) => {
-                        *reply != ControlReply::Authorized
-                            || !world.clients.tokens.contains_key(&name)
-                    }
-                    Err(problem) => {
-                        acknowledged
-                            && [Code::Unauthorized, Code::Forbidden].contains(&problem.code)
-                    }
-                };
-                if wrong {
-                    world.fail("WrongToken", format_args!("{name:?} got {result:?}"));
-                }
-            }),
-        );
     }
 }

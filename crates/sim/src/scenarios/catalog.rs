@@ -38,6 +38,7 @@ pub fn deploy_all(world: &mut World, services: &[ServiceId]) -> Script {
                 key: Some(world.new_key()),
                 if_generation: None,
                 unix_ms: 0,
+                author: None,
             };
             let entry = world.any_entry().expect("the nodes are up");
             world.control(

@@ -3,7 +3,6 @@
 //! A host call starts only while its activation lease is good, and only with a grant. It is answered
 //! at most once, by the activation's deadline, and its work is called off when the activation ends.
 
-mod key_value;
 mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +15,14 @@ use torpor_model::host_call::{
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
-use self::key_value::Caller;
 pub(crate) use self::service::is_nested;
 use super::{Cells, Job};
+use crate::accounts::key_value;
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
 use crate::shares::{OfTenant, Shared};
+use crate::state::Access;
 
 #[derive(Default)]
 pub(crate) struct HostCalls {
@@ -114,7 +114,9 @@ impl HostCalls {
                 if call.op == KeyValueOp::Open {
                     io.signal(Signal::Answer(id, Ok(HostReply::KeyValue(KeyValueReply::Done))));
                 } else {
-                    key_value::begin(Caller::new(id, job, valid_until), call, io);
+                    let service = job.held.call.service.clone();
+                    let access = Access { service, generation: job.record.generation, call };
+                    key_value::begin(id, access, valid_until, job.held.deadline.at(), io);
                 }
                 Ok(Work::KeyValue)
             }

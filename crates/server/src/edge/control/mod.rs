@@ -5,6 +5,8 @@
 mod parse;
 mod render;
 mod route;
+mod secrets;
+mod tenants;
 mod watch;
 
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use serde_json::json;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::api::Change;
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
+use torpor_model::tenant::TokenId;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
 
 use self::route::Route;
@@ -103,11 +106,21 @@ impl ControlEdge {
         let service = route.service().cloned();
         let request = match route {
             Route::Health | Route::Ready | Route::Metrics => unreachable!("these need no seat"),
-            Route::AddToken(tenant) => return self.add_token(tenant, seat, body).await,
             Route::Upload(service, digest) => {
                 return self.upload(service, digest, seat, body).await;
             }
-            Route::PutTenant(tenant) => return self.put_tenant(tenant, seat, body).await,
+            Route::Tenants => tenants::list(head)?,
+            Route::Tenant(tenant, route) => {
+                return self.tenant(tenant, route, seat, head, body).await;
+            }
+            Route::SetSecret(service, name) => {
+                let secret =
+                    self.set_secret(&service, name, &self.read_json(&seat, body).await?)?;
+                change(head, service, secret)?
+            }
+            Route::DeleteSecret(service, name) => {
+                change(head, service, Change::Secret { name, value: None })?
+            }
             Route::Node => ControlRequest::Node,
             Route::Cluster => ControlRequest::Cluster,
             Route::List(tenant) => {
@@ -129,7 +142,9 @@ impl ControlEdge {
             Route::Outcome(service, key) => ControlRequest::Outcome { service, key },
             Route::Schedules(service) => ControlRequest::Schedules { service },
             Route::Change(service) => {
-                change(head, service, parse::change(&self.read_json(&seat, body).await?)?)?
+                let body = self.read_json(&seat, body).await?;
+                let asked = parse::change(&body, |name, value| self.seal(&service, name, value))?;
+                change(head, service, asked)?
             }
             Route::Delete(service) => change(head, service, Change::Delete)?,
         };
@@ -140,11 +155,9 @@ impl ControlEdge {
     /// The tenant whose token the request bears, or None for the operator's.
     async fn authenticate(&self, head: &Parts) -> Result<Option<Name>, Problem> {
         let unauthorized = |detail| Code::Unauthorized.because(detail);
-        let value = headers::single(&head.headers, AUTHORIZATION).ok().flatten();
-        let bearer = match value.and_then(|value| value.split_once(' ')) {
-            Some((scheme, bearer)) if scheme.eq_ignore_ascii_case("bearer") => bearer.trim(),
-            _ => return Err(unauthorized("send one header \"Authorization: Bearer TOKEN\"")),
-        };
+        let bearer = bearer(head);
+        let bearer = bearer
+            .ok_or_else(|| unauthorized("send one header \"Authorization: Bearer TOKEN\""))?;
         if token::matches(bearer, self.operator_token) {
             return Ok(None);
         }
@@ -159,34 +172,6 @@ impl ControlEdge {
 
     async fn read_json(&self, seat: &ControlSeat<'_>, body: &mut Body) -> Result<Bytes, Problem> {
         body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, self.uploads.open(seat.tenant())).await
-    }
-
-    async fn put_tenant(
-        &self,
-        tenant: Name,
-        seat: ControlSeat<'_>,
-        body: &mut Body,
-    ) -> Result<Answer, Problem> {
-        parse::no_settings(
-            &self.read_json(&seat, body).await?,
-            "this version of Torpor has no quotas",
-        )?;
-        let stored = json!({ "tenant": tenant });
-        let reply = seat.ask(ControlRequest::PutTenant { tenant }, None).await?;
-        Ok(render::stored(reply, &stored))
-    }
-
-    async fn add_token(
-        &self,
-        tenant: Name,
-        seat: ControlSeat<'_>,
-        body: &mut Body,
-    ) -> Result<Answer, Problem> {
-        parse::no_settings(&self.read_json(&seat, body).await?, "a token has no settings")?;
-        let token = token::for_tenant(&tenant);
-        let request = ControlRequest::AddToken { tenant, token: token::digest(&token) };
-        seat.ask(request, None).await?;
-        Ok(render::json(StatusCode::CREATED, &json!({ "token": token })))
     }
 
     async fn upload(
@@ -215,12 +200,22 @@ impl ControlEdge {
 }
 
 fn change(head: &Parts, service: ServiceId, change: Change) -> Result<ControlRequest, Problem> {
-    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let tenants_token = bearer(head).filter(|bearer| token::tenant_of(bearer).is_some());
     Ok(ControlRequest::Change {
         service,
         change,
         key: headers::key(&head.headers)?,
         if_generation: parse::if_match(head)?,
-        unix_ms: since_epoch.as_millis() as u64,
+        unix_ms: unix_ms(),
+        author: tenants_token.map(|bearer| TokenId::of(token::digest(bearer))),
     })
+}
+
+fn bearer(head: &Parts) -> Option<&str> {
+    let (scheme, bearer) = headers::single(&head.headers, AUTHORIZATION).ok()??.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| bearer.trim())
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

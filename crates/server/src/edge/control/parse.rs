@@ -4,7 +4,8 @@ use http::request::Parts;
 use serde::de::DeserializeOwned;
 use torpor_model::api::{Change, ChangeBody};
 use torpor_model::limits::PAGE_ITEMS_MAX;
-use torpor_model::{Generation, Problem};
+use torpor_model::secret::Sealed;
+use torpor_model::{Generation, Invalid, Problem};
 
 use crate::edge::{headers, invalid};
 
@@ -23,15 +24,16 @@ fn object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     serde_json::from_slice(body).map_err(|error| invalid(format!("bad JSON body: {error}")))
 }
 
-pub(super) fn change(body: &[u8]) -> Result<Change, Problem> {
-    object::<ChangeBody>(body)?.try_into().map_err(invalid)
+pub(super) fn change(
+    body: &[u8],
+    seal: impl Fn(&str, &str) -> Result<Sealed, Invalid>,
+) -> Result<Change, Problem> {
+    Change::sealing(object::<ChangeBody>(body)?, seal).map_err(invalid)
 }
 
-pub(super) fn no_settings(body: &[u8], reason: &str) -> Result<(), Problem> {
-    if without_bom(body).is_empty() || object::<serde_json::Map<_, _>>(body)?.is_empty() {
-        return Ok(());
-    }
-    Err(invalid(format!("the body must be {{}}, because {reason}")))
+/// An object that may be left out.
+pub(super) fn settings<T: DeserializeOwned + Default>(body: &[u8]) -> Result<T, Problem> {
+    if without_bom(body).is_empty() { Ok(T::default()) } else { object(body) }
 }
 
 pub(super) fn generation(text: &str) -> Option<Generation> {
@@ -78,6 +80,7 @@ mod tests {
 
     #[test]
     fn json_may_have_a_bom_and_must_be_an_object() {
+        let change = |body| change(body, |_, _| Ok(Sealed::default()));
         assert_eq!(
             change("\u{feff}{\"rollout\":5}\r\n".as_bytes()),
             Ok(Change::Rollout { percent: 5 })
@@ -85,10 +88,9 @@ mod tests {
         for (body, cause) in [("", "JSON object"), ("[]", "JSON object"), ("{\"x\":1}", "`x`")] {
             assert!(change(body.as_bytes()).unwrap_err().detail.contains(cause), "{body}");
         }
-        assert!(no_settings(b"", "").is_ok() && no_settings(b" { } ", "").is_ok());
-        assert!(
-            no_settings(b"{\"cells\":1}", "no quotas").unwrap_err().detail.contains("no quotas")
-        );
+        let quotas = settings::<torpor_model::tenant::QuotaChanges>;
+        assert!(quotas(b"").unwrap().is_empty() && quotas(b" { } ").unwrap().is_empty());
+        assert!(quotas(b"{\"cells\":1}").unwrap_err().detail.contains("`concurrent_calls`"));
     }
 
     #[test]

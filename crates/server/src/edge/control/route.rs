@@ -5,6 +5,7 @@ use percent_encoding::percent_decode_str;
 use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
 
 use super::parse;
+use super::tenants::TenantRoute;
 use crate::edge::invalid;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -14,8 +15,8 @@ pub(super) enum Route {
     Metrics,
     Node,
     Cluster,
-    PutTenant(Name),
-    AddToken(Name),
+    Tenants,
+    Tenant(Name, TenantRoute),
     List(Name),
     Service(ServiceId),
     Delete(ServiceId),
@@ -26,6 +27,8 @@ pub(super) enum Route {
     Outcome(ServiceId, CallKey),
     Schedules(ServiceId),
     Logs(ServiceId),
+    SetSecret(ServiceId, String),
+    DeleteSecret(ServiceId, String),
 }
 
 impl Route {
@@ -49,6 +52,8 @@ impl Route {
             | Route::Change(service)
             | Route::Generation(service, _)
             | Route::Schedules(service)
+            | Route::SetSecret(service, _)
+            | Route::DeleteSecret(service, _)
             | Route::Logs(service)
             | Route::Outcome(service, _) => Some(service),
             _ => None,
@@ -59,6 +64,7 @@ impl Route {
     pub fn owner(&self) -> Option<&Name> {
         match self {
             Route::List(owner) => Some(owner),
+            Route::Tenant(owner, route) => Some(owner).filter(|_| route.is_the_tenants()),
             _ => self.service().map(|service| &service.tenant),
         }
     }
@@ -92,8 +98,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("GET", ["metrics"]) => Route::Metrics,
         ("GET", ["v1", "node"]) => Route::Node,
         ("GET", ["v1", "cluster"]) => Route::Cluster,
-        ("PUT", ["v1", "tenants", tenant]) => Route::PutTenant(tenant.parse()?),
-        ("POST", ["v1", "tenants", tenant, "tokens"]) => Route::AddToken(tenant.parse()?),
+        ("GET", ["v1", "tenants"]) => Route::Tenants,
         ("GET", ["v1", "tenants", tenant, "services"]) => Route::List(tenant.parse()?),
         (_, ["v1", "tenants", tenant, "services", service, rest @ ..]) => {
             let id = || Ok(ServiceId { tenant: tenant.parse()?, service: service.parse()? });
@@ -109,6 +114,8 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 }
                 ("GET", ["logs"]) => Route::Logs(id()?),
                 ("GET", ["schedules"]) => Route::Schedules(id()?),
+                ("PUT", ["secrets", name]) => Route::SetSecret(id()?, secret_name(name)?),
+                ("DELETE", ["secrets", name]) => Route::DeleteSecret(id()?, secret_name(name)?),
                 // A key may hold slashes, and not every client encodes them.
                 ("GET", ["calls", key @ ..]) if !key.is_empty() => {
                     Route::Outcome(id()?, key.join("/").parse()?)
@@ -116,8 +123,16 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 _ => return Ok(None),
             }
         }
+        (_, ["v1", "tenants", tenant, rest @ ..]) => match TenantRoute::find(method, rest)? {
+            Some(route) => Route::Tenant(tenant.parse()?, route),
+            None => return Ok(None),
+        },
         _ => return Ok(None),
     }))
+}
+
+fn secret_name(name: &str) -> Result<String, Invalid> {
+    torpor_model::secret::validate_name(name).map(|()| name.into())
 }
 
 #[cfg(test)]

@@ -1,0 +1,126 @@
+//! A guest's key-value operation, on its way to the leader of its service's shard and back.
+//!
+//! A read is a query, so the leader confirms its leadership first. A write carries a token, which
+//! makes it count once however often it is sent, and the end of its activation lease: the leader
+//! takes it only before then. So whatever a stale activation still has under way is either dropped,
+//! or ahead in the log of every write that began after its lease ended.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::host_call::{HostCallId, HostReply};
+use torpor_model::key_value::KeyValueOp;
+use torpor_model::{Code, Instant, Name, Problem};
+
+use super::{Purpose, Silence, standing};
+use crate::io::{Io, Signal};
+use crate::planted::Bug;
+use crate::shares::may_take;
+use crate::state::{Access, Command, Found, KeyValueCommand, Query};
+use crate::wire::{self, Guard, Op};
+
+/// Outlasts an election, and leaves most guests time to answer for themselves.
+const ASK_FOR: Duration = Duration::from_secs(5);
+/// For all operations under way on a node. Beyond a tenant's share of it: `overloaded`.
+const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
+/// What an operation weighs apart from its keys and values.
+const OPERATION_BYTES_MIN: usize = 1 << 10;
+
+#[derive(Default)]
+pub(super) struct InFlight {
+    bytes_by_tenant: BTreeMap<Name, usize>,
+    bytes: usize,
+}
+
+pub(super) struct Operation {
+    id: HostCallId,
+    tenant: Name,
+    bytes: usize,
+    is_write: bool,
+}
+
+pub(super) struct Write {
+    operation: Operation,
+    access: Access,
+    lease_ends: Instant,
+    expires: Instant,
+}
+
+/// `lease_ends` is when the activation's route lease ends unless it is renewed.
+pub(crate) fn begin(
+    id: HostCallId,
+    access: Access,
+    lease_ends: Instant,
+    deadline: Instant,
+    io: &mut Io,
+) {
+    let (tenant, in_flight) = (access.service.tenant.clone(), &mut io.accounts.in_flight);
+    let held = in_flight.bytes_by_tenant.get(&tenant).copied().unwrap_or(0);
+    if !may_take(held, IN_FLIGHT_BYTES_MAX.saturating_sub(in_flight.bytes)) {
+        let problem = Code::Overloaded.because("too many key-value operations are under way");
+        return io.signal(Signal::Answer(id, Err(problem.into())));
+    }
+    let bytes = OPERATION_BYTES_MIN + wire::size_of(&access);
+    in_flight.bytes_by_tenant.insert(tenant.clone(), held + bytes);
+    in_flight.bytes += bytes;
+    let is_read = matches!(
+        access.call.op,
+        KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. }
+    );
+    let operation = Operation { id, tenant, bytes, is_write: !is_read };
+    let (lease_ends, expires) = match io.planted(Bug::UnfencedWrite) {
+        false => (lease_ends, deadline.min(io.now + ASK_FOR)),
+        true => (Instant::NEVER, io.now + ASK_FOR),
+    };
+    if is_read {
+        let (hash, op) = (access.hash(), Op::Query(Query::KeyValue(access)));
+        return super::ask(hash, op, Purpose::Operation(operation), expires, io);
+    }
+    standing::send_under_quota(Write { operation, access, lease_ends, expires }, io);
+}
+
+impl Write {
+    pub fn tenant(&self) -> &Name {
+        &self.operation.tenant
+    }
+
+    pub fn send(self, quota_bytes: u64, io: &mut Io) {
+        let Write { operation, access, lease_ends, expires } = self;
+        let hash = access.hash();
+        let command = Command::KeyValue(KeyValueCommand { access, token: io.token(), quota_bytes });
+        let op = Op::Command(command, Guard::Fence(lease_ends));
+        super::ask(hash, op, Purpose::Operation(operation), expires, io);
+    }
+}
+
+impl Operation {
+    pub fn end(self, answer: Result<Found, Silence>, io: &mut Io) {
+        let in_flight = &mut io.accounts.in_flight;
+        in_flight.bytes -= self.bytes;
+        let held = in_flight.bytes_by_tenant.get_mut(&self.tenant).expect("it was added");
+        *held -= self.bytes;
+        if *held == 0 {
+            in_flight.bytes_by_tenant.remove(&self.tenant);
+        }
+        let result = match answer {
+            Ok(Found::KeyValue(accessed)) => {
+                io.accounts.meter.grow(&self.tenant, accessed.grown_bytes, io.now);
+                Ok(HostReply::KeyValue(accessed.reply))
+            }
+            Ok(Found::Rejected(problem)) => Err(problem.into()),
+            Ok(other) => unreachable!("{other:?} answers no key-value operation"),
+            Err(silence) => Err(self.unanswered(silence).into()),
+        };
+        io.signal(Signal::Answer(self.id, result));
+    }
+
+    fn unanswered(&self, silence: Silence) -> Problem {
+        match self.is_write && silence == Silence::Unanswered {
+            true => Code::OutcomeUnavailable
+                .because("the shard did not answer in time; the write may have taken effect"),
+            false => {
+                Code::ShardUnavailable.because("the service's shard has no leader that answers")
+            }
+        }
+    }
+}

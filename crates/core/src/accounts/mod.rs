@@ -1,0 +1,70 @@
+//! What a node does for the tenants whose calls it runs: it meters them, holds them to their
+//! quotas, and takes their guests' key-value operations to the right leader.
+//!
+//! No call waits for any of this. Nothing is kept for a tenant that has had no call for a minute.
+
+pub(crate) mod key_value;
+pub(crate) mod meter;
+pub(crate) mod standing;
+
+use torpor_model::{Instant, Name};
+
+use self::key_value::{InFlight, Operation};
+use self::meter::{Meter, Tab};
+pub use self::standing::Standing;
+use self::standing::Standings;
+use crate::asks::Asker;
+use crate::io::Io;
+use crate::map::Hash;
+use crate::state::Found;
+use crate::timed::Timed;
+use crate::wire::{AskId, Op};
+
+#[derive(Default)]
+pub(crate) struct Accounts {
+    standings: Standings,
+    meter: Meter,
+    in_flight: InFlight,
+    /// Each of the three above bounds its own.
+    asks: Timed<AskId, Purpose>,
+}
+
+enum Purpose {
+    Standing(Name),
+    Report(Name, Tab),
+    Operation(Operation),
+}
+
+/// Why an ask has no answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Silence {
+    Unsent,
+    Unanswered,
+}
+
+fn ask(hash: Hash, op: Op, purpose: Purpose, expires: Instant, io: &mut Io) {
+    let id = io.ask(io.config.map.shard_of(hash), op, Asker::Account, expires);
+    io.accounts.asks.insert(id, expires, purpose);
+}
+
+pub(crate) fn answered(id: AskId, found: Found, io: &mut Io) {
+    let purpose = io.accounts.asks.remove(id).expect("an ask is cancelled with its purpose");
+    end(purpose, Ok(found), io);
+}
+
+fn end(purpose: Purpose, answer: Result<Found, Silence>, io: &mut Io) {
+    match purpose {
+        Purpose::Standing(tenant) => standing::learn(&tenant, answer.ok(), io),
+        Purpose::Report(tenant, tab) => meter::reported(tenant, tab, answer, io),
+        Purpose::Operation(operation) => operation.end(answer, io),
+    }
+}
+
+pub(crate) fn tick(io: &mut Io) {
+    while let Some((id, purpose)) = io.accounts.asks.pop_due(io.now) {
+        let sent = io.asks.cancel(id);
+        end(purpose, Err(if sent { Silence::Unanswered } else { Silence::Unsent }), io);
+    }
+    io.accounts.standings.forget_idle(io.now);
+    meter::report(io);
+}

@@ -1,0 +1,179 @@
+//! Errands: control work about tenants, which takes several rounds of asks, or asks every shard.
+
+mod admission;
+mod gathering;
+mod requests;
+
+use torpor_model::{Instant, Name, Problem};
+
+use self::admission::Admission;
+use self::gathering::Gathering;
+use self::requests::Serving;
+pub use self::requests::{TenantReply, TenantRequest};
+use super::{ControlReply, ControlRequest};
+use crate::asks::Asker;
+use crate::config::CONTROL_TIMEOUT;
+use crate::event::RequestId;
+use crate::io::Io;
+use crate::map::Hash;
+use crate::state::{ChangeCommand, Command, Found, Query, Survey, TenantAction};
+use crate::state::{TenantCommand, TenantQuery};
+use crate::timed::Timed;
+use crate::wire::{AskId, Guard, Op};
+
+/// Marks errands that no client waits for, apart from the driver's requests.
+const OWN_BIT: u64 = 1 << 63;
+
+#[derive(Default)]
+pub(super) struct Errands {
+    open: Timed<RequestId, Errand>,
+}
+
+struct Errand {
+    work: Work,
+    expires: Instant,
+    asks: Vec<AskId>,
+    gathering: Option<Gathering>,
+}
+
+enum Work {
+    Serving(Serving),
+    Admission(Admission),
+}
+
+/// What an errand does next.
+enum Step {
+    Query(Hash, Query),
+    Act(Name, TenantAction),
+    Survey(Survey),
+    End(Result<Ending, Problem>),
+}
+
+/// What a round of asks brought.
+enum Heard {
+    Found(Found),
+    Gathered(Gathering),
+}
+
+pub(super) enum Ending {
+    Reply(ControlReply),
+    /// The tenant's quotas allow this change.
+    Admitted(Box<(ControlRequest, ChangeCommand)>),
+    Recounted,
+}
+
+/// How an errand for a client ended, and until when that client's request may go on.
+pub(super) type Ended = (RequestId, Result<Ending, Problem>, Instant);
+
+impl Step {
+    fn of_tenant(tenant: &Name, query: TenantQuery) -> Step {
+        Step::Query(Hash::of_tenant(tenant), Query::Tenant { tenant: tenant.clone(), query })
+    }
+}
+
+impl Errands {
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.open.next_due()
+    }
+
+    pub fn has(&self, id: RequestId) -> bool {
+        self.open.get(id).is_some()
+    }
+
+    pub fn serve(&mut self, id: RequestId, request: TenantRequest, io: &mut Io) {
+        let (serving, step) = Serving::begin(request);
+        self.begin(id, Work::Serving(serving), step, io);
+    }
+
+    pub fn admit(&mut self, id: RequestId, change: (ControlRequest, ChangeCommand), io: &mut Io) {
+        let (admission, step) = Admission::begin(change.1.service.tenant.clone(), Some(change));
+        self.begin(id, Work::Admission(admission), step, io);
+    }
+
+    pub fn recount(&mut self, tenant: Name, io: &mut Io) {
+        let (admission, step) = Admission::begin(tenant, None);
+        self.begin(RequestId(OWN_BIT | io.number()), Work::Admission(admission), step, io);
+    }
+
+    fn begin(&mut self, id: RequestId, work: Work, step: Step, io: &mut Io) {
+        let expires = io.now + CONTROL_TIMEOUT;
+        let errand = Errand { work, expires, asks: Vec::new(), gathering: None };
+        assert!(self.take(id, errand, step, io).is_none(), "an errand begins with an ask");
+    }
+
+    fn take(
+        &mut self,
+        id: RequestId,
+        mut errand: Errand,
+        step: Step,
+        io: &mut Io,
+    ) -> Option<Ended> {
+        let map = &io.config.map;
+        let ops = match step {
+            Step::End(ending) => return errand.end(id, ending),
+            Step::Query(hash, query) => vec![(map.shard_of(hash), Op::Query(query))],
+            Step::Act(tenant, action) => {
+                let shard = map.shard_of(Hash::of_tenant(&tenant));
+                let command = Command::Tenant(TenantCommand { tenant, token: io.token(), action });
+                vec![(shard, Op::Command(command, Guard::None))]
+            }
+            Step::Survey(survey) => {
+                errand.gathering = Some(Gathering::new(survey.limit));
+                let op = Op::Query(Query::Survey(survey));
+                map.shards.iter().map(|shard| (shard.group, op.clone())).collect()
+            }
+        };
+        let ask = |(group, op)| io.ask(group, op, Asker::Control(id), errand.expires);
+        errand.asks = ops.into_iter().map(ask).collect();
+        self.open.insert(id, errand.expires, errand);
+        None
+    }
+
+    pub fn answered(
+        &mut self,
+        id: RequestId,
+        ask: AskId,
+        found: Found,
+        io: &mut Io,
+    ) -> Option<Ended> {
+        let errand = self.open.get_mut(id).expect("asks are cancelled with their errand");
+        errand.asks.retain(|other| *other != ask);
+        let heard = match (found, &mut errand.gathering) {
+            (Found::Survey { items, .. }, Some(gathering)) => {
+                gathering.merge(items);
+                Heard::Gathered(errand.gathering.take_if(|_| errand.asks.is_empty())?)
+            }
+            (found, _) => Heard::Found(found),
+        };
+        let mut errand = self.open.remove(id).expect("just found");
+        super::cancel(&errand.asks, io);
+        let step = match (heard, &mut errand.work) {
+            (Heard::Found(Found::Rejected(problem)), _) => Step::End(Err(problem)),
+            (heard, Work::Serving(serving)) => serving.hear(heard),
+            (heard, Work::Admission(admission)) => admission.hear(heard),
+        };
+        self.take(id, errand, step, io)
+    }
+
+    /// The next errand for a client whose time is up.
+    pub fn pop_due(&mut self, io: &mut Io) -> Option<Ended> {
+        loop {
+            let (id, errand) = self.open.pop_due(io.now)?;
+            let changes = matches!(&errand.work, Work::Serving(serving) if serving.changes());
+            let problem = super::unanswered(super::cancel(&errand.asks, io) && changes);
+            if let Some(ended) = errand.end(id, Err(problem)) {
+                return Some(ended);
+            }
+        }
+    }
+}
+
+impl Errand {
+    fn end(self, id: RequestId, ending: Result<Ending, Problem>) -> Option<Ended> {
+        (id.0 & OWN_BIT == 0).then_some((id, ending, self.expires))
+    }
+}

@@ -1,0 +1,145 @@
+//! The control requests about tenants: what each asks, and what the answers mean to its client.
+
+use bytes::Bytes;
+use serde::Serialize;
+use torpor_model::api::Page;
+use torpor_model::tenant::{
+    AuditEntry, Holdings, ServiceUsage, TenantStatus, TenantSummary, TokenId, TokenSummary,
+};
+use torpor_model::{Code, Name};
+
+use super::gathering::{Gathering, count};
+use super::{Ending, Heard, Step};
+use crate::control::ControlReply;
+use crate::control::listing::page;
+use crate::state::{Found, Item, Survey, TenantAction, TenantQuery, Topic};
+
+/// `Act` gets `ControlReply::Stored`, and any other the `TenantReply` of its name. Each `limit` is
+/// at least 1.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TenantRequest {
+    Act {
+        tenant: Name,
+        action: TenantAction,
+    },
+    Tenants {
+        after: Option<Name>,
+        limit: usize,
+    },
+    Status {
+        tenant: Name,
+    },
+    Tokens {
+        tenant: Name,
+        after: Option<TokenId>,
+        limit: usize,
+    },
+    Usage {
+        tenant: Name,
+        after: Option<Name>,
+        limit: usize,
+    },
+    /// `after` is the last page's `next`, decoded from hex.
+    Audit {
+        tenant: Name,
+        after: Option<Bytes>,
+        limit: usize,
+    },
+}
+
+/// Each is the JSON body of its answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum TenantReply {
+    Tenants(Page<TenantSummary>),
+    Status(TenantStatus),
+    Tokens(Page<TokenSummary>),
+    Usage(Page<ServiceUsage>),
+    Audit(Page<AuditEntry>),
+}
+
+pub(super) struct Serving {
+    request: TenantRequest,
+    counted: Holdings,
+}
+
+impl Serving {
+    pub fn begin(request: TenantRequest) -> (Serving, Step) {
+        let survey = |topic, after: Option<Bytes>, limit| {
+            Step::Survey(Survey { topic, after: after.unwrap_or_default(), limit: limit + 1 })
+        };
+        let step = match request.clone() {
+            TenantRequest::Act { tenant, action } => Step::Act(tenant, action),
+            TenantRequest::Tenants { after, limit } => {
+                survey(Topic::Tenants, after.map(|name| name.to_string().into()), limit)
+            }
+            TenantRequest::Status { tenant } => count(&tenant, Bytes::new()),
+            TenantRequest::Tokens { tenant, after, limit } => {
+                Step::of_tenant(&tenant, TenantQuery::Tokens { after, limit: limit + 1 })
+            }
+            TenantRequest::Usage { tenant, after, limit } => {
+                Step::of_tenant(&tenant, TenantQuery::Usage { after, limit: limit + 1 })
+            }
+            TenantRequest::Audit { tenant, after, limit } => {
+                survey(Topic::Audit(tenant), after, limit)
+            }
+        };
+        (Serving { request, counted: Holdings::default() }, step)
+    }
+
+    pub fn changes(&self) -> bool {
+        matches!(self.request, TenantRequest::Act { .. })
+    }
+
+    pub fn hear(&mut self, heard: Heard) -> Step {
+        let reply = match (&self.request, heard) {
+            (_, Heard::Found(Found::Stored { created })) => {
+                return Step::End(Ok(Ending::Reply(ControlReply::Stored { created })));
+            }
+            (TenantRequest::Status { tenant }, Heard::Gathered(services)) => {
+                let more = services.count_into(tenant, &mut self.counted);
+                return more.unwrap_or_else(|| Step::of_tenant(tenant, TenantQuery::Status));
+            }
+            (
+                TenantRequest::Status { tenant },
+                Heard::Found(Found::Tenant { created, quotas, usage }),
+            ) => {
+                let (tenant, holdings) = (tenant.clone(), self.counted);
+                if !created && holdings.services == 0 && usage.calls == 0 {
+                    let problem =
+                        Code::NotFound.because(format_args!("there is no tenant {tenant}"));
+                    return Step::End(Err(problem));
+                }
+                TenantReply::Status(TenantStatus { tenant, quotas, holdings, usage })
+            }
+            (TenantRequest::Tenants { limit, .. }, Heard::Gathered(all)) => tenants(all, *limit),
+            (TenantRequest::Audit { limit, .. }, Heard::Gathered(all)) => audit(all, *limit),
+            (TenantRequest::Tokens { limit, .. }, Heard::Found(Found::Tokens(tokens))) => {
+                TenantReply::Tokens(page(tokens, *limit, |last| last.id.to_string()))
+            }
+            (TenantRequest::Usage { limit, .. }, Heard::Found(Found::Usage(usage))) => {
+                TenantReply::Usage(page(usage, *limit, |last| last.service.to_string()))
+            }
+            (request, _) => unreachable!("that does not answer {request:?}"),
+        };
+        Step::End(Ok(Ending::Reply(ControlReply::Tenant(reply))))
+    }
+}
+
+fn tenants(gathered: Gathering, limit: usize) -> TenantReply {
+    let summary = |place: Bytes| TenantSummary {
+        tenant: String::from_utf8_lossy(&place).parse().expect("only names are stored"),
+    };
+    let tenants = gathered.items.into_keys().take(limit + 1).map(summary).collect();
+    TenantReply::Tenants(page(tenants, limit, |last| last.tenant.to_string()))
+}
+
+fn audit(gathered: Gathering, limit: usize) -> TenantReply {
+    let placed: Vec<_> = gathered.items.into_iter().collect();
+    let Page { items, next } = page(placed, limit, |(place, _)| format!("{place:x}"));
+    let entry = |(_, item)| match item {
+        Item::Audit(entry) => entry,
+        other => unreachable!("{other:?} is no audit entry"),
+    };
+    TenantReply::Audit(Page { items: items.into_iter().map(entry).collect(), next })
+}

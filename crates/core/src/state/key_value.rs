@@ -1,0 +1,255 @@
+//! A service's key-value data, in its own shard.
+//!
+//! Values lie under an *epoch*: the generation of the service's last delete. So a delete empties
+//! all stores in one step, and fences the activations from before it. Sweeps then free the rows.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply, OPERATION_BYTES_MAX};
+use torpor_model::limits::PAGE_ITEMS_MAX;
+use torpor_model::{Code, Generation, Problem, ServiceId, Size};
+
+use super::expiry::GroupClock;
+use super::once::once;
+use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
+use super::{Found, Token};
+use crate::map::Hash;
+use crate::planted::{Bug, Planted};
+
+/// What a key costs against the quota beyond its own bytes and its value's.
+const ROW_OVERHEAD_BYTES: u64 = 64;
+/// The values that one read may return, and that one listing or one sweep passes over.
+const READ_BYTES_MAX: usize = 8 * OPERATION_BYTES_MAX;
+/// Values may be large, so only this many are in memory at once.
+const SCAN_ROWS: usize = 32;
+
+/// One operation of one activation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub service: ServiceId,
+    pub generation: Generation,
+    pub call: KeyValueCall,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyValueCommand {
+    pub access: Access,
+    pub token: Token,
+    /// The service's data may not grow beyond it. It may always shrink.
+    pub quota_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accessed {
+    pub reply: KeyValueReply,
+    pub grown_bytes: i64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Account {
+    epoch: Generation,
+    bytes: u64,
+}
+
+fn account(rows: &impl Rows, service: &ServiceId) -> Result<Account, DiskError> {
+    Ok(Key::of_service(Space::Account, service).get(rows)?.unwrap_or_default())
+}
+
+pub(super) fn stored_bytes(rows: &impl Rows, service: &ServiceId) -> Result<u64, DiskError> {
+    Ok(account(rows, service)?.bytes)
+}
+
+fn found(result: Result<Accessed, Problem>) -> Found {
+    result.map_or_else(Found::Rejected, Found::KeyValue)
+}
+
+impl Access {
+    pub fn hash(&self) -> Hash {
+        Hash::of_service(&self.service)
+    }
+
+    /// The service's account, and the start of every key of the store.
+    fn open(&self, rows: &impl Rows) -> Result<(Account, Key), Stop> {
+        let account = account(rows, &self.service)?;
+        if self.generation < account.epoch {
+            let detail = format_args!("{} was deleted while this call ran", self.service);
+            return Err(Code::ServiceNotFound.because(detail).into());
+        }
+        let values = Key::of_service(Space::Values, &self.service);
+        Ok((account, values.number(account.epoch.0).name(&self.call.store)))
+    }
+
+    pub(super) fn query(&self, rows: &impl Rows) -> Result<Found, DiskError> {
+        let accessed = self.read(rows).map(|reply| Accessed { reply, grown_bytes: 0 });
+        Stop::settle(accessed).map(found)
+    }
+
+    fn read(&self, rows: &impl Rows) -> Result<KeyValueReply, Stop> {
+        let (_, store) = self.open(rows)?;
+        Ok(match &self.call.op {
+            KeyValueOp::Get(keys) => KeyValueReply::Values(get_all(rows, &store, keys)?),
+            KeyValueOp::Exists(key) => KeyValueReply::Flag(get(rows, &store, key)?.is_some()),
+            KeyValueOp::Keys { cursor } => list(rows, &store, cursor.as_deref().unwrap_or(""))?,
+            _ => unreachable!("the holder sends a write as a command"),
+        })
+    }
+}
+
+fn row_key(store: &Key, key: &str) -> Vec<u8> {
+    store.clone().bytes(key.as_bytes()).0
+}
+
+fn get(rows: &impl Rows, store: &Key, key: &str) -> Result<Option<Bytes>, DiskError> {
+    rows.get(&row_key(store, key))
+}
+
+fn get_all(rows: &impl Rows, store: &Key, keys: &[String]) -> Result<Vec<Option<Bytes>>, Stop> {
+    let mut bytes = 0;
+    let get = |key: &String| {
+        let value = get(rows, store, key)?;
+        bytes += value.as_ref().map_or(0, Bytes::len);
+        if bytes > READ_BYTES_MAX {
+            let detail = format!("one read returns up to {}", Size(READ_BYTES_MAX as u64));
+            return Err(Code::ResponseTooLarge.because(detail).into());
+        }
+        Ok(value)
+    };
+    keys.iter().map(get).collect()
+}
+
+/// A page's cursor is the first key of the next.
+fn list(rows: &impl Rows, store: &Key, from: &str) -> Result<KeyValueReply, DiskError> {
+    let (found, more) = scan_keys(rows, row_key(store, from), &store.end())?;
+    let text = |key: &Bytes| String::from_utf8_lossy(&key[store.0.len()..]).into_owned();
+    let mut keys: Vec<String> = found.iter().map(text).collect();
+    let cursor = keys.pop_if(|_| more);
+    Ok(KeyValueReply::Keys { keys, cursor })
+}
+
+/// The first keys of a range, and whether more may follow.
+fn scan_keys(
+    rows: &impl Rows,
+    mut start: Vec<u8>,
+    end: &Key,
+) -> Result<(Vec<Bytes>, bool), DiskError> {
+    let (mut keys, mut bytes) = (Vec::new(), 0);
+    while keys.len() + SCAN_ROWS <= PAGE_ITEMS_MAX && bytes < READ_BYTES_MAX {
+        let found = rows.scan(&start, &end.0, SCAN_ROWS)?;
+        bytes += found.iter().map(|row| row.value.len()).sum::<usize>();
+        keys.extend(found.iter().map(|row| row.key.clone()));
+        let Some(last) = found.get(SCAN_ROWS - 1) else { return Ok((keys, false)) };
+        start = [&last.key[..], &[0]].concat();
+    }
+    Ok((keys, true))
+}
+
+impl KeyValueCommand {
+    pub(super) fn apply(
+        &self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        planted: Planted,
+    ) -> Result<Found, DiskError> {
+        let write = |rows: &mut _| Stop::settle(self.write(rows));
+        match planted.has(Bug::WriteWithoutReceipt) {
+            false => once(rows, clock, (self.access.hash(), self.token), write).map(found),
+            true => write(rows).map(found),
+        }
+    }
+
+    /// Decides everything before it changes a row, so a rejected batch leaves nothing.
+    fn write(&self, rows: &mut impl RowsMut) -> Result<Accessed, Stop> {
+        let (account, store) = self.access.open(rows)?;
+        let (edits, reply) = edits(rows, &store, &self.access.call.op)?;
+        let cost = |key: &str, value: &Option<Bytes>| {
+            value.as_ref().map_or(0, |it| (key.len() + it.len()) as u64 + ROW_OVERHEAD_BYTES)
+        };
+        let mut bytes = account.bytes;
+        for (key, value) in &edits {
+            bytes = bytes + cost(key, value) - cost(key, &get(rows, &store, key)?);
+        }
+        if bytes > account.bytes.max(self.quota_bytes) {
+            return Err(self.over_quota(account).into());
+        }
+        for (key, value) in edits {
+            match value {
+                Some(value) => rows.put(&row_key(&store, key), &value)?,
+                None => rows.delete(&row_key(&store, key))?,
+            }
+        }
+        if bytes != account.bytes {
+            let key = Key::of_service(Space::Account, &self.access.service);
+            key.put(rows, &Account { bytes, ..account })?;
+        }
+        Ok(Accessed { reply, grown_bytes: bytes as i64 - account.bytes as i64 })
+    }
+
+    fn over_quota(&self, account: Account) -> Problem {
+        let (service, held) = (&self.access.service, Size(account.bytes));
+        Code::QuotaExceeded.because(match self.quota_bytes {
+            0 => format!("the quotas of {} leave no room for more data", service.tenant),
+            quota => format!("{service} holds {held} of data, and may hold {}", Size(quota)),
+        })
+    }
+}
+
+/// The last word on each key. None deletes it.
+type Edits<'a> = std::collections::BTreeMap<&'a str, Option<Bytes>>;
+
+fn edits<'a>(
+    rows: &impl Rows,
+    store: &Key,
+    op: &'a KeyValueOp,
+) -> Result<(Edits<'a>, KeyValueReply), Stop> {
+    Ok(match op {
+        KeyValueOp::Set(pairs) => {
+            let edits = pairs.iter().map(|(key, value)| (key.as_str(), Some(value.clone())));
+            (edits.collect(), KeyValueReply::Done)
+        }
+        KeyValueOp::Delete(keys) => {
+            (keys.iter().map(|key| (key.as_str(), None)).collect(), KeyValueReply::Done)
+        }
+        KeyValueOp::Increment { key, delta } => {
+            let parse = |text: Bytes| str::from_utf8(&text).ok()?.parse::<i64>().ok();
+            let sum = get(rows, store, key)?.map_or(Some(0), parse);
+            let detail = "the value and its sum must be 64-bit integers, in decimal text";
+            let sum = sum.and_then(|it| it.checked_add(*delta));
+            let sum = sum.ok_or_else(|| Code::Conflict.because(detail))?;
+            ([(key.as_str(), Some(sum.to_string().into()))].into(), KeyValueReply::Counter(sum))
+        }
+        KeyValueOp::Swap { key, expected, value } => {
+            let swapped = get(rows, store, key)? == *expected;
+            let edit = swapped.then(|| (key.as_str(), Some(value.clone())));
+            (edit.into_iter().collect(), KeyValueReply::Flag(swapped))
+        }
+        _ => unreachable!("the holder sends a read as a query"),
+    })
+}
+
+/// Empties the stores of a service that `generation` deleted.
+pub(super) fn erase(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    service: &ServiceId,
+    generation: Generation,
+) -> Result<(), DiskError> {
+    if stored_bytes(rows, service)? > 0 {
+        Key::of_service(Space::Trash, service).put(rows, &(service, generation))?;
+        clock.due = Some(clock.now);
+    }
+    Key::of_service(Space::Account, service).put(rows, &Account { epoch: generation, bytes: 0 })
+}
+
+/// Frees some rows of an earlier epoch, and keeps the next sweep due while any may be left.
+pub(super) fn sweep(rows: &mut impl RowsMut, clock: &mut GroupClock) -> Result<(), DiskError> {
+    let trash = Key::new(Space::Trash);
+    let Some(Row { key, value }) = rows.scan(&trash.0, &trash.end().0, 1)?.pop() else {
+        return Ok(());
+    };
+    let (service, epoch): (ServiceId, Generation) = rows::decode(&value)?;
+    let values = Key::of_service(Space::Values, &service);
+    let (keys, more) = scan_keys(rows, values.0.clone(), &values.number(epoch.0))?;
+    keys.iter().chain((!more).then_some(&key)).try_for_each(|key| rows.delete(key))?;
+    clock.due = Some(clock.now);
+    Ok(())
+}

@@ -1,0 +1,184 @@
+//! What a tenant's own shard keeps: that it exists, its tokens, its quotas and its usage.
+
+mod book;
+mod tokens;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usage};
+use torpor_model::{Digest, Name, Problem};
+
+pub use self::book::{Book, Census, Charge};
+pub(super) use self::tokens::{is_valid, token_key};
+use super::expiry::{GroupClock, GroupTime};
+use super::once::once;
+use super::rows::{DiskError, Key, Rows, RowsMut, Space};
+use super::{Found, Token, audit};
+use crate::map::Hash;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantCommand {
+    pub tenant: Name,
+    pub token: Token,
+    pub action: TenantAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TenantAction {
+    Put {
+        quotas: QuotaChanges,
+        unix_ms: u64,
+    },
+    AddToken {
+        token: Digest,
+        label: String,
+        unix_ms: u64,
+    },
+    RevokeToken {
+        id: TokenId,
+        unix_ms: u64,
+    },
+    Charge(Charge),
+    /// What one node has metered since its last report.
+    Report {
+        usage: Vec<(Name, Usage)>,
+        grown_bytes: i64,
+    },
+}
+
+/// The result of an action, as its receipt keeps it.
+#[derive(Serialize, Deserialize)]
+enum Verdict {
+    Done {
+        created: bool,
+    },
+    Rejected(Problem),
+    /// Nothing was charged: only a census can tell whether there is room.
+    Uncounted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TenantQuery {
+    Book,
+    /// The same, for a node that has `calls` of the tenant's calls and wants its share.
+    Standing {
+        calls: u64,
+    },
+    Status,
+    Tokens {
+        after: Option<TokenId>,
+        limit: usize,
+    },
+    Usage {
+        after: Option<Name>,
+        limit: usize,
+    },
+}
+
+impl TenantCommand {
+    pub fn hash(&self) -> Hash {
+        Hash::of_tenant(&self.tenant)
+    }
+
+    pub(super) fn apply(
+        &self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+    ) -> Result<Found, DiskError> {
+        let now = clock.now;
+        Ok(match once(rows, clock, (self.hash(), self.token), |rows| self.act(rows, now))? {
+            Verdict::Done { created } => Found::Stored { created },
+            Verdict::Rejected(problem) => Found::Rejected(problem),
+            Verdict::Uncounted => Found::Nothing,
+        })
+    }
+
+    fn act(&self, rows: &mut impl RowsMut, now: GroupTime) -> Result<Verdict, DiskError> {
+        let tenant = &self.tenant;
+        match &self.action {
+            TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, *unix_ms),
+            TenantAction::AddToken { token, label, unix_ms } => {
+                put(rows, tenant, &QuotaChanges::new(), *unix_ms)?;
+                tokens::add(rows, tenant, *token, label, *unix_ms)
+            }
+            TenantAction::RevokeToken { id, unix_ms } => {
+                tokens::revoke(rows, tenant, *id, *unix_ms)
+            }
+            TenantAction::Charge(charge) => {
+                Book::edit(rows, tenant, |book| book.charge(tenant, charge, now))
+            }
+            TenantAction::Report { usage, grown_bytes } => {
+                add_usage(rows, tenant, usage)?;
+                Book::edit(rows, tenant, |book| book.grow(*grown_bytes))?;
+                Ok(Verdict::Done { created: false })
+            }
+        }
+    }
+}
+
+pub(super) fn tenant_key(tenant: &Name) -> Key {
+    Key::of_tenant(Space::Tenant, tenant)
+}
+
+fn put(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    changes: &QuotaChanges,
+    unix_ms: u64,
+) -> Result<Verdict, DiskError> {
+    let created = rows.get(&tenant_key(tenant).0)?.is_none();
+    if created {
+        tenant_key(tenant).put(rows, &())?;
+        audit::record_tenant(rows, tenant, unix_ms, AuditAction::CreateTenant, String::new())?;
+    }
+    if Book::edit(rows, tenant, |book| book.change_quotas(changes))? {
+        let settings = changes.iter().map(|(quota, limit)| {
+            format!("{}={}", quota.as_str(), limit.map_or("none".into(), |it| it.to_string()))
+        });
+        let detail = settings.collect::<Vec<_>>().join(" ");
+        audit::record_tenant(rows, tenant, unix_ms, AuditAction::SetQuotas, detail)?;
+    }
+    Ok(Verdict::Done { created })
+}
+
+/// Holds the tenant's total. The row of each service follows it.
+fn usage_key(tenant: &Name) -> Key {
+    Key::of_tenant(Space::Metered, tenant)
+}
+
+fn add_usage(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    reported: &[(Name, Usage)],
+) -> Result<(), DiskError> {
+    let mut total: Usage = usage_key(tenant).get(rows)?.unwrap_or_default();
+    for (service, more) in reported {
+        let key = usage_key(tenant).name(service.as_str());
+        let mut usage = key.get::<ServiceUsage>(rows)?.map_or(Usage::default(), |it| it.usage);
+        usage += *more;
+        total += *more;
+        key.put(rows, &ServiceUsage { service: service.clone(), usage })?;
+    }
+    usage_key(tenant).put(rows, &total)
+}
+
+impl TenantQuery {
+    pub(super) fn query(&self, rows: &impl Rows, tenant: &Name) -> Result<Found, DiskError> {
+        Ok(match self {
+            TenantQuery::Book | TenantQuery::Standing { .. } => {
+                Found::Book(Book::load(rows, tenant)?)
+            }
+            TenantQuery::Status => Found::Tenant {
+                created: rows.get(&tenant_key(tenant).0)?.is_some(),
+                quotas: Book::load(rows, tenant)?.quotas,
+                usage: usage_key(tenant).get(rows)?.unwrap_or_default(),
+            },
+            TenantQuery::Tokens { after, limit } => {
+                Found::Tokens(tokens::list(rows, tenant, *after, *limit)?)
+            }
+            TenantQuery::Usage { after, limit } => {
+                let start = usage_key(tenant).name(after.as_ref().map_or("", Name::as_str)).end();
+                Found::Usage(start.scan(rows, &usage_key(tenant).end(), *limit)?)
+            }
+        })
+    }
+}

@@ -1,0 +1,81 @@
+//! The positional encoding of a revision, which has two layouts.
+//!
+//! The first is the five fields that every revision has. It starts with the routes, of which there
+//! is at least one. So an empty list can announce the second, which adds the later fields. A
+//! revision that needs none of those keeps the bytes, and so the digest, that it always had.
+
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Revision, Route};
+
+/// Of the longest layout, its announcement included.
+const FIELDS_MAX: usize = 8;
+
+impl Serialize for Revision {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Revision::serialize(self, to);
+        }
+        let Revision { routes, limits, variables, capabilities, schedules, secrets, sticky_header } =
+            self;
+        let first = (routes, limits, variables, capabilities, schedules);
+        match secrets.0.is_empty() && sticky_header.is_none() {
+            true => first.serialize(to),
+            false => (Vec::<Route>::new(), first, secrets, sticky_header).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Revision {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Revision, D::Error> {
+        match from.is_human_readable() {
+            true => Revision::deserialize(from),
+            false => from.deserialize_tuple(FIELDS_MAX, Layouts),
+        }
+    }
+}
+
+struct Layouts;
+
+impl<'de> Visitor<'de> for Layouts {
+    type Value = Revision;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a revision")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Revision, A::Error> {
+        let first: Vec<Route> = next(&mut fields)?;
+        let extended = first.is_empty();
+        let routes = if extended { next(&mut fields)? } else { first };
+        let (limits, variables, capabilities, schedules) = next(&mut fields)?;
+        let (secrets, sticky_header) =
+            if extended { next(&mut fields)? } else { Default::default() };
+        Ok(Revision { routes, limits, variables, capabilities, schedules, secrets, sticky_header })
+    }
+}
+
+fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| Error::custom("a revision ends early"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Digest;
+
+    #[test]
+    fn both_layouts_survive_and_the_first_is_its_five_fields() {
+        let plain = Revision::of(Digest::of(b"x"));
+        let Revision { routes, limits, variables, capabilities, schedules, .. } = &plain;
+        let five = postcard::to_stdvec(&(routes, limits, variables, capabilities, schedules));
+        assert_eq!(postcard::to_stdvec(&plain), five);
+
+        let sticky = Revision { sticky_header: Some("x-user".into()), ..plain.clone() };
+        let both = (sticky, plain, 7_u8);
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&both).unwrap()), Ok(both));
+    }
+}

@@ -1,0 +1,156 @@
+//! Secrets: variables that only their guest sees in the clear.
+//!
+//! The node that takes a secret seals it before it reaches the core, a log or a peer. Sealing is
+//! AES-SIV bound to the service and the name, so a sealed value opens nowhere else. It has no
+//! nonce, so that a change which is sent again is still the same change.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use aes_siv::KeyInit;
+use aes_siv::siv::Aes128Siv;
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::activation::Secrets;
+use crate::text::{Invalid, quote};
+use crate::{Code, Problem, ServiceId, Size};
+
+pub const SECRETS_MAX: usize = 64;
+/// The names and the sealed values of one revision together.
+pub const SECRETS_BYTES_MAX: usize = 32 << 10;
+const NAME_BYTES_MAX: usize = 128;
+
+/// The same on every node of a cluster, and never in a data folder.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SecretKey(pub [u8; 32]);
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed(Bytes);
+
+/// A revision's secrets. In JSON they are only a list of names.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SealedSecrets(pub BTreeMap<String, Sealed>);
+
+impl SecretKey {
+    pub fn seal(&self, service: &ServiceId, name: &str, value: &str) -> Result<Sealed, Invalid> {
+        validate_name(name)?;
+        if value.contains('\0') {
+            return Err(Invalid(format!("the secret {name} may hold no NUL")));
+        }
+        let sealed = self.cipher().encrypt(binding(service, name), value.as_bytes());
+        Ok(Sealed(sealed.expect("three headers are few enough").into()))
+    }
+
+    fn open(&self, service: &ServiceId, name: &str, sealed: &Sealed) -> Option<String> {
+        String::from_utf8(self.cipher().decrypt(binding(service, name), &sealed.0).ok()?).ok()
+    }
+
+    fn cipher(&self) -> Aes128Siv {
+        Aes128Siv::new(&self.0.into())
+    }
+}
+
+fn binding<'a>(service: &'a ServiceId, name: &'a str) -> [&'a str; 3] {
+    [service.tenant.as_str(), service.service.as_str(), name]
+}
+
+pub fn validate_name(name: &str) -> Result<(), Invalid> {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
+    if (1..=NAME_BYTES_MAX).contains(&name.len()) && name.bytes().all(plain) {
+        return Ok(());
+    }
+    // A name such as `KEY=value` holds what must not be repeated.
+    let shown = quote(name.split_inclusive('=').next().unwrap_or(""));
+    Err(Invalid(format!(
+        "the name of a secret is 1 to {NAME_BYTES_MAX} letters, digits, \"_\", \"-\" and \".\", \
+         not {shown}"
+    )))
+}
+
+impl SealedSecrets {
+    /// The values for a guest, or the refusal of its call.
+    pub fn open(&self, key: Option<&SecretKey>, service: &ServiceId) -> Result<Secrets, Problem> {
+        let open = |(name, sealed): (&String, &Sealed)| {
+            Some((name.clone(), key?.open(service, name, sealed)?))
+        };
+        self.0.iter().map(open).collect::<Option<_>>().map(Secrets).ok_or_else(|| {
+            Code::RouteUnavailable.because(
+                "the holder cannot open the service's secrets: its file secrets.key is missing, \
+                 or is not the one that sealed them",
+            )
+        })
+    }
+
+    pub fn validate(&self) -> Result<(), Invalid> {
+        let bytes: usize = self.0.iter().map(|(name, sealed)| name.len() + sealed.0.len()).sum();
+        if self.0.len() <= SECRETS_MAX && bytes <= SECRETS_BYTES_MAX {
+            return Ok(());
+        }
+        let size = Size(SECRETS_BYTES_MAX as u64);
+        Err(Invalid(format!("a service has up to {SECRETS_MAX} secrets, of {size} together")))
+    }
+}
+
+impl Serialize for SealedSecrets {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_seq(self.0.keys()) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for SealedSecrets {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if !from.is_human_readable() {
+            return BTreeMap::deserialize(from).map(SealedSecrets);
+        }
+        let names = Vec::<String>::deserialize(from)?;
+        Ok(SealedSecrets(names.into_iter().map(|name| (name, Sealed::default())).collect()))
+    }
+}
+
+/// Reads secrets from a request. A parser's own message could quote a value.
+pub(crate) fn quietly<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Secrets>, D::Error> {
+    let rule = "\"secrets\" must be an object whose values are strings";
+    Option::deserialize(from).map_err(|_| serde::de::Error::custom(rule))
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SecretKey")
+    }
+}
+
+impl fmt::Debug for Sealed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Sealed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secret_opens_only_with_its_key_in_its_service_under_its_name() {
+        let service = |host| ServiceId::from_host(host, "d").unwrap();
+        let (key, own) = (SecretKey([1; 32]), service("s.t.d"));
+        let sealed = key.seal(&own, "a", "hunter2").unwrap();
+        assert!(!sealed.0.windows(7).any(|it| it == b"hunter2"));
+        let under = |name: &str| SealedSecrets([(name.into(), sealed.clone())].into());
+        assert_eq!(under("a").open(Some(&key), &own).unwrap().0["a"], "hunter2");
+        assert!(under("b").open(Some(&key), &own).is_err());
+        assert!(under("a").open(Some(&key), &service("s.u.d")).is_err());
+        assert!(under("a").open(Some(&SecretKey([2; 32])), &own).is_err());
+        assert!(under("a").open(None, &own).is_err());
+        assert_eq!(serde_json::to_string(&under("a")).unwrap(), r#"["a"]"#);
+    }
+
+    #[test]
+    fn no_error_repeats_a_value() {
+        assert!(!validate_name("KEY=hunter2").unwrap_err().0.contains("hunter2"));
+        for body in [r#"{"secrets":"77hunter"}"#, r#"{"secrets":{"a":7712}}"#] {
+            let error = serde_json::from_str::<crate::api::ChangeBody>(body).unwrap_err();
+            assert!(!error.to_string().contains("77"), "{error}");
+        }
+    }
+}

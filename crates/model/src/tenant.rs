@@ -1,0 +1,205 @@
+//! Tenants: their quotas, tokens, audit trail and usage.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::time::Duration;
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::text::{Invalid, quote, serde_as_text};
+use crate::{Digest, Generation, Name};
+
+/// What one service may keep in its key-value stores, unless its tenant has a quota for that.
+pub const KEY_VALUE_BYTES_DEFAULT: u64 = 256 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Quota {
+    Services,
+    /// The components of all current generations, and all key-value data.
+    StorageBytes,
+    /// For each service.
+    KeyValueBytes,
+    DeploysPerMinute,
+    ConcurrentCalls,
+}
+
+impl Quota {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Quota::Services => "services",
+            Quota::StorageBytes => "storage_bytes",
+            Quota::KeyValueBytes => "key_value_bytes",
+            Quota::DeploysPerMinute => "deploys_per_minute",
+            Quota::ConcurrentCalls => "concurrent_calls",
+        }
+    }
+}
+
+/// What is absent has no limit.
+pub type Quotas = BTreeMap<Quota, u64>;
+
+/// The body of `PUT /v1/tenants/{tenant}`. `null` lifts a quota, and one that is absent stays.
+pub type QuotaChanges = BTreeMap<Quota, Option<u64>>;
+
+pub fn validate(changes: &QuotaChanges) -> Result<(), Invalid> {
+    match changes.get(&Quota::ConcurrentCalls) {
+        Some(Some(0)) => Err(Invalid("concurrent_calls must be at least 1".into())),
+        _ => Ok(()),
+    }
+}
+
+/// What a tenant's quotas on services and storage are measured against.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub services: u64,
+    pub storage_bytes: u64,
+}
+
+impl Holdings {
+    pub fn plus(self, other: Holdings) -> Holdings {
+        self.combine(other, u64::saturating_add)
+    }
+
+    /// Stops at zero.
+    pub fn less(self, other: Holdings) -> Holdings {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    fn combine(self, other: Holdings, by: fn(u64, u64) -> u64) -> Holdings {
+        Holdings {
+            services: by(self.services, other.services),
+            storage_bytes: by(self.storage_bytes, other.storage_bytes),
+        }
+    }
+}
+
+/// The answer to `GET /v1/tenants/{tenant}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantStatus {
+    pub tenant: Name,
+    pub quotas: Quotas,
+    pub holdings: Holdings,
+    pub usage: Usage,
+}
+
+/// An item of `GET /v1/tenants`, which is ordered by name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantSummary {
+    pub tenant: Name,
+}
+
+/// Totals that only rise, so a bill is the difference of two readings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub calls: u64,
+    pub cpu_us: u64,
+    /// Each call's peak memory in mebibytes, times the microseconds that it ran.
+    pub memory_mib_us: u64,
+}
+
+impl Usage {
+    pub fn of_call(cpu: Duration, run: Duration, memory_bytes: u64) -> Usage {
+        let memory_mib_us = ((u128::from(memory_bytes) * run.as_micros()) >> 20) as u64;
+        Usage { calls: 1, cpu_us: cpu.as_micros() as u64, memory_mib_us }
+    }
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Usage) {
+        self.calls = self.calls.saturating_add(other.calls);
+        self.cpu_us = self.cpu_us.saturating_add(other.cpu_us);
+        self.memory_mib_us = self.memory_mib_us.saturating_add(other.memory_mib_us);
+    }
+}
+
+/// An item of `GET /v1/tenants/{tenant}/usage`, which is ordered by service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceUsage {
+    pub service: Name,
+    pub usage: Usage,
+}
+
+/// The first eight bytes of a token's SHA-256. It names the token, and cannot stand in for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TokenId(pub u64);
+serde_as_text!(TokenId);
+
+impl TokenId {
+    pub fn of(token: Digest) -> TokenId {
+        TokenId(token.prefix())
+    }
+}
+
+impl FromStr for TokenId {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<TokenId, Invalid> {
+        let mut bytes = [0; 8];
+        // The text is not repeated, because it may be the token itself.
+        let invalid = |_| Invalid("a token's ID is 16 hex digits, as the list shows it".into());
+        hex::decode_to_slice(text, &mut bytes).map_err(invalid)?;
+        Ok(TokenId(u64::from_be_bytes(bytes)))
+    }
+}
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// An item of `GET /v1/tenants/{tenant}/tokens`, which is ordered by ID.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenSummary {
+    pub id: TokenId,
+    pub label: String,
+    /// None for a token from a version that did not record it.
+    pub created_unix_ms: Option<u64>,
+}
+
+/// The body of `POST /v1/tenants/{tenant}/tokens`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TokenBody {
+    pub label: String,
+}
+
+impl TokenBody {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        const BYTES_MAX: usize = 128;
+        if self.label.len() <= BYTES_MAX && !self.label.contains(char::is_control) {
+            return Ok(());
+        }
+        let label = quote(&self.label);
+        Err(Invalid(format!("the label {label} is not one line of up to {BYTES_MAX} bytes")))
+    }
+}
+
+/// An item of `GET /v1/tenants/{tenant}/audit`, which is ordered from the newest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub unix_ms: u64,
+    /// The tenant's token that asked for it. None for the operator's.
+    pub token: Option<TokenId>,
+    pub action: AuditAction,
+    pub service: Option<Name>,
+    pub generation: Option<Generation>,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditAction {
+    Deploy,
+    Rollout,
+    Rollback,
+    Delete,
+    SetSecret,
+    DeleteSecret,
+    CreateTenant,
+    SetQuotas,
+    AddToken,
+    RevokeToken,
+}

@@ -1,0 +1,37 @@
+//! Secrets are sealed here, at the edge, so that nothing behind it ever holds one in the clear.
+
+use torpor_model::api::Change;
+use torpor_model::secret::Sealed;
+use torpor_model::{Invalid, Problem, ServiceId};
+
+use super::ControlEdge;
+use crate::edge::invalid;
+
+impl ControlEdge {
+    pub(super) fn seal(
+        &self,
+        service: &ServiceId,
+        name: &str,
+        value: &str,
+    ) -> Result<Sealed, Invalid> {
+        let key = None::<&torpor_model::secret::SecretKey>.ok_or_else(|| {
+            Invalid(format!(
+                "the node {} has no secrets.key: its operator makes one with `torpor secret key`",
+                self.health.name
+            ))
+        })?;
+        key.seal(service, name, value)
+    }
+
+    /// The body is the value, byte for byte.
+    pub(super) fn set_secret(
+        &self,
+        service: &ServiceId,
+        name: String,
+        body: &[u8],
+    ) -> Result<Change, Problem> {
+        let value = str::from_utf8(body).map_err(|_| invalid("a secret must be UTF-8 text"))?;
+        let value = Some(self.seal(service, &name, value).map_err(invalid)?);
+        Ok(Change::Secret { name, value })
+    }
+}

@@ -1,0 +1,124 @@
+//! The paths under `/v1/tenants` that are about no one service.
+
+use http::StatusCode;
+use http::request::Parts;
+use serde_json::json;
+use torpor_core::control::{ControlRequest, TenantRequest};
+use torpor_core::state::TenantAction;
+use torpor_model::tenant::{self, TokenBody, TokenId};
+use torpor_model::{Invalid, Name, Problem};
+
+use super::{ControlEdge, parse, render, unix_ms};
+use crate::driver::ControlSeat;
+use crate::edge::{Answer, Body, invalid};
+use crate::setup::token;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum TenantRoute {
+    Status,
+    Put,
+    Tokens,
+    AddToken,
+    RevokeToken(TokenId),
+    Usage,
+    Audit,
+}
+
+impl TenantRoute {
+    /// `rest` is the path after the tenant's name.
+    pub fn find(method: &str, rest: &[&str]) -> Result<Option<TenantRoute>, Invalid> {
+        Ok(Some(match (method, rest) {
+            ("GET", []) => TenantRoute::Status,
+            ("PUT", []) => TenantRoute::Put,
+            ("GET", ["tokens"]) => TenantRoute::Tokens,
+            ("POST", ["tokens"]) => TenantRoute::AddToken,
+            ("DELETE", ["tokens", id]) => TenantRoute::RevokeToken(id.parse()?),
+            ("GET", ["usage"]) => TenantRoute::Usage,
+            ("GET", ["audit"]) => TenantRoute::Audit,
+            _ => return Ok(None),
+        }))
+    }
+
+    /// Whether the tenant's own token is enough. A stolen one must not be able to revoke the others.
+    pub fn is_the_tenants(&self) -> bool {
+        matches!(self, TenantRoute::Status | TenantRoute::Usage | TenantRoute::Audit)
+    }
+}
+
+pub(super) fn list(head: &Parts) -> Result<ControlRequest, Problem> {
+    let (after, limit) = parse::page(head, |text| text.parse().ok())?;
+    Ok(ControlRequest::Tenant(TenantRequest::Tenants { after, limit }))
+}
+
+fn act(tenant: Name, action: TenantAction) -> ControlRequest {
+    ControlRequest::Tenant(TenantRequest::Act { tenant, action })
+}
+
+impl ControlEdge {
+    pub(super) async fn tenant(
+        &self,
+        tenant: Name,
+        route: TenantRoute,
+        seat: ControlSeat<'_>,
+        head: &Parts,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        let request = match route {
+            TenantRoute::Put => return self.put_tenant(tenant, seat, body).await,
+            TenantRoute::AddToken => return self.add_token(tenant, seat, body).await,
+            TenantRoute::RevokeToken(id) => {
+                let revoke = act(tenant, TenantAction::RevokeToken { id, unix_ms: unix_ms() });
+                return Ok(render::stored(seat.ask(revoke, None).await?, &json!({ "id": id })));
+            }
+            TenantRoute::Status => TenantRequest::Status { tenant },
+            TenantRoute::Tokens => {
+                let (after, limit) = parse::page(head, |text| text.parse().ok())?;
+                TenantRequest::Tokens { tenant, after, limit }
+            }
+            TenantRoute::Usage => {
+                let (after, limit) = parse::page(head, |text| text.parse().ok())?;
+                TenantRequest::Usage { tenant, after, limit }
+            }
+            TenantRoute::Audit => {
+                let (after, limit) = parse::page(head, audit_cursor)?;
+                TenantRequest::Audit { tenant, after, limit }
+            }
+        };
+        let reply = seat.ask(ControlRequest::Tenant(request), None).await?;
+        Ok(render::reply(reply, None, &head.method))
+    }
+
+    async fn put_tenant(
+        &self,
+        tenant: Name,
+        seat: ControlSeat<'_>,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        let quotas = parse::settings(&self.read_json(&seat, body).await?)?;
+        tenant::validate(&quotas).map_err(invalid)?;
+        let stored = json!({ "tenant": tenant });
+        let put = act(tenant, TenantAction::Put { quotas, unix_ms: unix_ms() });
+        Ok(render::stored(seat.ask(put, None).await?, &stored))
+    }
+
+    async fn add_token(
+        &self,
+        tenant: Name,
+        seat: ControlSeat<'_>,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        let asked: TokenBody = parse::settings(&self.read_json(&seat, body).await?)?;
+        asked.validate().map_err(invalid)?;
+        let token = token::for_tenant(&tenant);
+        let digest = token::digest(&token);
+        let add = TenantAction::AddToken { token: digest, label: asked.label, unix_ms: unix_ms() };
+        seat.ask(act(tenant, add), None).await?;
+        Ok(render::json(StatusCode::CREATED, &json!({ "token": token, "id": TokenId::of(digest) })))
+    }
+}
+
+/// It goes to every shard, so its length is bounded.
+fn audit_cursor(text: &str) -> Option<bytes::Bytes> {
+    const BYTES_MAX: usize = 128;
+    hex::decode(text).ok().filter(|place| place.len() <= BYTES_MAX).map(Into::into)
+}
