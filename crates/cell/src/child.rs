@@ -5,7 +5,7 @@
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
@@ -23,7 +23,7 @@ use crate::artifact;
 use crate::wire::Wire;
 
 /// Covers every message on a child's socket. The executable may be replaced while a node runs.
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 4;
 const START_TIME_MAX: Duration = Duration::from_secs(60);
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
@@ -70,13 +70,17 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    /// Starts processes until one has taken `settings` and is ready, or the set is closed.
-    pub async fn fill(&mut self, settings: &impl Serialize) -> Option<Child> {
+    /// Starts processes until one has taken its settings and is ready, or the set is closed.
+    pub async fn fill(
+        &mut self,
+        settings: &impl Serialize,
+        files: &[BorrowedFd<'_>],
+    ) -> Option<Child> {
         loop {
             let pause = self.pause();
             self.unless_closed(tokio::time::sleep(pause)).await?;
             self.started = Some(Instant::now());
-            match self.start(settings).await {
+            match self.start(settings, files).await {
                 Ok(child) => return child,
                 Err(error) => tracing::error!("cannot start {:?}: {error:#}", self.command),
             }
@@ -101,9 +105,13 @@ impl Place {
         self.backoff
     }
 
-    async fn start(&mut self, settings: &impl Serialize) -> anyhow::Result<Option<Child>> {
+    async fn start(
+        &mut self,
+        settings: &impl Serialize,
+        files: &[BorrowedFd<'_>],
+    ) -> anyhow::Result<Option<Child>> {
         let (ours, theirs) = UnixStream::pair()?;
-        let wire = Wire::new(ours)?;
+        let wire = Wire::offer(ours, files)?;
         let process = tokio::process::Command::new(&self.command.program)
             .args(&self.command.args)
             .env_clear()
@@ -179,7 +187,7 @@ pub(crate) fn run<Settings: DeserializeOwned>(
         .enable_all()
         .build()?;
     let served = runtime.block_on(async {
-        let mut wire = Wire::new(socket)?;
+        let mut wire = Wire::accept(socket)?;
         ensure!(
             wire.next::<(u32, u64)>().await? == (PROTOCOL_VERSION, artifact::fingerprint()),
             "the executable has changed since the node started: restart the node"

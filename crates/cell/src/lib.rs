@@ -4,9 +4,13 @@
 //! turns a component into an [`artifact`], the node stores it, and a host loads it and gives each
 //! call a fresh instance in one of its cells. The simulator uses a [`DeterministicRunner`] instead.
 
-#![allow(unsafe_code, reason = "for CPU features, loading native code and trimming the heap")]
+#![allow(
+    unsafe_code,
+    reason = "for CPU features, shared memory, loading native code and trimming the heap"
+)]
 
 pub mod artifact;
+mod baton;
 mod child;
 mod clock;
 mod compiler;
@@ -18,9 +22,11 @@ mod host;
 mod wire;
 
 pub use artifact::{artifact_path, component_path};
+pub use baton::Baton;
 pub use child::ChildCommand;
 pub use clock::now;
 pub use compiler::{Compiled, Compiler, CompilerConfig, compiler_main};
 pub use deterministic::DeterministicRunner;
 pub use engine::CELLS_MAX;
-pub use host::{BEAT_INTERVAL, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
+pub use host::{BEAT_INTERVAL, Courier, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
+pub use wire::{BELLS_MAX, Ear};

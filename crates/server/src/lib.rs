@@ -7,6 +7,7 @@ mod code;
 mod driver;
 mod durable;
 mod edge;
+mod histogram;
 mod links;
 mod metrics;
 mod net;
@@ -16,6 +17,7 @@ mod process;
 mod responses;
 mod setup;
 mod shares;
+mod workers;
 
 pub use durable::write_durably;
 pub use process::run;

@@ -6,12 +6,13 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 use torpor_core::note::Note;
 use torpor_model::call::{Reply, Standing};
 use torpor_model::{Code, Instant, Outcome, OutcomeKind};
+
+use crate::histogram::Histogram;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -35,6 +36,17 @@ impl Level {
 
     pub fn of_permits(queue: &'static str, free: &Semaphore, bound: usize) -> Level {
         Level::new(queue, bound - free.available_permits(), bound)
+    }
+
+    /// Of queues of one kind, of which there is at least one.
+    pub fn sum(parts: impl Iterator<Item = Level>) -> Level {
+        let add = |sum: Level, part: Level| Level {
+            depth: sum.depth + part.depth,
+            bound: sum.bound + part.bound,
+            wait: sum.wait.max(part.wait),
+            ..sum
+        };
+        parts.reduce(add).expect("there is a part")
     }
 
     /// `oldest` is None if nothing waits.
@@ -64,8 +76,6 @@ fn call_counter(calls: &Counters<2>, outcome: OutcomeKind, code: Option<Code>) -
 
 impl Metrics {
     pub fn new() -> Metrics {
-        // From 100 µs to 26 s.
-        let seconds = || Histogram::new(exponential_buckets(0.000_1, 4.0, 10));
         let (calls, notes) = (Family::default(), Family::<_, Counter>::default());
         let note_counter = |note| notes.get_or_create(&[("note", format!("{note:?}"))]).clone();
         Metrics {
@@ -74,9 +84,9 @@ impl Metrics {
             note_counters: Note::ALL.iter().map(note_counter).collect(),
             calls,
             notes,
-            queue: seconds(),
-            wake: seconds(),
-            run: seconds(),
+            queue: Histogram::default(),
+            wake: Histogram::default(),
+            run: Histogram::default(),
         }
     }
 
@@ -95,11 +105,11 @@ impl Metrics {
             return;
         }
         if reply.timing.run > Duration::ZERO {
-            self.queue.observe(reply.timing.queue.as_secs_f64());
-            self.run.observe(reply.timing.run.as_secs_f64());
+            self.queue.observe(reply.timing.queue);
+            self.run.observe(reply.timing.run);
         }
         if let Some(wake) = reply.timing.wake {
-            self.wake.observe(wake.as_secs_f64());
+            self.wake.observe(wake);
         }
     }
 

@@ -29,11 +29,9 @@ use crate::setup::credentials::Credentials;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::token;
 use crate::shares::Shares;
+use crate::workers::Workers;
 
 const LOG_VARIABLE: &str = "TORPOR_LOG";
-/// Fewer than a thread serves between two looks at its sockets. With more, ready connections would
-/// pile up in its run queue, and every answer would wait behind them.
-const SOCKETS_PER_LOOK_MAX: usize = 16;
 
 /// Runs a node until SIGTERM or SIGINT. It takes over the process's logging and its panic hook, and
 /// starts the current executable as `internal cell-host` and `internal compiler`.
@@ -65,11 +63,13 @@ fn serve(
     opened: Opened,
     files: Arc<CodeFiles>,
 ) -> anyhow::Result<()> {
-    let calls = runtime("calls", sizing.call_threads)?;
+    let (workers, call_threads) = Workers::start(sizing.call_threads)?;
+    let accepting = runtime("accept", 1)?;
+    let outbound = runtime("outbound", sizing.link_threads)?;
     let peers = runtime("links", sizing.link_threads)?;
     let heartbeats = runtime("heartbeats", 1)?;
     let control = runtime("control", 1)?;
-    let call_listener = inside(&calls, || net::listen("calls_listen", &config.calls_listen))?;
+    let call_listener = inside(&accepting, || net::listen("calls_listen", &config.calls_listen))?;
     let peer_listener = inside(&peers, || net::listen("peer_listen", &config.peer_listen))?;
     let control_listener =
         inside(&control, || net::listen("control_listen", &config.control_listen))?;
@@ -78,29 +78,38 @@ fn serve(
     let core_config = core_config(&credentials, sizing);
     let calls_queued_max = core_config.bounds.queue_calls;
     let operator_token = credentials.charter.operator_token;
-    let (inputs, inbox) = driver::inputs(&core_config.bounds);
     let metrics = Arc::new(Metrics::new());
     let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes));
-    let hosts = Hosts::start(hosts_config(sizing, &files)?, inputs.hosts.clone())?;
+    let (inputs, inbox) = driver::inputs(&core_config.bounds, sizing.call_threads, &room);
+    let (host_events, host_lives) = tokio::sync::mpsc::channel(sizing.hosts.into());
+    let hosts = Hosts::start(hosts_config(sizing, &files)?, host_events)?;
     let read_ahead = ReadAhead::start(files.dir())?;
     let code = Arc::new(CodeService::new(credentials.node, files, compiles, control.handle())?);
     let links = inside(&peers, || {
         let (inputs, code, heartbeats) =
             (inputs.clone(), code.clone(), heartbeats.handle().clone());
-        Links::start(credentials, &config.peers, peer_listener, inputs, code, heartbeats)
+        Links::start(
+            credentials,
+            &config.peers,
+            peer_listener,
+            inputs,
+            code,
+            heartbeats,
+            workers.clone(),
+        )
     })?;
     let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
     let outputs = Outputs {
         links: links.clone(),
         disk,
         hosts,
-        outbound: Outbound::new(calls.handle().clone(), inputs.clone()),
+        outbound: Outbound::new(outbound.handle().clone(), inputs.clone()),
         code: code.clone(),
         read_ahead,
         metrics: metrics.clone(),
-        room: room.clone(),
     };
-    let core = driver::start(core_config, opened.recovered, inputs.clone(), inbox, outputs)?;
+    let (state, queues) = ((core_config, opened.recovered), (inputs.clone(), inbox));
+    let core = driver::start(state, queues, host_lives, outputs, &workers)?;
 
     let calls_port = call_listener.local_addr()?.port();
     let call_edge = CallEdge {
@@ -122,13 +131,13 @@ fn serve(
     };
     let uploads = Shares::new(sizing.upload_bytes);
     let control_edge = ControlEdge { operator_token, health, inputs, code, uploads, watched };
-    calls.spawn(call_listener.serve(call_edge));
-    control.spawn(control_listener.serve(control_edge));
+    accepting.spawn(call_listener.serve(call_edge, workers));
+    control.spawn(control_listener.serve(control_edge, Workers::of([control.handle().clone()])));
     announce(&config, sizing);
 
     control.block_on(stopped);
     tracing::info!("stopping");
-    drop((calls, control, peers, heartbeats));
+    drop((accepting, call_threads, outbound, control, peers, heartbeats));
     core.stop();
     Ok(())
 }
@@ -162,6 +171,7 @@ fn hosts_config(sizing: Sizing, files: &CodeFiles) -> anyhow::Result<HostsConfig
     Ok(HostsConfig {
         cache_bytes_max: sizing.code_cache_bytes_per_host as u64,
         memory_bytes_max: sizing.guest_bytes_per_host as u64,
+        couriers: sizing.call_threads,
         ..config
     })
 }
@@ -186,14 +196,7 @@ fn announce(config: &NodeConfig, sizing: Sizing) {
 }
 
 fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread()
-        .worker_threads(threads)
-        .thread_name(name)
-        // Tasks that another thread woke go first: they have the core's answers to deliver.
-        .global_queue_interval(2)
-        .max_io_events_per_tick(SOCKETS_PER_LOOK_MAX)
-        .enable_all()
-        .build()
+    Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
 }
 
 fn inside<T>(runtime: &Runtime, work: impl FnOnce() -> T) -> T {

@@ -9,6 +9,8 @@ use crate::shares::{Claim, Shares, Tenant};
 
 /// Well below the lease under which the response was made, which is checked after the wait.
 const WAIT_MAX: Duration = Duration::from_millis(500);
+/// A body up to this size needs no room. Like the headers, it is bounded along with its stream.
+pub(crate) const UNCOUNTED_BYTES_MAX: usize = 2 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Room {
@@ -18,7 +20,8 @@ pub(crate) struct Room {
 }
 
 pub(crate) enum Place {
-    Held(Claim),
+    /// None for a body that needs no room.
+    Held(Option<Claim>),
     Waiting(Claim),
     Nowhere,
 }
@@ -28,22 +31,30 @@ impl Room {
         Room { bodies: Shares::new(body_bytes), waiting: Shares::new(body_bytes / 2) }
     }
 
-    /// Never waits, so the core's thread can call it.
+    /// Never waits.
     pub fn place(&self, tenant: Tenant, bytes: usize) -> Place {
+        if bytes <= UNCOUNTED_BYTES_MAX {
+            return Place::Held(None);
+        }
         let mut claim = self.bodies.open(tenant);
-        if bytes == 0 || claim.try_raise(bytes) {
-            return Place::Held(claim);
+        if claim.try_raise(bytes) {
+            return Place::Held(Some(claim));
         }
         self.waiting.try_claim(claim.tenant().clone(), bytes).map_or(Place::Nowhere, Place::Waiting)
     }
 
     /// None if the response is lost.
-    pub async fn settle(&self, place: Place, bytes: usize, wait: Duration) -> Option<Claim> {
+    pub async fn settle(
+        &self,
+        place: Place,
+        bytes: usize,
+        wait: Duration,
+    ) -> Option<Option<Claim>> {
         match place {
             Place::Held(claim) => Some(claim),
             Place::Waiting(waiting) => {
                 let claim = self.bodies.claim(waiting.tenant().clone(), bytes);
-                tokio::time::timeout(wait.min(WAIT_MAX), claim).await.ok()
+                tokio::time::timeout(wait.min(WAIT_MAX), claim).await.ok().map(Some)
             }
             Place::Nowhere => None,
         }

@@ -3,9 +3,10 @@
 //! A claim returns its units when it is dropped, so no path can leak them. Among tenants that wait,
 //! the one that holds least goes first, and equals take turns. Nothing is kept for an idle tenant.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use foldhash::HashMap;
 use tokio::sync::oneshot;
 use torpor_cell::now;
 use torpor_core::may_take;

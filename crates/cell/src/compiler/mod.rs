@@ -105,7 +105,7 @@ impl Compiler {
 
 async fn keep(mut place: Place, config: CompilerConfig, queue: Arc<Mutex<mpsc::Receiver<Job>>>) {
     let settings = Settings { threads: config.threads, memory_bytes_max: config.memory_bytes_max };
-    while let Some(mut child) = place.fill(&settings).await {
+    while let Some(mut child) = place.fill(&settings, &[]).await {
         place.unless_closed(feed(&mut child, &config, &queue)).await;
         child.end().await;
     }

@@ -5,31 +5,31 @@
 //! So whatever it sent while it still believed in the old process is dropped.
 
 mod calls;
+mod channel;
 mod code_cache;
 mod code_file;
 mod code_pages;
+mod courier;
 mod machine;
 mod process;
 mod switchboard;
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Notify, mpsc};
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 
+pub use self::courier::Courier;
 use self::process::Settings;
 pub use self::process::cell_host_main;
 pub(crate) use self::switchboard::Switchboard;
 use crate::child::{ChildCommand, Place, Supervisor};
 use crate::engine::CELLS_MAX;
-use crate::now;
-use crate::wire::Wire;
 
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A cell needs a run, a cancel and its answers. The rest is for those that crossed a `Finished`.
@@ -46,6 +46,9 @@ pub struct HostsConfig {
     pub cache_bytes_max: u64,
     /// What the calls on each host may hold together: memories, tables and bodies.
     pub memory_bytes_max: u64,
+    /// The threads that work the [`Courier`], and so get all events but `Up` and `Down`. With none,
+    /// the hosts' own thread does, at the price of two more crossings for each call.
+    pub couriers: usize,
 }
 
 impl HostsConfig {
@@ -62,6 +65,7 @@ impl HostsConfig {
             code_dir: code_dir.into(),
             cache_bytes_max: 256 << 20,
             memory_bytes_max: 2 << 30,
+            couriers: 0,
         }
     }
 }
@@ -79,25 +83,17 @@ pub enum HostEvent {
     Down(HostId),
 }
 
-/// The way to one host process. Dropping it kills that process.
+/// The way to one host process.
 #[derive(Debug)]
 pub struct Link {
     host: HostId,
     pid: u32,
-    orders: mpsc::Sender<Order>,
     kill: Arc<Notify>,
 }
 
 impl Link {
     pub fn pid(&self) -> u32 {
         self.pid
-    }
-
-    fn send(&self, order: Order) {
-        // An order must not be lost while its host lives.
-        if let Err(TrySendError::Full(_)) = self.orders.try_send(order) {
-            self.kill.notify_one();
-        }
     }
 }
 
@@ -117,111 +113,111 @@ enum Report {
 
 /// No method blocks or needs a runtime. Dropping it kills and reaps the processes.
 pub struct Hosts {
-    links: Vec<Mutex<Option<Link>>>,
+    courier: Arc<Courier>,
+    relayed: bool,
     _supervisor: Supervisor,
 }
 
 impl Hosts {
     pub fn start(config: HostsConfig, events: mpsc::Sender<HostEvent>) -> io::Result<Hosts> {
-        let HostsConfig { command, hosts, cells, code_dir, cache_bytes_max, memory_bytes_max } =
-            config;
+        let HostsConfig { hosts, cells, cache_bytes_max, memory_bytes_max, couriers, .. } = config;
         if !(1..=CELLS_MAX).contains(&cells) {
             let message = format!("a cell host has from 1 to {CELLS_MAX} cells, not {cells}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let settings =
-            Settings { cells, code_dir: code_dir.into(), cache_bytes_max, memory_bytes_max };
-        let keep =
-            |index, place| keep(HostId(index as u16), place, settings.clone(), events.clone());
-        let _supervisor = Supervisor::start("cell-hosts", &command, hosts.into(), keep)?;
-        Ok(Hosts { links: (0..hosts).map(|_| Mutex::default()).collect(), _supervisor })
+        let code_dir = config.code_dir.into();
+        let settings = Settings { cells, code_dir, cache_bytes_max, memory_bytes_max };
+        let (orders_max, relayed) = (cells as usize * ORDERS_PER_CELL_MAX, couriers == 0);
+        let bells = if relayed { hosts.into() } else { couriers };
+        let courier = Arc::new(Courier::new(hosts, orders_max, bells)?);
+        let keep = |index, place| {
+            let (host, courier, events) = (HostId(index as u16), courier.clone(), events.clone());
+            Keeper { host, courier, relayed, events }.keep(place, settings.clone())
+        };
+        let _supervisor = Supervisor::start("cell-hosts", &config.command, hosts.into(), keep)?;
+        Ok(Hosts { courier, relayed, _supervisor })
+    }
+
+    pub fn courier(&self) -> Arc<Courier> {
+        self.courier.clone()
     }
 
     /// Call this where `Up` is handled, in order with the calls of [`Hosts::run`].
     pub fn attach(&self, link: Link) {
-        self.link(link.host).replace(link);
+        let bell = if self.relayed { link.host.0.into() } else { 0 };
+        self.courier.channel(link.host).attach(link);
+        // The host may have rung before anybody listened.
+        self.courier.ring(bell);
     }
 
     /// The host must have a free cell. It answers with one `Finished`, unless it goes `Down`.
     pub fn run(&self, host: HostId, activation: Activation) {
-        if let Some(link) = &*self.link(host) {
-            link.send(Order::Run(Box::new(activation)));
-        }
+        self.order(host, Order::Run(Box::new(activation)));
     }
 
     /// Does nothing if the activation has finished.
     pub fn cancel(&self, host: HostId, id: ActivationId) {
-        if let Some(link) = &*self.link(host) {
-            link.send(Order::Cancel(id));
-        }
+        self.order(host, Order::Cancel(id));
     }
 
     pub fn answer(&self, host: HostId, id: HostCallId, result: HostResult) {
-        if let Some(link) = &*self.link(host) {
-            link.send(Order::Answer(id, Box::new(result)));
-        }
+        self.order(host, Order::Answer(id, Box::new(result)));
     }
 
     pub fn kill(&self, host: HostId) {
-        if let Some(link) = &*self.link(host) {
-            link.kill.notify_one();
-        }
+        self.courier.channel(host).kill();
     }
 
-    fn link(&self, host: HostId) -> std::sync::MutexGuard<'_, Option<Link>> {
-        self.links[usize::from(host.0)].lock().expect("nothing panics under this lock")
-    }
-}
-
-async fn keep(host: HostId, mut place: Place, settings: Settings, events: mpsc::Sender<HostEvent>) {
-    while let Some(mut child) = place.fill(&settings).await {
-        let (sender, orders) = mpsc::channel(settings.cells as usize * ORDERS_PER_CELL_MAX);
-        let kill = Arc::new(Notify::new());
-        let pid = child.process.id().expect("the child has not been reaped");
-        let link = Link { host, pid, orders: sender, kill: kill.clone() };
-        let life = async {
-            events.send(HostEvent::Up(host, link)).await.ok()?;
-            tokio::select! {
-                biased;
-                () = kill.notified() => None,
-                ended = relay(host, &mut child.wire, orders, &events) => ended,
-            }
-        };
-        place.unless_closed(life).await;
-        let status = child.end().await;
-        match place.unless_closed(events.send(HostEvent::Down(host))).await {
-            Some(Ok(())) => tracing::warn!("cell host {} ended with {status}", host.0),
-            _ => return,
+    fn order(&self, host: HostId, order: Order) {
+        self.courier.push(host, order);
+        if self.relayed {
+            self.courier.send(Some(host.0.into()));
         }
     }
 }
 
-/// Runs until the process, its link or the reader of the events is gone.
-async fn relay(
+/// Looks after one place.
+struct Keeper {
     host: HostId,
-    wire: &mut Wire,
-    mut orders: mpsc::Receiver<Order>,
-    events: &mpsc::Sender<HostEvent>,
-) -> Option<()> {
-    let mut last_beat = now();
-    loop {
-        let report = tokio::select! {
-            biased;
-            order = orders.recv() => {
-                wire.queue(&order?);
-                continue;
+    courier: Arc<Courier>,
+    relayed: bool,
+    events: mpsc::Sender<HostEvent>,
+}
+
+impl Keeper {
+    async fn keep(self, mut place: Place, settings: Settings) {
+        let (host, channel) = (self.host, self.courier.channel(self.host));
+        while let Some(mut child) = place.fill(&settings, &self.courier.files(host)).await {
+            let (link, kill) = channel.open(child.process.id().expect("it has not been reaped"));
+            let life = async {
+                self.events.send(HostEvent::Up(host, link)).await.ok()?;
+                tokio::select! {
+                    () = kill.notified() => None,
+                    _ = child.wire.next::<()>() => None,
+                    ended = self.relay(), if self.relayed => ended,
+                }
+            };
+            place.unless_closed(life).await;
+            let status = child.end().await;
+            channel.close();
+            match place.unless_closed(self.events.send(HostEvent::Down(host))).await {
+                Some(Ok(())) => tracing::warn!("cell host {} ended with {status}", host.0),
+                _ => return,
             }
-            report = wire.next() => report.ok()?,
-        };
-        // A beat may be stuck behind large responses, which show just as well that the loop turns.
-        if matches!(report, Report::Beat) || now() - last_beat > BEAT_INTERVAL * 3 / 2 {
-            last_beat = now();
-            events.send(HostEvent::Beat(host)).await.ok()?;
         }
-        match report {
-            Report::Beat => {}
-            Report::Finished(it) => events.send(HostEvent::Finished(host, it)).await.ok()?,
-            Report::Guest(it) => events.send(HostEvent::Guest(it)).await.ok()?,
+    }
+
+    /// Runs until the reader of the events is gone.
+    async fn relay(&self) -> Option<()> {
+        let (channel, mut events) = (self.courier.channel(self.host), Vec::new());
+        let ear = self.courier.ear(self.host.0.into()).ok()?;
+        loop {
+            channel.send(Some(self.host.0.into()));
+            channel.receive(&mut events, &|_| ());
+            for event in events.drain(..) {
+                self.events.send(event).await.ok()?;
+            }
+            ear.wait().await;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A cell host process: one event loop, which gives its calls turns between looks at its socket.
+//! A cell host process: one event loop, which gives its calls turns between looks at its orders.
 
 use std::ffi::OsString;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::calls::Calls;
 use super::{BEAT_INTERVAL, Order, Report, Switchboard};
-use crate::wire::Wire;
+use crate::wire::{Rings, Wire};
 use crate::{child, now};
 
 /// Turns follow each other for this long before answers are sent and new calls are read.
@@ -32,11 +32,12 @@ pub fn cell_host_main() -> anyhow::Result<()> {
     child::run(serve)
 }
 
-async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
+async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
+    let mut wire = Rings::open(wire)?;
     let (switchboard, mut from_guests) = Switchboard::new();
     let switchboard = Arc::new(switchboard);
     let mut calls = Calls::new(&settings, switchboard.clone())?;
-    wire.queue(&());
+    wire.say_ready().await?;
     let mut beats = tokio::time::interval(BEAT_INTERVAL);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut busy = false;
@@ -57,7 +58,7 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
             () = pause(&calls, busy, may_run) => {
                 busy = calls.give_turns(now() + BATCH, may_run);
                 calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));
-                wire.send_now()?;
+                wire.send_now();
                 if busy {
                     // Tokio looks at sockets and timers only when its tasks have yielded.
                     tokio::task::yield_now().await;

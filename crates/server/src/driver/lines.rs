@@ -1,12 +1,12 @@
-//! Calls on their way to the core's thread. Each tenant has a line, and the lines take turns.
+//! One thread's calls on their way to the core. Each tenant has a line, and the lines take turns.
 //!
-//! The edge can take a call back until the core has taken it, so a refusal never needs the core.
+//! A long line stands if its first call has waited too long, or while the thread itself is behind:
+//! then requests wait unread in sockets, where no deadline runs, and only refusing gets to them.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::task::{Context, Waker};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use torpor_core::event::RequestId;
 use torpor_core::may_take;
 use torpor_model::{Instant, Name};
@@ -15,80 +15,102 @@ use crate::metrics::Level;
 
 /// A shorter line never stands: its tenant did not cause the wait.
 const STANDING_CALLS_MIN: usize = 64;
+/// One slow round may be a stall of the machine, after which the thread catches up by itself.
+const SLOW_ROUNDS_MIN: u32 = 2;
 
-pub(super) struct Lines<T> {
+pub(super) struct Lines {
     bound: usize,
-    /// A line stands once its first call has waited this long.
+    /// A line stands once its first call has waited this long. A round of half as long is slow.
     patience: Duration,
     len: usize,
     /// Holds the tenants in `turns`, and no others.
-    lines: HashMap<Name, Line<T>>,
+    lines: HashMap<Name, VecDeque<Lined>>,
     turns: VecDeque<Name>,
-    core: Option<Waker>,
+    /// When the first call joined since the last were taken.
+    round_began: Option<Instant>,
+    /// How many rounds in a row were slow, and when the last one ended.
+    slow_rounds: (u32, Instant),
 }
 
-type Line<T> = BTreeMap<RequestId, (Instant, T)>;
+struct Lined {
+    id: RequestId,
+    since: Instant,
+    give_up: Instant,
+}
 
-impl<T> Lines<T> {
-    pub fn new(bound: usize, patience: Duration) -> Lines<T> {
-        let (lines, turns) = Default::default();
-        Lines { bound, patience, len: 0, lines, turns, core: None }
+impl Lines {
+    pub fn new(bound: usize, patience: Duration) -> Lines {
+        let (len, lines, turns, round_began, slow_rounds) = Default::default();
+        Lines { bound, patience, len, lines, turns, round_began, slow_rounds }
     }
 
     pub fn may_join(&self, tenant: &Name, now: Instant) -> bool {
         let free = self.bound - self.len;
-        let Some(line) = self.lines.get(tenant) else {
-            // Lines that were emptied by the edge stay until their turn, and are bounded here.
-            return may_take(0, free) && self.turns.len() < self.bound;
-        };
-        let stands = line.len() >= STANDING_CALLS_MIN
-            && line.values().next().is_some_and(|(since, _)| now - *since > self.patience);
-        may_take(line.len(), free) && !stands
+        let Some(line) = self.lines.get(tenant) else { return may_take(0, free) };
+        let (slow_rounds, ended) = self.slow_rounds;
+        let is_behind = slow_rounds >= SLOW_ROUNDS_MIN && line[0].since - ended < self.patience * 4;
+        let stands = is_behind || now - line[0].since > self.patience;
+        may_take(line.len(), free) && !(stands && line.len() >= STANDING_CALLS_MIN)
     }
 
-    /// Returns the core's waker if it sleeps, to be woken once the lock is released.
-    pub fn join(&mut self, tenant: Name, id: RequestId, call: T, now: Instant) -> Option<Waker> {
-        let line = self.lines.entry(tenant).or_insert_with_key(|tenant| {
+    /// False if the call is refused.
+    pub fn join(&mut self, tenant: &Name, id: RequestId, now: Instant, give_up: Instant) -> bool {
+        if !self.may_join(tenant, now) {
+            return false;
+        }
+        let line = self.lines.entry(tenant.clone()).or_insert_with(|| {
             self.turns.push_back(tenant.clone());
-            Line::new()
+            VecDeque::new()
         });
-        line.insert(id, (now, call));
+        line.push_back(Lined { id, since: now, give_up });
+        self.round_began.get_or_insert(now);
         self.len += 1;
-        self.core.take()
+        true
     }
 
-    /// None if the core has the call.
-    pub fn withdraw(&mut self, tenant: &Name, id: RequestId) -> Option<T> {
-        let (_, call) = self.lines.get_mut(tenant)?.remove(&id)?;
-        self.len -= 1;
-        Some(call)
-    }
-
-    pub fn take(&mut self, context: &Context, calls_max: usize, mut each: impl FnMut(T)) {
-        let mut taken = 0;
-        while taken < calls_max {
-            let Some(tenant) = self.turns.pop_front() else {
-                self.core = Some(context.waker().clone());
-                break;
-            };
-            let Entry::Occupied(mut line) = self.lines.entry(tenant) else {
-                unreachable!("a tenant with a turn has a line")
-            };
-            if let Some((_, (_, call))) = line.get_mut().pop_first() {
-                each(call);
-                taken += 1;
-            }
-            match line.get().is_empty() {
-                true => _ = line.remove(),
-                false => self.turns.push_back(line.key().clone()),
+    /// Tells `each` whether a call is still in time, and says whether any is left. With no room
+    /// for calls, it takes only those that are out of time.
+    pub fn take(
+        &mut self,
+        calls_max: usize,
+        now: Instant,
+        mut each: impl FnMut(RequestId, bool),
+    ) -> bool {
+        if let Some(began) = self.round_began.take() {
+            let is_slow = now - began > self.patience / 2;
+            self.slow_rounds =
+                (if is_slow { self.slow_rounds.0.saturating_add(1) } else { 0 }, now);
+        }
+        if calls_max == 0 {
+            self.expire(now, |id| each(id, false));
+        }
+        for _ in 0..calls_max {
+            let Some(tenant) = self.turns.pop_front() else { break };
+            let line = self.lines.get_mut(&tenant).expect("a tenant with a turn has a line");
+            let call = line.pop_front().expect("a line has a call");
+            self.len -= 1;
+            each(call.id, now < call.give_up);
+            match line.is_empty() {
+                true => _ = self.lines.remove(&tenant),
+                false => self.turns.push_back(tenant),
             }
         }
-        self.len -= taken;
+        self.len > 0
+    }
+
+    fn expire(&mut self, now: Instant, mut each: impl FnMut(RequestId)) {
+        self.lines.retain(|_, line| {
+            line.iter().filter(|call| now >= call.give_up).for_each(|call| each(call.id));
+            line.retain(|call| now < call.give_up);
+            !line.is_empty()
+        });
+        self.turns.retain(|tenant| self.lines.contains_key(tenant));
+        self.len = self.lines.values().map(VecDeque::len).sum();
     }
 
     pub fn level(&self, queue: &'static str) -> Level {
-        let firsts = self.lines.values().filter_map(|line| line.values().next());
-        Level::new(queue, self.len, self.bound).waiting_since(firsts.map(|(since, _)| *since).min())
+        let firsts = self.lines.values().map(|line| line[0].since);
+        Level::new(queue, self.len, self.bound).waiting_since(firsts.min())
     }
 }
 
@@ -98,30 +120,41 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_millis(25);
 
+    /// Joins until a call is refused, and returns how many were not.
+    fn flood(lines: &mut Lines, now: Instant) -> usize {
+        let tenant = "flood".parse().unwrap();
+        (0..).take_while(|id| lines.join(&tenant, RequestId(*id), now, Instant::NEVER)).count()
+    }
+
     #[test]
     fn a_modest_tenant_passes_a_flood_and_is_not_refused_with_it() {
-        let (flood, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
+        let (flooder, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
         let (mut lines, start) = (Lines::new(900, PATIENCE), Instant(0));
-        let mut calls = 0;
-        while lines.may_join(&flood, start) {
-            lines.join(flood.clone(), RequestId(calls), calls, start);
-            calls += 1;
-        }
-        assert!(calls == 800 && lines.may_join(&modest, start));
-        lines.join(modest.clone(), RequestId(1000), 1000, start);
-        assert_eq!(lines.withdraw(&flood, RequestId(1)), Some(1));
+        assert_eq!(flood(&mut lines, start), 800);
+        assert!(lines.join(&modest, RequestId(1000), start, Instant::NEVER));
 
-        let (mut taken, context) = (Vec::new(), Context::from_waker(Waker::noop()));
-        lines.take(&context, 3, |call| taken.push(call));
-        assert_eq!(taken, [0, 1000, 2]);
-        assert_eq!(lines.withdraw(&flood, RequestId(2)), None);
+        let mut taken = Vec::new();
+        assert!(lines.take(3, start, |id, _| taken.push(id.0)));
+        assert_eq!(taken, [0, 1000, 1]);
 
-        lines.join(modest.clone(), RequestId(1001), 1001, start);
-        assert!(lines.may_join(&flood, start + PATIENCE));
-        assert!(!lines.may_join(&flood, start + 2 * PATIENCE));
+        assert!(lines.join(&modest, RequestId(1001), start, Instant::NEVER));
+        assert!(lines.may_join(&flooder, start + PATIENCE));
+        assert!(!lines.may_join(&flooder, start + 2 * PATIENCE));
         assert!(lines.may_join(&modest, start + 2 * PATIENCE));
 
-        lines.take(&context, usize::MAX, drop);
+        assert!(!lines.take(usize::MAX, start, |_, _| ()));
         assert!(lines.len == 0 && lines.lines.is_empty() && lines.turns.is_empty());
+    }
+
+    #[test]
+    fn a_thread_that_stays_behind_takes_few_calls_a_round_until_it_has_caught_up() {
+        let (mut lines, mut now) = (Lines::new(900, PATIENCE), Instant(0));
+        let taken = [PATIENCE, PATIENCE, PATIENCE, Duration::ZERO, PATIENCE].map(|round| {
+            let joined = flood(&mut lines, now);
+            now = now + round;
+            lines.take(usize::MAX, now, |_, _| ());
+            joined
+        });
+        assert_eq!(taken, [800, 800, STANDING_CALLS_MIN, STANDING_CALLS_MIN, 800]);
     }
 }

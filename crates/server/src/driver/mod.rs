@@ -1,12 +1,14 @@
-//! The thread that owns the core: it feeds it events, and carries out its effects.
+//! A turn of the core: it is fed events, and its effects are carried out.
 //!
-//! Nothing on this thread blocks or waits for room. The clock is read after an event is taken, and
-//! anew for each one, because the process may have been frozen since the last.
+//! Nothing in a turn blocks or waits for room, and any thread may take one (`turns.rs`). The clock is
+//! read after an event is taken, and anew for each one, because the process may have been frozen.
 
+mod desk;
 pub(crate) mod disk;
 mod inputs;
 mod lines;
 mod seat;
+mod turns;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -15,7 +17,7 @@ use std::thread::JoinHandle;
 use std::time::SystemTime;
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use torpor_cell::{HostEvent, Hosts, now};
 use torpor_core::Node;
 use torpor_core::config::{Bounds, Config, TICK};
@@ -23,16 +25,19 @@ use torpor_core::disk::Recovered;
 use torpor_core::event::{Effect, Event, RequestId};
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::note::Note;
+use torpor_model::Instant;
 
+use self::desk::Desk;
 use self::disk::DiskThreads;
-use self::inputs::{Client, ControlClient};
+use self::inputs::ControlClient;
 pub(crate) use self::inputs::{Inbox, Input, Inputs, Inspection, LaneInput, inputs};
 pub(crate) use self::seat::ControlSeat;
+use self::turns::Errands;
 use crate::code::{CodeService, ReadAhead};
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::outbound::Outbound;
-use crate::responses::Room;
+use crate::workers::Workers;
 
 /// Leaves the front three quarters of a contested core, for heartbeats and refusals.
 const HOST_NICENESS: i32 = 5;
@@ -46,7 +51,6 @@ pub(crate) struct Outputs {
     pub code: Arc<CodeService>,
     pub read_ahead: ReadAhead,
     pub metrics: Arc<Metrics>,
-    pub room: Room,
 }
 
 pub(crate) struct CoreThread {
@@ -67,72 +71,91 @@ struct Driver {
     bounds: Bounds,
     inputs: Inputs,
     outputs: Outputs,
-    /// These two hold what the core has yet to answer, so its bounds are theirs.
-    calls: HashMap<RequestId, Client>,
-    controls: HashMap<RequestId, ControlClient>,
+    inbox: Inbox,
+    /// The inputs of this turn, and room for its effects.
+    batch: Vec<Input>,
+    effects: Vec<Effect>,
+    wall_clock_due: Instant,
+    /// What the core has yet to answer, so its bound is theirs.
+    controls: HashMap<RequestId, Box<ControlClient>>,
     /// Peers for which an envelope was dropped in the last turn.
     dropped: BTreeSet<NodeId>,
 }
 
+/// `host_lives` tells of hosts that come and go.
 pub(crate) fn start(
-    config: Config,
-    recovered: Recovered,
-    inputs: Inputs,
-    inbox: Inbox,
+    (config, recovered): (Config, Recovered),
+    (inputs, inbox): (Inputs, Inbox),
+    host_lives: mpsc::Receiver<HostEvent>,
     outputs: Outputs,
+    workers: &Workers,
 ) -> io::Result<CoreThread> {
+    let (turns, wall_clock_due) = (inputs.turns.clone(), Instant(0));
+    let (bounds, node) = (config.bounds, Node::new(config, recovered, now()));
+    let (batch, effects, controls, dropped) = Default::default();
+    turns.open(Driver {
+        node,
+        bounds,
+        inputs,
+        outputs,
+        inbox,
+        batch,
+        effects,
+        wall_clock_due,
+        controls,
+        dropped,
+    });
+    for desk in 0..turns.desks.len() {
+        let _context = workers.runtime(desk).enter();
+        tokio::spawn(Desk::pump(turns.clone(), desk, turns.courier().ear(desk)?));
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let (stop, stopped) = oneshot::channel();
     let thread = std::thread::Builder::new().name("core".into()).spawn(move || {
-        let (bounds, node) = (config.bounds, Node::new(config, recovered, now()));
-        let (calls, controls, dropped) = Default::default();
-        let mut driver = Driver { node, bounds, inputs, outputs, calls, controls, dropped };
-        runtime.block_on(driver.run(inbox, stopped));
+        runtime.block_on(async {
+            tokio::select! {
+                _ = stopped => {}
+                () = turns.keep(host_lives) => {}
+            }
+        });
+        drop(turns.close());
     })?;
     Ok(CoreThread { stop, thread })
 }
 
 impl Driver {
-    async fn run(&mut self, mut inbox: Inbox, mut stopped: oneshot::Receiver<()>) {
-        let (mut batch, mut effects) = (Vec::new(), Vec::new());
-        let mut wall_clock_due = now();
-        loop {
-            if now() >= wall_clock_due {
-                wall_clock_due = now() + TICK;
-                let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-                self.node.handle(now(), Event::WallClock(unix));
-            }
-            self.node.poll(now(), &mut effects);
-            effects.drain(..).for_each(|effect| self.carry_out(effect));
-            tokio::select! {
-                biased;
-                _ = &mut stopped => return,
-                () = inbox.take(&mut batch) => {}
-                () = tokio::time::sleep(self.node.next_wakeup() - now()) => {}
-            }
-            // Only after the wait, so that sending again in answer to this cannot spin.
-            while let Some(peer) = self.dropped.pop_first() {
-                self.node.handle(now(), Event::LinkBroke { peer });
-            }
-            for input in batch.drain(..) {
-                if let Some(event) = self.accept(input) {
-                    self.node.handle(now(), event);
-                }
+    /// Returns when the next turn is due.
+    fn turn(&mut self, errands: &mut Errands) -> Instant {
+        if now() >= self.wall_clock_due {
+            self.wall_clock_due = now() + TICK;
+            let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.node.handle(now(), Event::WallClock(unix));
+        }
+        // Not in the turn that dropped it, so that sending again in answer to this cannot spin.
+        while let Some(peer) = self.dropped.pop_first() {
+            self.node.handle(now(), Event::LinkBroke { peer });
+        }
+        let mut batch = std::mem::take(&mut self.batch);
+        let mut effects = std::mem::take(&mut self.effects);
+        for input in batch.drain(..) {
+            if let Some(event) = self.accept(input) {
+                self.node.handle(now(), event);
             }
         }
+        self.node.poll(now(), &mut effects);
+        effects.drain(..).for_each(|effect| self.carry_out(effect, errands));
+        (self.batch, self.effects) = (batch, effects);
+        self.node.next_wakeup()
     }
 
     fn accept(&mut self, input: Input) -> Option<Event> {
         Some(match input {
-            Input::Event { event, .. } => event,
-            Input::Call { id, call, arrived, client } => {
-                self.calls.insert(id, client);
-                Event::Call { id, call, arrived }
-            }
-            Input::HungUp { id, .. } => self.calls.remove(&id).map(|_| Event::HungUp { id })?,
+            Input::Event { event, .. } => *event,
+            Input::Call { id, call, arrived } => Event::Call { id, call: *call, arrived },
+            Input::HungUp { id } => Event::HungUp { id },
             Input::Control { id, request, client } => {
                 self.controls.insert(id, client);
-                Event::Control { id, request }
+                Event::Control { id, request: *request }
             }
             Input::Inspect(reply) => {
                 let _client_left = reply.send(Inspection {
@@ -154,22 +177,16 @@ impl Driver {
         })
     }
 
-    fn carry_out(&mut self, effect: Effect) {
-        let Outputs { links, disk, hosts, code, room, .. } = &self.outputs;
+    fn carry_out(&mut self, effect: Effect, errands: &mut Errands) {
+        let Outputs { links, disk, hosts, code, .. } = &self.outputs;
         match effect {
-            Effect::Reply { id, reply } => {
-                // The client may have hung up in the very turn that made its reply.
-                if let Some(Client { tenant, answer }) = self.calls.remove(&id) {
-                    let place = room.place(Some(tenant), reply.body_bytes());
-                    let _client_left = answer.send((reply, place));
-                }
-            }
+            Effect::Reply { id, reply } => errands.replies.push((id, reply)),
             Effect::ControlReply { id, reply } => {
                 let client = self.controls.remove(&id).expect("a request gets one reply");
                 let _client_left = client.answer.send(reply);
             }
             Effect::Send { to, lane, envelope } => {
-                if !links.send(to, lane, envelope) {
+                if !links.send(to, lane, envelope, &mut errands.wakes) {
                     self.dropped.insert(to);
                 }
             }

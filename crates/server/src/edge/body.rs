@@ -2,6 +2,9 @@
 //!
 //! Room is claimed as bytes come, so announcing a large body and sending nothing holds none.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +15,7 @@ use torpor_model::{Code, Executed, Problem, Size, Span};
 use super::invalid;
 use super::linger::LINGER_MAX;
 use crate::budget::tie;
+use crate::responses::UNCOUNTED_BYTES_MAX;
 use crate::shares::{Claim, no_room_for};
 
 pub(crate) struct Body {
@@ -44,6 +48,16 @@ impl Body {
         time_max: Duration,
         claim: Claim,
     ) -> Result<Bytes, Problem> {
+        self.read_small_or(bytes_max, time_max, || claim).await
+    }
+
+    /// The same, but a body that is known to be small opens no claim.
+    pub(super) async fn read_small_or(
+        &mut self,
+        bytes_max: usize,
+        time_max: Duration,
+        open: impl FnOnce() -> Claim,
+    ) -> Result<Bytes, Problem> {
         if self.read {
             return Ok(Bytes::new());
         }
@@ -51,10 +65,24 @@ impl Body {
             let detail = format!("the body was not complete after {}", Span(time_max));
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
-        tokio::time::timeout(time_max, self.collect(bytes_max, claim)).await.map_err(late)?
+        let length = self.incoming.size_hint().exact();
+        let claim = length.is_none_or(|length| length > UNCOUNTED_BYTES_MAX as u64).then(open);
+        let mut collect = pin!(self.collect(bytes_max, claim));
+        // Most bodies came with their heads, and are not worth a timer. Hyper may need a poll more.
+        for _ in 0..2 {
+            if let Poll::Ready(body) = poll_fn(|cx| Poll::Ready(collect.as_mut().poll(cx))).await {
+                return body;
+            }
+            poll_again().await;
+        }
+        tokio::time::timeout(time_max, collect).await.map_err(late)?
     }
 
-    async fn collect(&mut self, bytes_max: usize, mut claim: Claim) -> Result<Bytes, Problem> {
+    async fn collect(
+        &mut self,
+        bytes_max: usize,
+        mut claim: Option<Claim>,
+    ) -> Result<Bytes, Problem> {
         let too_large = || {
             let limit = Size(bytes_max as u64);
             Code::BodyTooLarge.because(format!("the body is over the limit of {limit}"))
@@ -72,12 +100,28 @@ impl Body {
             if length > bytes_max {
                 return Err(too_large());
             }
-            if !claim.try_raise(length) {
+            if claim.as_mut().is_some_and(|claim| !claim.try_raise(length)) {
                 return Err(no_room_for("bodies"));
             }
             bytes.extend_from_slice(data);
         }
         self.read = true;
-        Ok(tie(bytes, claim))
+        Ok(match claim {
+            Some(claim) => tie(bytes, claim),
+            None => bytes.into(),
+        })
     }
+}
+
+/// Unlike Tokio's yield, it does not wait for a look at every socket.
+async fn poll_again() {
+    let mut has_yielded = false;
+    poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    })
+    .await
 }

@@ -35,7 +35,7 @@ impl Edge for CallEdge {
         let (reply, timeout) = match address(head, &self.domain) {
             Ok(call) => {
                 let timeout = call.timeout;
-                (self.call(call, arrived, head, body, occupant).await, timeout)
+                (self.call(call.into(), arrived, head, body, occupant).await, timeout)
             }
             Err(problem) => (Err(problem), None),
         };
@@ -52,7 +52,7 @@ impl CallEdge {
     /// Nothing may wait between its end and the write to the client.
     async fn call(
         &self,
-        mut call: Call,
+        mut call: Box<Call>,
         arrived: Instant,
         head: &Parts,
         body: &mut Body,
@@ -64,8 +64,8 @@ impl CallEdge {
         let seat = self.inputs.seat(tenant, arrived)?;
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
-        let claim = self.room.bodies.open(Some(tenant.clone()));
-        call.request = request(head, body.read(BODY_BYTES_MAX, time_max, claim).await?)?;
+        let claim = || self.room.bodies.open(Some(tenant.clone()));
+        call.request = request(head, body.read_small_or(BODY_BYTES_MAX, time_max, claim).await?)?;
         let answer_by = torpor_core::refuse_by(&call, arrived);
         let (fenced, place) = seat.call(call, arrived).await?;
         let room = self.room.settle(place, fenced.body_bytes(), answer_by - now()).await;
@@ -83,10 +83,12 @@ fn rejection(head: &Parts, problem: Problem) -> Reply {
 }
 
 /// A response holds its room until its client has taken it, and is lost without any.
-fn keep(mut reply: Reply, room: Option<Claim>) -> Reply {
+fn keep(mut reply: Reply, room: Option<Option<Claim>>) -> Reply {
     let Outcome::Success(response) = &mut reply.outcome else { return reply };
     if let Some(room) = room {
-        response.body = tie(std::mem::take(&mut response.body), room);
+        if let Some(claim) = room {
+            response.body = tie(std::mem::take(&mut response.body), claim);
+        }
         return reply;
     }
     let detail = "this node has no room for the response, as this tenant's clients are slow";

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use http::Version;
 use http::request::Parts;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use torpor_model::{Name, Problem};
 
@@ -16,6 +16,7 @@ use super::{Edge, connection};
 use crate::metrics::Level;
 use crate::net::{self, Backlog};
 use crate::shares::{Claim, Shares, no_room_for};
+use crate::workers::Workers;
 
 /// One in this many connections is kept for refusals.
 const REFUSING_SHARE: usize = 8;
@@ -64,13 +65,18 @@ impl Listener {
         self.occupancy.clone()
     }
 
-    pub async fn serve(self, edge: impl Edge) {
+    pub async fn serve(self, edge: impl Edge, workers: Workers) {
         let (edge, http) = (Arc::new(edge), Arc::new(connection::protocols()));
         loop {
-            let socket = net::accept(&self.socket).await;
-            let Some(occupant) = self.occupy() else { continue };
+            let socket = net::accept(&self.socket).await.into_std();
+            let (Ok(socket), Some(occupant)) = (socket, self.occupy()) else { continue };
             let (edge, http) = (edge.clone(), http.clone());
-            tokio::spawn(async move { connection::serve(socket, occupant, &http, edge).await });
+            workers.spawn(async move {
+                // A socket is watched by the runtime that it is made in.
+                if let Ok(socket) = TcpStream::from_std(socket) {
+                    connection::serve(socket, occupant, &http, edge).await;
+                }
+            });
         }
     }
 

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::*;
 use crate::shares::Shares;
 use crate::shares::tests::{take_all, tenant};
+use crate::workers::Workers;
 
 const MIB: usize = 1 << 20;
 const WAIT_MAX: Duration = Duration::from_secs(30);
@@ -42,7 +44,7 @@ async fn bind(connections_max: usize) -> (Listener, SocketAddr) {
 
 async fn start(connections_max: usize, budget: &Shares) -> SocketAddr {
     let (listener, address) = bind(connections_max).await;
-    tokio::spawn(listener.serve(Measuring(budget.clone())));
+    tokio::spawn(listener.serve(Measuring(budget.clone()), Workers::of([Handle::current()])));
     address
 }
 

@@ -30,6 +30,9 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
 pub(super) const QUEUE_BYTES_MAX: usize = 8 * ENVELOPE_BYTES_MAX;
 
+/// The writers of lanes that were given envelopes.
+pub(crate) type Wakes = Vec<Arc<Notify>>;
+
 /// Leads to the queue of the present session, if there is one.
 #[derive(Default)]
 pub(super) struct Outbox(Mutex<Option<Arc<Queue>>>);
@@ -40,7 +43,7 @@ pub(super) struct OpenOutbox<'a>(&'a Outbox);
 #[derive(Default)]
 pub(super) struct Queue {
     contents: Mutex<Contents>,
-    filled: Notify,
+    filled: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -68,7 +71,7 @@ impl Outbox {
         (contents.bytes, contents.envelopes.front().map(|(.., since)| *since))
     }
 
-    pub fn push(&self, envelope: Envelope) -> bool {
+    pub fn push(&self, envelope: Envelope, wakes: &mut Wakes) -> bool {
         let Some(queue) = lock(&self.0).clone() else { return false };
         let bytes = wire::size_of(&envelope);
         let mut contents = lock(&queue.contents);
@@ -80,7 +83,7 @@ impl Outbox {
             contents.overflowed = true;
         }
         drop(contents);
-        queue.filled.notify_one();
+        wakes.push(queue.filled.clone());
         fits
     }
 }

@@ -5,7 +5,7 @@
 //! lane can be reached on every lane. Both ends report the end of a session as `LinkBroke`.
 //!
 //! Each lane is a task. Control lanes have a thread to themselves, so that a heartbeat never waits
-//! for the encryption of calls, log entries or code.
+//! for the encryption of calls, log entries or code. Lanes of calls are spread over the call threads.
 
 mod handshake;
 mod lane;
@@ -33,12 +33,14 @@ use torpor_model::Name;
 pub(crate) use self::handshake::Stream;
 use self::handshake::{CHANNELS, Channel};
 use self::lane::Outbox;
+pub(crate) use self::lane::Wakes;
 use crate::code::CodeService;
 use crate::driver::Inputs;
 use crate::metrics::Level;
 use crate::net;
 use crate::pool::Pool;
 use crate::setup::credentials::Credentials;
+use crate::workers::Workers;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
 /// How often the log says why a peer cannot be reached.
@@ -68,6 +70,7 @@ pub(crate) struct Links {
     code: Arc<CodeService>,
     resolver: Pool,
     heartbeats: Handle,
+    workers: Workers,
 }
 
 type Accepted = (Channel, Stream);
@@ -81,6 +84,7 @@ impl Links {
         inputs: Inputs,
         code: Arc<CodeService>,
         heartbeats: Handle,
+        workers: Workers,
     ) -> io::Result<Arc<Links>> {
         let me = credentials.node;
         let peer = |member: &Member| {
@@ -91,7 +95,8 @@ impl Links {
         let others = credentials.charter.map.members.iter().filter(|member| member.id != me);
         let peers = others.map(peer).collect();
         let resolver = Pool::start("resolver", 1)?;
-        let links = Arc::new(Links { credentials, peers, inputs, code, resolver, heartbeats });
+        let links =
+            Arc::new(Links { credentials, peers, inputs, code, resolver, heartbeats, workers });
         let mut dialers = BTreeMap::new();
         for &peer in links.peers.keys() {
             if me < peer {
@@ -107,9 +112,10 @@ impl Links {
     }
 
     /// Never blocks. False if the envelope was dropped, which the caller reports as `LinkBroke`.
+    /// It leaves once the caller has notified all of `wakes`.
     #[must_use]
-    pub fn send(&self, to: NodeId, lane: Lane, envelope: Envelope) -> bool {
-        self.peers[&to].outboxes[lane as usize].push(envelope)
+    pub fn send(&self, to: NodeId, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> bool {
+        self.peers[&to].outboxes[lane as usize].push(envelope, wakes)
     }
 
     pub fn peers_linked(&self) -> usize {
@@ -231,7 +237,8 @@ impl Links {
             open.push(outbox);
             let runtime = match lane {
                 Lane::Control => self.heartbeats.clone(),
-                Lane::Calls | Lane::Log => Handle::current(),
+                Lane::Calls => self.workers.runtime(id.0 as usize).clone(),
+                Lane::Log => Handle::current(),
             };
             let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
             lanes.spawn_on(

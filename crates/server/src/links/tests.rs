@@ -17,6 +17,7 @@ use torpor_model::{Digest, Instant};
 use super::*;
 use crate::code::{Bundle, CodeFiles, Compiles};
 use crate::driver::{self, Inbox, Input};
+use crate::responses::Room;
 use crate::setup::credentials::{Authority, Charter};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
@@ -100,7 +101,7 @@ struct End {
 impl End {
     /// One of two members. Only the first dials, and it dials `n2_address`.
     fn start(dir: &Path, node: NodeId, listener: TcpListener, n2_address: &str) -> End {
-        let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1));
+        let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1), 1, &Room::new(1));
         let files = Arc::new(CodeFiles::new(&dir.join(format!("data{}", node.0))));
         let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
         let code = CodeService::new(
@@ -117,8 +118,16 @@ impl End {
             inputs,
             code.unwrap().into(),
             Handle::current(),
+            Workers::of([Handle::current()]),
         );
         End { links: links.unwrap(), inbox, taken: VecDeque::new() }
+    }
+
+    fn send(&self, to: NodeId, lane: Lane, envelope: Envelope) -> bool {
+        let mut wakes = Wakes::new();
+        let queued = self.links.send(to, lane, envelope, &mut wakes);
+        wakes.iter().for_each(|lane| lane.notify_one());
+        queued
     }
 
     async fn linked(&self) {
@@ -134,11 +143,16 @@ impl End {
     async fn next(&mut self, peer: NodeId) -> Option<u64> {
         if self.taken.is_empty() {
             let mut batch = Vec::new();
-            tokio::time::timeout(WAIT_MAX, self.inbox.take(&mut batch)).await.unwrap();
+            let filled = async {
+                while !self.inbox.take(&mut batch) && batch.is_empty() {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            tokio::time::timeout(WAIT_MAX, filled).await.unwrap();
             self.taken.extend(batch);
         }
         let Some(Input::Event { event, .. }) = self.taken.pop_front() else { panic!("no event") };
-        match event {
+        match *event {
             Event::Envelope { from, envelope } if from == peer => Some(envelope.sequence),
             Event::LinkBroke { peer: broken } if broken == peer => None,
             other => panic!("{other:?}"),
@@ -167,8 +181,8 @@ async fn every_lane_carries_envelopes_both_ways_in_order() {
     let (mut n1, mut n2) = pair(dir.path()).await;
     for lane in Lane::ALL {
         for (sequence, padding_bytes) in [(1, 1 << 20), (2, 0)] {
-            assert!(n1.links.send(N2, lane, envelope(sequence, padding_bytes)));
-            assert!(n2.links.send(N1, lane, envelope(sequence, padding_bytes)));
+            assert!(n1.send(N2, lane, envelope(sequence, padding_bytes)));
+            assert!(n2.send(N1, lane, envelope(sequence, padding_bytes)));
         }
         for sequence in [1, 2] {
             assert_eq!((n1.next(N2).await, n2.next(N1).await), (Some(sequence), Some(sequence)));
@@ -182,7 +196,7 @@ async fn an_overflow_is_reported_at_both_ends() {
     let (n1, mut n2) = pair(dir.path()).await;
     let large = envelope(1, lane::QUEUE_BYTES_MAX / 16);
     // Nothing drains the queue until this task waits.
-    let queued = (0..).take_while(|_| n1.links.send(N2, Lane::Log, large.clone())).count();
+    let queued = (0..).take_while(|_| n1.send(N2, Lane::Log, large.clone())).count();
     assert_eq!(queued, 15);
     while n2.next(N1).await.is_some() {}
 }
@@ -192,7 +206,7 @@ async fn a_silent_peer_is_dropped_and_dialled_again() {
     let dir = issue(&charter_of(2));
     let (second, address) = listener().await;
     let mut n1 = End::start(dir.path(), N1, listener().await.0, &address);
-    assert!(!n1.links.send(N2, Lane::Control, envelope(1, 0)));
+    assert!(!n1.send(N2, Lane::Control, envelope(1, 0)));
 
     let (mute, mut open) = (credentials(dir.path(), N2), Vec::new());
     for _ in CHANNELS {
@@ -205,7 +219,7 @@ async fn a_silent_peer_is_dropped_and_dialled_again() {
 
     let mut n2 = End::start(dir.path(), N2, second, &address);
     n1.linked().await;
-    assert!(n1.links.send(N2, Lane::Control, envelope(2, 0)));
+    assert!(n1.send(N2, Lane::Control, envelope(2, 0)));
     assert_eq!(n2.next(N1).await, Some(2), "nothing was saved up");
 }
 
@@ -240,5 +254,5 @@ async fn a_peer_stores_no_unusable_code_and_serves_none_that_it_lacks() {
         assert!(!end.links.code.clone().push(peer, bundle.clone()).await);
         assert!(!end.links.code.clone().fetch(peer, digest).await);
     }
-    assert!(n1.links.send(N2, Lane::Control, envelope(1, 0)), "the session goes on");
+    assert!(n1.send(N2, Lane::Control, envelope(1, 0)), "the session goes on");
 }

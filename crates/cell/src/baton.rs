@@ -1,0 +1,70 @@
+//! Work that one thread does at a time, and that no thread waits for.
+//!
+//! A thread that finds the baton taken leaves word and goes on. Whoever has it then works once more.
+//! A lock would put threads to sleep, and waking one costs more than the work.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, fence};
+use std::sync::{Mutex, MutexGuard};
+
+#[derive(Default)]
+pub struct Baton<T> {
+    wanted: AtomicBool,
+    state: Mutex<T>,
+}
+
+impl<T> Baton<T> {
+    pub fn new(state: T) -> Baton<T> {
+        Baton { wanted: AtomicBool::new(false), state: Mutex::new(state) }
+    }
+
+    /// Sees to it that `work` starts once more from now, here or on the thread that has the baton.
+    pub fn run(&self, mut work: impl FnMut(&mut T)) {
+        self.want();
+        while let Some(mut state) = self.take_if_wanted() {
+            work(&mut state);
+        }
+    }
+
+    pub fn want(&self) {
+        self.wanted.store(true, SeqCst);
+    }
+
+    /// After dropping the guard, call this again or have another thread do so.
+    pub fn take_if_wanted(&self) -> Option<MutexGuard<'_, T>> {
+        let state = self.is_wanted().then(|| self.state.try_lock().ok())??;
+        self.wanted.swap(false, SeqCst);
+        Some(state)
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        // Orders this look after the unlock before it, and the lock after it.
+        fence(SeqCst);
+        self.wanted.load(SeqCst)
+    }
+
+    /// Waits for the baton. Word that is left meanwhile stays until the next `take_if_wanted`.
+    pub fn wait(&self) -> MutexGuard<'_, T> {
+        self.state.lock().expect("a panic ends the process")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    #[test]
+    fn no_word_is_lost() {
+        let (baton, left) = (Baton::new(0), AtomicUsize::new(0));
+        let leave = || {
+            left.fetch_add(1, SeqCst);
+            baton.run(|done| *done += left.swap(0, SeqCst));
+        };
+        for round in 1..=200 {
+            std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(leave)));
+            assert_eq!(*baton.wait(), 4 * round);
+        }
+    }
+}

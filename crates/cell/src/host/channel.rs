@@ -1,0 +1,187 @@
+//! The node's end of the shared memory to one place among its hosts, which any thread may work.
+//!
+//! Queuing an order is cheap, and fixes its place in line. Encoding it and decoding reports are left
+//! to whichever thread comes by. The memory outlives each process, so looking at it needs no lock.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::sync::Notify;
+use torpor_model::Instant;
+use torpor_model::activation::HostId;
+
+use super::{BEAT_INTERVAL, HostEvent, Link, Order, Report};
+use crate::wire::{Bell, Direction, Incoming, Outgoing, Reader, Region, Writer};
+use crate::{Baton, now};
+
+/// Apart from its neighbours in memory, because other threads work those.
+#[repr(align(128))]
+pub(super) struct Channel {
+    host: HostId,
+    orders_max: usize,
+    region: Arc<Region>,
+    bell: Bell,
+    /// Some bytes wait for room in the ring.
+    stalled: AtomicBool,
+    queue: Mutex<Queue>,
+    sender: Baton<Option<Sender>>,
+    receiver: Baton<Option<Receiver>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Ends the present process, and tells its link from an older one.
+    kill: Option<Arc<Notify>>,
+    attached: Option<Link>,
+    orders: VecDeque<Order>,
+}
+
+struct Sender {
+    ring: Writer,
+    outgoing: Outgoing,
+    taken: VecDeque<Order>,
+}
+
+struct Receiver {
+    ring: Reader,
+    incoming: Incoming,
+    kill: Arc<Notify>,
+    last_beat: Instant,
+}
+
+impl Channel {
+    pub fn new(host: HostId, orders_max: usize) -> io::Result<Channel> {
+        let (region, bell) = (Arc::new(Region::create()?), Bell::new()?);
+        region.reset();
+        let (stalled, queue, sender, receiver) = Default::default();
+        Ok(Channel { host, orders_max, region, bell, stalled, queue, sender, receiver })
+    }
+
+    /// What a host needs, before the node's bells.
+    pub fn files(&self) -> [BorrowedFd<'_>; 2] {
+        [self.region.file(), self.bell.file()]
+    }
+
+    /// For a process that is ready. Notifying the result must end that process.
+    pub fn open(&self, pid: u32) -> (Link, Arc<Notify>) {
+        let ring = Writer::new(self.region.clone(), Direction::Orders);
+        let (outgoing, taken) = Default::default();
+        *self.sender.wait() = Some(Sender { ring, outgoing, taken });
+        let kill = self.queue().kill.insert(Arc::default()).clone();
+        (Link { host: self.host, pid, kill: kill.clone() }, kill)
+    }
+
+    /// Once this returns, nothing more of the dead process is delivered.
+    pub fn close(&self) {
+        *self.queue() = Queue::default();
+        *self.sender.wait() = None;
+        *self.receiver.wait() = None;
+        self.stalled.store(false, SeqCst);
+        self.region.reset();
+    }
+
+    pub fn attach(&self, link: Link) {
+        let mut queue = self.queue();
+        if queue.kill.as_ref().is_some_and(|kill| Arc::ptr_eq(kill, &link.kill)) {
+            let ring = Reader::new(self.region.clone(), Direction::Reports);
+            let (incoming, kill) = (Incoming::default(), link.kill.clone());
+            *self.receiver.wait() = Some(Receiver { ring, incoming, kill, last_beat: now() });
+            queue.attached = Some(link);
+        }
+    }
+
+    /// Says whether it is the first since the last `send`.
+    pub fn push(&self, order: Order) -> bool {
+        let mut queue = self.queue();
+        match &queue.attached {
+            None => return false,
+            // An order must not be lost while its host lives.
+            Some(link) if queue.orders.len() >= self.orders_max => link.kill.notify_one(),
+            Some(_) => queue.orders.push_back(order),
+        }
+        queue.orders.len() == 1
+    }
+
+    pub fn kill(&self) {
+        self.queue().attached.iter().for_each(|link| link.kill.notify_one());
+    }
+
+    /// The host's next reports ring `bell`, if one is given.
+    pub fn send(&self, bell: Option<usize>) {
+        bell.into_iter().for_each(|bell| self.region.set_bell(bell));
+        self.sender.run(|sender| sender.iter_mut().for_each(|sender| self.write(sender)));
+    }
+
+    fn write(&self, Sender { ring, outgoing, taken }: &mut Sender) {
+        loop {
+            // Orders wait where they are counted until those before them are gone.
+            let takes_all = outgoing.unsent().is_empty();
+            if takes_all {
+                std::mem::swap(&mut self.queue().orders, taken);
+                taken.drain(..).for_each(|order| outgoing.push(&order));
+            }
+            let (sent, must_wake) = ring.write(outgoing.unsent());
+            outgoing.advance(sent);
+            if must_wake {
+                self.bell.ring();
+            }
+            let stalled = !outgoing.unsent().is_empty();
+            // The host's word that there is room counts only once `stalled` shows, so look again.
+            if stalled != self.stalled.load(SeqCst) {
+                self.stalled.store(stalled, SeqCst);
+            } else if stalled || takes_all {
+                return;
+            }
+        }
+    }
+
+    /// `deliver` gets this host's events in order, whichever threads call this.
+    pub fn receive(&self, events: &mut Vec<HostEvent>, deliver: &impl Fn(&mut Vec<HostEvent>)) {
+        if self.stalled.load(SeqCst) {
+            self.send(None);
+        }
+        if self.region.is_reader_asleep(Direction::Reports) {
+            return;
+        }
+        self.receiver.run(|slot| {
+            let Some(receiver) = slot else { return };
+            if self.read(receiver, events).is_err() {
+                receiver.kill.notify_one();
+                *slot = None;
+            }
+            if !events.is_empty() {
+                deliver(events);
+            }
+        });
+    }
+
+    fn read(&self, receiver: &mut Receiver, events: &mut Vec<HostEvent>) -> io::Result<()> {
+        let Receiver { ring, incoming, last_beat, .. } = receiver;
+        ring.set_sleeping(true);
+        if ring.read(&mut incoming.0) {
+            self.bell.ring();
+        }
+        let now = now();
+        while let Some(report) = incoming.take()? {
+            // A beat may be stuck behind large responses, which show as well that the loop turns.
+            if matches!(report, Report::Beat) || now - *last_beat > BEAT_INTERVAL * 3 / 2 {
+                *last_beat = now;
+                events.push(HostEvent::Beat(self.host));
+            }
+            match report {
+                Report::Beat => {}
+                Report::Finished(it) => events.push(HostEvent::Finished(self.host, it)),
+                Report::Guest(it) => events.push(HostEvent::Guest(it)),
+            }
+        }
+        Ok(())
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("a panic ends the process")
+    }
+}

@@ -1,0 +1,95 @@
+//! Messages as a stream of bytes: each is a length, then its postcard encoding.
+
+use std::io;
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::artifact;
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+const FRAME_BYTES_MAX: usize = artifact::BYTES_MAX + READ_BYTES;
+const READ_BYTES: usize = 64 << 10;
+/// A buffer that has grown past this is given back once it is empty.
+const IDLE_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Outgoing {
+    bytes: Vec<u8>,
+    sent: usize,
+}
+
+/// Appends to a vector that postcard does not own.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+impl Outgoing {
+    pub fn push(&mut self, message: &impl Serialize) {
+        if self.sent > IDLE_BYTES_MAX.max(self.unsent().len()) {
+            self.bytes.drain(..std::mem::take(&mut self.sent));
+        }
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; LENGTH_BYTES]);
+        postcard::serialize_with_flavor(message, Append(&mut self.bytes))
+            .expect("messages are plain data");
+        let (length, body) = self.bytes[start..].split_at_mut(LENGTH_BYTES);
+        assert!(body.len() <= FRAME_BYTES_MAX);
+        length.copy_from_slice(&(body.len() as u32).to_le_bytes());
+    }
+
+    pub fn unsent(&self) -> &[u8] {
+        &self.bytes[self.sent..]
+    }
+
+    pub fn advance(&mut self, sent: usize) {
+        self.sent += sent;
+        if self.sent == self.bytes.len() {
+            self.sent = 0;
+            self.bytes.clear();
+            self.bytes.shrink_to(IDLE_BYTES_MAX);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Incoming(pub BytesMut);
+
+impl Incoming {
+    /// Takes a whole frame, or else makes room for the rest of it.
+    pub fn take<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let Incoming(bytes) = self;
+        let length = bytes.first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize);
+        if length > FRAME_BYTES_MAX {
+            return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
+        }
+        let end = LENGTH_BYTES + length;
+        let Some(frame) = bytes.get(LENGTH_BYTES..end) else {
+            bytes.reserve(READ_BYTES.max(end - bytes.len()));
+            return Ok(None);
+        };
+        let message = postcard::from_bytes(frame).map_err(io::Error::other)?;
+        bytes.advance(end);
+        if bytes.is_empty() && bytes.try_reclaim(IDLE_BYTES_MAX) {
+            *bytes = BytesMut::new();
+        }
+        Ok(Some(message))
+    }
+}

@@ -1,0 +1,153 @@
+//! Who runs the core. It has no thread of its own: whichever thread has news for it takes a turn.
+//!
+//! One turn runs at a time, and nobody waits for one: news that finds a turn under way is left for
+//! the next. So a lone call crosses threads only to its cell host and back, and under load each turn
+//! serves many threads' calls. What can be done after a turn is: encoding, and waking other threads.
+//!
+//! One more thread keeps the core's time, and takes over from a thread that has done its share.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use tokio::sync::{Notify, mpsc};
+use torpor_cell::{Baton, Courier, HostEvent, now};
+use torpor_core::event::{FencedReply, RequestId};
+use torpor_model::Instant;
+
+use super::desk::{Desk, desk_of};
+use super::{Driver, Input};
+use crate::links::Wakes;
+use crate::metrics::Level;
+use crate::workers;
+
+/// In a row, for a thread that has other things to do.
+const TURNS_MAX: usize = 3;
+/// A millisecond or two of the core's work. Beyond it, new calls wait at their desks, in fair lines.
+const POSTED_INPUTS_FULL: usize = 1024;
+
+pub(super) struct Turns {
+    driver: Baton<Option<Driver>>,
+    /// New calls, and what calls that the core has taken lead to, so its bounds are theirs.
+    posted: Mutex<Vec<Input>>,
+    /// The queues of the `Inbox` may hold something.
+    inbox_filled: AtomicBool,
+    /// When the core must have a turn at the latest.
+    alarm: AtomicU64,
+    keeper: Notify,
+    courier: OnceLock<Arc<Courier>>,
+    pub desks: Box<[Desk]>,
+}
+
+/// What a turn leaves for its thread to do once the next turn can begin.
+#[derive(Default)]
+pub(super) struct Errands {
+    pub replies: Vec<(RequestId, FencedReply)>,
+    pub wakes: Wakes,
+}
+
+impl Turns {
+    pub fn new(desks: Box<[Desk]>) -> Turns {
+        let (posted, inbox_filled, alarm, keeper, courier) = Default::default();
+        Turns { driver: Baton::new(None), posted, inbox_filled, alarm, keeper, courier, desks }
+    }
+
+    /// News that came earlier waits for the keeper's first turn.
+    pub fn open(&self, driver: Driver) {
+        assert!(self.courier.set(driver.outputs.hosts.courier()).is_ok(), "there is one core");
+        *self.driver.wait() = Some(driver);
+    }
+
+    pub fn close(&self) -> Option<Driver> {
+        self.driver.wait().take()
+    }
+
+    pub fn courier(&self) -> &Courier {
+        self.courier.get().expect("the core has started")
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.posted().len() < POSTED_INPUTS_FULL
+    }
+
+    /// Follow it with `work`.
+    pub fn post(&self, inputs: impl Iterator<Item = Input>) {
+        self.posted().extend(inputs);
+        self.driver.want();
+    }
+
+    /// For whoever has put something in a queue of the `Inbox`.
+    pub fn nudge(&self) {
+        self.inbox_filled.store(true, SeqCst);
+        self.driver.want();
+        self.work();
+    }
+
+    /// Takes the turns that are wanted, unless another thread is at it.
+    pub fn work(&self) {
+        let mut errands = Errands::default();
+        for _ in 0..TURNS_MAX {
+            let Some(mut guard) = self.driver.take_if_wanted() else { return };
+            let Some(driver) = &mut *guard else { return };
+            std::mem::swap(&mut *self.posted(), &mut driver.batch);
+            let filled = self.inbox_filled.load(SeqCst) && self.inbox_filled.swap(false, SeqCst);
+            if filled && driver.inbox.take(&mut driver.batch) {
+                self.inbox_filled.store(true, SeqCst);
+                self.driver.want();
+            }
+            let due = driver.turn(&mut errands).0;
+            drop(guard);
+            if due < self.alarm.load(SeqCst) && due < self.alarm.fetch_min(due, SeqCst) {
+                self.keeper.notify_one();
+            }
+            self.run_errands(&mut errands);
+        }
+        if self.driver.is_wanted() {
+            self.keeper.notify_one();
+        }
+    }
+
+    fn run_errands(&self, Errands { replies, wakes }: &mut Errands) {
+        let (courier, here) = (self.courier(), workers::index());
+        let mut to_ring = 0_u64;
+        for (id, reply) in replies.drain(..) {
+            let desk = desk_of(id);
+            if Some(desk) == here {
+                self.desks[desk].answer(id, reply);
+            } else if self.desks[desk].mail(id, reply) {
+                to_ring |= 1 << desk;
+            }
+        }
+        courier.send(here);
+        wakes.drain(..).for_each(|lane| lane.notify_one());
+        (0..self.desks.len()).filter(|it| to_ring >> it & 1 == 1).for_each(|it| courier.ring(it));
+    }
+
+    /// The keeper's work. `lives` tells of hosts that come and go.
+    pub async fn keep(&self, mut lives: mpsc::Receiver<HostEvent>) {
+        let alarm = || Instant(self.alarm.load(SeqCst));
+        self.inbox_filled.store(true, SeqCst);
+        loop {
+            if now() >= alarm() {
+                self.alarm.store(Instant::NEVER.0, SeqCst);
+                self.driver.want();
+            }
+            self.work();
+            tokio::select! {
+                biased;
+                // Behind all that a host reported, which is posted before it is said to be down.
+                Some(event) = lives.recv() => self.post([Input::Host(event)].into_iter()),
+                () = self.keeper.notified() => {}
+                () = tokio::time::sleep(alarm() - now()) => {}
+            }
+        }
+    }
+
+    pub fn level(&self) -> Level {
+        Level::new("core_posted", self.posted().len(), POSTED_INPUTS_FULL)
+    }
+
+    fn posted(&self) -> MutexGuard<'_, Vec<Input>> {
+        self.posted.lock().expect("a panic ends the process")
+    }
+}
