@@ -23,9 +23,11 @@ lint_python() (
   shift 2
   rm -rf "$tools/bindings"
   componentize_py bindings "$tools/bindings"
+  # It is written in a newer Python than mypy can read here.
+  rm -rf "$tools/bindings/componentize_py_async_support"
   "$tools/python/bin/ruff" check --no-cache "$@"
   "$tools/python/bin/ruff" format --no-cache --check "$@"
-  MYPYPATH=$tools/bindings "$tools/python/bin/mypy" --strict --python-version 3.14 --follow-imports=silent \
+  MYPYPATH=$tools/bindings "$tools/python/bin/mypy" --strict --follow-imports=silent \
     --cache-dir="$tools/mypy" "$@"
 )
 

@@ -7,4 +7,4 @@ mod oracle;
 
 const EARLIER: &[u8] = include_bytes!("../../examples/hello/hello.wasm");
 
-libfuzzer_sys::fuzz_target!(|upload: &[u8]| _ = oracle::check(upload, EARLIER));
+libfuzzer_sys::fuzz_target!(|upload: &[u8]| drop(oracle::check(upload, EARLIER)));

@@ -2,8 +2,8 @@
 
 import wit_world
 from behave import behave
-from componentize_py_async_support import spawn
-from componentize_py_async_support.streams import ByteStreamWriter
+from componentize_py_async_support import spawn  # type: ignore[import-not-found]
+from componentize_py_async_support.streams import ByteStreamWriter  # type: ignore[import-not-found]
 from componentize_py_types import Ok
 from wit_world import exports
 from wit_world.imports.wasi_http_types import Fields, Request, Response

@@ -1,11 +1,14 @@
 //! What is done to the data folder of a node that is not running.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use rustix::fs::{Advice, fadvise, syncfs};
 use walkdir::WalkDir;
+
+const BLOCK_BYTES: u64 = 512;
 
 /// Takes these files, and no others, out of the page cache.
 pub fn evict(folder: &Path) -> Result<()> {
@@ -18,6 +21,12 @@ pub fn evict(folder: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The blocks that its files take. Unlike the rest here, this may be asked of a running node.
+pub fn used_bytes(folder: &Path) -> u64 {
+    let files = WalkDir::new(folder).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    files.map(|file| file.blocks() * BLOCK_BYTES).sum()
 }
 
 /// Leaves the folder itself, which may be a mount point.

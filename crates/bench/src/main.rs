@@ -10,6 +10,7 @@ mod control;
 mod disk;
 mod figures;
 mod generate;
+mod interpreter;
 mod load;
 #[path = "../guest/src/marks.rs"]
 mod marks;
@@ -37,12 +38,15 @@ enum Command {
     Replay(replay::Options),
     /// Play named loads, check every answer, and state each target as met or missed
     Scenario(scenario::Options),
+    /// Measure what further services cost on an interpreter that a node already has
+    Interpreter(interpreter::Options),
 }
 
 fn main() -> ExitCode {
     let held = match Command::parse() {
         Command::Generate(options) => generate::run(&options).map(|()| true),
         Command::Replay(options) => replay::run(&options),
+        Command::Interpreter(options) => interpreter::run(&options).map(|()| true),
         Command::Scenario(options) => scenario::run(&options),
     };
     match held {

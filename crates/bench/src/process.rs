@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use procfs::process::{Stat, all_processes};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::thread::CpuSet;
 
 /// A killed process may first have to finish a slow write.
 const EXIT_TIMEOUT_S: i64 = 60;
@@ -109,6 +110,26 @@ impl Process {
         let ticks: u64 = self.tree()?.iter().map(ticks).sum();
         Ok(Duration::from_secs(ticks) / procfs::ticks_per_second() as u32)
     }
+
+    /// What the tree has in memory, with each shared page counted once.
+    pub fn memory_bytes(&self) -> Result<u64> {
+        let share = |stat: &Stat| {
+            let rollup = procfs::process::Process::new(stat.pid)?.smaps_rollup()?;
+            let maps = rollup.memory_map_rollup.iter();
+            Ok(maps.filter_map(|it| it.extension.map.get("Pss")).sum::<u64>())
+        };
+        self.tree()?.iter().map(share).sum()
+    }
+}
+
+/// The first `count` of these cores, and the others. With no others, all of them twice.
+pub fn split_cores(all: &CpuSet, count: usize) -> (CpuSet, CpuSet) {
+    let (mut first, mut others) = (CpuSet::new(), *all);
+    for core in (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core)).take(count) {
+        first.set(core);
+        others.unset(core);
+    }
+    (first, if others.count() == 0 { *all } else { others })
 }
 
 #[cfg(test)]

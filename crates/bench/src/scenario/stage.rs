@@ -23,6 +23,7 @@ use crate::control::{Ask, Control};
 use crate::figures::{self, Observed};
 use crate::load::Load;
 use crate::plan::Plan;
+use crate::process::split_cores;
 use crate::relay::Network;
 use crate::{clock, replay};
 
@@ -78,7 +79,8 @@ impl<'a> Stage<'a> {
         up.extend(shape.cells_per_node.map(|cells| format!("--cells={cells}")));
         std::fs::create_dir_all(&folder)?;
         let all = sched_getaffinity(None)?;
-        let (node_cores, sender_cores) = shape.cores.map_or((all, all), |count| split(&all, count));
+        let (node_cores, sender_cores) =
+            shape.cores.map_or((all, all), |count| split_cores(&all, count));
         // Children inherit the cores of the thread that starts them.
         sched_setaffinity(None, &node_cores)?;
         let started = Cluster::reopen(up, &folder).await;
@@ -196,14 +198,4 @@ fn senders(phase: &Phase) -> usize {
         |time| phase.streams.iter().filter(|it| it.during.contains(&time)).map(rate).sum::<f64>();
     let peak = phase.streams.iter().map(|it| rate_at(it.during.start)).fold(1.0, f64::max);
     (peak / CALLS_PER_SENDER_PER_S).ceil() as usize
-}
-
-/// The first `count` of these cores, and the others. With no others, all of them twice.
-fn split(all: &CpuSet, count: usize) -> (CpuSet, CpuSet) {
-    let (mut first, mut others) = (CpuSet::new(), *all);
-    for core in (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core)).take(count) {
-        first.set(core);
-        others.unset(core);
-    }
-    (first, if others.count() == 0 { *all } else { others })
 }

@@ -1,0 +1,86 @@
+//! Numbered services that are made from a few builds, each with a mark of its own.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http::Method;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use torpor_model::{Digest, ServiceId};
+
+use crate::control::{Ask, Control, PATIENCE};
+
+/// As the test guests have it.
+const BLANK: &[u8] = b"mark:________________________________";
+const UPLOADS_AT_ONCE: usize = 16;
+
+/// With the places of its marks.
+struct Build(Vec<u8>, Vec<usize>);
+
+#[derive(Clone)]
+pub struct Fleet(Arc<[Build]>);
+
+/// Each belongs to a tenant of its own.
+pub fn id(service: u32) -> ServiceId {
+    let name = |prefix| format!("{prefix}{service}").parse().expect("it is a label");
+    ServiceId { tenant: name("t"), service: name("s") }
+}
+
+pub fn mark(service: u32) -> String {
+    format!("{:_<1$}", format!("mark:{service}"), BLANK.len())
+}
+
+impl Fleet {
+    pub fn read(files: &[PathBuf]) -> Result<Fleet> {
+        let read = |file: &PathBuf| {
+            let bytes = std::fs::read(file).with_context(|| format!("reading {file:?}"))?;
+            let places = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(BLANK));
+            let places: Vec<_> = places.collect();
+            ensure!(!places.is_empty(), "{file:?} has no mark, so it is none of the test guests");
+            Ok(Build(bytes, places))
+        };
+        Ok(Fleet(files.iter().map(read).collect::<Result<_>>()?))
+    }
+
+    pub fn component(&self, service: u32) -> Vec<u8> {
+        let further = &self.0[2.min(self.0.len() - 1)..];
+        let own = self.0.get(service as usize);
+        let Build(bytes, places) = own.unwrap_or(&further[service as usize % further.len()]);
+        let (mut bytes, mark) = (bytes.clone(), mark(service));
+        places.iter().for_each(|at| bytes[*at..][..mark.len()].copy_from_slice(mark.as_bytes()));
+        bytes
+    }
+
+    pub async fn deploy(
+        &self,
+        control: &Control,
+        services: Range<u32>,
+        cores: CpuSet,
+    ) -> Result<()> {
+        let deploy = async |service| {
+            let fleet = self.clone();
+            let make = move || {
+                let component = sched_setaffinity(None, &cores).map(|()| fleet.component(service));
+                component.map(|bytes| (Digest::of(&bytes), Bytes::from(bytes)))
+            };
+            let ((digest, body), id) = (tokio::task::spawn_blocking(make).await??, id(service));
+            let tenant = Ask::new(Method::PUT, format!("/v1/tenants/{}", id.tenant));
+            control.require(&Ask { body: "{}".into(), ..tenant }).await?;
+            let upload = Ask::about(Method::PUT, &id, &format!("/components/{digest}"));
+            control
+                .require(&Ask {
+                    body,
+                    content_type: "application/wasm",
+                    timeout: PATIENCE,
+                    ..upload
+                })
+                .await?;
+            let body = format!(r#"{{"component": "{digest}"}}"#).into();
+            control.require(&Ask { body, ..Ask::about(Method::POST, &id, "/generations") }).await
+        };
+        stream::iter(services).map(deploy).buffer_unordered(UPLOADS_AT_ONCE).try_collect().await
+    }
+}
