@@ -4,15 +4,15 @@
 
 use std::fmt::Write;
 
+use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 
 const PAGE_BYTES: u32 = 1 << 16;
 
 pub fn component(code_seed: u64, data_seed: u64) -> Vec<u8> {
-    let code = &mut ChaCha8Rng::seed_from_u64(code_seed);
-    let data = &mut ChaCha8Rng::seed_from_u64(data_seed ^ code_seed.rotate_left(32));
+    let code = &mut Random::seed_from_u64(code_seed);
+    let data = &mut Random::seed_from_u64(data_seed ^ code_seed.rotate_left(32));
     let pages_min = code.random_range(1..4);
     let pages = pages_min + data.random_range(0..3);
     let pages_max = if code.random() { "7" } else { "" };
@@ -35,7 +35,7 @@ pub fn component(code_seed: u64, data_seed: u64) -> Vec<u8> {
     }
     let late_data = if code.random() { r#"(data (i32.const 9) "late")"# } else { "" };
     let (segments, bystanders) = (segments(code, data, pages), bystanders(code));
-    let note = |data: &mut ChaCha8Rng| match data.random_range(0..3) {
+    let note = |data: &mut Random| match data.random_range(0..3) {
         0 => String::new(),
         length => format!(r#"(@custom "note" "{}")"#, "n".repeat(length * 100)),
     };
@@ -72,7 +72,7 @@ pub fn component(code_seed: u64, data_seed: u64) -> Vec<u8> {
 }
 
 /// Disjoint and in any order. Most of the bytes follow from the code, as a real snapshot's do.
-fn segments(code: &ChaCha8Rng, data: &mut ChaCha8Rng, pages: u32) -> String {
+fn segments(code: &Random, data: &mut Random, pages: u32) -> String {
     let mut common = vec![0; (pages * PAGE_BYTES) as usize];
     code.clone().fill(&mut common[..]);
     let mut cuts = vec![0, 8, 8, pages * PAGE_BYTES];
@@ -100,7 +100,7 @@ fn hex(digit: u8) -> u8 {
 }
 
 /// Items that use every index space which the rewrite shifts, from every kind of scope.
-fn bystanders(code: &mut ChaCha8Rng) -> String {
+fn bystanders(code: &mut Random) -> String {
     const ITEMS: [&str; 7] = [
         "(core type $m# (module)) (component (import \"m\" (core module (type $m#))))",
         "(core type $f# (func)) (core type (module (alias outer $outer $f# (type $f)) (export \"f\" (func (type $f)))))",

@@ -3,8 +3,8 @@
 mod generate;
 mod oracle;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::{RngExt, SeedableRng};
 use torpor_model::Digest;
 use torpor_split::{Base, Image, Split, Stored, Whole};
 
@@ -46,7 +46,7 @@ fn a_mutated_upload_is_refused_or_keeps_every_property() {
     ];
     let (mut split, mut refused) = (0, 0);
     for seed in 0..6000 {
-        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let random = &mut Random::seed_from_u64(seed);
         let original = &originals[usize::from(seed % 20 == 0)];
         let mut upload = original.clone();
         let at = random.random_range(0..upload.len());
