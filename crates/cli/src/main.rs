@@ -57,7 +57,7 @@ enum Verb {
     /// Found and inspect clusters
     #[command(subcommand)]
     Cluster(verbs::cluster::Verb),
-    /// Run one node
+    /// Run, add, drain and remove nodes
     #[command(subcommand)]
     Node(verbs::node::Verb),
     /// Simulate clusters under faults, and check every promise
@@ -90,7 +90,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),
         Verb::Cluster(verb) => block_on(verbs::cluster::run(verb, settings)),
         // These make their own runtimes, or must have none.
-        Verb::Node(verb) => verbs::node::run(verb),
+        Verb::Node(verb) => verbs::node::run(verb, settings),
         Verb::Sim(verb) => verbs::sim::run(verb, settings),
         Verb::Internal(verb) => verbs::internal::run(verb),
     }

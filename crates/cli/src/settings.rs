@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
-use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR, FILE_NAME};
+use torpor_model::cluster_file::{ClusterFile, ClusterFileNode, DEFAULT_DIR, FILE_NAME};
 use torpor_model::{Name, ServiceId};
 
 use crate::client::{Address, Client};
@@ -67,15 +67,37 @@ impl Settings {
         ServiceId { tenant: self.tenant.clone(), service }
     }
 
+    pub fn cluster_path(&self) -> anyhow::Result<Option<PathBuf>> {
+        match &self.cluster {
+            Some(folder) if folder.is_dir() => Ok(Some(folder.join(FILE_NAME))),
+            Some(file) => Ok(Some(file.clone())),
+            None => nearest_cluster_file(),
+        }
+    }
+
     fn cluster_file(&self) -> anyhow::Result<Option<ClusterFile>> {
-        let path = match &self.cluster {
-            Some(folder) if folder.is_dir() => Some(folder.join(FILE_NAME)),
-            Some(file) => Some(file.clone()),
-            None => nearest_cluster_file()?,
-        };
         let read = |path: &Path| anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-        path.map(|path| read(&path).with_context(|| format!("cannot read {}", path.display())))
-            .transpose()
+        let read =
+            |path: PathBuf| read(&path).with_context(|| format!("cannot read {}", path.display()));
+        self.cluster_path()?.map(read).transpose()
+    }
+
+    /// Keeps the list of nodes up to date, in the file that named the cluster.
+    pub fn edit_cluster_file(
+        &self,
+        edit: impl FnOnce(&mut Vec<ClusterFileNode>),
+    ) -> anyhow::Result<()> {
+        let named_by_file = self.server.is_empty() || self.cluster.is_some();
+        let Some(path) = self.cluster_path()?.filter(|_| named_by_file) else { return Ok(()) };
+        let write = || {
+            // The file itself is replaced, so a lock on it would not hold the next editor back.
+            let lock = std::fs::File::create(path.with_extension("lock"))?;
+            lock.lock()?;
+            let mut file = self.cluster_file()?.expect("it has a path");
+            edit(&mut file.nodes);
+            anyhow::Ok(torpor_server::write_durably(&path, &serde_json::to_vec_pretty(&file)?)?)
+        };
+        write().with_context(|| format!("cannot update {}", path.display()))
     }
 }
 

@@ -225,6 +225,24 @@ pub enum Membership {
     Leaving,
 }
 
+/// The body of `PUT /v1/cluster/members/{name}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JoinBody {
+    /// The ID of the cluster that the member's certificate will be for.
+    pub cluster: Name,
+    pub zone: String,
+    pub peer: String,
+}
+
+/// The answer to that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    pub map_epoch: u64,
+    /// In hex, as the root stores it. The member starts from it.
+    pub map: String,
+}
+
 /// Each can be repeated without harm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberChange {

@@ -23,4 +23,5 @@ pub use durable::write_durably;
 pub use process::run;
 pub use setup::config::{DEFAULT_DOMAIN, NodeConfig};
 pub use setup::founding::{Cluster, Founder, Founding, found, reopen};
+pub use setup::joining::{CONFIG_FILE, Inviter, join};
 pub use setup::sizing::machine_cores;

@@ -25,7 +25,7 @@ use crate::net;
 use crate::outbound::Outbound;
 use crate::responses::Room;
 use crate::setup::config::NodeConfig;
-use crate::setup::credentials::Credentials;
+use crate::setup::credentials::{Charter, Credentials};
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::token;
 use crate::shares::Shares;
@@ -77,7 +77,7 @@ fn serve(
 
     let core_config = core_config(&credentials, sizing);
     let calls_queued_max = core_config.bounds.queue_calls;
-    let operator_token = credentials.charter.operator_token;
+    let Charter { cluster_id, operator_token, .. } = credentials.charter.clone();
     let metrics = Arc::new(Metrics::new());
     let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes));
     let (inputs, inbox) = driver::inputs(&core_config.bounds, sizing.call_threads, &room);
@@ -130,7 +130,8 @@ fn serve(
         calls_queued_max,
     };
     let uploads = Shares::new(sizing.upload_bytes);
-    let control_edge = ControlEdge { operator_token, health, inputs, code, uploads, watched };
+    let control_edge =
+        ControlEdge { cluster_id, operator_token, health, inputs, code, uploads, watched };
     accepting.spawn(call_listener.serve(call_edge, workers));
     control.spawn(control_listener.serve(control_edge, Workers::of([control.handle().clone()])));
     announce(&config, sizing);

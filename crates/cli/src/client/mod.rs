@@ -4,6 +4,7 @@
 //! acknowledgment settles it: that attempt can still commit after a later one was refused.
 
 mod http;
+mod members;
 
 use std::time::Duration;
 

@@ -1,14 +1,14 @@
 //! How a socket becomes one channel to a known member.
 //!
-//! After mutual TLS, the dialer sends its version and the channel, and the other end answers with
-//! its own version. Nothing that a peer says bears on who it is taken to be.
+//! After mutual TLS, the dialer sends its version, the channel and its number, and the other end
+//! answers with its own version. The number counts only if the dialer's certificate bears it out.
 
 use std::io;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use torpor_core::map::NodeId;
+use torpor_core::map::{ClusterMap, NodeId};
 use torpor_core::wire::Lane;
 use torpor_model::Name;
 
@@ -16,7 +16,7 @@ use crate::net::within;
 use crate::setup::credentials::Credentials;
 
 /// Covers the greeting, the framing of lanes, and the requests for code.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// When many nodes start on few cores, giving up sooner only adds to the handshakes that they owe.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -50,7 +50,8 @@ pub(super) async fn offer(
     within(HANDSHAKE_TIME_MAX, async {
         let name = credentials.charter.tls_name(peer);
         let mut stream = credentials.connector.connect(name, socket).await?;
-        stream.write_all(&[VERSION, place]).await?;
+        let [high, low] = credentials.node.0.to_be_bytes();
+        stream.write_all(&[VERSION, place, high, low]).await?;
         stream.flush().await?;
         check_version(stream.read_u8().await?)?;
         Ok(stream.into())
@@ -61,22 +62,24 @@ pub(super) async fn offer(
 /// The other side, up to its [`welcome`]. Fails unless the dialer is a member that dials this one.
 pub(super) async fn receive(
     credentials: &Credentials,
+    map: &ClusterMap,
     socket: TcpStream,
 ) -> io::Result<(NodeId, Channel, Stream)> {
     within(HANDSHAKE_TIME_MAX, async {
-        let stream = credentials.acceptor.accept(socket).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let peer = certificate.and_then(|certificate| credentials.charter.identify(certificate));
-        let Some(peer) = peer.filter(|peer| *peer < credentials.node) else {
-            return Err(io::Error::other("its certificate names no member that dials this one"));
-        };
-        let mut stream = Stream::from(stream);
+        let mut stream = Stream::from(credentials.acceptor.accept(socket).await?);
         if let Err(mismatch) = check_version(stream.read_u8().await?) {
             // The dialer logs the mismatch, once it knows our version.
             welcome(&mut stream).await?;
             return Err(mismatch);
         }
         let channel = CHANNELS.get(usize::from(stream.read_u8().await?));
+        let peer = NodeId(stream.read_u16().await?);
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        if peer <= credentials.node
+            || !certificate.is_some_and(|it| credentials.charter.proves(it, peer, map))
+        {
+            return Err(io::Error::other("its certificate names no member that dials this one"));
+        }
         Ok((peer, *channel.ok_or_else(|| io::Error::other("an unknown channel"))?, stream))
     })
     .await

@@ -1,6 +1,6 @@
 //! The connections between members. Their number depends on membership alone.
 //!
-//! Of each pair, the member with the lower ID dials. A pair's connections form one session, which
+//! Of each pair, the member with the higher ID dials, as it is sure to know of the other. A pair's connections form one session, which
 //! is up only when all of them are, and ends when any of them does. So a peer that is heard on one
 //! lane can be reached on every lane. Both ends report the end of a session as `LinkBroke`.
 //!
@@ -16,19 +16,20 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 use torpor_core::event::Event;
-use torpor_core::map::{Member, NodeId};
+use torpor_core::map::{ClusterMap, NodeId};
 use torpor_core::wire::{Envelope, Lane};
 use torpor_model::Name;
+use torpor_model::limits::MEMBERS_MAX;
 
 pub(crate) use self::handshake::Stream;
 use self::handshake::{CHANNELS, Channel};
@@ -48,8 +49,9 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Handshakes beyond those that all peers together need.
 const HANDSHAKES_SPARE: usize = 64;
 
-/// The most sockets that a node holds for a cluster of this size.
+/// The most sockets that a node holds while its cluster grows from this size to twice that.
 pub(crate) fn sockets_max(members: usize) -> usize {
+    let members = (2 * members).min(MEMBERS_MAX);
     members * CHANNELS.len() + handshakes_max(members)
 }
 
@@ -58,20 +60,33 @@ fn handshakes_max(members: usize) -> usize {
 }
 
 struct Peer {
-    member: Member,
+    id: NodeId,
     /// In the order of `Lane::ALL`.
     outboxes: [Outbox; Lane::ALL.len()],
 }
 
 pub(crate) struct Links {
     credentials: Credentials,
-    peers: BTreeMap<NodeId, Peer>,
+    addresses: BTreeMap<Name, String>,
+    map: Mutex<Arc<ClusterMap>>,
+    peers: RwLock<BTreeMap<NodeId, Linked>>,
+    runtime: Handle,
     inputs: Inputs,
     code: Arc<CodeService>,
     resolver: Pool,
     heartbeats: Handle,
     workers: Workers,
 }
+
+/// A peer, and the task that keeps a session with it.
+struct Linked {
+    peer: Arc<Peer>,
+    task: AbortHandle,
+    /// Takes its connections, if it is the one to dial.
+    accepted: Option<mpsc::Sender<Accepted>>,
+}
+
+const UNPOISONED: &str = "a panic ends the process";
 
 type Accepted = (Channel, Stream);
 
@@ -86,64 +101,103 @@ impl Links {
         heartbeats: Handle,
         workers: Workers,
     ) -> io::Result<Arc<Links>> {
-        let me = credentials.node;
-        let peer = |member: &Member| {
-            let address = addresses.get(&member.name).unwrap_or(&member.peer).clone();
-            let member = Member { peer: address, ..member.clone() };
-            (member.id, Peer { member, outboxes: Default::default() })
-        };
-        let others = credentials.charter.map.members.iter().filter(|member| member.id != me);
-        let peers = others.map(peer).collect();
-        let resolver = Pool::start("resolver", 1)?;
-        let links =
-            Arc::new(Links { credentials, peers, inputs, code, resolver, heartbeats, workers });
-        let mut dialers = BTreeMap::new();
-        for &peer in links.peers.keys() {
-            if me < peer {
-                tokio::spawn(links.clone().keep_dialling(peer));
-            } else {
-                let (sender, accepted) = mpsc::channel(CHANNELS.len());
-                dialers.insert(peer, sender);
-                tokio::spawn(links.clone().keep_answering(peer, accepted));
-            }
-        }
-        tokio::spawn(links.clone().listen(listener, Arc::new(dialers)));
+        let (map, resolver) = (credentials.charter.map.clone(), Pool::start("resolver", 1)?);
+        let links = Arc::new(Links {
+            credentials,
+            addresses: addresses.clone(),
+            map: map.into(),
+            peers: RwLock::default(),
+            runtime: Handle::current(),
+            inputs,
+            code,
+            resolver,
+            heartbeats,
+            workers,
+        });
+        links.follow(links.map());
+        tokio::spawn(links.clone().listen(listener));
         Ok(links)
+    }
+
+    /// Dials the members that are new, and shuts out those that are removed. Never blocks for long.
+    pub fn follow(self: &Arc<Self>, map: Arc<ClusterMap>) {
+        let mut peers = self.peers.write().expect(UNPOISONED);
+        let earlier = std::mem::replace(&mut *self.map.lock().expect(UNPOISONED), map.clone());
+        let me = self.credentials.node;
+        if map.member(me).is_none() && earlier.member(me).is_some() {
+            tracing::warn!("this node is removed from its cluster: stop it, and delete its folder");
+        }
+        for gone in map.removed.iter().filter_map(|member| peers.remove(&member.id)) {
+            gone.task.abort();
+        }
+        for member in map.members.iter().take_while(|member| member.id < me) {
+            peers.entry(member.id).or_insert_with(|| {
+                let peer = Arc::new(Peer { id: member.id, outboxes: Default::default() });
+                let address = self.addresses.get(&member.name).unwrap_or(&member.peer).clone();
+                let dial = self.clone().keep_dialling(peer.clone(), member.name.clone(), address);
+                Linked { peer, task: self.runtime.spawn(dial).abort_handle(), accepted: None }
+            });
+        }
+    }
+
+    /// Where the connections of a peer that dials go. None if it was removed during its handshake.
+    fn answer(self: &Arc<Self>, id: NodeId) -> Option<mpsc::Sender<Accepted>> {
+        let mut peers = self.peers.write().expect(UNPOISONED);
+        if self.map().removed.iter().any(|member| member.id == id) {
+            return None;
+        }
+        let linked = peers.entry(id).or_insert_with(|| {
+            let peer = Arc::new(Peer { id, outboxes: Default::default() });
+            let (sender, accepted) = mpsc::channel(CHANNELS.len());
+            let task = tokio::spawn(self.clone().keep_answering(peer.clone(), accepted));
+            Linked { peer, task: task.abort_handle(), accepted: Some(sender) }
+        });
+        linked.accepted.clone()
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.map.lock().expect(UNPOISONED).clone()
+    }
+
+    fn name_of(&self, id: NodeId) -> String {
+        self.map().member(id).map_or_else(|| format!("member {}", id.0), |it| it.name.to_string())
     }
 
     /// Never blocks. False if the envelope was dropped, which the caller reports as `LinkBroke`.
     /// It leaves once the caller has notified all of `wakes`.
     #[must_use]
     pub fn send(&self, to: NodeId, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> bool {
-        self.peers[&to].outboxes[lane as usize].push(envelope, wakes)
+        let peers = self.peers.read().expect(UNPOISONED);
+        peers.get(&to).is_some_and(|it| it.peer.outboxes[lane as usize].push(envelope, wakes))
     }
 
     pub fn peers_linked(&self) -> usize {
-        self.peers.values().filter(|peer| peer.outboxes[0].is_open()).count()
+        let peers = self.peers.read().expect(UNPOISONED);
+        peers.values().filter(|it| it.peer.outboxes[0].is_open()).count()
     }
 
     /// For each lane, the queue of the peer that is furthest behind.
     pub fn levels(&self) -> [Level; Lane::ALL.len()] {
+        let peers = self.peers.read().expect(UNPOISONED);
         Lane::ALL.map(|lane| {
             let queue = match lane {
                 Lane::Control => "peer_control_bytes",
                 Lane::Calls => "peer_calls_bytes",
                 Lane::Log => "peer_log_bytes",
             };
-            let backlogs = self.peers.values().map(|peer| peer.outboxes[lane as usize].backlog());
+            let backlogs = peers.values().map(|it| it.peer.outboxes[lane as usize].backlog());
             let (bytes, since) = backlogs.max().unwrap_or_default();
             Level::new(queue, bytes, lane::QUEUE_BYTES_MAX).waiting_since(since)
         })
     }
 
-    async fn keep_dialling(self: Arc<Self>, peer: NodeId) {
-        let Member { name, peer: address, .. } = &self.peers[&peer].member;
+    async fn keep_dialling(self: Arc<Self>, peer: Arc<Peer>, name: Name, address: String) {
         let mut next_complaint = Instant::now();
         loop {
-            match self.dial_all(peer).await {
+            match self.dial_all(&name, &address).await {
                 Ok(streams) => {
-                    let Err(error) = self.session(peer, streams).await;
-                    self.report_end(peer, error).await;
+                    let Err(error) = self.session(&peer, streams).await;
+                    self.report_end(peer.id, error).await;
                 }
                 Err(_) if Instant::now() < next_complaint => {}
                 Err(error) => {
@@ -157,11 +211,10 @@ impl Links {
 
     /// The first channel goes alone: it finds out whether the peer is there, and tells the peer
     /// that a new session begins.
-    async fn dial_all(&self, peer: NodeId) -> io::Result<Vec<Stream>> {
-        let member = &self.peers[&peer].member;
+    async fn dial_all(&self, name: &Name, address: &str) -> io::Result<Vec<Stream>> {
         let dial = async |channel: Channel| {
-            let socket = net::dial(&member.peer, &self.resolver).await?;
-            handshake::offer(&self.credentials, socket, &member.name, channel).await
+            let socket = net::dial(address, &self.resolver).await?;
+            handshake::offer(&self.credentials, socket, name, channel).await
         };
         let mut streams = vec![dial(CHANNELS[0]).await?];
         let rest: Vec<_> = CHANNELS[1..].iter().copied().map(&dial).collect();
@@ -169,22 +222,20 @@ impl Links {
         Ok(streams)
     }
 
-    async fn listen(
-        self: Arc<Self>,
-        listener: TcpListener,
-        dialers: Arc<BTreeMap<NodeId, mpsc::Sender<Accepted>>>,
-    ) {
-        let handshakes = Arc::new(Semaphore::new(handshakes_max(self.peers.len())));
+    async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(handshakes_max(self.map().members.len())));
         loop {
             let permit = handshakes.clone().acquire_owned().await;
             let socket = net::accept(&listener).await;
-            let (links, dialers) = (self.clone(), dialers.clone());
+            let links = self.clone();
             tokio::spawn(async move {
                 let _permit = permit;
                 let hand_over = async {
                     let (peer, channel, mut stream) =
-                        handshake::receive(&links.credentials, socket).await?;
-                    let place = dialers[&peer].reserve().await.map_err(io::Error::other)?;
+                        handshake::receive(&links.credentials, &links.map(), socket).await?;
+                    let accepted =
+                        links.answer(peer).ok_or_else(|| io::Error::other("it is removed"))?;
+                    let place = accepted.reserve().await.map_err(io::Error::other)?;
                     handshake::welcome(&mut stream).await?;
                     place.send((channel, stream));
                     io::Result::Ok(())
@@ -197,7 +248,11 @@ impl Links {
         }
     }
 
-    async fn keep_answering(self: Arc<Self>, peer: NodeId, mut accepted: mpsc::Receiver<Accepted>) {
+    async fn keep_answering(
+        self: Arc<Self>,
+        peer: Arc<Peer>,
+        mut accepted: mpsc::Receiver<Accepted>,
+    ) {
         let mut gathered = BTreeMap::new();
         let mut next = accepted.recv().await;
         while let Some((channel, stream)) = next {
@@ -208,10 +263,10 @@ impl Links {
             if gathered.len() == CHANNELS.len() {
                 let streams = std::mem::take(&mut gathered).into_values().collect();
                 let (error, replacement) = tokio::select! {
-                    Err(error) = self.session(peer, streams) => (error, None),
+                    Err(error) = self.session(&peer, streams) => (error, None),
                     new = accepted.recv() => (io::Error::other("it dialled again"), Some(new)),
                 };
-                self.report_end(peer, error).await;
+                self.report_end(peer.id, error).await;
                 if let Some(replacement) = replacement {
                     next = replacement;
                     continue;
@@ -222,12 +277,12 @@ impl Links {
     }
 
     /// `streams` are in the order of `CHANNELS`. Dropping the future closes them all.
-    async fn session(&self, id: NodeId, mut streams: Vec<Stream>) -> io::Result<Infallible> {
-        let peer = &self.peers[&id];
-        tracing::info!("linked to {}", peer.member.name);
+    async fn session(&self, peer: &Peer, mut streams: Vec<Stream>) -> io::Result<Infallible> {
+        let id = peer.id;
+        tracing::info!("linked to {}", self.name_of(id));
         let mut last = || streams.pop().expect("a session has every channel");
         let (to_dialer, from_dialer) = (last(), last());
-        let (asking, serving) = match self.credentials.node < id {
+        let (asking, serving) = match self.credentials.node > id {
             true => (from_dialer, to_dialer),
             false => (to_dialer, from_dialer),
         };
@@ -259,7 +314,7 @@ impl Links {
             io::ErrorKind::UnexpectedEof => "it closed the connection".into(),
             _ => error.to_string(),
         };
-        tracing::warn!("lost the link to {}: {cause}", self.peers[&peer].member.name);
+        tracing::warn!("lost the link to {}: {cause}", self.name_of(peer));
         self.inputs.lane(Lane::Control).deliver(Event::LinkBroke { peer }, None).await;
     }
 }

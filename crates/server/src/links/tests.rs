@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig};
 use torpor_core::config::{Boot, Bounds};
-use torpor_core::map::{ClusterMap, GroupId};
+use torpor_core::map::{GroupId, Member};
 use torpor_core::wire::{GroupMessage, Message, Stamp};
 use torpor_model::{Digest, Instant};
 
@@ -21,8 +21,8 @@ use crate::responses::Room;
 use crate::setup::credentials::{Authority, Charter};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
-const N1: NodeId = NodeId(1);
-const N2: NodeId = NodeId(2);
+const DIALER: NodeId = NodeId(2);
+const ANSWERER: NodeId = NodeId(1);
 
 fn name(node: NodeId) -> Name {
     format!("n{}", node.0).parse().unwrap()
@@ -58,7 +58,7 @@ async fn meet(dialer: &Credentials, wanted: NodeId, acceptor: &Credentials) -> i
     let (socket, wanted) = (TcpStream::connect(address).await?, name(wanted));
     let accept = async {
         let (peer, _, mut stream) =
-            handshake::receive(acceptor, listener.accept().await?.0).await?;
+            handshake::receive(acceptor, &acceptor.charter.map, listener.accept().await?.0).await?;
         handshake::welcome(&mut stream).await.map(|()| peer)
     };
     let (dialled, accepted) =
@@ -71,25 +71,38 @@ async fn meet(dialer: &Credentials, wanted: NodeId, acceptor: &Credentials) -> i
 async fn a_strangers_certificate_is_refused() {
     let charter = charter_of(2);
     let (ours, theirs) = (issue(&charter), issue(&charter));
-    let (n1, n2) = (credentials(ours.path(), N1), credentials(ours.path(), N2));
-    assert_eq!(meet(&n1, N2, &n2).await.unwrap(), N1);
-    assert!(meet(&n1, N2, &credentials(theirs.path(), N2)).await.is_err());
+    let (dialer, answerer) = (credentials(ours.path(), DIALER), credentials(ours.path(), ANSWERER));
+    assert_eq!(meet(&dialer, ANSWERER, &answerer).await.unwrap(), DIALER);
+    assert!(meet(&dialer, ANSWERER, &credentials(theirs.path(), ANSWERER)).await.is_err());
 
     // This stranger has the right name and trusts us, so only our own check can stop it.
-    std::fs::copy(ours.path().join("n1/ca.pem"), theirs.path().join("n1/ca.pem")).unwrap();
-    let error = meet(&credentials(theirs.path(), N1), N2, &n2).await.unwrap_err();
+    std::fs::copy(ours.path().join("n2/ca.pem"), theirs.path().join("n2/ca.pem")).unwrap();
+    let error = meet(&credentials(theirs.path(), DIALER), ANSWERER, &answerer).await.unwrap_err();
     assert!(error.to_string().contains("invalid peer certificate"), "{error}");
 }
 
 #[tokio::test]
 async fn a_member_cannot_pose_as_another() {
     let dir = issue(&charter_of(3));
-    let n3 = credentials(dir.path(), NodeId(3));
-    let posing = Credentials { node: N1, ..credentials(dir.path(), N2) };
-    assert_eq!(meet(&posing, NodeId(3), &n3).await.unwrap(), N2);
-    assert!(meet(&credentials(dir.path(), N1), N2, &n3).await.is_err());
-    let error = Credentials::load(&dir.path().join("n2"), &name(N1)).err().unwrap();
+    let (n1, n3) = (credentials(dir.path(), ANSWERER), credentials(dir.path(), NodeId(3)));
+    let posing = Credentials { node: NodeId(3), ..credentials(dir.path(), DIALER) };
+    assert!(meet(&posing, ANSWERER, &n1).await.is_err());
+    assert!(meet(&n3, DIALER, &n1).await.is_err());
+    let error = Credentials::load(&dir.path().join("n2"), &name(ANSWERER)).err().unwrap();
     assert!(error.to_string().contains("is not that of n1"), "{error}");
+}
+
+#[tokio::test]
+async fn a_member_that_is_newer_than_the_map_gets_in_and_a_removed_one_does_not() {
+    let dir = issue(&charter_of(3));
+    let (mut n1, n3) = (credentials(dir.path(), ANSWERER), credentials(dir.path(), NodeId(3)));
+    let removed = Arc::make_mut(&mut n1.charter.map).members.pop();
+    assert_eq!(meet(&n3, ANSWERER, &n1).await.unwrap(), NodeId(3));
+    let posing = Credentials { node: NodeId(4), ..credentials(dir.path(), NodeId(3)) };
+    assert!(meet(&posing, ANSWERER, &n1).await.is_err());
+
+    Arc::make_mut(&mut n1.charter.map).removed.extend(removed);
+    assert!(meet(&n3, ANSWERER, &n1).await.is_err());
 }
 
 struct End {
@@ -99,8 +112,8 @@ struct End {
 }
 
 impl End {
-    /// One of two members. Only the first dials, and it dials `n2_address`.
-    fn start(dir: &Path, node: NodeId, listener: TcpListener, n2_address: &str) -> End {
+    /// One of two members. Only the first dials, and it dials `address`.
+    fn start(dir: &Path, node: NodeId, listener: TcpListener, address: &str) -> End {
         let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1), 1, &Room::new(1));
         let files = Arc::new(CodeFiles::new(&dir.join(format!("data{}", node.0))));
         let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
@@ -110,7 +123,7 @@ impl End {
             Compiles::new(Compiler::start(idle).unwrap(), 2),
             &Handle::current(),
         );
-        let addresses = BTreeMap::from([(name(N2), n2_address.to_owned())]);
+        let addresses = BTreeMap::from([(name(ANSWERER), address.to_owned())]);
         let links = Links::start(
             credentials(dir, node),
             &addresses,
@@ -162,10 +175,10 @@ impl End {
 
 async fn pair(dir: &Path) -> (End, End) {
     let (second, address) = listener().await;
-    let n1 = End::start(dir, N1, listener().await.0, &address);
-    let n2 = End::start(dir, N2, second, &address);
-    tokio::join!(n1.linked(), n2.linked());
-    (n1, n2)
+    let dialer = End::start(dir, DIALER, listener().await.0, &address);
+    let answerer = End::start(dir, ANSWERER, second, &address);
+    tokio::join!(dialer.linked(), answerer.linked());
+    (dialer, answerer)
 }
 
 fn envelope(sequence: u64, padding_bytes: usize) -> Envelope {
@@ -178,14 +191,17 @@ fn envelope(sequence: u64, padding_bytes: usize) -> Envelope {
 #[tokio::test]
 async fn every_lane_carries_envelopes_both_ways_in_order() {
     let dir = issue(&charter_of(2));
-    let (mut n1, mut n2) = pair(dir.path()).await;
+    let (mut dialer, mut answerer) = pair(dir.path()).await;
     for lane in Lane::ALL {
         for (sequence, padding_bytes) in [(1, 1 << 20), (2, 0)] {
-            assert!(n1.send(N2, lane, envelope(sequence, padding_bytes)));
-            assert!(n2.send(N1, lane, envelope(sequence, padding_bytes)));
+            assert!(dialer.send(ANSWERER, lane, envelope(sequence, padding_bytes)));
+            assert!(answerer.send(DIALER, lane, envelope(sequence, padding_bytes)));
         }
         for sequence in [1, 2] {
-            assert_eq!((n1.next(N2).await, n2.next(N1).await), (Some(sequence), Some(sequence)));
+            assert_eq!(
+                (dialer.next(ANSWERER).await, answerer.next(DIALER).await),
+                (Some(sequence), Some(sequence))
+            );
         }
     }
 }
@@ -193,66 +209,67 @@ async fn every_lane_carries_envelopes_both_ways_in_order() {
 #[tokio::test]
 async fn an_overflow_is_reported_at_both_ends() {
     let dir = issue(&charter_of(2));
-    let (n1, mut n2) = pair(dir.path()).await;
+    let (dialer, mut answerer) = pair(dir.path()).await;
     let large = envelope(1, lane::QUEUE_BYTES_MAX / 16);
     // Nothing drains the queue until this task waits.
-    let queued = (0..).take_while(|_| n1.send(N2, Lane::Log, large.clone())).count();
+    let queued = (0..).take_while(|_| dialer.send(ANSWERER, Lane::Log, large.clone())).count();
     assert_eq!(queued, 15);
-    while n2.next(N1).await.is_some() {}
+    while answerer.next(DIALER).await.is_some() {}
 }
 
 #[tokio::test]
 async fn a_silent_peer_is_dropped_and_dialled_again() {
     let dir = issue(&charter_of(2));
     let (second, address) = listener().await;
-    let mut n1 = End::start(dir.path(), N1, listener().await.0, &address);
-    assert!(!n1.send(N2, Lane::Control, envelope(1, 0)));
+    let mut dialer = End::start(dir.path(), DIALER, listener().await.0, &address);
+    assert!(!dialer.send(ANSWERER, Lane::Control, envelope(1, 0)));
 
-    let (mute, mut open) = (credentials(dir.path(), N2), Vec::new());
+    let (mute, mut open) = (credentials(dir.path(), ANSWERER), Vec::new());
     for _ in CHANNELS {
         let socket = second.accept().await.unwrap().0;
-        let (_, _, mut stream) = handshake::receive(&mute, socket).await.unwrap();
+        let (_, _, mut stream) =
+            handshake::receive(&mute, &mute.charter.map, socket).await.unwrap();
         handshake::welcome(&mut stream).await.unwrap();
         open.push(stream);
     }
-    assert_eq!(n1.next(N2).await, None);
+    assert_eq!(dialer.next(ANSWERER).await, None);
 
-    let mut n2 = End::start(dir.path(), N2, second, &address);
-    n1.linked().await;
-    assert!(n1.send(N2, Lane::Control, envelope(2, 0)));
-    assert_eq!(n2.next(N1).await, Some(2), "nothing was saved up");
+    let mut answerer = End::start(dir.path(), ANSWERER, second, &address);
+    dialer.linked().await;
+    assert!(dialer.send(ANSWERER, Lane::Control, envelope(2, 0)));
+    assert_eq!(answerer.next(DIALER).await, Some(2), "nothing was saved up");
 }
 
 #[tokio::test]
 async fn a_new_session_replaces_the_old_and_a_bad_frame_ends_it() {
     let dir = issue(&charter_of(2));
     let (second, address) = listener().await;
-    let mut n2 = End::start(dir.path(), N2, second, &address);
-    let (n1, mut sessions) = (credentials(dir.path(), N1), Vec::new());
+    let mut answerer = End::start(dir.path(), ANSWERER, second, &address);
+    let (dialer, mut sessions) = (credentials(dir.path(), DIALER), Vec::new());
     for channel in CHANNELS.into_iter().chain(CHANNELS) {
         let socket = TcpStream::connect(&address).await.unwrap();
-        sessions.push(handshake::offer(&n1, socket, &name(N2), channel).await.unwrap());
+        sessions.push(handshake::offer(&dialer, socket, &name(ANSWERER), channel).await.unwrap());
     }
-    assert_eq!(n2.next(N1).await, None);
+    assert_eq!(answerer.next(DIALER).await, None);
 
     let (control, frame) =
         (&mut sessions[CHANNELS.len()], torpor_core::wire::encode(&envelope(7, 0)));
     control.write_u32_le(frame.len() as u32).await.unwrap();
     control.write_all(&frame).await.unwrap();
-    assert_eq!(n2.next(N1).await, Some(7));
+    assert_eq!(answerer.next(DIALER).await, Some(7));
     control.write_u32_le(u32::MAX - 1).await.unwrap();
-    assert_eq!(n2.next(N1).await, None);
+    assert_eq!(answerer.next(DIALER).await, None);
 }
 
 #[tokio::test]
 async fn a_peer_stores_no_unusable_code_and_serves_none_that_it_lacks() {
     let dir = issue(&charter_of(2));
-    let (n1, n2) = pair(dir.path()).await;
+    let (dialer, answerer) = pair(dir.path()).await;
     let digest = Digest::of(b"component");
     let bundle = Bundle { digest, component: "component".into(), artifact: "junk".into() };
-    for (end, peer) in [(&n1, N2), (&n2, N1)] {
+    for (end, peer) in [(&dialer, ANSWERER), (&answerer, DIALER)] {
         assert!(!end.links.code.clone().push(peer, bundle.clone()).await);
         assert!(!end.links.code.clone().fetch(peer, digest).await);
     }
-    assert!(n1.send(N2, Lane::Control, envelope(1, 0)), "the session goes on");
+    assert!(dialer.send(ANSWERER, Lane::Control, envelope(1, 0)), "the session goes on");
 }

@@ -72,11 +72,18 @@ impl NodeConfig {
         write().with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// The same node, with all its files in a folder of its own.
+    pub fn inside(self, dir: &Path) -> NodeConfig {
+        let [data, credentials, witness] =
+            ["data", "credentials", "witness"].map(|it| dir.join(it));
+        NodeConfig { data, credentials, witness, ..self }
+    }
+
     fn paths(&mut self) -> [&mut PathBuf; 3] {
         [&mut self.data, &mut self.credentials, &mut self.witness]
     }
 
-    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+    pub fn validate(&self) -> anyhow::Result<()> {
         check_address("peer_listen", &self.peer_listen)?;
         check_address("calls_listen", &self.calls_listen)?;
         check_address("control_listen", &self.control_listen)?;

@@ -1,8 +1,10 @@
 //! A node's proof that it belongs to its cluster, and what it knows of that cluster.
 //!
-//! A certificate holds one DNS name, made of the member's name and the cluster's ID. That name is
-//! the only source of a peer's identity. Certificates do not expire, so no clock can void them.
+//! A certificate holds a DNS name made of the member's name and the cluster's ID, and one made of its
+//! number, for peers whose map is older than the member. These are the only source of a peer's
+//! identity. Certificates do not expire, so no clock can void them.
 
+use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -70,6 +72,10 @@ impl Charter {
         Charter { version: VERSION, cluster_id, operator_token, map: Arc::new(map) }
     }
 
+    pub fn with_map(&self, map: Arc<ClusterMap>) -> Charter {
+        Charter { map, ..self.clone() }
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Charter> {
         #[derive(Deserialize)]
         struct Versioned {
@@ -93,17 +99,27 @@ impl Charter {
 
     /// What a member's certificate must be valid for.
     pub fn tls_name(&self, member: &Name) -> ServerName<'static> {
-        let name = format!("{member}.{}.torpor.internal", self.cluster_id);
+        self.under_cluster(member)
+    }
+
+    fn under_cluster(&self, labels: impl Display) -> ServerName<'static> {
+        let name = format!("{labels}.{}.torpor.internal", self.cluster_id);
         name.try_into().expect("names are DNS labels")
     }
 
-    /// The member that a certificate names. Its signature must have been checked.
-    pub fn identify(&self, certificate: &CertificateDer) -> Option<NodeId> {
-        let parsed = ParsedCertificate::try_from(certificate).ok()?;
-        let is_named = |member: &&Member| {
-            rustls::client::verify_server_name(&parsed, &self.tls_name(&member.name)).is_ok()
+    fn tls_number(&self, NodeId(number): NodeId) -> ServerName<'static> {
+        self.under_cluster(format_args!("{number}.member"))
+    }
+
+    /// Whether a certificate, whose signature was checked, is that of `node`, and `node` is not removed.
+    pub fn proves(&self, certificate: &CertificateDer, node: NodeId, map: &ClusterMap) -> bool {
+        let name = match map.member(node) {
+            Some(member) => self.tls_name(&member.name),
+            None if node > map.last_node() => self.tls_number(node),
+            None => return false,
         };
-        self.map.members.iter().find(is_named).map(|member| member.id)
+        let parsed = ParsedCertificate::try_from(certificate);
+        parsed.is_ok_and(|parsed| rustls::client::verify_server_name(&parsed, &name).is_ok())
     }
 }
 
@@ -112,12 +128,21 @@ pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 impl Authority {
     pub fn new(charter: &Charter) -> anyhow::Result<Authority> {
+        Authority::with_key(charter, KeyPair::generate()?)
+    }
+
+    /// A certificate with the same name and key anchors the same trust as the one that members have.
+    pub fn reopen(charter: &Charter, key_pem: &str) -> anyhow::Result<Authority> {
+        Authority::with_key(charter, KeyPair::from_pem(key_pem)?)
+    }
+
+    fn with_key(charter: &Charter, key: KeyPair) -> anyhow::Result<Authority> {
         let mut params = CertificateParams::default();
         let name = format!("Torpor cluster {}", charter.cluster_id);
         params.distinguished_name.push(DnType::CommonName, name);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(Authority(CertifiedIssuer::self_signed(params, KeyPair::generate()?)?))
+        Ok(Authority(CertifiedIssuer::self_signed(params, key)?))
     }
 
     pub fn key_pem(&self) -> String {
@@ -126,7 +151,9 @@ impl Authority {
 
     /// Writes the folder that [`Credentials::load`] reads.
     pub fn issue(&self, charter: &Charter, member: &Name, dir: &Path) -> anyhow::Result<()> {
-        let mut params = CertificateParams::new([charter.tls_name(member).to_str().into_owned()])?;
+        let names =
+            [charter.tls_name(member), charter.tls_number(charter.member_named(member)?.id)];
+        let mut params = CertificateParams::new(names.map(|name| name.to_str().into_owned()))?;
         params.distinguished_name.push(DnType::CommonName, member.as_str());
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -153,7 +180,7 @@ impl Credentials {
         let node = charter.member_named(name)?.id;
         let certificate: CertificateDer = read_pem(&dir.join(CERTIFICATE_FILE))?;
         ensure!(
-            charter.identify(&certificate) == Some(node),
+            charter.proves(&certificate, node, &charter.map),
             "the certificate in {} is not that of {name} in this cluster",
             dir.display()
         );

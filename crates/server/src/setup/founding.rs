@@ -3,7 +3,7 @@
 //! Everything is written into a draft folder, and renaming that folder is the commit. Its entries
 //! then move into place, which [`reopen`] finishes after a crash. Nothing is ever overwritten.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -20,9 +20,11 @@ use crate::durable::{create_folder, remove_folder, sync_folder, write_durably};
 
 const DRAFT_FOLDER: &str = ".founding";
 const COMMITTED_FOLDER: &str = ".founded";
-const CHARTER_FILE: &str = "founded.json";
+pub(super) const CHARTER_FILE: &str = "founded.json";
 const TOKEN_FILE: &str = "operator.token";
-const AUTHORITY_KEY_FILE: &str = "ca.key";
+pub(super) const AUTHORITY_KEY_FILE: &str = "ca.key";
+/// The longest host name, with a port.
+const PLACE_BYTES_MAX: usize = 260;
 
 #[derive(Clone, Debug)]
 pub struct Founding {
@@ -116,6 +118,33 @@ fn config_path(dir: &Path, name: &Name) -> PathBuf {
     dir.join(format!("{name}.toml"))
 }
 
+pub(crate) fn check_member(name: &Name, zone: &str, peer: &str) -> anyhow::Result<()> {
+    let longest = zone.len().max(peer.len());
+    ensure!(longest <= PLACE_BYTES_MAX, "a zone or an address has at most {PLACE_BYTES_MAX} bytes");
+    ensure!(!zone.contains(char::is_control), "the zone {zone:?} has a control character");
+    check_address(&format!("the peer address of {name}"), peer)
+}
+
+impl Founder {
+    /// With its files named as in a folder of its own.
+    pub fn config(&self, domain: &str, cores: Option<u16>, cells: Option<u32>) -> NodeConfig {
+        let config = NodeConfig {
+            name: self.name.clone(),
+            data: PathBuf::new(),
+            credentials: PathBuf::new(),
+            witness: PathBuf::new(),
+            peer_listen: self.peer_listen.clone(),
+            calls_listen: self.calls_listen.clone(),
+            control_listen: self.control_listen.clone(),
+            domain: domain.into(),
+            cores,
+            cells,
+            peers: BTreeMap::new(),
+        };
+        config.inside(Path::new(""))
+    }
+}
+
 impl Founding {
     fn validate(&self) -> anyhow::Result<()> {
         let count = self.members.len();
@@ -125,8 +154,7 @@ impl Founding {
         for Founder { name, zone, peer, .. } in &self.members {
             ensure!(names.insert(name), "two nodes are named {name}");
             ensure!(peers.insert(peer), "two nodes have the peer address {peer:?}");
-            ensure!(!zone.contains(char::is_control), "the zone {zone:?} has a control character");
-            check_address(&format!("the peer address of {name}"), peer)?;
+            check_member(name, zone, peer)?;
         }
         for founder in &self.members {
             self.config(founder, Path::new("")).validate()?;
@@ -138,17 +166,11 @@ impl Founding {
         let name = &founder.name;
         let others = self.members.iter().filter(|other| other.name != *name);
         NodeConfig {
-            name: name.clone(),
             data: dir.join(name.as_str()),
             credentials: dir.join(format!("{name}.credentials")),
             witness: dir.join(format!("{name}.witness")),
-            peer_listen: founder.peer_listen.clone(),
-            calls_listen: founder.calls_listen.clone(),
-            control_listen: founder.control_listen.clone(),
-            domain: self.domain.clone(),
-            cores: self.cores,
-            cells: self.cells,
             peers: others.map(|other| (other.name.clone(), other.peer.clone())).collect(),
+            ..founder.config(&self.domain, self.cores, self.cells)
         }
     }
 

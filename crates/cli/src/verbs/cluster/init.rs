@@ -3,24 +3,18 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
-use anyhow::{Context, bail, ensure};
-use http::uri::Authority;
+use anyhow::{Context, bail};
 use torpor_model::Name;
 use torpor_model::cluster_file::{ClusterFile, ClusterFileNode, FILE_NAME};
-use torpor_server::{DEFAULT_DOMAIN, Founder, Founding, NodeConfig};
+use torpor_server::{CONFIG_FILE, DEFAULT_DOMAIN, Founding, NodeConfig};
 
+use super::{Listening, Member, SECRETS_DIR};
 use crate::exit::{Exit, Stop};
 use crate::local::Sizing;
 use crate::output;
 use crate::settings::Settings;
-
-const CONFIG_FILE: &str = "node.toml";
-/// The operator's token and the authority's key. The dot keeps it apart from every node's name.
-const SECRETS_DIR: &str = "operator.secrets";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,39 +24,13 @@ pub struct Arguments {
     /// The folder to create
     #[arg(long, value_name = "DIR", default_value = "cluster")]
     out: PathBuf,
-    /// A node takes calls on PORT, control requests on PORT+1 and its peers on PORT+2
-    #[arg(long, default_value_t = 3000)]
-    port: u16,
-    /// The address that every node listens on
-    #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::UNSPECIFIED.into())]
-    listen: IpAddr,
+    #[command(flatten)]
+    listening: Listening,
     /// Services answer at <service>.<tenant>.DOMAIN
     #[arg(long, default_value = DEFAULT_DOMAIN, value_parser = parse_domain)]
     domain: String,
     #[command(flatten)]
     sizing: Sizing,
-}
-
-#[derive(Clone)]
-struct Member {
-    name: Name,
-    host: String,
-    port: Option<u16>,
-    zone: Option<Name>,
-}
-
-impl FromStr for Member {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> anyhow::Result<Member> {
-        let (name, rest) = text.split_once('=').context("write it as NAME=HOST[:PORT][@ZONE]")?;
-        let (address, zone) = rest.split_once('@').map_or((rest, None), |(it, z)| (it, Some(z)));
-        let authority: Authority = address.parse().context("the host is not a name or an IP")?;
-        let (host, port) = (authority.host().to_ascii_lowercase(), authority.port_u16());
-        ensure!(!host.is_empty(), "the host is missing");
-        ensure!(port.is_some() || host.len() == address.len(), "the port is not a number");
-        Ok(Member { name: name.parse()?, host, port, zone: zone.map(str::parse).transpose()? })
-    }
 }
 
 fn parse_domain(text: &str) -> anyhow::Result<String> {
@@ -99,11 +67,8 @@ impl Arguments {
         let usage = |message: String| Err(Exit::Usage.because(message));
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
         let (mut members, mut nodes) = (Vec::new(), Vec::new());
-        for Member { name, host, port, zone } in &self.members {
-            let calls @ 1..=65_533 = port.unwrap_or(self.port) else {
-                return usage(format!("the port of {name} must be from 1 to 65533"));
-            };
-            let ports @ [calls, control, peer] = [calls, calls + 1, calls + 2];
+        for member @ Member { name, host, zone, .. } in &self.members {
+            let ports = member.ports(&self.listening)?;
             if !names.insert(name) {
                 return usage(format!("two members are named {name}"));
             }
@@ -113,24 +78,9 @@ impl Arguments {
             if zone.is_some() != self.members[0].zone.is_some() {
                 return usage("give every member a zone, or none".into());
             }
-            let listen = |port| SocketAddr::new(self.listen, port).to_string();
-            members.push(Founder {
-                name: name.clone(),
-                // Nodes of one machine fail together, as those of one zone do.
-                zone: zone.as_ref().map_or_else(|| host.clone(), Name::to_string),
-                peer: format!("{host}:{peer}"),
-                peer_listen: listen(peer),
-                calls_listen: listen(calls),
-                control_listen: listen(control),
-            });
-            nodes.push(ClusterFileNode {
-                name: name.to_string(),
-                calls: format!("{host}:{calls}"),
-                control: format!("{host}:{control}"),
-                pid: 0,
-                data: PathBuf::new(),
-                command: Vec::new(),
-            });
+            let (founder, listed) = member.place(&self.listening)?;
+            members.push(founder);
+            nodes.push(listed);
         }
         let Sizing { cores, cells } = self.sizing;
         Ok((Founding { members, domain: self.domain.clone(), cores, cells }, nodes))
@@ -153,14 +103,13 @@ fn write(out: &Path, founding: &Founding, nodes: Vec<ClusterFileNode>) -> anyhow
 
 /// Moves one node's files into a folder of its own under `out`.
 fn gather(config_path: &Path, out: &Path) -> anyhow::Result<()> {
-    let mut config = NodeConfig::load(config_path)?;
-    let folder = out.join(config.name.as_str());
+    let founded = NodeConfig::load(config_path)?;
+    let folder = out.join(founded.name.as_str());
     fs::create_dir(&folder)?;
-    let NodeConfig { data, credentials, witness, .. } = &mut config;
-    for (path, name) in [(data, "data"), (credentials, "credentials"), (witness, "witness")] {
-        let founded = std::mem::replace(path, folder.join(name));
-        fs::rename(founded, path)?;
-    }
+    let config = founded.clone().inside(&folder);
+    fs::rename(founded.data, &config.data)?;
+    fs::rename(founded.credentials, &config.credentials)?;
+    fs::rename(founded.witness, &config.witness)?;
     config.save(&folder.join(CONFIG_FILE))?;
     Ok(fs::remove_file(config_path)?)
 }

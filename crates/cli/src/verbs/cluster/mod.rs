@@ -1,9 +1,14 @@
 //! `torpor cluster`.
 
 mod init;
+mod member;
 mod status;
 
+pub use self::member::{Listening, Member};
 use crate::settings::Settings;
+
+/// The operator's token and the authority's key. The dot keeps it apart from every node's name.
+pub const SECRETS_DIR: &str = "operator.secrets";
 
 #[derive(clap::Subcommand)]
 pub enum Verb {

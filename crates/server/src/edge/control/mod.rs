@@ -2,6 +2,7 @@
 //!
 //! No body is read before its sender has shown a token that is good for the path.
 
+mod members;
 mod parse;
 mod render;
 mod route;
@@ -44,6 +45,7 @@ pub(crate) struct Health {
 }
 
 pub(crate) struct ControlEdge {
+    pub cluster_id: Name,
     pub operator_token: Digest,
     pub health: Health,
     pub inputs: Inputs,
@@ -121,6 +123,7 @@ impl ControlEdge {
             Route::DeleteSecret(service, name) => {
                 change(head, service, Change::Secret { name, value: None })?
             }
+            Route::Member(route) => return self.change_member(route, seat, body).await,
             Route::Node => ControlRequest::Node,
             Route::Cluster => ControlRequest::Cluster,
             Route::List(tenant) => {

@@ -15,7 +15,7 @@ fn without_bom(body: &[u8]) -> &[u8] {
     body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii_end()
 }
 
-fn object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+pub(super) fn object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     let body = without_bom(body);
     // Serde would also fill a struct from an array.
     if !body.trim_ascii_start().starts_with(b"{") {

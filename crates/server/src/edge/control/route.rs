@@ -4,6 +4,7 @@ use http::Method;
 use percent_encoding::percent_decode_str;
 use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
 
+use super::members::MemberRoute;
 use super::parse;
 use super::tenants::TenantRoute;
 use crate::edge::invalid;
@@ -15,6 +16,7 @@ pub(super) enum Route {
     Metrics,
     Node,
     Cluster,
+    Member(MemberRoute),
     Tenants,
     Tenant(Name, TenantRoute),
     List(Name),
@@ -98,6 +100,9 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("GET", ["metrics"]) => Route::Metrics,
         ("GET", ["v1", "node"]) => Route::Node,
         ("GET", ["v1", "cluster"]) => Route::Cluster,
+        (_, ["v1", "cluster", "members", name, rest @ ..]) => {
+            return Ok(MemberRoute::find(method, name, rest)?.map(Route::Member));
+        }
         ("GET", ["v1", "tenants"]) => Route::Tenants,
         ("GET", ["v1", "tenants", tenant, "services"]) => Route::List(tenant.parse()?),
         (_, ["v1", "tenants", tenant, "services", service, rest @ ..]) => {

@@ -1,0 +1,28 @@
+//! Changes to the cluster's members. Each can be repeated without harm.
+
+use http::Method;
+use torpor_model::Name;
+use torpor_model::api::{Admission, JoinBody};
+
+use super::{Ask, Client, parse};
+
+fn ask(method: Method, name: &Name, rest: &str) -> Ask {
+    let doubt =
+        Some("The cluster may have taken the order. Run this again: that is harmless.".into());
+    Ask { doubt, ..Ask::new(method, format!("/v1/cluster/members/{name}{rest}")) }
+}
+
+impl Client {
+    pub async fn put_member(&self, name: &Name, body: &JoinBody) -> anyhow::Result<Admission> {
+        let body = serde_json::to_vec(body)?;
+        parse(&self.send(ask(Method::PUT, name, "").with_body("application/json", body)).await?)
+    }
+
+    pub async fn drain_member(&self, name: &Name) -> anyhow::Result<()> {
+        Ok(self.send(ask(Method::POST, name, "/drain")).await.map(drop)?)
+    }
+
+    pub async fn remove_member(&self, name: &Name) -> anyhow::Result<()> {
+        Ok(self.send(ask(Method::DELETE, name, "")).await.map(drop)?)
+    }
+}

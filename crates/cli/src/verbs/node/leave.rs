@@ -1,0 +1,63 @@
+//! `torpor node drain` and `torpor node remove`. The cluster carries on with either by itself, so
+//! the waiting here can be interrupted and taken up again.
+
+use std::time::Duration;
+
+use torpor_model::Name;
+use torpor_model::api::{ClusterStatus, MemberStatus, Membership};
+
+use crate::client::Client;
+use crate::output;
+use crate::settings::Settings;
+
+const LOOK_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The member's name
+    node: Name,
+    /// Return once the cluster has taken the order
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub async fn drain(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let (client, Arguments { node, no_wait }) = (settings.client()?, arguments);
+    client.drain_member(&node).await?;
+    if no_wait {
+        return report(&node, "draining", settings);
+    }
+    wait(&client, &node, |it| it.membership >= Membership::Draining && it.groups == 0).await?;
+    report(&node, "drained", settings)
+}
+
+pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let (client, Arguments { node, no_wait }) = (settings.client()?, arguments);
+    client.remove_member(&node).await?;
+    settings.edit_cluster_file(|nodes| nodes.retain(|it| it.name != node.as_str()))?;
+    if no_wait {
+        return report(&node, "leaving", settings);
+    }
+    // Without the node itself, which may be shut out before it hears of that.
+    wait(&settings.client()?, &node, |_| false).await?;
+    report(&node, "removed", settings)
+}
+
+/// Waits until the member is `done`, or is no member any more.
+async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> anyhow::Result<()> {
+    let mut shown = None;
+    loop {
+        let status: ClusterStatus = client.get("/v1/cluster".into()).await?;
+        let member = status.members.iter().find(|member| member.name == *node);
+        let Some(member) = member.filter(|member| !done(member)) else { return Ok(()) };
+        if shown.replace(member.groups) != Some(member.groups) {
+            output::progress(format_args!("{node} still has {} groups", member.groups));
+        }
+        tokio::time::sleep(LOOK_AFTER).await;
+    }
+}
+
+fn report(node: &Name, state: &str, settings: &Settings) -> anyhow::Result<()> {
+    let result = serde_json::json!({"name": node, "state": state});
+    output::result(settings, &result, format_args!("{node} is {state}"))
+}
