@@ -1,8 +1,9 @@
 #!/bin/bash
-# Usage: guests/build.sh [small|large]
+# Usage: guests/build.sh [small|large|axum]
 #   small  rebuilds the committed Rust components (needs cargo)
 #   large  builds the JavaScript and Python examples, and the test guests in guests/target/large
 #          (needs cargo, Node 20, Python 3 and Go 1.24)
+#   axum   builds guests/target/axum-guest.wasm, for measurements (needs cargo)
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
 # shellcheck source=guests/tools.sh
@@ -85,8 +86,9 @@ build_large() {
 case "${1:-small}" in
   small) build_small ;;
   large) build_large ;;
+  axum) build_rust guests/axum guests/target/axum-guest.wasm ;;
   *)
-    echo "usage: $0 [small|large]" >&2
+    echo "usage: $0 [small|large|axum]" >&2
     exit 2
     ;;
 esac

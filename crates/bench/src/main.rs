@@ -23,6 +23,7 @@ mod replay;
 mod report;
 mod scenario;
 mod trace;
+mod versus;
 
 use std::process::ExitCode;
 
@@ -38,6 +39,8 @@ enum Command {
     Replay(replay::Options),
     /// Play named loads, check every answer, and state each target as met or missed
     Scenario(scenario::Options),
+    /// Measure warm calls to a component on Torpor and on other servers, side by side
+    Versus(versus::Options),
     /// Measure what further services cost on an interpreter that a node already has
     Interpreter(interpreter::Options),
 }
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Command::Replay(options) => replay::run(&options),
         Command::Interpreter(options) => interpreter::run(&options).map(|()| true),
         Command::Scenario(options) => scenario::run(&options),
+        Command::Versus(options) => versus::run(&options).map(|()| true),
     };
     match held {
         Ok(true) => ExitCode::SUCCESS,

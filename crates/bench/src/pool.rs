@@ -58,6 +58,14 @@ pub struct Connection {
     sender: Sender,
 }
 
+pub async fn dial(address: SocketAddr) -> Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    // Closing with a reset leaves no TIME_WAIT, of which a burst would fill every port.
+    rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
+    Ok(stream)
+}
+
 impl Pool {
     pub fn new(address: SocketAddr, protocol: Protocol) -> Arc<Pool> {
         Arc::new(Pool { address, protocol, opening: Default::default(), idle: Mutex::default() })
@@ -67,7 +75,8 @@ impl Pool {
         let sender = match (self.reuse().await, self.protocol) {
             (Some(sender), _) => sender,
             (None, Protocol::Http1) => {
-                let (sender, driver) = http1::handshake(self.dial().await?).await?;
+                let (sender, driver) =
+                    http1::handshake(TokioIo::new(dial(self.address).await?)).await?;
                 tokio::spawn(driver);
                 Sender::Http1(sender)
             }
@@ -96,18 +105,10 @@ impl Pool {
         }
         let mut builder = http2::Builder::new(TokioExecutor::new());
         builder.initial_max_send_streams(HTTP2_STREAMS);
-        let (sender, driver) = builder.handshake(self.dial().await?).await?;
+        let (sender, driver) = builder.handshake(TokioIo::new(dial(self.address).await?)).await?;
         tokio::spawn(driver);
         (1..HTTP2_STREAMS).for_each(|_| self.give_back(Sender::Http2(sender.clone())));
         Ok(Sender::Http2(sender))
-    }
-
-    async fn dial(&self) -> Result<TokioIo<TcpStream>> {
-        let stream = TcpStream::connect(self.address).await?;
-        stream.set_nodelay(true)?;
-        // Closing with a reset leaves no TIME_WAIT, of which a burst would fill every port.
-        rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
-        Ok(TokioIo::new(stream))
     }
 
     fn give_back(&self, sender: Sender) {
