@@ -107,7 +107,7 @@ impl Entries {
 pub struct Cluster {
     /// Empty if they are not ours to stop and start.
     pub nodes: Vec<Node>,
-    file: PathBuf,
+    pub file: PathBuf,
     /// `torpor up`, if the cluster is our own.
     up: Option<Process>,
     scratch: Option<TempDir>,

@@ -21,6 +21,7 @@ mod process;
 mod relay;
 mod replay;
 mod report;
+mod resize;
 mod scenario;
 mod trace;
 mod versus;

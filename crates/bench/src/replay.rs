@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::block_in_place;
+use tokio::task::{JoinHandle, block_in_place};
 use torpor_check::Rules;
 use torpor_check::history::Record;
 
@@ -19,7 +20,7 @@ use crate::audit::Audit;
 use crate::call::Dialect;
 use crate::changes::Changer;
 use crate::clock;
-use crate::cluster::{Cluster, Description};
+use crate::cluster::{Cluster, Description, Entries};
 use crate::control::Control;
 use crate::figures::Observed;
 use crate::load::{Caller, Calls, Load, Sample};
@@ -28,6 +29,7 @@ use crate::plan::Plan;
 use crate::pool::Protocol;
 use crate::relay::Network;
 use crate::report::Report;
+use crate::resize::Resizer;
 
 /// Time for the senders to start and read ahead.
 const LEAD_TIME: Duration = Duration::from_millis(200);
@@ -64,6 +66,9 @@ pub struct Options {
     /// Cells per node
     #[arg(long, conflicts_with = "cluster")]
     cells: Option<u32>,
+    /// While the trace plays, grow or shrink the cluster to each of these sizes in turn
+    #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "cluster")]
+    resize: Vec<usize>,
     /// Put the cluster's data and logs in this new folder, and keep them
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     keep: Option<PathBuf>,
@@ -93,6 +98,7 @@ fn domain(text: &str) -> Result<String> {
 pub fn run(options: &Options) -> Result<bool> {
     let described = options.cluster.as_deref().map(Description::read).transpose()?;
     let nodes = described.as_ref().map_or(options.nodes.unwrap_or(0).into(), |it| it.nodes.len());
+    ensure!(options.resize.iter().all(|size| *size >= nodes), "--resize cannot go below --nodes");
     let context = || format!("the trace {:?}", options.trace);
     let trace = open_rewindable(&options.trace).with_context(context)?;
     let plan = Arc::new(Plan::read(&trace, nodes).with_context(context)?);
@@ -180,9 +186,30 @@ pub fn up_command(torpor: Option<&Path>, nodes: usize) -> Result<Vec<String>> {
 impl Options {
     fn up_command(&self, nodes: usize) -> Result<Vec<String>> {
         let mut command = up_command(self.torpor.as_deref(), nodes)?;
-        command.extend(self.cores.map(|cores| format!("--cores={cores}")));
-        command.extend(self.cells.map(|cells| format!("--cells={cells}")));
+        command.extend(self.sizing());
         Ok(command)
+    }
+
+    fn sizing(&self) -> Vec<String> {
+        let cores = self.cores.map(|cores| format!("--cores={cores}"));
+        cores.into_iter().chain(self.cells.map(|cells| format!("--cells={cells}"))).collect()
+    }
+
+    /// Starts on `--resize`. The task ends early once `over` is set, and holds the new nodes.
+    fn start_resizing(
+        &self,
+        cluster: &Cluster,
+        entries: &Entries,
+        over: Arc<AtomicBool>,
+    ) -> Result<Option<JoinHandle<(Result<()>, Resizer)>>> {
+        if self.resize.is_empty() {
+            return Ok(None);
+        }
+        let (founders, port) = (entries.nodes.len(), entries.nodes[0].calls.port());
+        let torpor = &self.up_command(founders)?[0];
+        let mut resizer = Resizer::new(torpor, &cluster.file, port, &self.sizing(), founders);
+        let sizes = self.resize.clone();
+        Ok(Some(tokio::task::spawn_blocking(move || (resizer.play(&sizes, &over), resizer))))
     }
 
     async fn open(
@@ -251,7 +278,16 @@ async fn observe(
         start,
     };
     let around = Surroundings { entries: &entries, control: &control, network: &network };
-    let (calls, mut problems) = play(load, &changer, &mut cluster.nodes, &around)?;
+    let over = Arc::new(AtomicBool::new(false));
+    let resizing = options.start_resizing(&cluster, &entries, over.clone())?;
+    let played = play(load, &changer, &mut cluster.nodes, &around);
+    over.store(true, Ordering::Relaxed);
+    let (resized, _new_nodes) = match resizing {
+        Some(task) => Some(task.await?).unzip(),
+        None => (None, None),
+    };
+    let (calls, mut problems) = played?;
+    problems.extend(resized.and_then(Result::err));
     let cpu = cluster.cpu()?.zip(cpu_before).map(|(after, before)| after.saturating_sub(before));
     let (mut records, samples) = calls;
 
