@@ -8,7 +8,7 @@ use std::time::Duration;
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::call::{Call, Reply};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
-use torpor_model::{Code, Digest, Instant, Name, Outcome, Problem};
+use torpor_model::{Digest, Instant, Name, Outcome, Problem};
 
 use crate::control::{ControlReply, ControlRequest};
 use crate::disk::{Read, ReadId, ReadResult, Write, Written};
@@ -181,10 +181,6 @@ impl FencedReply {
 
     /// The last check. Read the clock and call this directly before writing to the client.
     pub fn release(self, now: Instant) -> Reply {
-        if now < self.valid_until {
-            return self.reply;
-        }
-        let problem = Code::LeaseLost.because("the result came after its holder's lease had ended");
-        Reply { outcome: problem.into(), ..self.reply }
+        self.reply.fenced(self.valid_until, now)
     }
 }

@@ -34,6 +34,8 @@ bugs! {
     NoReceiverFence,
     /// A thawed holder runs calls that their entry gave up long ago.
     RunAbandoned,
+    /// A node acts for a guest whose lease has ended.
+    HostCallWithoutLease,
     /// A keyed call is answered before its outcome is recorded.
     ReplyBeforeFinish,
     /// An overloaded holder calls its refusal of a keyed call final, without recording it.

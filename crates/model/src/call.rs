@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId};
+use crate::{CallKey, Code, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId};
 
 /// The names of the headers that Torpor reads and sets.
 pub mod header {
@@ -113,6 +113,15 @@ impl Reply {
         };
         let standing = if keyed { Standing::Undecided } else { Standing::Unkeyed };
         Reply { outcome: problem.into(), generation: None, standing, timing: Timing::default() }
+    }
+
+    /// What may be shown at `now` of a result whose lease was good until `valid_until`.
+    pub fn fenced(self, valid_until: Instant, now: Instant) -> Reply {
+        if now < valid_until {
+            return self;
+        }
+        let problem = Code::LeaseLost.because("the result came after its holder's lease had ended");
+        Reply { outcome: problem.into(), ..self }
     }
 
     pub fn kind(&self) -> OutcomeKind {

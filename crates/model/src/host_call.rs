@@ -11,7 +11,7 @@ use crate::activation::ActivationId;
 use crate::call::{Reply, Request, Response};
 use crate::key_value::{KeyValueCall, KeyValueReply};
 use crate::logs::Output;
-use crate::{Name, Problem};
+use crate::{Instant, Name, Problem};
 
 /// The host calls that one activation may have unanswered. Further ones wait in its host.
 pub const HOST_CALLS_AT_ONCE_MAX: usize = 16;
@@ -72,7 +72,11 @@ pub type HostResult = Result<HostReply, HostFailure>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostReply {
     Outbound(Response),
-    Service(Reply),
+    /// The guest's host makes the last check, with [`Reply::fenced`].
+    Service {
+        reply: Reply,
+        valid_until: Instant,
+    },
     KeyValue(KeyValueReply),
 }
 

@@ -113,9 +113,11 @@ impl World {
             return (self.observe_run_start(node, service, nonce, run), ending, took);
         }
         let call = call_of(request);
+        self.run_errand(node, activation);
         trace!(self, "n{} starts a guest for call {call}, with the nonce {nonce}", node.0);
         let run = Run {
-            unwarned: false,
+            // The observer does not follow what a node tells a holder about a guest's call.
+            unwarned: request.depth() > 0,
             service: service.clone(),
             call,
             holder: node_index(node),

@@ -1,19 +1,103 @@
 //! The host calls of modelled guests, and the servers outside the cluster that they reach.
+//!
+//! A guest makes its host call as it starts, and then sleeps until the answer comes. It goes on
+//! without one once its sleep is over, so guests also end with host calls in flight.
+
+use std::collections::BTreeMap;
 
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
-use torpor_model::activation::HostId;
-use torpor_model::host_call::{HostCallId, HostFailure, HostResult, NetworkFailure, Outbound};
+use torpor_model::activation::{Activation, HostId};
+use torpor_model::call::Response;
+use torpor_model::host_call::{
+    FromGuest, HostCall, HostCallId, HostFailure, HostReply, HostResult, NetworkFailure, Outbound,
+};
+use torpor_model::{Instant, ServiceId};
 
-use crate::world::World;
+use crate::dice::{secs, us};
+use crate::guests;
+use crate::world::{Then, World};
+
+#[derive(Default)]
+pub struct HostCalls(BTreeMap<(NodeId, HostCallId), Open>);
+
+struct Open {
+    /// Tells it from a host call of the same name in a later boot.
+    serial: u64,
+    service: ServiceId,
+    /// Whether a lease can have been good when the core took the call.
+    leased: Option<bool>,
+    sent: bool,
+    /// None once it is answered.
+    then: Option<Then<Option<HostResult>>>,
+}
 
 impl World {
-    pub fn answer_guest(&mut self, node: NodeId, _: HostId, id: HostCallId, _: HostResult) {
-        self.fail("UnaskedAnswer", format_args!("n{} answered {id:?}", node.0));
+    /// `then` gets None if the guest's sleep ends first. `number` counts the guest's host calls.
+    pub fn host_call(
+        &mut self,
+        node: NodeId,
+        (activation, number): (&Activation, u32),
+        call: HostCall,
+        then: Then<Option<HostResult>>,
+    ) {
+        let id = HostCallId { activation: activation.lease.id, number };
+        let (serial, service) = (self.next_id(), activation.service.clone());
+        self.give_up_host_call(node, id, |_| true);
+        let open = Open { serial, service, leased: None, sent: false, then: Some(then) };
+        self.clients.host_calls.0.insert((node, id), open);
+        self.tell(node, Event::Guest(FromGuest::Call(id, call)));
+        self.after(guests::sleep_of(&activation.request), move |world| {
+            world.give_up_host_call(node, id, |open| open.serial == serial);
+        });
     }
 
-    pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, _: Outbound) {
-        let result = Err(HostFailure::Network(NetworkFailure::ConnectionRefused));
-        self.tell(node, Event::Outbound { id, result });
+    fn give_up_host_call(&mut self, node: NodeId, id: HostCallId, is_it: impl Fn(&Open) -> bool) {
+        let found =
+            self.clients.host_calls.0.extract_if((node, id)..=(node, id), |_, it| is_it(it)).next();
+        if let Some(then) = found.and_then(|(_, open)| open.then) {
+            then(self, None);
+        }
+    }
+
+    /// `lease_bound` gives the latest end of any lease on a service.
+    pub fn observe_host_call(
+        &mut self,
+        node: NodeId,
+        id: HostCallId,
+        lease_bound: impl Fn(&World, &ServiceId) -> Instant,
+    ) {
+        let Some(open) = self.clients.host_calls.0.get(&(node, id)) else { return };
+        let leased = Some(self.now <= lease_bound(self, &open.service));
+        self.clients.host_calls.0.entry((node, id)).and_modify(|open| open.leased = leased);
+    }
+
+    pub fn answer_guest(&mut self, node: NodeId, _: HostId, id: HostCallId, result: HostResult) {
+        let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) else { return };
+        let Some(then) = open.then.take() else {
+            return self.fail("AnsweredTwice", format_args!("n{} answered {id:?}", node.0));
+        };
+        if result.is_ok() && open.leased != Some(true) {
+            self.fail("ActedWithoutLease", format_args!("n{} answered {result:?}", node.0));
+        }
+        then(self, Some(result));
+    }
+
+    /// The server echoes the body, sooner or later, or it is down.
+    pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, outbound: Outbound) {
+        if let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) {
+            let (leased, again) = (open.leased, std::mem::replace(&mut open.sent, true));
+            if again || leased != Some(true) {
+                let rule = if again { "SentTwice" } else { "ActedWithoutLease" };
+                self.fail(rule, format_args!("n{} sent {outbound:?}", node.0));
+            }
+        }
+        let echo = Response { status: 200, headers: Vec::new(), body: outbound.request.body };
+        let result = match self.dice.percent(80) {
+            true => Ok(HostReply::Outbound(echo)),
+            false => Err(HostFailure::Network(NetworkFailure::ConnectionRefused)),
+        };
+        let delay = self.dice.scale(us(100), secs(5));
+        self.tell_after(node, delay, Event::Outbound { id, result });
     }
 }

@@ -18,7 +18,7 @@ use torpor_model::host_call::{
 };
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::logs::{Output, Stream, TraceId};
-use torpor_model::{Code, Generation, Problem, ServiceId, Size};
+use torpor_model::{Code, Generation, Instant, Problem, ServiceId, Size};
 
 use super::Machine;
 use super::console::Console;
@@ -71,6 +71,10 @@ impl Line {
             console: Mutex::default(),
             buffered: Mutex::default(),
         }))
+    }
+
+    pub fn now(&self) -> Instant {
+        self.machine.now()
     }
 
     /// The variables and the secrets, as the guest sees them.

@@ -75,7 +75,9 @@ async fn send(
     };
     match line.call(call).await {
         Ok(HostReply::Outbound(response)) => Ok(response),
-        Ok(HostReply::Service(reply)) => Ok(from_service(reply)),
+        Ok(HostReply::Service { reply, valid_until }) => {
+            Ok(from_service(reply.fenced(valid_until, line.now())))
+        }
         Ok(HostReply::KeyValue(_)) => unreachable!("a reply has the variant of its call"),
         Err(HostFailure::Denied(_)) => Err(Error::HttpRequestDenied),
         Err(HostFailure::Problem(problem)) => Err(from_problem(problem)),

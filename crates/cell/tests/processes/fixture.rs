@@ -16,6 +16,7 @@ use torpor_model::activation::{
     Activation, ActivationId, ActivationLease, Ending, Finished, HostId,
 };
 use torpor_model::call::{Request, Response};
+use torpor_model::host_call::{FromGuest, HostFailure};
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Code, Digest, Generation, Limits, ServiceId, Span};
 
@@ -121,12 +122,15 @@ impl Node {
         self.code.path()
     }
 
-    /// The next event that is not a beat.
+    /// The next event that is neither a beat nor from a guest. Every host call is denied.
     pub async fn event(&mut self) -> HostEvent {
         let next = async {
             loop {
                 match self.events.recv().await.unwrap() {
-                    HostEvent::Beat(_) => {}
+                    HostEvent::Beat(_) | HostEvent::Guest(FromGuest::Output(_)) => {}
+                    HostEvent::Guest(FromGuest::Call(id, _)) => {
+                        self.hosts.answer(HOST, id, Err(HostFailure::Denied("no grant".into())));
+                    }
                     event => return event,
                 }
             }

@@ -16,6 +16,7 @@ use torpor_model::call::{Reply, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 use torpor_model::{Code, Digest, Instant, Name, Outcome, OutcomeKind, Problem};
 
+use super::callers::Callers;
 use super::hosts::Hosts;
 use super::queue::{Queue, Ticket};
 use super::spill::Pressure;
@@ -44,6 +45,7 @@ pub(crate) struct Cells {
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its job may be gone already.
     activations: BTreeMap<ActivationId, (HostId, CallId, Name)>,
+    callers: Callers,
     pressure: Pressure,
     load: Load,
 }
@@ -69,6 +71,7 @@ impl Cells {
             queue: Queue::default(),
             awaiting_code: BTreeSet::new(),
             activations: BTreeMap::new(),
+            callers: Callers::default(),
             pressure: Pressure::default(),
             load: Load::default(),
         }
@@ -183,6 +186,9 @@ impl Cells {
             Err(problem) => return refuse(job, problem, io),
         };
         let (activation, revision) = (ActivationId(io.number()), job.revision());
+        if let Err(problem) = self.callers.admit(activation, &job, self.hosts.free_cells()) {
+            return refuse(job, problem, io);
+        }
         let (generation, host) = (job.record.generation, self.hosts.choose(job.component));
         let turn_by = job.held.deadline.refuse_by().min(entered + io.config.bounds.queue_wait);
         let run = Activation {
@@ -226,6 +232,7 @@ impl Cells {
         let (host, id, tenant) =
             self.activations.remove(&finished.id).expect("each run finishes once");
         self.hosts.vacate(host);
+        self.callers.vacate(finished.id);
         self.queue.vacate(&tenant);
         let Some(admitted) = self.take(id, io) else { return };
         let outcome = match finished.ending {
@@ -299,7 +306,8 @@ impl Cells {
         if !lost.is_empty() {
             io.note(Note::HostLost, None);
         }
-        for (_, (_, id, tenant)) in lost {
+        for (activation, (_, id, tenant)) in lost {
+            self.callers.vacate(activation);
             self.queue.vacate(&tenant);
             if let Some(admitted) = self.take(id, io) {
                 admitted.end(Code::LeaseLost.because("the call's cell host died"), io);

@@ -7,6 +7,7 @@
 //! The entry is the node with the client's socket, and the holder is the node that runs the guest.
 //! They are often the same node, and then the same messages pass between them without a wire.
 
+mod callers;
 mod cells;
 mod dispatched;
 mod entry;

@@ -69,6 +69,17 @@ impl World {
         draft: CallDraft,
         then: Then<Option<Answer>>,
     ) -> RequestId {
+        let (id, call) = self.open_call(entry, draft, then);
+        self.tell(entry, Event::Call { id, call, arrived: self.clock(entry) });
+        id
+    }
+
+    pub(super) fn open_call(
+        &mut self,
+        entry: NodeId,
+        draft: CallDraft,
+        then: Then<Option<Answer>>,
+    ) -> (RequestId, Call) {
         let CallDraft { service, key, timeout, target, body } = draft;
         let id = RequestId(self.next_id());
         let request = Request {
@@ -96,9 +107,7 @@ impl World {
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
         self.clients.calls.insert(id, OpenCall { record, asked, deployed, then });
-        let call = Call { service, key, timeout, request };
-        self.tell(entry, Event::Call { id, call, arrived: self.clock(entry) });
-        id
+        (id, Call { service, key, timeout, request })
     }
 
     /// An entry that forwards a call knows only its client's timeout. The service's own is then for
@@ -118,14 +127,16 @@ impl World {
     }
 
     pub fn answer_call(&mut self, entry: NodeId, id: RequestId, fenced: FencedReply) {
-        let Some(open) = self.clients.calls.get(&id) else {
-            if !self.clients.hung_up.remove(&id) {
-                self.fail("AnsweredTwice", format_args!("n{} answered call {}", entry.0, id.0));
-            }
-            return;
-        };
+        if self.clients.calls.contains_key(&id) {
+            self.take_reply(id, fenced.release(self.clock(entry)));
+        } else if !self.clients.hung_up.remove(&id) {
+            self.fail("AnsweredTwice", format_args!("n{} answered call {}", entry.0, id.0));
+        }
+    }
+
+    pub(super) fn take_reply(&mut self, id: RequestId, reply: Reply) {
+        let open = &self.clients.calls[&id];
         let (service, key) = (open.record.service.clone(), open.record.key.clone());
-        let reply = fenced.release(self.clock(entry));
         let answer = answer_of(&reply);
         if let Some(guest) = &answer.guest {
             self.observe_result(&service, key.as_ref(), guest.nonce);
@@ -150,7 +161,7 @@ impl World {
         }
     }
 
-    fn end_call(&mut self, id: RequestId, ending: Ending) {
+    pub(super) fn end_call(&mut self, id: RequestId, ending: Ending) {
         let OpenCall { mut record, asked, deployed, then } =
             self.clients.calls.remove(&id).expect("it is open");
         // A key is looked up even while there is no service, and so no timeout of a service.

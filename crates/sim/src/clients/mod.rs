@@ -4,6 +4,7 @@
 
 mod calls;
 mod control;
+mod errands;
 mod noise;
 mod tenants;
 mod workload;
@@ -31,6 +32,8 @@ pub struct Clients {
     pub acknowledged: BTreeMap<ServiceId, Generation>,
     /// Whether each key's outcome was reported.
     pub keys: BTreeMap<(ServiceId, CallKey), bool>,
+    pub host_calls: crate::host_calls::HostCalls,
+    pub errands: errands::Errands,
     /// Somebody has asked to delete these.
     deleted: BTreeSet<ServiceId>,
     /// The calls with keys, to be sent again.

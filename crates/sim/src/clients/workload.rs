@@ -24,6 +24,7 @@ impl World {
     /// Keeps clients busy until `end`. What they have begun by then, they finish.
     pub fn start_workload(&mut self, end: Instant) {
         let workload = self.setup.workload;
+        self.clients.errands.granted_percent = self.dice.pick(&[0, 50, 90]);
         self.plan_noise(end);
         self.recur(workload.call_gap, end, World::make_calls);
         self.recur(workload.change_gap, end, World::make_change);
@@ -70,12 +71,16 @@ impl World {
             return CallDraft { timeout, body, ..earlier };
         }
         let key = keyed.then(|| self.new_key());
-        let draft = CallDraft { service, key, timeout, target: self.draft_target(), body };
+        let target = self.draft_target(&service);
+        let draft = CallDraft { service, key, timeout, target, body };
         self.clients.keyed.extend(keyed.then(|| draft.clone()));
         draft
     }
 
-    fn draft_target(&mut self) -> String {
+    fn draft_target(&mut self, service: &ServiceId) -> String {
+        if self.dice.percent(self.clients.errands.granted_percent / 4) {
+            return self.draft_errand(service);
+        }
         if self.dice.percent(self.setup.workload.slow_percent) {
             return format!("/sleep/{}", self.dice.scale(ms(10), secs(4)).as_millis());
         }
@@ -129,6 +134,7 @@ impl World {
         let version = self.components.version(component).to_string();
         revision.variables.insert(VERSION_VARIABLE.into(), version);
         self.draft_schedules(&mut revision);
+        self.draft_grants(service, &mut revision);
         let upload = ControlRequest::Upload { service: service.clone(), component, facts: FACTS };
         (upload, Change::Deploy { revision, percent })
     }

@@ -14,6 +14,7 @@ use torpor_core::map::{Hash, NodeId};
 use torpor_core::state::{Command, Found, Query};
 use torpor_core::wire::{GroupMessage, LeaderMessage, Message, Op};
 use torpor_model::activation::{Ending, Finished};
+use torpor_model::host_call::FromGuest;
 use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
 
 use super::node_index;
@@ -108,6 +109,9 @@ impl World {
                 let (now, bound) = (self.now, self.lease_bound(node, &guest.service));
                 let run = self.fenced(guest.nonce);
                 (run.good_until, run.taken_in_time) = (bound, now <= bound);
+            }
+            Event::Guest(FromGuest::Call(id, _)) => {
+                self.observe_host_call(node, *id, |world, it| world.lease_bound(node, it));
             }
             Event::Envelope { envelope, .. } => {
                 for nonce in envelope.messages.iter().filter_map(offered) {

@@ -21,6 +21,7 @@ use crate::accounts::key_value;
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
+use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
 use crate::state::Access;
 
@@ -90,7 +91,8 @@ impl HostCalls {
         leases: &RouteLeases,
         io: &mut Io,
     ) -> Result<Work, HostFailure> {
-        let lease_ends = leases.ends(job.lease, io.now);
+        let unchecked = io.planted(Bug::HostCallWithoutLease).then_some(Instant::NEVER);
+        let lease_ends = leases.ends(job.lease, io.now).or(unchecked);
         let Some(valid_until) = lease_ends.filter(|_| io.now < job.held.deadline.at()) else {
             let problem = Code::LeaseLost.because("the guest's activation lease has ended");
             return Err(Problem { executed: Executed::No, ..problem }.into());
@@ -151,7 +153,8 @@ impl HostCalls {
     /// The node's own entry has replied to a call from a guest.
     pub fn replied(&mut self, request: RequestId, reply: FencedReply, io: &mut Io) {
         if let Some(id) = self.nested.remove(&request) {
-            self.answer(id, Ok(HostReply::Service(reply.release(io.now))), io);
+            let FencedReply { reply, valid_until, .. } = reply;
+            self.answer(id, Ok(HostReply::Service { reply, valid_until }), io);
         }
     }
 

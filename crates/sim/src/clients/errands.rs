@@ -1,0 +1,185 @@
+//! Guests as clients: of other services, and of servers outside the cluster.
+//!
+//! The path tells a guest its errand: `/sleep/MS/call/SERVICE/PATH`, or `/sleep/MS/fetch/HOST`. A
+//! call from a guest enters the history like any other, so every checker judges it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_check::history::Ending;
+use torpor_core::event::RequestId;
+use torpor_core::map::NodeId;
+use torpor_model::activation::Activation;
+use torpor_model::call::{Request, header};
+use torpor_model::host_call::{
+    HostCall, HostFailure, HostReply, HostResult, Outbound, Scheme, ServiceCall,
+};
+use torpor_model::limits::CALL_DEPTH_MAX;
+use torpor_model::{Name, Revision, ServiceId};
+
+use super::CallDraft;
+use crate::dice::{ms, secs};
+use crate::guests;
+use crate::world::World;
+
+/// The variable in which a revision repeats what it grants, so that a guest can tell.
+const GRANTS_VARIABLE: &str = "grants";
+const HOSTS: [&str; 2] = ["a.test", "b.test"];
+/// From a guest's call to the step in which its node takes it, and starts to count.
+const PIPE_TIME_MAX: Duration = ms(1);
+
+#[derive(Default)]
+pub struct Errands {
+    /// The share of the revisions that grant each thing.
+    pub granted_percent: u32,
+    /// By the number of the call.
+    callers: BTreeMap<u64, Caller>,
+}
+
+#[derive(Debug)]
+struct Caller {
+    service: Name,
+    depth: u32,
+    time_left: Duration,
+}
+
+impl World {
+    pub(super) fn draft_grants(&mut self, service: &ServiceId, revision: &mut Revision) {
+        let percent = self.clients.errands.granted_percent;
+        if percent == 0 || !self.dice.percent(percent) {
+            return;
+        }
+        let siblings = self.clients.services.iter().filter(|it| it.tenant == service.tenant);
+        let names: Vec<_> = siblings.map(|it| it.service.clone()).take(32).collect();
+        let granted: Vec<_> = names.iter().map(Name::as_str).chain([HOSTS[0]]).collect();
+        revision.variables.insert(GRANTS_VARIABLE.into(), granted.join(" "));
+        revision.capabilities.allowed_services = names;
+        revision.capabilities.allowed_outbound_hosts = vec![format!("http://{}", HOSTS[0])];
+    }
+
+    /// Most chains are short, and a few are longer than a node allows.
+    pub(super) fn draft_errand(&mut self, service: &ServiceId) -> String {
+        let mut target = String::new();
+        for _ in 0..self.dice.weighted(&[(4, 0), (8, 1), (3, 2), (1, CALL_DEPTH_MAX + 1)]) {
+            let services = self.clients.services.iter().cloned();
+            let stray = self.dice.percent(3);
+            let callees: Vec<_> =
+                services.filter(|it| stray || it.tenant == service.tenant).collect();
+            let (callee, wait) = (self.dice.pick(&callees), self.dice.scale(ms(3), secs(8)));
+            target += &format!("/sleep/{}/call/{}", wait.as_millis(), callee.service);
+        }
+        let wait = self.dice.scale(ms(1), secs(3)).as_millis();
+        match target.is_empty() || self.dice.percent(20) {
+            true => format!("{target}/sleep/{wait}/fetch/{}", self.dice.pick(&HOSTS)),
+            false => target + &self.dice.pick(&["/echo".into(), format!("/sleep/{wait}")]),
+        }
+    }
+
+    /// A guest starts.
+    pub fn run_errand(&mut self, node: NodeId, activation: &Activation) {
+        self.check_callee(node, activation);
+        let parts: Vec<_> = activation.request.target.splitn(6, '/').collect();
+        match parts[..] {
+            ["", "sleep", _, "call", callee, rest] => {
+                self.call_service(node, activation, callee, rest)
+            }
+            ["", "sleep", _, "fetch", host] => self.fetch(node, activation, host),
+            _ => {}
+        }
+    }
+
+    fn check_callee(&mut self, node: NodeId, Activation { request, lease, .. }: &Activation) {
+        let caller = self.clients.errands.callers.get(&guests::call_of(request));
+        let (name, depth) = (request.header(header::CALLER), request.depth());
+        let sound = caller.map_or(name.is_none() && depth == 0, |caller| {
+            name == Some(caller.service.as_str().as_bytes())
+                && (depth == caller.depth + 1 && depth <= CALL_DEPTH_MAX)
+                && lease.deadline - self.clock(node) <= caller.time_left
+        });
+        if !sound {
+            self.fail("WrongCaller", format!("{caller:?} led to {request:?} under {lease:?}"));
+        }
+    }
+
+    fn call_service(&mut self, node: NodeId, activation: &Activation, callee: &str, rest: &str) {
+        let Activation { service, request, lease, .. } = activation;
+        let (depth, time_left) = (request.depth(), lease.deadline - self.clock(node));
+        let name: Name = callee.parse().expect("it is a service's name");
+        let id = ServiceId { tenant: service.tenant.clone(), service: name.clone() };
+        let draft = CallDraft {
+            key: self.dice.percent(self.setup.workload.keyed_percent).then(|| self.new_key()),
+            timeout: Some(time_left + PIPE_TIME_MAX),
+            target: format!("/{rest}"),
+            ..CallDraft::plain(&id)
+        };
+        let (number, mut call) = self.open_call(node, draft, Box::new(|_, _| {}));
+        self.observe_forwarding(number);
+        let caller = Caller { service: service.service.clone(), depth, time_left };
+        self.clients.errands.callers.insert(number.0, caller);
+        let headers = &mut call.request.headers;
+        headers
+            .extend(call.key.map(|key| (header::IDEMPOTENCY_KEY.into(), key.to_string().into())));
+        headers.insert(0, (header::CALLER.into(), "forged".into()));
+        let call = ServiceCall { service: name, request: call.request, timeout: None };
+        let granted = is_granted(activation, callee);
+        let then = move |world: &mut World, result: Option<HostResult>| {
+            world.check_grant(granted, &result);
+            world.end_service_call(node, number, result);
+        };
+        self.host_call(node, (activation, 0), HostCall::Service(call), Box::new(then));
+    }
+
+    fn end_service_call(&mut self, node: NodeId, id: RequestId, result: Option<HostResult>) {
+        match result {
+            _ if !self.clients.calls.contains_key(&id) => {}
+            Some(Ok(HostReply::Service { reply, valid_until })) => {
+                self.count_ending(format!("guest's call: {}", reply.kind().as_str()));
+                self.take_reply(id, reply.fenced(valid_until, self.clock(node)));
+            }
+            _ => self.end_call(id, Ending::HungUp),
+        }
+    }
+
+    fn fetch(&mut self, node: NodeId, activation: &Activation, host: &str) {
+        let body = bytes::Bytes::from(self.next_id().to_string());
+        let request =
+            Request { authority: host.into(), body: body.clone(), ..activation.request.clone() };
+        let (connect_timeout, first_byte_timeout, between_bytes_timeout) = Default::default();
+        let scheme = Scheme::Http;
+        let outbound = Outbound {
+            scheme,
+            request,
+            connect_timeout,
+            first_byte_timeout,
+            between_bytes_timeout,
+        };
+        let granted = is_granted(activation, host);
+        let then = move |world: &mut World, result: Option<HostResult>| {
+            world.check_grant(granted, &result);
+            match result {
+                Some(Ok(HostReply::Outbound(response))) if response.body == body => {
+                    world.count_ending("guest's outbound request: answered".into());
+                }
+                Some(Ok(other)) => world.fail("WrongReply", format_args!("{body:?} got {other:?}")),
+                _ => {}
+            }
+        };
+        self.host_call(node, (activation, 0), HostCall::Outbound(outbound), Box::new(then));
+    }
+
+    fn check_grant(&mut self, granted: bool, result: &Option<HostResult>) {
+        let denied = match result {
+            Some(Err(HostFailure::Denied(_))) => true,
+            Some(Ok(_) | Err(HostFailure::Network(_))) => false,
+            Some(Err(HostFailure::Problem(_))) | None => return,
+        };
+        if denied == granted {
+            self.fail("WrongGrant", format_args!("granted: {granted}, and it got {result:?}"));
+        }
+    }
+}
+
+fn is_granted(activation: &Activation, wanted: &str) -> bool {
+    let grants = activation.variables.get(GRANTS_VARIABLE);
+    grants.is_some_and(|grants| grants.split(' ').any(|granted| granted == wanted))
+}
