@@ -8,12 +8,14 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use torpor_model::Digest;
-use torpor_store::{BackendError, Part, StorageBackend};
+use torpor_store::Part;
 
 use crate::dice::Dice;
 
 const PAGE_BYTES: usize = 4096;
 const SECTOR_BYTES: usize = 512;
+
+const NO_DRAFT: &str = "a simulated store has no earlier format";
 
 type Page = [u8; PAGE_BYTES];
 
@@ -74,7 +76,6 @@ impl Image {
 
     /// The number of the first page, if the range lies within the file.
     fn locate(&self, offset: u64, len: usize) -> io::Result<usize> {
-        assert!(offset.is_multiple_of(PAGE_BYTES as u64), "the store's I/O starts at a page");
         if offset + len as u64 > self.len {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
@@ -84,6 +85,7 @@ impl Image {
 
 impl File {
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        assert!(offset.is_multiple_of(PAGE_BYTES as u64), "the store's writes start at a page");
         for (number, part) in
             (self.cached.locate(offset, data.len())?..).zip(data.chunks(PAGE_BYTES))
         {
@@ -93,6 +95,13 @@ impl File {
             self.unsynced.push((number, page));
         }
         Ok(())
+    }
+
+    /// Makes the pages of one write durable, and no others.
+    fn sync_part(&mut self, offset: u64, len: usize) {
+        let numbers = offset as usize / PAGE_BYTES..(offset as usize + len).div_ceil(PAGE_BYTES);
+        self.durable.pages.extend(self.unsynced.extract_if(.., |(it, _)| numbers.contains(it)));
+        self.durable.len = self.durable.len.max((numbers.end * PAGE_BYTES) as u64);
     }
 
     fn sync(&mut self) {
@@ -125,8 +134,8 @@ impl File {
         self.sync();
         let numbers: Vec<usize> = self.durable.pages.keys().copied().collect();
         let Some(any) = dice.choose(&numbers) else { return };
-        // The label and redb's header come first.
-        let number = dice.pick(&[any, any, any, 0, 1]).min(any);
+        // The label and the roots come first.
+        let number = dice.pick(&[any, any, any, any, 0, 1, 2]).min(any);
         let mut page = *self.durable.page(number);
         let used = page.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         let place = dice.number(0..=used as u64) as usize;
@@ -167,6 +176,7 @@ impl Contents {
         match part {
             Part::Database => &mut self.database,
             Part::Witness => &mut self.witness,
+            Part::Draft => unreachable!("{NO_DRAFT}"),
         }
     }
 
@@ -189,7 +199,7 @@ impl Disk {
 }
 
 impl torpor_store::Disk for Disk {
-    fn open(&self, part: Part) -> io::Result<Box<dyn StorageBackend>> {
+    fn open(&self, part: Part) -> io::Result<Box<dyn torpor_store::File>> {
         self.contents().file(part).sync();
         Ok(Box::new(Handle(self.clone(), part)))
     }
@@ -199,6 +209,14 @@ impl torpor_store::Disk for Disk {
         contents.attempt(Trouble::SyncFails)?;
         contents.database = File::default();
         Ok(())
+    }
+
+    fn adopt_draft(&self) -> io::Result<()> {
+        unreachable!("{NO_DRAFT}")
+    }
+
+    fn code_needs_check(&self) -> bool {
+        true
     }
 
     fn has_code(&self, component: Digest) -> bool {
@@ -214,42 +232,59 @@ impl Handle {
         &self,
         danger: Trouble,
         change: impl FnOnce(&mut File) -> io::Result<()>,
-    ) -> Result<(), BackendError> {
+    ) -> io::Result<()> {
         let mut contents = self.0.contents();
         contents.attempt(danger)?;
-        Ok(change(contents.file(self.1))?)
+        change(contents.file(self.1))
     }
 }
 
-impl StorageBackend for Handle {
-    fn len(&self) -> Result<u64, BackendError> {
+impl torpor_store::File for Handle {
+    fn size(&self) -> io::Result<u64> {
         Ok(self.0.contents().file(self.1).cached.len)
     }
 
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         let mut contents = self.0.contents();
         let image = &contents.file(self.1).cached;
-        for (number, part) in (image.locate(offset, out.len())?..).zip(out.chunks_mut(PAGE_BYTES)) {
-            part.copy_from_slice(&image.page(number)[..part.len()]);
+        let (mut number, mut rest) = (image.locate(offset, out.len())?, out);
+        let mut skipped = offset as usize % PAGE_BYTES;
+        while let Some(part) = rest.split_off_mut(..rest.len().min(PAGE_BYTES - skipped))
+            && !part.is_empty()
+        {
+            part.copy_from_slice(&image.page(number)[skipped..][..part.len()]);
+            (number, skipped) = (number + 1, 0);
         }
         Ok(())
     }
 
-    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+    fn resize(&self, len: u64) -> io::Result<()> {
         self.change(Trouble::Full, |file| {
             file.cached.set_len(len);
             Ok(())
         })
     }
 
-    fn sync_data(&self) -> Result<(), BackendError> {
+    fn sync(&self) -> io::Result<()> {
         self.change(Trouble::SyncFails, |file| {
             file.sync();
             Ok(())
         })
     }
 
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+    fn write_durably(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write(offset, data)?;
+        self.change(Trouble::SyncFails, |file| {
+            file.sync_part(offset, data.len());
+            Ok(())
+        })
+    }
+
+    fn discard(&self, offset: u64, bytes: u64) {
+        let _cut_short = self.0.contents().file(self.1).write(offset, &vec![0; bytes as usize]);
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.change(Trouble::Full, |file| file.write(offset, data))
     }
 }

@@ -28,6 +28,7 @@ mod setup;
 mod storage;
 mod sweep;
 mod trace;
+mod upkeep;
 mod world;
 
 pub use plan::{NODES_MAX, Plan, Scenario};

@@ -30,6 +30,8 @@ pub struct Machine {
     pub process: Option<Process>,
     /// How many processes have started here.
     pub starts: u64,
+    /// The start whose store is at its background work.
+    pub upkeep_of: Option<u64>,
     restart_at: Instant,
 }
 
@@ -71,6 +73,7 @@ impl Machine {
             disk_idle_at: Instant(0),
             process: None,
             starts: 0,
+            upkeep_of: None,
             restart_at: Instant(0),
         }
     }
@@ -153,6 +156,7 @@ impl World {
         self.machines[node].starts += 1;
         self.record_fault(node, FaultKind::Down, false);
         self.start_hosts(node);
+        self.rouse_upkeep(node);
         self.tell_wall_clock(node);
         self.rouse(node);
     }
@@ -160,6 +164,7 @@ impl World {
     fn open_store(&mut self, node: NodeId) -> Result<Opened, OpenError> {
         let mut options = Options::new(Digest::of(b"simulated"), node, self.dice.any());
         options.planted = self.plan.planted;
+        self.size_store(&mut options);
         let disk = Arc::new(self.machines[node].disk.clone());
         match self.machines[node].starts {
             0 => Store::found(disk, &options, &self.map),

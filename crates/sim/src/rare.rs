@@ -41,6 +41,8 @@ rare! {
     WriteFailed,
     /// A node opened its store, and found that it had lost something.
     StoreFoundLost,
+    /// A node had started on a damaged store, and its background work found that.
+    DamageFoundLate,
     /// Two nodes were without their disks at once.
     TwoDisksLost,
 }

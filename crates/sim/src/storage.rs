@@ -39,6 +39,9 @@ impl World {
         self.after_in(node, before, move |world| match world.process(node).store.write(&write) {
             Ok(written) => world.after_in(node, after, move |world| {
                 world.process(node).writing = false;
+                if world.process(node).store.needs_upkeep() {
+                    world.rouse_upkeep(node);
+                }
                 world.tell(node, Event::Written(written));
             }),
             Err(error) => world.disk_failed(node, &error),

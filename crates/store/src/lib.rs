@@ -1,22 +1,36 @@
 //! A node's durable state: the logs, votes and rows of its groups, as [`torpor_core::disk`] asks.
 //!
-//! The same code runs on a real and on a simulated [`Disk`]. It reads no clock and no entropy, so
-//! the same calls make the same writes in the same order.
+//! A write changes memory and appends one record to the `journal`. Later a `checkpoint` moves what
+//! memory holds into the sorted runs of a `tree`, and `upkeep` merges those. All of it lies in one
+//! file, the `volume`, in which whatever points at bytes also holds their checksum. So opening reads
+//! only the last checkpoint's outline and the journal after it, and no damaged byte is ever believed.
+//!
+//! The same code runs on a real and on a simulated [`Disk`]. It starts no thread and reads no clock
+//! and no entropy, so the same calls make the same writes in the same order.
 
-mod backend;
+mod checkpoint;
+mod codec;
+mod database;
 mod disk;
 mod group;
+mod journal;
 mod label;
 mod open;
-mod read;
 mod real;
+mod released;
+mod scrub;
+mod snapshot;
+mod space;
+mod state;
 mod store;
 mod table;
+mod tree;
+mod upkeep;
+mod volume;
+mod wanted;
 mod witness;
 
-pub use redb::{BackendError, StorageBackend};
-
-pub use self::disk::{Disk, Part};
+pub use self::disk::{Disk, File, Part};
 pub use self::open::{Condition, OpenError, Opened, Options};
 pub use self::real::RealDisk;
 pub use self::store::Store;

@@ -5,25 +5,28 @@
 //! same commit marks its groups, so no crash can leave it both unmarked and up to date.
 
 use std::fmt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use redb::StorageBackend;
 use torpor_core::disk::{Recovered, Trust, Write};
 use torpor_core::map::{ClusterMap, NodeId};
 use torpor_core::planted::Planted;
 use torpor_core::state::DiskError;
 use torpor_model::Digest;
 
-use crate::disk::{Disk, Part, damaged, failed};
-use crate::group::COMMITS_KEY;
-use crate::label::{FORMAT, Label, PAGE_BYTES};
-use crate::store::{Database, Store};
-use crate::table::Name;
+use crate::database::Database;
+use crate::disk::{Disk, File, Part, damaged, failed};
+use crate::label::{FORMAT, Label};
+use crate::state::Step;
+use crate::store::Store;
 use crate::witness::Witness;
+use crate::{released, wanted};
 
 const CACHE_BYTES: usize = 32 << 20;
+const MEMORY_BYTES: usize = 16 << 20;
+const VERIFY_BYTES: u64 = 16 << 20;
+/// Opening looks whether so many wanted components have arrived. Repair finds the others.
+const WANTED_CHECKS_MAX: usize = 1024;
 /// Leaves a new witness as many commits again to count.
 const FIRST_COUNT_MAX: u64 = 1 << 63;
 
@@ -34,14 +37,27 @@ pub struct Options {
     pub node: NodeId,
     /// Drawn at random for each open.
     pub entropy: u64,
-    /// Beyond it, pages that were not used lately are read from the disk again.
+    /// Beyond it, indexes and filters that were not used lately are read from the disk again.
     pub cache_bytes: usize,
+    /// Changes that take this much memory, or journal, go into a checkpoint. While that is being
+    /// written, as much again may gather. It bounds the work of a recovery.
+    pub memory_bytes: usize,
+    /// Opening checks this much of the rows for damage, and leaves the rest to [`Store::scrub`].
+    pub verify_bytes: u64,
     pub planted: Planted,
 }
 
 impl Options {
     pub fn new(cluster: Digest, node: NodeId, entropy: u64) -> Options {
-        Options { cluster, node, entropy, cache_bytes: CACHE_BYTES, planted: Planted::default() }
+        Options {
+            cluster,
+            node,
+            entropy,
+            cache_bytes: CACHE_BYTES,
+            memory_bytes: MEMORY_BYTES,
+            verify_bytes: VERIFY_BYTES,
+            planted: Planted::default(),
+        }
     }
 }
 
@@ -105,14 +121,13 @@ impl Store {
         options: &Options,
         map: &ClusterMap,
     ) -> Result<Opened, OpenError> {
-        let bytes = |part| disk.open(part).map_err(failed)?.len().map_err(failed);
+        let bytes = |part| disk.open(part).map_err(failed)?.size().map_err(failed);
         if bytes(Part::Database)? > 0 || bytes(Part::Witness)? > 0 {
             return Err(OpenError::Exists);
         }
         let Opened { store, condition, .. } = Store::open(disk, options)?;
         store.write(&Write::founding(map, options.node))?;
-        let recovered = store.database.commit(None, |commit| commit.recover(Trust::Whole))?;
-        Ok(Opened { store, recovered, condition })
+        Ok(Opened { recovered: store.database.recovered(), store, condition })
     }
 
     /// Opens the store of a node that has run before. Without a database, or with a damaged one, it
@@ -121,52 +136,36 @@ impl Store {
         let file = disk.open(Part::Database).map_err(failed)?;
         let label = Label::read(&*file, 0)?;
         label.map_or(Ok(()), |label| label.check(Part::Database, options))?;
-        let mut opening = Opening { witness: Witness::open(&*disk, options)?, disk, options };
-        let attempt = match (file.len().map_err(failed)?, label) {
-            (0, _) => opening.create(file),
-            (_, None) => Err(damaged("its label is unreadable")),
-            // redb trusts parts of its header, and can panic on garbage there.
-            (_, Some(_)) => catch_unwind(AssertUnwindSafe(|| opening.recover(file)))
-                .unwrap_or_else(|_| Err(damaged("it cannot be parsed"))),
+        let attempt = |file: Box<dyn File>, label: Option<Label>| {
+            let witness = Witness::open(&*disk, options)?;
+            let database = match (file.size().map_err(failed)?, label.map(|label| label.format)) {
+                (0, _) => Database::create(file, options)?,
+                (_, None) => return Err(damaged("its label is unreadable").into()),
+                (_, Some(released::FORMAT)) => released::convert(&*disk, file, options)?,
+                (_, Some(_)) => Database::open(file, options)?,
+            };
+            Ok(Store::start(disk.clone(), database, witness, options)?)
         };
-        let (database, recovered, condition) = match attempt {
-            Err(DiskError::Damaged(cause)) => opening.start_over(cause)?,
-            attempt => attempt?,
-        };
-        let store = Store::new(database, opening.witness, options.planted);
-        Ok(Opened { store, recovered, condition })
-    }
-}
-
-struct Opening<'a> {
-    disk: Arc<dyn Disk>,
-    options: &'a Options,
-    witness: Witness,
-}
-
-type Attempt = Result<(Database, Recovered, Condition), DiskError>;
-
-impl Opening<'_> {
-    fn create(&mut self, file: Box<dyn StorageBackend>) -> Attempt {
-        file.set_len(PAGE_BYTES).map_err(failed)?;
-        Label::new(self.options).write(&*file, 0)?;
-        self.recover(file)
+        match attempt(file, label) {
+            Err(OpenError::Disk(DiskError::Damaged(cause))) => {
+                disk.set_aside().map_err(failed)?;
+                let opened = attempt(disk.open(Part::Database).map_err(failed)?, None)?;
+                Ok(Opened { condition: Condition::Damaged(cause), ..opened })
+            }
+            opened => opened,
+        }
     }
 
-    fn start_over(&mut self, cause: String) -> Attempt {
-        self.disk.set_aside().map_err(failed)?;
-        let (database, recovered, _) =
-            self.create(self.disk.open(Part::Database).map_err(failed)?)?;
-        Ok((database, recovered, Condition::Damaged(cause)))
-    }
-
-    fn recover(&mut self, file: Box<dyn StorageBackend>) -> Attempt {
-        let database = Database::open(&self.disk, file, self.options)?;
-        let commits: u64 = match Name::Meta.read(&database.read()?)? {
-            Some(meta) => meta.load(COMMITS_KEY)?.ok_or_else(|| damaged("it has no count"))?,
-            None => 0,
-        };
-        let (condition, trust) = match (commits, self.witness.commits()) {
+    fn start(
+        disk: Arc<dyn Disk>,
+        database: Database,
+        mut witness: Witness,
+        options: &Options,
+    ) -> Result<Opened, DiskError> {
+        let mut scrub = database.scrub();
+        scrub.verify(options.verify_bytes)?;
+        let commits = database.inspect(|state| state.facts.commits);
+        let (condition, trust) = match (commits, witness.commits()) {
             (0, _) => (Condition::Fresh, Trust::Lost),
             (_, 0) => (Condition::Unwitnessed, Trust::Unwitnessed),
             (_, witnessed) if commits.wrapping_sub(witnessed) > 1 => (Condition::Old, Trust::Lost),
@@ -175,14 +174,31 @@ impl Opening<'_> {
         // A crash can leave a copy one commit ahead of the witness, and never more if the witness
         // catches up first. The commit below promises nothing, and uses up that copy's number.
         if condition == Condition::Intact {
-            self.witness.raise(commits)?;
+            witness.raise(commits)?;
         }
-        let number = 1 + match self.witness.commits() {
-            0 => self.options.entropy % FIRST_COUNT_MAX,
+        let number = 1 + match witness.commits() {
+            0 => options.entropy % FIRST_COUNT_MAX,
             witnessed => witnessed,
         };
-        let recovered = database.commit(Some(number), |commit| commit.recover(trust))?;
-        self.witness.raise(number)?;
-        Ok((database, recovered, condition))
+        database.commit(number, |state| state.take(Step::Distrust(trust)))?;
+        witness.raise(number)?;
+        let store = Store::new(disk, database, witness, scrub);
+        store.check_code()?;
+        Ok(Opened { recovered: store.database.recovered(), store, condition })
+    }
+
+    /// Code may have arrived without a durable note of it, or been deleted since its row was written.
+    fn check_code(&self) -> Result<(), DiskError> {
+        let view = self.database.view();
+        for (component, _) in wanted::list(&view.tables, None, WANTED_CHECKS_MAX)? {
+            self.change(false, |state| state.review_wanted(component, &*self.disk))?;
+        }
+        if !self.disk.code_needs_check() {
+            return Ok(());
+        }
+        wanted::namings(&view.tables).try_for_each(|naming| match naming?.want(&*self.disk) {
+            Some(step) => self.change(false, |state| state.take(step)),
+            None => Ok(()),
+        })
     }
 }

@@ -1,18 +1,19 @@
 //! The store's files on a real file system.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
-use redb::{BackendError, StorageBackend};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::{ReadWriteFlags, pwritev2};
 use torpor_model::Digest;
 
-use crate::disk::{Disk, Part, failed};
+use crate::disk::{self, Disk, Part, failed};
 use crate::open::OpenError;
 
 const DATABASE_NAME: &str = "store";
+const DRAFT_NAME: &str = "store.draft";
 const SET_ASIDE_NAME: &str = "store.damaged";
 
 /// Holds a lock on the data folder for as long as it lives.
@@ -20,6 +21,7 @@ pub struct RealDisk {
     data: PathBuf,
     witness: PathBuf,
     has_code: Box<dyn Fn(Digest) -> bool + Send + Sync>,
+    pub code_needs_check: bool,
     _lock: File,
 }
 
@@ -37,7 +39,13 @@ impl RealDisk {
         }
         let lock = create_folder(&data).map_err(|error| failed(at(&data, error)))?;
         match lock.try_lock() {
-            Ok(()) => Ok(RealDisk { data, witness, has_code: Box::new(has_code), _lock: lock }),
+            Ok(()) => Ok(RealDisk {
+                data,
+                witness,
+                has_code: Box::new(has_code),
+                code_needs_check: false,
+                _lock: lock,
+            }),
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse(data)),
             Err(TryLockError::Error(error)) => Err(failed(at(&data, error)).into()),
         }
@@ -45,9 +53,10 @@ impl RealDisk {
 }
 
 impl Disk for RealDisk {
-    fn open(&self, part: Part) -> io::Result<Box<dyn StorageBackend>> {
+    fn open(&self, part: Part) -> io::Result<Box<dyn disk::File>> {
         let path = match part {
             Part::Database => self.data.join(DATABASE_NAME),
+            Part::Draft => self.data.join(DRAFT_NAME),
             Part::Witness => self.witness.clone(),
         };
         let file = open_durable(&path).map_err(|error| at(&path, error))?;
@@ -55,15 +64,24 @@ impl Disk for RealDisk {
     }
 
     fn set_aside(&self) -> io::Result<()> {
-        let aside = self.data.join(SET_ASIDE_NAME);
-        fs::rename(self.data.join(DATABASE_NAME), &aside)
-            .and_then(|()| sync_name(&aside))
-            .map_err(|error| at(&aside, error))
+        rename(&self.data.join(DATABASE_NAME), &self.data.join(SET_ASIDE_NAME))
+    }
+
+    fn adopt_draft(&self) -> io::Result<()> {
+        rename(&self.data.join(DRAFT_NAME), &self.data.join(DATABASE_NAME))
     }
 
     fn has_code(&self, component: Digest) -> bool {
         (self.has_code)(component)
     }
+
+    fn code_needs_check(&self) -> bool {
+        self.code_needs_check
+    }
+}
+
+fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to).and_then(|()| sync_name(to)).map_err(|error| at(to, error))
 }
 
 fn create_folder(path: &Path) -> io::Result<File> {
@@ -84,6 +102,8 @@ fn open_durable(path: &Path) -> io::Result<File> {
     sync_name(path)?;
     // After a failed sync, Linux keeps the pages that it could not write and calls them clean.
     fadvise(&file, 0, None, Advice::DontNeed)?;
+    // The store asks for all that it wants at once.
+    fadvise(&file, 0, None, Advice::Random)?;
     Ok(file)
 }
 
@@ -96,36 +116,50 @@ fn at(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{path:?}: {error}"))
 }
 
-#[derive(Debug)]
 struct RealFile {
     file: File,
     path: PathBuf,
 }
 
 impl RealFile {
-    fn named<T>(&self, result: io::Result<T>) -> Result<T, BackendError> {
-        result.map_err(|error| at(&self.path, error).into())
+    fn named<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.map_err(|error| at(&self.path, error))
     }
 }
 
-impl StorageBackend for RealFile {
-    fn len(&self) -> Result<u64, BackendError> {
+impl disk::File for RealFile {
+    fn size(&self) -> io::Result<u64> {
         Ok(self.named(self.file.metadata())?.len())
     }
 
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+    fn resize(&self, bytes: u64) -> io::Result<()> {
+        self.named(self.file.set_len(bytes))
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         self.named(self.file.read_exact_at(out, offset))
     }
 
-    fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        self.named(self.file.set_len(len))
-    }
-
-    fn sync_data(&self) -> Result<(), BackendError> {
-        self.named(self.file.sync_data())
-    }
-
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.named(self.file.write_all_at(data, offset))
+    }
+
+    fn write_durably(&self, mut offset: u64, mut data: &[u8]) -> io::Result<()> {
+        while !data.is_empty() {
+            let written =
+                pwritev2(&self.file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC);
+            let written = self.named(written.map_err(io::Error::from))?;
+            (offset, data) = (offset + written as u64, &data[written..]);
+        }
+        Ok(())
+    }
+
+    fn discard(&self, offset: u64, bytes: u64) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _still_free_for_the_store = fallocate(&self.file, flags, offset, bytes);
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.named(self.file.sync_data())
     }
 }

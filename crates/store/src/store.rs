@@ -1,172 +1,153 @@
-//! An open store: one writer, and any number of readers that never wait for it.
+//! An open store: writers, readers that never wait for them, and work for the background.
 //!
 //! After a write fails nobody knows what the disk holds, so no later write is tried. There is no
 //! way to close a store but to drop it, which writes nothing: every start is a recovery.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use redb::{Durability, ReadTransaction, ReadableDatabase, StorageBackend};
 use torpor_core::disk::{Read, ReadResult, Write, Written};
 use torpor_core::map::{GroupId, NodeId};
-use torpor_core::planted::Planted;
-use torpor_core::state::{DiskError, RowsMut};
+use torpor_core::state::{self, DiskError};
+use torpor_model::Digest;
 
-use crate::backend::{Backend, classify};
-use crate::disk::{Disk, failed};
-use crate::group::{COMMITS_KEY, Commit};
-use crate::open::Options;
-use crate::read::{self, Pins};
-use crate::table::encode;
+use crate::database::Database;
+use crate::disk::{Disk, lock};
+use crate::scrub::Scrub;
+use crate::snapshot::{self, Pins};
+use crate::state::State;
+use crate::table::{Name, Reader};
+use crate::wanted;
 use crate::witness::Witness;
 
+/// Beyond it, steps that need no sync get one.
+const UNJOURNALED_STEPS_MAX: usize = 16_384;
+/// A store at rest keeps at most this part of [`crate::Options::memory_bytes`] in memory.
+const RESTING_DIVISOR: usize = 16;
+
+/// After any error, the node must stop.
 pub struct Store {
-    pins: Pins,
+    pub(crate) disk: Arc<dyn Disk>,
     pub(crate) database: Database,
-    /// None once a write has failed.
-    witness: Mutex<Option<Witness>>,
-    planted: Planted,
+    /// Level with the database whenever it is not locked.
+    witness: Mutex<Witness>,
+    pins: Pins,
+    scrub: Mutex<Scrub>,
 }
 
 impl Store {
-    /// The witness must be level with the database.
-    pub(crate) fn new(database: Database, witness: Witness, planted: Planted) -> Store {
-        Store { pins: Pins::default(), database, witness: Mutex::new(Some(witness)), planted }
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        database: Database,
+        witness: Witness,
+        scrub: Scrub,
+    ) -> Store {
+        let (witness, scrub) = (Mutex::new(witness), Mutex::new(scrub));
+        Store { disk, database, witness, pins: Pins::default(), scrub }
     }
 
-    /// Commits all of `write` or none of it. After an error, the node must stop.
+    /// Commits all of `write` or none of it. One that needs no sync may overlap one that does.
     pub fn write(&self, write: &Write) -> Result<Written, DiskError> {
-        let mut place = self.witness.lock().expect("no write follows a panic in a write");
-        let mut witness = place.take().ok_or_else(|| failed("an earlier write failed"))?;
-        let number = write.must_sync().then(|| witness.commits() + 1);
-        let written = self.database.commit(number, |commit| self.carry_out(commit, write))?;
-        if let Some(number) = number {
-            witness.raise(number)?;
-        }
-        *place = Some(witness);
-        Ok(written)
+        self.change(write.must_sync(), |state| state.write(write, &*self.disk))
     }
 
-    fn carry_out(&self, commit: &mut Commit, write: &Write) -> Result<Written, DiskError> {
-        let mut written = Written::default();
-        for (group, write) in &write.groups {
-            written.applied.insert(*group, commit.write(*group, write, self.planted)?);
-        }
-        write.obtained.iter().try_for_each(|component| commit.wanted.delete(&component.0))?;
-        written.wanted_count = commit.wanted.count()?;
-        Ok(written)
+    pub(crate) fn change<T>(
+        &self,
+        must_sync: bool,
+        change: impl FnOnce(&mut State) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let database = &self.database;
+        self.guarded(|| {
+            let is_overdue = |state: &State| state.unjournaled.len() >= UNJOURNALED_STEPS_MAX;
+            let result = match must_sync || database.inspect(is_overdue) {
+                true => self.commit(change)?,
+                false => database.change(change)?,
+            };
+            database.freeze_at(database.memory_bytes).map(|()| result)
+        })
     }
 
-    /// Sees every write that has returned. After an error, the node must stop.
+    fn commit<T>(
+        &self,
+        change: impl FnOnce(&mut State) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let mut witness = lock(&self.witness);
+        let number = witness.commits() + 1;
+        let result = self.database.commit(number, change)?;
+        witness.raise(number).inspect_err(|error| self.database.volume.stop(error))?;
+        Ok(result)
+    }
+
+    /// Sees every write that has returned.
     pub fn read(&self, read: &Read) -> Result<ReadResult, DiskError> {
-        Ok(match read {
+        let view = self.database.view();
+        self.guarded(|| match read {
             Read::Query { group, query } => {
-                ReadResult::Query(read::query(&self.database.read()?, *group, query)?)
+                state::query(&Reader(&view.tables, Name::Rows(*group)), query)
+                    .map(ReadResult::Query)
             }
             Read::Snapshot { group, reader, after, bytes_max } => {
-                if after.is_none() {
-                    self.pins.lock().insert((*group, *reader), Arc::new(self.database.read()?));
-                }
-                let pin = self.pins.lock().get(&(*group, *reader)).cloned();
-                let chunk = pin.map(|pin| read::chunk(&pin, *group, after.as_deref(), *bytes_max));
-                ReadResult::Snapshot(chunk.transpose()?)
+                let pin = self.pins.get(*group, *reader, after.is_none().then_some(view));
+                let chunk =
+                    pin.map(|pin| snapshot::chunk(&pin, *group, after.as_deref(), *bytes_max));
+                chunk.transpose().map(ReadResult::Snapshot)
             }
             Read::Wanted { after, limit } => {
-                ReadResult::Wanted(read::wanted(&self.database.read()?, after.as_ref(), *limit)?)
+                wanted::list(&view.tables, *after, *limit).map(ReadResult::Wanted)
             }
         })
     }
 
     /// Ends what [`Read::Snapshot`] began for this reader, if anything.
     pub fn release_snapshot(&self, group: GroupId, reader: NodeId) {
-        self.pins.lock().remove(&(group, reader));
-    }
-}
-
-pub(crate) struct Database {
-    redb: redb::Database,
-    stopped: Arc<AtomicBool>,
-    disk: Arc<dyn Disk>,
-}
-
-impl Database {
-    /// Verifies every page in use. A file that holds only its label becomes an empty database.
-    pub fn open(
-        disk: &Arc<dyn Disk>,
-        file: Box<dyn StorageBackend>,
-        options: &Options,
-    ) -> Result<Database, DiskError> {
-        let stopped = Arc::<AtomicBool>::default();
-        let redb = redb::Builder::new()
-            .set_cache_size(options.cache_bytes)
-            .set_check_integrity_on_open(true)
-            .create_with_backend(Backend::new(file, stopped.clone())?)
-            .map_err(classify)?;
-        Ok(Database { redb, stopped, disk: disk.clone() })
+        self.pins.release(group, reader);
     }
 
-    pub fn read(&self) -> Result<ReadTransaction, DiskError> {
-        self.redb.begin_read().map_err(classify)
+    /// Visits the code that each row names as of now, staged rows included.
+    pub fn each_code(&self, mut visit: impl FnMut(GroupId, Digest)) -> Result<(), DiskError> {
+        self.guarded(|| {
+            let view = self.database.view();
+            wanted::namings(&view.tables)
+                .try_for_each(|it| it.map(|it| visit(it.group, it.component)))
+        })
     }
 
-    /// A commit with a `number` is durable, and so are all before it.
-    pub fn commit<T>(
+    /// Whether a write has left work for [`Store::upkeep`]. If nobody does it, a later write will.
+    pub fn needs_upkeep(&self) -> bool {
+        self.database.is_frozen()
+    }
+
+    /// Takes one short step of background work. Returns whether there was any.
+    pub fn upkeep(&self) -> Result<bool, DiskError> {
+        self.guarded(|| Ok(self.database.upkeep()? || lock(&self.scrub).warm()?))
+    }
+
+    /// Tells the store that writes have paused, so that it frees memory and room on the disk, and
+    /// shortens a restart.
+    pub fn rest(&self) -> Result<(), DiskError> {
+        let bytes = self.database.memory_bytes / RESTING_DIVISOR;
+        self.database.volume.discard_gaps(bytes as u64)?;
+        self.guarded(|| self.database.freeze_at(bytes))
+    }
+
+    /// Checks about `bytes` more of the file for damage.
+    pub fn scrub(&self, bytes: u64) -> Result<(), DiskError> {
+        self.guarded(|| lock(&self.scrub).verify(bytes))
+    }
+
+    /// Whether all was checked since opening, or since [`Store::scrub_again`].
+    pub fn is_scrubbed(&self) -> bool {
+        lock(&self.scrub).is_done()
+    }
+
+    pub fn scrub_again(&self) {
+        *lock(&self.scrub) = self.database.scrub();
+    }
+
+    /// Without a verdict on the disk, the node would meet the same damage after every restart.
+    pub(crate) fn guarded<T>(
         &self,
-        number: Option<u64>,
-        change: impl FnOnce(&mut Commit) -> Result<T, DiskError>,
+        work: impl FnOnce() -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        let mut txn = self.redb.begin_write().map_err(classify)?;
-        match number {
-            // With one phase, redb takes damage to the last commit for a crash, and undoes it.
-            Some(_) => txn.set_two_phase_commit(true),
-            None => txn.set_durability(Durability::None).map_err(classify)?,
-        }
-        let mut commit = Commit::new(&txn, &*self.disk)?;
-        let result = change(&mut commit)?;
-        if let Some(number) = number {
-            commit.meta.put(COMMITS_KEY, &encode(&number))?;
-        }
-        drop(commit);
-        txn.commit().map_err(classify)?;
-        Ok(result)
-    }
-}
-
-impl Drop for Database {
-    fn drop(&mut self) {
-        // redb would commit once more, also to a file that has just failed or proved damaged.
-        self.stopped.store(true, Ordering::Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use redb::TableDefinition;
-    use torpor_core::disk::GroupWrite;
-    use torpor_core::state::Query;
-    use torpor_model::Digest;
-
-    use super::*;
-    use crate::{Condition, RealDisk};
-
-    #[test]
-    fn a_value_spoilt_before_redb_stored_it_stops_the_node_only_once() {
-        let folder = tempfile::tempdir().unwrap();
-        let (data, witness) = (folder.path().join("data"), folder.path().join("witness"));
-        let disk = Arc::new(RealDisk::new(&data, &witness, |_| true).unwrap());
-        let open =
-            || Store::open(disk.clone(), &Options::new(Digest([0; 32]), NodeId(1), 0)).unwrap();
-        let (store, group) = (open().store, GroupId::ROOT);
-        let groups = [(group, GroupWrite::default())].into();
-        store.write(&Write { groups, obtained: Vec::new() }).unwrap();
-        let txn = store.database.redb.begin_write().unwrap();
-        let (rows, map_key) = (TableDefinition::<&[u8], &[u8]>::new("rows/0"), &[2][..]);
-        txn.open_table(rows).unwrap().insert(map_key, &[0; 64][..]).unwrap();
-        txn.commit().unwrap();
-
-        let read = store.read(&Read::Query { group, query: Query::Map });
-        assert!(matches!(read, Err(DiskError::Damaged(_))));
-        drop(store);
-        assert!(matches!(open().condition, Condition::Damaged(_)));
+        work().inspect_err(|_| self.database.volume.record_verdict())
     }
 }

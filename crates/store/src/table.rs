@@ -1,165 +1,143 @@
-//! The database's tables. Each maps bytes to bytes, and each value ends in a checksum of itself
-//! and its key.
+//! Named tables of rows. Each has one tree for each first byte of its keys, which is their space.
+//!
+//! So the ledger's churn never rewrites the catalog, and looking for a route meets only routes.
 
-use std::ops::Bound;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use redb::{ReadTransaction, ReadableTable, TableDefinition, TableError, WriteTransaction};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use torpor_core::map::GroupId;
 use torpor_core::state::{DiskError, Row, Rows, RowsMut};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::backend::classify;
-use crate::disk::damaged;
+use crate::tree::{Keys, Run, Sequence, Tree, TreeId};
 
-type Raw = &'static [u8];
-pub(crate) type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
-pub(crate) const ALL: KeyRange<'static> = (Bound::Unbounded, Bound::Unbounded);
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Name {
-    /// The count of durable commits under the empty key, then a record for each group.
-    Meta,
-    /// Entries by group and index.
-    Log,
-    /// For each wanted component, a group that names it.
+    /// See [`crate::wanted`].
     Wanted,
     Rows(GroupId),
     Staged(GroupId),
 }
 
+/// A table and a space.
+pub(crate) type Place = (Name, u8);
+
 impl Name {
-    fn text(self) -> String {
-        match self {
-            Name::Meta => "meta".into(),
-            Name::Log => "log".into(),
-            Name::Wanted => "wanted".into(),
-            Name::Rows(group) => format!("rows/{}", group.0),
-            Name::Staged(group) => format!("staged/{}", group.0),
-        }
-    }
-
-    /// None if nothing was ever written to it.
-    pub fn read(self, txn: &ReadTransaction) -> Result<Option<Reader>, DiskError> {
-        match txn.open_table(definition(&self.text())) {
-            Ok(table) => Ok(Some(Table(table))),
-            Err(TableError::TableDoesNotExist(_)) => Ok(None),
-            Err(error) => Err(classify(error)),
-        }
-    }
-
-    pub fn write(self, txn: &WriteTransaction) -> Result<Writer<'_>, DiskError> {
-        txn.open_table(definition(&self.text())).map(Table).map_err(classify)
-    }
-
-    pub fn delete(self, txn: &WriteTransaction) -> Result<(), DiskError> {
-        txn.delete_table(definition(&self.text())).map(drop).map_err(classify)
-    }
-
-    /// Takes the place of the table `other`.
-    pub fn replace(self, txn: &WriteTransaction, other: Name) -> Result<(), DiskError> {
-        // Only a table that exists can be renamed.
-        self.write(txn)?;
-        other.delete(txn)?;
-        txn.rename_table(definition(&self.text()), definition(&other.text())).map_err(classify)
+    fn place(self, key: &[u8]) -> Place {
+        (self, key.first().copied().filter(|_| self != Name::Wanted).unwrap_or(0))
     }
 }
 
-fn definition(name: &str) -> TableDefinition<'_, Raw, Raw> {
-    TableDefinition::new(name)
+/// A copy keeps showing the rows as they were when it was made.
+#[derive(Clone, Default)]
+pub(crate) struct Tables {
+    pub trees: Arc<BTreeMap<Place, Tree>>,
+    pub sequence: Sequence,
 }
 
-pub(crate) struct Table<T>(T);
-pub(crate) type Reader = Table<redb::ReadOnlyTable<Raw, Raw>>;
-pub(crate) type Writer<'txn> = Table<redb::Table<'txn, Raw, Raw>>;
-
-impl<T: ReadableTable<Raw, Raw>> Table<T> {
-    pub fn count(&self) -> Result<u64, DiskError> {
-        self.0.len().map_err(classify)
+impl Tables {
+    pub fn get(&self, name: Name, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.trees.get(&name.place(key)).map_or(Ok(None), |tree| tree.get(key, self.sequence))
     }
 
-    pub fn load<V: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<V>, DiskError> {
-        self.get(key)?.map(|value| decode(&value)).transpose()
+    fn trees_for(&self, name: Name, keys: &Keys) -> impl Iterator<Item = &Tree> + use<'_> {
+        let first = name.place(&keys.start);
+        let last = keys.end.as_ref().map_or((name, u8::MAX), |end| name.place(end));
+        self.trees.range(first..=last.max(first)).map(|(_, tree)| tree)
     }
 
-    pub fn range(
-        &self,
-        keys: KeyRange<'_>,
-    ) -> Result<impl Iterator<Item = Result<Row, DiskError>>, DiskError> {
-        Ok(self.0.range(keys).map_err(classify)?.map(|found| {
-            let (key, sealed) = found.map_err(classify)?;
-            let value = Bytes::copy_from_slice(unseal(key.value(), sealed.value())?);
-            Ok(Row { key: Bytes::copy_from_slice(key.value()), value })
-        }))
+    pub fn rows(&self, name: Name, keys: Keys) -> impl Iterator<Item = Result<Row, DiskError>> {
+        self.trees_for(name, &keys).flat_map(move |tree| tree.rows(&keys, self.sequence))
     }
 }
 
-impl<T: ReadableTable<Raw, Raw>> Rows for Table<T> {
+fn between(start: &[u8], end: &[u8]) -> Keys {
+    Keys { start: Bytes::copy_from_slice(start), end: Some(Bytes::copy_from_slice(end)) }
+}
+
+pub(crate) struct Reader<'a>(pub &'a Tables, pub Name);
+
+impl Rows for Reader<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let sealed = self.0.get(key).map_err(classify)?;
-        sealed.map(|sealed| unseal(key, sealed.value()).map(Bytes::copy_from_slice)).transpose()
+        self.0.get(self.1, key)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
-        self.range((Bound::Included(start), Bound::Excluded(end)))?.take(limit).collect()
+        self.0.rows(self.1, between(start, end)).take(limit).collect()
     }
 }
 
-impl Writer<'_> {
-    pub fn delete_range(&mut self, keys: KeyRange<'_>) -> Result<(), DiskError> {
-        self.0.retain_in(keys, |_, _| false).map_err(classify)
+/// The tables as the writer has them.
+#[derive(Default)]
+pub(crate) struct LiveTables {
+    pub tables: Tables,
+    last_id: TreeId,
+    /// Of the active memtables.
+    pub memory_bytes: usize,
+}
+
+impl LiveTables {
+    pub fn trees_mut(&mut self) -> &mut BTreeMap<Place, Tree> {
+        Arc::make_mut(&mut self.tables.trees)
+    }
+
+    pub fn plant(&mut self, place: Place, runs: Vec<Arc<Run>>, floor: Bytes) -> TreeId {
+        self.last_id.0 += 1;
+        let tree = Tree::new(self.last_id, runs, floor);
+        self.trees_mut().insert(place, tree);
+        self.last_id
+    }
+
+    pub fn set(&mut self, name: Name, key: &[u8], value: Option<&[u8]>) {
+        let place = name.place(key);
+        let Some(tree) = self.tables.trees.get(&place) else {
+            self.plant(place, Vec::new(), Bytes::copy_from_slice(&[place.1]));
+            return self.set(name, key, value);
+        };
+        self.memory_bytes += tree.set(key, value, self.tables.sequence);
+    }
+
+    fn take(&mut self, name: Name) -> Vec<(Place, Tree)> {
+        self.trees_mut().extract_if((name, 0)..=(name, u8::MAX), |_, _| true).collect()
+    }
+
+    pub fn delete(&mut self, name: Name) {
+        self.take(name);
+    }
+
+    /// The table `from` takes the place of the table `to`.
+    pub fn rename(&mut self, from: Name, to: Name) {
+        self.delete(to);
+        let moved = self.take(from).into_iter().map(|((_, space), tree)| ((to, space), tree));
+        self.trees_mut().extend(moved);
+    }
+}
+
+pub(crate) struct Writer<'a>(pub &'a mut LiveTables, pub Name);
+
+impl Rows for Writer<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.0.tables.get(self.1, key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
+        let (keys, mut rows) = (between(start, end), Vec::new());
+        for tree in self.0.tables.trees_for(self.1, &keys) {
+            rows.extend(tree.latest_rows(keys.clone(), limit - rows.len())?);
+        }
+        Ok(rows)
     }
 }
 
 impl RowsMut for Writer<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
-        self.0.insert(key, seal(key, value).as_slice()).map(drop).map_err(classify)
+        self.0.set(self.1, key, Some(value));
+        Ok(())
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), DiskError> {
-        self.0.remove(key).map(drop).map_err(classify)
-    }
-}
-
-fn checksum(key: &[u8], value: &[u8]) -> [u8; 8] {
-    xxh3_64_with_seed(value, xxh3_64(key)).to_le_bytes()
-}
-
-pub(crate) fn seal(key: &[u8], value: &[u8]) -> Vec<u8> {
-    [value, &checksum(key, value)].concat()
-}
-
-pub(crate) fn unseal<'a>(key: &[u8], sealed: &'a [u8]) -> Result<&'a [u8], DiskError> {
-    match sealed.split_last_chunk() {
-        Some((value, sum)) if *sum == checksum(key, value) => Ok(value),
-        _ => Err(damaged("a value does not match its checksum")),
-    }
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("the store's records encode")
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {
-    postcard::from_bytes(bytes).map_err(damaged)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_value_is_accepted_only_whole_and_under_its_own_key() {
-        let sealed = seal(b"key", b"value");
-        assert_eq!(unseal(b"key", &sealed).unwrap(), b"value");
-        assert!(unseal(b"kez", &sealed).is_err());
-        for index in 0..sealed.len() {
-            let mut flipped = sealed.clone();
-            flipped[index] ^= 1;
-            assert!(unseal(b"key", &flipped).is_err());
-            assert!(unseal(b"key", &sealed[..index]).is_err());
-        }
+        self.0.set(self.1, key, None);
+        Ok(())
     }
 }

@@ -7,17 +7,16 @@
 //! time of an earlier one fits it. Writes alternate between two slots, so that a torn one leaves the
 //! count before it.
 
-use redb::StorageBackend;
 use torpor_core::state::DiskError;
 
-use crate::disk::{Disk, Part, failed};
-use crate::label::{Label, PAGE_BYTES};
+use crate::disk::{Disk, File, PAGE_BYTES, Part, failed};
+use crate::label::Label;
 use crate::open::{OpenError, Options};
 
 const SLOTS: u64 = 2;
 
 pub(crate) struct Witness {
-    file: Box<dyn StorageBackend>,
+    file: Box<dyn File>,
     label: Label,
     /// The slot that holds `label`.
     slot: u64,
@@ -48,8 +47,8 @@ impl Witness {
         if commits <= self.commits() {
             return Ok(());
         }
-        if self.file.len().map_err(failed)? < SLOTS * PAGE_BYTES {
-            self.file.set_len(SLOTS * PAGE_BYTES).map_err(failed)?;
+        if self.file.size().map_err(failed)? < SLOTS * PAGE_BYTES {
+            self.file.resize(SLOTS * PAGE_BYTES).and_then(|()| self.file.sync()).map_err(failed)?;
         }
         let (label, slot) = (Label { commits, ..self.label }, (self.slot + 1) % SLOTS);
         label.write(&*self.file, slot * PAGE_BYTES)?;

@@ -1,23 +1,27 @@
-//! The threads that work on the store: one writer, some readers, and one for snapshots.
+//! The threads that work on the store: one writer, some readers, one for snapshots and one for upkeep.
 //!
 //! The core bounds the reads that it has outstanding, so the queues here need no bound of their
 //! own. Any error ends the process, because nobody knows any more what the disk holds.
 
+mod jobs;
+mod upkeep;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, Thread};
 
 use anyhow::Context;
-use crossbeam_channel::Sender;
 use torpor_cell::now;
 use torpor_core::config::Bounds;
 use torpor_core::disk::{Read, ReadId, Write};
 use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
-use torpor_core::state::DiskError;
-use torpor_model::{Digest, Instant};
+use torpor_core::state::{DiskError, Query};
+use torpor_model::{Digest, Instant, Name};
 use torpor_store::{Opened, Options, RealDisk, Store};
 
+use self::jobs::Jobs;
 use super::Inputs;
 use crate::code::CodeFiles;
 use crate::metrics::Level;
@@ -32,8 +36,11 @@ pub(crate) fn open_store(
     files: Arc<CodeFiles>,
 ) -> anyhow::Result<Opened> {
     let disk = RealDisk::new(&config.data, &config.witness, move |digest| files.has(digest));
-    disk.and_then(|disk| Store::open(Arc::new(disk), &options(charter, node)))
-        .with_context(|| format!("cannot open the store in {}", config.data.display()))
+    disk.and_then(|mut disk| {
+        disk.code_needs_check = true;
+        Store::open(Arc::new(disk), &options(charter, node))
+    })
+    .with_context(|| format!("cannot open the store in {}", config.data.display()))
 }
 
 pub(crate) fn found_store(
@@ -58,7 +65,7 @@ enum Job {
 }
 
 struct Queue {
-    jobs: Sender<(Instant, Job)>,
+    jobs: Arc<Jobs<Job>>,
     progress: Arc<Progress>,
 }
 
@@ -79,24 +86,32 @@ pub(crate) struct DiskThreads {
 impl DiskThreads {
     pub fn start(store: Store, readers: usize, inputs: &Inputs) -> io::Result<DiskThreads> {
         let store = Arc::new(store);
+        let keeper = store.clone();
+        let keep = move || or_exit("maintain", upkeep::run(&keeper));
+        let upkeep = thread::Builder::new().name("store-upkeep".into()).spawn(keep)?;
+        let worker = Worker { store, inputs: inputs.clone(), upkeep: upkeep.thread().clone() };
         Ok(DiskThreads {
-            writes: Queue::start("store-write", 1, &store, inputs)?,
-            reads: Queue::start("store-read", readers, &store, inputs)?,
-            snapshots: Queue::start("store-snapshot", 1, &store, inputs)?,
+            writes: Queue::start("store-write", 1, &worker)?,
+            reads: Queue::start("store-read", readers, &worker)?,
+            snapshots: Queue::start("store-snapshot", 1, &worker)?,
         })
     }
 
     pub fn write(&self, write: Write) {
-        self.writes.submit(Job::Write(write));
+        self.writes.submit(None, Job::Write(write));
     }
 
     pub fn read(&self, id: ReadId, read: Read) {
-        let is_snapshot = matches!(read, Read::Snapshot { .. });
-        (if is_snapshot { &self.snapshots } else { &self.reads }).submit(Job::Read(id, read));
+        let (queue, tenant) = match &read {
+            Read::Snapshot { .. } => (&self.snapshots, None),
+            Read::Query { query, .. } => (&self.reads, tenant_of(query)),
+            _ => (&self.reads, None),
+        };
+        queue.submit(tenant.cloned(), Job::Read(id, read));
     }
 
     pub fn release_snapshot(&self, group: GroupId, reader: NodeId) {
-        self.snapshots.submit(Job::ReleaseSnapshot(group, reader));
+        self.snapshots.submit(None, Job::ReleaseSnapshot(group, reader));
     }
 
     pub fn levels(&self, bounds: &Bounds) -> [Level; 2] {
@@ -104,30 +119,39 @@ impl DiskThreads {
     }
 }
 
+/// Of the queries that tenants can cause in numbers.
+fn tenant_of(query: &Query) -> Option<&Name> {
+    match query {
+        Query::Generations { service, .. } | Query::Call { service, .. } => Some(&service.tenant),
+        Query::Services { tenant, .. } => Some(tenant),
+        _ => None,
+    }
+}
+
 impl Queue {
-    fn start(name: &str, threads: usize, store: &Arc<Store>, inputs: &Inputs) -> io::Result<Queue> {
-        let (jobs, queue) = crossbeam_channel::unbounded::<(Instant, Job)>();
-        let progress = Arc::<Progress>::default();
+    fn start(name: &str, threads: usize, worker: &Worker) -> io::Result<Queue> {
+        let queue = Queue { jobs: Arc::new(Jobs::new()), progress: Arc::default() };
         for _ in 0..threads {
-            let (store, inputs) = (store.clone(), inputs.clone());
-            let (queue, progress) = (queue.clone(), progress.clone());
-            std::thread::Builder::new().name(name.into()).spawn(move || {
-                for (submitted, job) in queue {
+            let (worker, jobs, progress) =
+                (worker.clone(), queue.jobs.clone(), queue.progress.clone());
+            thread::Builder::new().name(name.into()).spawn(move || {
+                loop {
+                    let (submitted, job) = jobs.pop();
                     progress.submitted.store(submitted.0, Ordering::Relaxed);
-                    work(&store, job, &inputs);
+                    worker.work(job);
                     progress.unfinished.fetch_sub(1, Ordering::Relaxed);
                 }
             })?;
         }
-        Ok(Queue { jobs, progress })
+        Ok(queue)
     }
 
-    fn submit(&self, job: Job) {
+    fn submit(&self, tenant: Option<Name>, job: Job) {
         let now = now();
         if self.progress.unfinished.fetch_add(1, Ordering::Relaxed) == 0 {
             self.progress.submitted.store(now.0, Ordering::Relaxed);
         }
-        self.jobs.send((now, job)).expect("the threads live as long as their queue");
+        self.jobs.push(tenant, now, job);
     }
 
     fn level(&self, queue: &'static str, bound: usize) -> Level {
@@ -137,20 +161,39 @@ impl Queue {
     }
 }
 
-fn work(store: &Store, job: Job, inputs: &Inputs) {
-    inputs.complete_blocking(match job {
-        Job::Write(write) => Event::Written(or_exit("write to", store.write(&write))),
-        Job::Read(id, read) => Event::Read { id, result: or_exit("read", store.read(&read)) },
-        Job::ReleaseSnapshot(group, reader) => return store.release_snapshot(group, reader),
-    });
+#[derive(Clone)]
+struct Worker {
+    store: Arc<Store>,
+    inputs: Inputs,
+    upkeep: Thread,
+}
+
+impl Worker {
+    fn work(&self, job: Job) {
+        let store = &self.store;
+        self.inputs.complete_blocking(match job {
+            Job::Write(write) => {
+                let written = or_exit("write to", store.write(&write));
+                if store.needs_upkeep() {
+                    self.upkeep.unpark();
+                }
+                Event::Written(written)
+            }
+            Job::Read(id, read) => Event::Read { id, result: or_exit("read", store.read(&read)) },
+            Job::ReleaseSnapshot(group, reader) => return store.release_snapshot(group, reader),
+        });
+    }
 }
 
 fn or_exit<T>(action: &str, result: Result<T, DiskError>) -> T {
     result.unwrap_or_else(|error| {
-        tracing::error!(
-            "the node stops, because it cannot {action} its store: {error}. \
-             Make room on the disk or replace it, then start the node again"
-        );
+        let advice = match error {
+            DiskError::Damaged(_) => "Start it again, and it rebuilds from its peers",
+            DiskError::Failed(_) => {
+                "Make room on the disk or replace it, then start the node again"
+            }
+        };
+        tracing::error!("the node stops, because it cannot {action} its store: {error}. {advice}");
         std::process::exit(1)
     })
 }

@@ -1,7 +1,7 @@
 //! Faults that destroy data, kept within what Torpor promises to survive.
 //!
-//! A node counts as harmed from the loss of its disk until it is ready again, and for as long as
-//! any of its code is spoiled. The harmed are never a quorum of any group.
+//! A node counts as harmed from the loss of its disk until it is ready and scrubbed again, and for as
+//! long as any of its code is spoiled. The harmed are never a quorum of any group.
 
 use std::time::Duration;
 
@@ -138,7 +138,8 @@ impl World {
 
     fn watch(&mut self, node: NodeId) {
         self.after(WATCH, move |world| {
-            if world.machines[node].starts == world.faults.victims[&node] || !world.is_ready(node) {
+            let restarted = world.machines[node].starts > world.faults.victims[&node];
+            if !(restarted && world.is_ready(node) && world.process(node).store.is_scrubbed()) {
                 return world.watch(node);
             }
             trace!(world, "n{} has recovered from its harm", node.0);

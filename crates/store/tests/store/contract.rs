@@ -118,10 +118,30 @@ fn code_is_wanted_from_the_row_that_names_it_until_it_is_here() {
 }
 
 #[test]
+fn code_is_wanted_only_while_a_row_names_it() {
+    let (disk, store) = FaultyDisk::founded();
+    store.write(&append_and_apply(UNKNOWN, 1..3)).unwrap();
+    let review = Write { obtained: vec![component(1), component(2)], ..Write::default() };
+    assert_eq!(store.write(&review).unwrap().wanted_count, 2);
+    let install = Some(LogPosition { term: 1, index: 9 });
+    store.write(&to(UNKNOWN, GroupWrite { install, ..stage(true, 0..1) })).unwrap();
+    assert_eq!(store.write(&review).unwrap().wanted_count, 0);
+
+    disk.state().code.insert(component(10));
+    store.write(&append_and_apply(UNKNOWN, 10..11)).unwrap();
+    let mut named = Vec::new();
+    store.each_code(|group, component| named.push((group, component))).unwrap();
+    assert_eq!(named, [(UNKNOWN, component(10))]);
+    disk.state().code.clear();
+    assert_eq!(disk.fork().reopen().recovered.wanted_count, 0);
+    disk.state().code_needs_check = true;
+    assert_eq!(wanted(&disk.fork().reopen().store, None, 9), [(component(10), UNKNOWN)]);
+}
+
+#[test]
 fn readers_see_whole_commits_while_one_thread_writes() {
     let disk = FaultyDisk::default();
-    let uncached = torpor_store::Options { cache_bytes: 0, ..options() };
-    let store = Store::open(disk.shared(), &uncached).unwrap().store;
+    let store = Store::open(disk.shared(), &cramped()).unwrap().store;
     let done = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let reader = || {
@@ -133,6 +153,12 @@ fn readers_see_whole_commits_while_one_thread_writes() {
         };
         scope.spawn(reader);
         scope.spawn(reader);
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                settle(&store).unwrap();
+                std::thread::yield_now();
+            }
+        });
         let write = |first| store.write(&append_and_apply(UNKNOWN, first..first + 3)).map(drop);
         let written = (1..300).step_by(3).try_for_each(write);
         done.store(true, Ordering::Relaxed);

@@ -5,24 +5,29 @@ use std::sync::Arc;
 
 use torpor_core::disk::GroupWrite;
 use torpor_core::state::DiskError;
-use torpor_store::{Condition, Opened, Options, RealDisk, Store};
+use torpor_store::{Condition, Opened, RealDisk, Store};
 
 use crate::faulty::FaultyDisk;
 use crate::model::*;
 
 const PAGE_BYTES: usize = 4096;
-/// The label's page, and redb's header.
-const HEADERS: [std::ops::Range<usize>; 2] = [0..64, PAGE_BYTES..PAGE_BYTES + 320];
+/// The label, and the two roots.
+const HEADERS: [std::ops::Range<usize>; 3] =
+    [0..64, PAGE_BYTES..PAGE_BYTES + 64, 2 * PAGE_BYTES..2 * PAGE_BYTES + 64];
 
+/// With rows and log entries both in runs and in the journal.
 fn filled() -> (FaultyDisk, Content) {
-    let (disk, store) = FaultyDisk::founded();
+    let (disk, _) = FaultyDisk::founded();
+    let store = Store::open(disk.shared(), &cramped()).unwrap().store;
     let content = run_script(&store);
+    settle(&store).unwrap();
+    drop(disk.reopen());
     (disk, content)
 }
 
-/// The offsets of the pages that were ever written, after the two headers.
+/// The offsets of the pages that were ever written, after the fixed ones.
 fn used_pages(bytes: &[u8]) -> impl Iterator<Item = usize> {
-    let pages = bytes.chunks(PAGE_BYTES).enumerate().skip(2);
+    let pages = bytes.chunks(PAGE_BYTES).enumerate().skip(4);
     pages.filter(|(_, page)| page.iter().any(|byte| *byte != 0)).map(|(page, _)| page * PAGE_BYTES)
 }
 
@@ -50,7 +55,7 @@ fn any_flipped_bit_of_a_header_gives_the_right_rows_or_a_lost_disk() {
         disk.state().database.bytes[bit / 8] ^= 1 << (bit % 8);
         noticed += usize::from(is_lost_or_right(&disk.reopen(), &right));
     }
-    assert!(noticed > 64 * 8);
+    assert!(noticed >= 64 * 8);
 }
 
 #[test]
@@ -67,8 +72,8 @@ fn a_flipped_bit_in_a_real_file_gives_the_right_rows_or_a_lost_disk() {
         fs::write(data.join("store"), &flipped).unwrap();
         fs::write(&witness, &witnessed.bytes).unwrap();
         let opened = Store::open(disk.clone(), &options()).unwrap();
-        if is_lost_or_right(&opened, &right) {
-            noticed += 1;
+        noticed += usize::from(is_lost_or_right(&opened, &right));
+        if let Condition::Damaged(_) = opened.condition {
             assert!(fs::read(data.join("store.damaged")).unwrap().ends_with(&flipped[offset..]));
             assert_eq!(fs::read_dir(&data).unwrap().count(), 2);
         }
@@ -82,7 +87,7 @@ fn a_cut_zeroed_or_overwritten_file_is_set_aside() {
     let whole = disk.copy_database().bytes;
     let overwritten = |from, byte| [&whole[..from], &vec![byte; whole.len() - from]].concat();
     let cuts = [1, 63, PAGE_BYTES + 1, PAGE_BYTES + 320, 3 * PAGE_BYTES, 5 * PAGE_BYTES + 1];
-    let fills = [0, PAGE_BYTES, PAGE_BYTES + 9, 2 * PAGE_BYTES]
+    let fills = [0, PAGE_BYTES, PAGE_BYTES + 9, 4 * PAGE_BYTES]
         .into_iter()
         .flat_map(|from| [overwritten(from, 0), overwritten(from, 0xff)]);
     for bytes in cuts.into_iter().map(|len| whole[..len].to_vec()).chain(fills) {
@@ -105,19 +110,52 @@ fn damage_while_running_is_an_error_and_is_never_copied_into_a_commit() {
     let mut noticed = 0;
     for offset in used_pages(&before).flat_map(|page| [0, 2, 9, 70].map(|at| page + at)) {
         let disk = disk.fork();
-        let uncached = Options { cache_bytes: 0, ..options() };
-        let store = Store::open(disk.shared(), &uncached).unwrap().store;
+        let store = Store::open(disk.shared(), &cramped()).unwrap().store;
         disk.state().database.bytes[offset] ^= 1;
         let used = right.iter().try_for_each(|(group, (_, rows))| {
             rows_of(&store, *group).map(|read| assert_eq!(read, *rows))
         });
         let written = store.write(&apply).map(drop);
-        if let Err(error) = used.as_ref().and(written.as_ref()) {
+        let tidied = settle(&store);
+        let error = used.as_ref().and(written.as_ref()).and(tidied.as_ref()).err();
+        drop(store);
+        if let Some(error) = error {
             assert!(matches!(error, DiskError::Damaged(_)), "{error}");
+            let unchecked = Store::open(disk.fork().shared(), &cramped()).unwrap();
+            assert!(matches!(unchecked.condition, Condition::Damaged(_)), "it stops only once");
             noticed += 1;
         }
-        drop(store);
         is_lost_or_right(&disk.reopen(), if written.is_ok() { &after } else { &right });
     }
     assert!(noticed > 30, "only {noticed} flips hit data");
+}
+
+#[test]
+fn a_scrub_finds_all_damage_that_opening_left() {
+    let (disk, right) = filled();
+    let mut noticed = 0;
+    for offset in used_pages(&disk.copy_database().bytes).map(|page| page + 9) {
+        let disk = disk.fork();
+        disk.state().database.bytes[offset] ^= 1;
+        let opened = Store::open(disk.shared(), &cramped()).unwrap();
+        match opened.store.scrub(u64::MAX) {
+            Ok(()) => _ = is_lost_or_right(&opened, &right),
+            Err(error) => {
+                assert!(matches!(error, DiskError::Damaged(_)) && !opened.store.is_scrubbed());
+                noticed += 1;
+            }
+        }
+    }
+    assert!(noticed > 10, "only {noticed} flips hit rows");
+}
+
+#[test]
+fn an_entry_that_this_build_cannot_read_is_no_reason_to_give_the_store_up() {
+    let (disk, right) = filled();
+    let mut apply = entries(4, 44..45);
+    apply[0].data = vec![0, 0xff, 0x7f].into();
+    let (append, apply) = (apply.clone(), [entries(4, 43..44), apply].concat());
+    let write = to(SHARD, GroupWrite { append, apply, ..GroupWrite::default() });
+    assert!(disk.reopen().store.write(&write).is_err());
+    assert_eq!(content(&disk.reopen()), right);
 }

@@ -41,7 +41,10 @@ fn run_until_failure(disk: &FaultyDisk, options: &Options, script: &[Write]) -> 
         Err(other) => panic!("a fault was taken for something else: {other}"),
     };
     for (done, write) in script.iter().enumerate() {
-        if let Err(error) = store.write(write) {
+        // Every other checkpoint is left for a later write to finish.
+        let tidied =
+            || if done % 2 == 0 { settle(&store).and_then(|()| store.rest()) } else { Ok(()) };
+        if let Err(error) = tidied().and_then(|()| store.write(write)) {
             assert!(matches!(error, DiskError::Failed(_)), "{error}");
             assert!(store.write(&vote(99)).is_err(), "no write follows a failed one");
             return done;
@@ -70,39 +73,42 @@ fn a_crash_loses_no_reported_write() {
 }
 
 #[test]
-fn a_crash_loses_no_reported_write_when_the_cache_spills() {
-    loses_no_reported_write(
-        Fault::Crash,
-        Options { cache_bytes: 16 << 10, ..options() },
-        &script(),
-    );
+fn a_crash_loses_no_reported_write_during_checkpoints_and_merges() {
+    loses_no_reported_write(Fault::Crash, cramped(), &script());
+}
+
+fn noise(bytes: u64) -> bytes::Bytes {
+    (0..bytes / 32).flat_map(|number| component(number).0).collect()
 }
 
 #[test]
 fn a_crash_loses_no_reported_write_while_the_file_grows_and_shrinks() {
     let install = |index, bytes| {
-        let rows = vec![Row { key: vec![200].into(), value: vec![7; bytes].into() }];
+        let rows = vec![Row { key: vec![200].into(), value: noise(bytes) }];
         let (stage, install) =
             (Some(Stage { first: true, rows }), Some(LogPosition { term: 1, index }));
         to(SHARD, GroupWrite { stage, install, ..GroupWrite::default() })
     };
-    let script = [install(2, 1 << 20), install(3, 1), vote(2), vote(3), vote(4)];
-    let (disk, store) = FaultyDisk::founded();
-    let length = |write| store.write(write).map(|_| disk.copy_database().bytes.len()).unwrap();
-    let lengths: Vec<_> = script.iter().map(length).collect();
-    assert!(lengths.last() < lengths.first(), "the file shrinks again: {lengths:?}");
-    loses_no_reported_write(Fault::Crash, options(), &script);
+    let script = [install(2, 200 << 10), install(3, 5000), install(4, 5000), vote(3), vote(4)];
+    let (disk, _) = FaultyDisk::founded();
+    let store = Store::open(disk.shared(), &cramped()).unwrap().store;
+    let room = |write| {
+        store.write(write).and_then(|_| settle(&store)).and_then(|()| store.rest()).unwrap();
+        disk.copy_database().bytes.chunks(4096).filter(|page| **page != [0; 4096]).count()
+    };
+    let rooms: Vec<_> = script.iter().map(room).collect();
+    assert!(rooms[4] < rooms[0].min(40), "the file takes less room again: {rooms:?}");
+    loses_no_reported_write(Fault::Crash, cramped(), &script);
 }
 
 #[test]
 fn a_full_disk_is_not_damage() {
-    loses_no_reported_write(Fault::Once(ErrorKind::StorageFull), options(), &script());
+    loses_no_reported_write(Fault::Once(ErrorKind::StorageFull), cramped(), &script());
 }
 
 #[test]
 fn a_failed_read_or_sync_is_not_damage_whatever_its_kind() {
-    // redb reports a bad header with this kind.
-    loses_no_reported_write(Fault::Once(ErrorKind::InvalidData), options(), &script());
+    loses_no_reported_write(Fault::Once(ErrorKind::InvalidData), cramped(), &script());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use torpor_model::Digest;
-use torpor_store::{BackendError, Disk, Opened, Part, StorageBackend, Store};
+use torpor_store::{Disk, Opened, Part, Store};
 
 use crate::model::{map, options};
 
@@ -46,6 +46,14 @@ impl File {
         self.synced_len = self.bytes.len();
     }
 
+    /// Makes one write durable, and no other.
+    fn keep(&mut self, offset: usize, data: &[u8]) {
+        for (start, before) in &mut self.undo {
+            let both = offset.max(*start)..(offset + data.len()).min(*start + before.len());
+            both.for_each(|at| before[at - *start] = data[at - offset]);
+        }
+    }
+
     fn lose(&mut self, unsynced: Unsynced) {
         let mut random = ChaCha8Rng::seed_from_u64(match unsynced {
             Unsynced::Kept => return self.sync(),
@@ -74,10 +82,14 @@ impl File {
 pub struct State {
     pub database: File,
     pub witness: File,
+    draft: File,
     pub aside: Option<File>,
     pub code: BTreeSet<Digest>,
+    pub code_needs_check: bool,
+    adoptions: u32,
     pub calls: u64,
     pub syncs: u64,
+    pub bytes_read: usize,
     /// The offset and digest of every write.
     pub trace: Vec<(u64, Digest)>,
     fault: Option<(u64, Fault)>,
@@ -88,6 +100,7 @@ impl State {
         match part {
             Part::Database => &mut self.database,
             Part::Witness => &mut self.witness,
+            Part::Draft => &mut self.draft,
         }
     }
 }
@@ -139,6 +152,7 @@ impl FaultyDisk {
         state.fault = None;
         state.database.lose(unsynced);
         state.witness.lose(unsynced);
+        state.draft.lose(unsynced);
     }
 
     fn call(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -153,9 +167,9 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
-    fn open(&self, part: Part) -> io::Result<Box<dyn StorageBackend>> {
+    fn open(&self, part: Part) -> io::Result<Box<dyn torpor_store::File>> {
         self.call()?.file(part).sync();
-        Ok(Box::new(Handle(self.clone(), part)))
+        Ok(Box::new(Handle(self.clone(), part, self.state().adoptions)))
     }
 
     fn set_aside(&self) -> io::Result<()> {
@@ -164,29 +178,49 @@ impl Disk for FaultyDisk {
         Ok(())
     }
 
+    fn adopt_draft(&self) -> io::Result<()> {
+        let state = &mut *self.call()?;
+        state.database = std::mem::take(&mut state.draft);
+        state.adoptions += 1;
+        Ok(())
+    }
+
+    fn code_needs_check(&self) -> bool {
+        self.state().code_needs_check
+    }
+
     fn has_code(&self, component: Digest) -> bool {
         self.state().code.contains(&component)
     }
 }
 
 #[derive(Debug)]
-struct Handle(FaultyDisk, Part);
+struct Handle(FaultyDisk, Part, u32);
 
-impl StorageBackend for Handle {
-    fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.call()?.file(self.1).bytes.len() as u64)
+impl Handle {
+    /// A handle follows its file through a rename.
+    fn file<'a>(&self, state: &'a mut State) -> &'a mut File {
+        let adopted = self.1 == Part::Draft && state.adoptions > self.2;
+        state.file(if adopted { Part::Database } else { self.1 })
+    }
+}
+
+impl torpor_store::File for Handle {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file(&mut *self.0.call()?).bytes.len() as u64)
     }
 
-    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         let mut state = self.0.call()?;
-        let found = state.file(self.1).bytes.get(offset as usize..offset as usize + out.len());
+        state.bytes_read += out.len();
+        let found = self.file(&mut state).bytes.get(offset as usize..offset as usize + out.len());
         out.copy_from_slice(found.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?);
         Ok(())
     }
 
-    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+    fn resize(&self, len: u64) -> io::Result<()> {
         let mut state = self.0.call()?;
-        let file = state.file(self.1);
+        let file = self.file(&mut state);
         if let Some(cut) = file.bytes.get(len as usize..) {
             file.undo.push((len as usize, cut.to_vec()));
         }
@@ -194,17 +228,29 @@ impl StorageBackend for Handle {
         Ok(())
     }
 
-    fn sync_data(&self) -> Result<(), BackendError> {
+    fn discard(&self, offset: u64, bytes: u64) {
+        self.file(&mut self.0.state()).bytes[offset as usize..][..bytes as usize].fill(0);
+    }
+
+    fn sync(&self) -> io::Result<()> {
         let mut state = self.0.call()?;
         state.syncs += 1;
-        state.file(self.1).sync();
+        self.file(&mut state).sync();
         Ok(())
     }
 
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+    fn write_durably(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write(offset, data)?;
+        let mut state = self.0.call()?;
+        state.syncs += 1;
+        self.file(&mut state).keep(offset as usize, data);
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut state = self.0.call()?;
         state.trace.push((offset, Digest::of(data)));
-        let file = state.file(self.1);
+        let file = self.file(&mut state);
         let place = &mut file.bytes[offset as usize..][..data.len()];
         file.undo.push((offset as usize, place.to_vec()));
         place.copy_from_slice(data);

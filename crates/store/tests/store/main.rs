@@ -6,4 +6,6 @@ mod faults;
 mod faulty;
 mod files;
 mod model;
+mod released;
+mod rows;
 mod witness;

@@ -20,7 +20,12 @@ pub const SHARD: GroupId = GroupId(1);
 pub const UNKNOWN: GroupId = GroupId(7);
 
 pub fn options() -> Options {
-    Options::new(Digest::of(b"cluster"), NODE, 1 << 40)
+    Options { memory_bytes: 256 << 10, ..Options::new(Digest::of(b"cluster"), NODE, 1 << 40) }
+}
+
+/// Nearly every write leads to a checkpoint, and opening checks no row.
+pub fn cramped() -> Options {
+    Options { memory_bytes: 4 << 10, cache_bytes: 0, verify_bytes: 0, ..options() }
 }
 
 pub fn map() -> ClusterMap {
@@ -195,6 +200,12 @@ pub fn content(opened: &Opened) -> Content {
 pub fn distrusted(mut content: Content, trust: Trust) -> Content {
     content.values_mut().for_each(|(group, _)| group.trust = group.trust.min(trust));
     content
+}
+
+/// Does all the background work that there is.
+pub fn settle(store: &Store) -> Result<(), DiskError> {
+    while store.upkeep()? {}
+    Ok(())
 }
 
 pub fn run_script(store: &Store) -> Content {

@@ -1,0 +1,60 @@
+//! A store's background work, at any pace: so slow that writes must finish it, or at once.
+
+use std::time::Duration;
+
+use torpor_core::map::NodeId;
+use torpor_core::state::DiskError;
+use torpor_store::Options;
+
+use crate::dice::{ms, us};
+use crate::rare::Rare;
+use crate::world::World;
+
+const STEP_GAP_MAX: Duration = ms(30);
+const SCRUB_STEP_BYTES: u64 = 4 << 10;
+
+impl World {
+    /// Small stores reach checkpoints, merges and cache misses within a short run.
+    pub fn size_store(&mut self, options: &mut Options) {
+        let large = self.clients.services.len() > 100;
+        options.memory_bytes =
+            self.dice.pick(&[8 << 10, 32 << 10, 256 << 10]) << (6 * u8::from(large));
+        options.cache_bytes =
+            self.dice.pick(&[1 << 10, options.cache_bytes]) << (6 * u8::from(large));
+        options.verify_bytes = self.dice.pick(&[0, options.verify_bytes]);
+    }
+
+    /// Starts the work, unless it is under way.
+    pub fn rouse_upkeep(&mut self, node: NodeId) {
+        let machine = &mut self.machines[node];
+        if machine.upkeep_of.replace(machine.starts) != Some(machine.starts) {
+            self.continue_upkeep(node);
+        }
+    }
+
+    fn continue_upkeep(&mut self, node: NodeId) {
+        let delay = self.dice.scale(us(20), STEP_GAP_MAX);
+        self.after_in(node, delay, move |world| match world.step_upkeep(node) {
+            Ok(true) => world.continue_upkeep(node),
+            Ok(false) => world.machines[node].upkeep_of = None,
+            Err(error) => {
+                if let DiskError::Damaged(_) = error {
+                    world.reach(Rare::DamageFoundLate);
+                }
+                world.disk_failed(node, &error);
+            }
+        });
+    }
+
+    /// Returns whether there is more to do.
+    fn step_upkeep(&mut self, node: NodeId) -> Result<bool, DiskError> {
+        let rests = self.dice.percent(10);
+        let store = &self.process(node).store;
+        store.scrub(SCRUB_STEP_BYTES)?;
+        let worked = store.upkeep()?;
+        if rests && !worked {
+            store.rest()?;
+        }
+        Ok(worked || store.needs_upkeep() || !store.is_scrubbed())
+    }
+}

@@ -1,0 +1,218 @@
+//! The whole state as of one place in the journal, with nothing of it left in memory alone.
+//!
+//! Its manifest names every blob that it needs, and a root names the manifest. Roots alternate
+//! between two pages, so that a torn one leaves the checkpoint before it, whose blobs are kept until
+//! the new root is durable.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_core::disk::LogEntry;
+use torpor_core::map::GroupId;
+use torpor_core::state::DiskError;
+
+use crate::codec::{compress, decode, encode, expand, seal, unseal};
+use crate::disk::lock;
+use crate::group::{Group, Record, Unsaved};
+use crate::journal::{Journal, Position};
+use crate::space::Span;
+use crate::state::{Facts, State};
+use crate::table::Place;
+use crate::tree::{Keys, Memtable, Run, RunWriter, Sequence, TreeId};
+use crate::volume::{Address, Blob, Extent, ROOT_OFFSETS, Volume};
+
+const ROOT_BYTES: usize = 64;
+const ROOT_SEAL: &[u8] = b"torpor root";
+
+/// In memory with its blobs and runs, and as a manifest with their addresses.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Checkpoint<B = Arc<Blob>, R = Arc<Run>> {
+    facts: Facts,
+    pub journal: Position,
+    groups: BTreeMap<GroupId, SavedGroup<B>>,
+    pub trees: Vec<SavedTree<R>>,
+}
+
+type Manifest = Checkpoint<Address, Address>;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SavedGroup<B> {
+    record: Record,
+    /// Parts of the log, each with its last index. Where two have an entry, the later one counts.
+    log: Vec<(u64, B)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SavedTree<R = Arc<Run>> {
+    #[serde(skip)]
+    pub id: TreeId,
+    pub place: Place,
+    floor: Bytes,
+    pub runs: Vec<R>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Root {
+    number: u64,
+    manifest: Address,
+}
+
+/// The durable checkpoint. While it lives, no blob of it is overwritten.
+pub(crate) struct Saved {
+    number: u64,
+    manifest: Arc<Blob>,
+    pub checkpoint: Checkpoint,
+}
+
+/// A state that is to become a checkpoint.
+pub(crate) struct Frozen {
+    facts: Facts,
+    journal: Position,
+    /// A recovery needs these until the checkpoint is durable.
+    _journal_before: Vec<Extent>,
+    groups: BTreeMap<GroupId, Unsaved>,
+    trees: Vec<(SavedTree, Option<Arc<Memtable>>)>,
+}
+
+impl Frozen {
+    /// No earlier one may be waiting for its checkpoint.
+    pub fn of(state: &mut State, journal: &mut Journal) -> Frozen {
+        let trees = state.live.trees_mut().iter_mut().map(|(place, tree)| {
+            assert!(tree.frozen.is_none(), "one checkpoint at a time");
+            tree.frozen = (!tree.active.is_empty()).then(|| std::mem::take(&mut tree.active));
+            let floor = lock(&tree.floor).clone();
+            (SavedTree { id: tree.id, place: *place, floor, runs: Vec::new() }, tree.frozen.clone())
+        });
+        let trees = trees.collect();
+        state.live.memory_bytes = 0;
+        let groups = state.groups.iter_mut().map(|(id, it)| (*id, it.take_unsaved())).collect();
+        let (journal, _journal_before) = journal.cut();
+        Frozen { facts: state.facts.clone(), journal, _journal_before, groups, trees }
+    }
+
+    /// Writes all that the checkpoint `before` lacks.
+    pub fn write(
+        &self,
+        volume: &Arc<Volume>,
+        segment_bytes: usize,
+        before: &Checkpoint,
+    ) -> Result<Checkpoint, DiskError> {
+        let mut after = Checkpoint { facts: self.facts.clone(), ..Checkpoint::empty(self.journal) };
+        for (id, Unsaved { record, entries, continues }) in &self.groups {
+            let earlier = before.groups.get(id).filter(|_| *continues);
+            let mut log = earlier.map_or(Vec::new(), |group| group.log.clone());
+            log.retain(|(last_index, _)| *last_index > record.compacted.index);
+            if !entries.is_empty() {
+                log.push((record.last_index, Blob::write(volume, compress(&encode(entries)))?));
+            }
+            after.groups.insert(*id, SavedGroup { record: *record, log });
+        }
+        let earlier = before.runs_by_tree();
+        for (tree, memtable) in &self.trees {
+            let mut runs = earlier.get(&tree.id).map_or(Vec::new(), |runs| runs.to_vec());
+            if let Some(memtable) = memtable {
+                let entries = memtable.entries(Keys::default(), Sequence(u64::MAX));
+                let mut writer = RunWriter::new(volume, segment_bytes, entries, &runs);
+                writer.advance(usize::MAX)?;
+                runs.splice(..0, writer.finish()?);
+            }
+            after.trees.push(SavedTree { runs, ..tree.clone() });
+        }
+        Ok(after)
+    }
+}
+
+impl<B, R> Checkpoint<B, R> {
+    pub fn empty(journal: Position) -> Self {
+        Checkpoint { facts: Facts::default(), journal, groups: BTreeMap::new(), trees: Vec::new() }
+    }
+
+    pub fn runs_by_tree(&self) -> BTreeMap<TreeId, &[R]> {
+        self.trees.iter().map(|tree| (tree.id, &tree.runs[..])).collect()
+    }
+
+    fn convert<C, S>(
+        &self,
+        blob: impl Fn(&B) -> Result<C, DiskError>,
+        run: impl Fn(&R) -> Result<S, DiskError>,
+    ) -> Result<Checkpoint<C, S>, DiskError> {
+        let mut other = Checkpoint { facts: self.facts.clone(), ..Checkpoint::empty(self.journal) };
+        for (id, SavedGroup { record, log }) in &self.groups {
+            let log = log.iter().map(|(last_index, part)| Ok((*last_index, blob(part)?)));
+            let log = log.collect::<Result<_, DiskError>>()?;
+            other.groups.insert(*id, SavedGroup { record: *record, log });
+        }
+        for SavedTree { id, place, floor, runs } in &self.trees {
+            let runs = runs.iter().map(&run).collect::<Result<_, _>>()?;
+            other.trees.push(SavedTree { id: *id, place: *place, floor: floor.clone(), runs });
+        }
+        Ok(other)
+    }
+}
+
+impl Saved {
+    /// Makes `checkpoint` durable, in place of `before`.
+    pub fn write(
+        volume: &Arc<Volume>,
+        checkpoint: Checkpoint,
+        before: Option<&Saved>,
+    ) -> Result<Saved, DiskError> {
+        let manifest = checkpoint.convert(|it| Ok(it.address), |it| Ok(it.directory.address))?;
+        let manifest = Blob::write(volume, encode(&manifest))?;
+        volume.sync()?;
+        let number = before.map_or(0, |before| before.number + 1);
+        let root = seal(ROOT_SEAL, &Root { number, manifest: manifest.address }, ROOT_BYTES);
+        let offset = ROOT_OFFSETS[number as usize % ROOT_OFFSETS.len()];
+        volume.change(|file| file.write_durably(offset, &root))?;
+        Ok(Saved { number, manifest, checkpoint })
+    }
+
+    /// Reads the logs and the runs' directories, but no row.
+    pub fn load(volume: &Arc<Volume>) -> Result<(Saved, State), DiskError> {
+        let Root { number, manifest } = newest_root(volume)?;
+        let manifest = Blob::claim(volume, manifest)?;
+        let mut checkpoint = decode::<Manifest>(&manifest.read()?)?
+            .convert(|it| Blob::claim(volume, *it), |it| Run::load(volume, *it))?;
+        let mut state = State { facts: checkpoint.facts.clone(), ..State::default() };
+        for tree in &mut checkpoint.trees {
+            tree.id = state.live.plant(tree.place, tree.runs.clone(), tree.floor.clone());
+        }
+        for (id, group) in &checkpoint.groups {
+            state.groups.insert(*id, group.load()?);
+        }
+        Ok((Saved { number, manifest, checkpoint }, state))
+    }
+
+    /// All but the segments.
+    pub fn outline(&self) -> impl Iterator<Item = &Arc<Blob>> {
+        let Checkpoint { groups, trees, .. } = &self.checkpoint;
+        let logs = groups.values().flat_map(|group| &group.log).map(|(_, part)| part);
+        let directories = trees.iter().flat_map(|tree| &tree.runs).map(|run| &run.directory);
+        logs.chain(directories).chain([&self.manifest])
+    }
+}
+
+fn newest_root(volume: &Volume) -> Result<Root, DiskError> {
+    let mut roots = Vec::new();
+    for offset in ROOT_OFFSETS {
+        let sealed = volume.read_unchecked(Span { offset, bytes: ROOT_BYTES as u64 })?;
+        roots.extend(unseal(ROOT_SEAL, &sealed).map(decode::<Root>).transpose()?);
+    }
+    let newest = roots.into_iter().max_by_key(|root| root.number);
+    newest.ok_or_else(|| volume.found_damage("it has no checkpoint"))
+}
+
+impl SavedGroup<Arc<Blob>> {
+    fn load(&self) -> Result<Group, DiskError> {
+        let mut log = BTreeMap::new();
+        for (_, part) in &self.log {
+            let entries: Vec<LogEntry> = decode(&expand(&part.read()?)?)?;
+            log.extend(entries.into_iter().map(|entry| (entry.position.index, entry)));
+        }
+        let kept = self.record.compacted.index + 1..=self.record.last_index;
+        log.retain(|index, _| kept.contains(index));
+        Ok(Group::new(self.record, log.into_values().collect()))
+    }
+}

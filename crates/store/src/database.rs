@@ -1,0 +1,205 @@
+//! One volume with its journal, state and upkeep, and how threads share them.
+//!
+//! Locks are taken in the order of the fields. Readers take only the last, for an instant, and a
+//! commit holds the state only while it changes memory. So reads wait for no write, and a commit
+//! without a sync waits for no sync.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use torpor_core::disk::{LogPosition, Recovered};
+use torpor_core::map::GroupId;
+use torpor_core::state::DiskError;
+
+use crate::checkpoint::{Checkpoint, Frozen, Saved};
+use crate::codec::{decode, encode};
+use crate::disk::{File, PAGE_BYTES, failed, lock};
+use crate::journal::Journal;
+use crate::label::Label;
+use crate::open::Options;
+use crate::scrub::Scrub;
+use crate::state::{State, Step};
+use crate::table::Tables;
+use crate::upkeep::Upkeep;
+use crate::volume::{FIXED_BYTES, Volume};
+
+/// What [`Options::memory_bytes`] comes to in each of these.
+const JOURNAL_EXTENTS: u64 = 16;
+const SEGMENTS: usize = 64;
+const SEGMENT_BYTES_MIN: usize = 1024;
+const JOURNAL_EXTENT_BYTES_MIN: u64 = 4 * PAGE_BYTES;
+
+pub(crate) struct Database {
+    pub volume: Arc<Volume>,
+    pub memory_bytes: usize,
+    journal: Mutex<Journal>,
+    upkeep: Mutex<Upkeep>,
+    state: Mutex<State>,
+    frozen: Mutex<Option<Arc<Frozen>>>,
+    view: Mutex<Arc<View>>,
+}
+
+/// The state as of one commit.
+pub(crate) struct View {
+    pub tables: Tables,
+    pub applied: BTreeMap<GroupId, LogPosition>,
+}
+
+impl View {
+    /// Later changes to the state belong to the next.
+    fn of(state: &mut State) -> Arc<View> {
+        let applied = state.groups.iter().map(|(id, group)| (*id, group.record.applied)).collect();
+        let view = View { tables: state.live.tables.clone(), applied };
+        state.live.tables.sequence.0 += 1;
+        Arc::new(view)
+    }
+}
+
+fn journal_extent_bytes(options: &Options) -> u64 {
+    (options.memory_bytes as u64 / JOURNAL_EXTENTS).max(JOURNAL_EXTENT_BYTES_MIN)
+}
+
+impl Database {
+    /// The file is empty.
+    pub fn create(file: Box<dyn File>, options: &Options) -> Result<Database, DiskError> {
+        file.resize(FIXED_BYTES).map_err(failed)?;
+        Label::new(options).write(&*file, 0)?;
+        let volume = Volume::new(file, options.cache_bytes)?;
+        let mut journal = Journal::create(&volume, journal_extent_bytes(options), options.entropy)?;
+        let saved = Saved::write(&volume, Checkpoint::empty(journal.cut().0), None)?;
+        let state = State { planted: options.planted, ..State::default() };
+        Ok(Database::new(volume, options, journal, saved, state))
+    }
+
+    /// Writes nothing.
+    pub fn open(file: Box<dyn File>, options: &Options) -> Result<Database, DiskError> {
+        let volume = Volume::new(file, options.cache_bytes)?;
+        Database::recover(volume.clone(), options).map_err(|error| match error {
+            // Every replica would fail alike on a row or an entry that this build cannot read.
+            DiskError::Damaged(cause) if volume.damage().is_none() => failed(cause),
+            error => error,
+        })
+    }
+
+    fn recover(volume: Arc<Volume>, options: &Options) -> Result<Database, DiskError> {
+        volume.check_verdict()?;
+        let (saved, mut state) = Saved::load(&volume)?;
+        state.planted = options.planted;
+        let (extent_bytes, start) = (journal_extent_bytes(options), saved.checkpoint.journal);
+        let journal = Journal::replay(&volume, extent_bytes, start, |record| {
+            let steps: Vec<Step>;
+            (state.facts.commits, steps) = decode(record)?;
+            steps.iter().try_for_each(|step| state.carry_out(step))
+        })?;
+        Ok(Database::new(volume, options, journal, saved, state))
+    }
+
+    fn new(
+        volume: Arc<Volume>,
+        &Options { memory_bytes, .. }: &Options,
+        journal: Journal,
+        saved: Saved,
+        mut state: State,
+    ) -> Database {
+        let segment_bytes = (memory_bytes / SEGMENTS).max(SEGMENT_BYTES_MIN);
+        Database {
+            memory_bytes,
+            journal: Mutex::new(journal),
+            upkeep: Mutex::new(Upkeep::new(&volume, segment_bytes, saved)),
+            view: Mutex::new(View::of(&mut state)),
+            state: Mutex::new(state),
+            frozen: Mutex::default(),
+            volume,
+        }
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        lock(&self.view).clone()
+    }
+
+    pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
+        look(&lock(&self.state))
+    }
+
+    pub fn recovered(&self) -> Recovered {
+        self.inspect(|state| Recovered {
+            groups: state.groups.iter().map(|(id, group)| (*id, group.recovered())).collect(),
+            wanted_count: state.facts.wanted_count,
+        })
+    }
+
+    pub fn scrub(&self) -> Scrub {
+        Scrub::of(&lock(&self.upkeep).saved)
+    }
+
+    /// Readers see all of the change or none. It is durable from the next [`Database::commit`] on.
+    pub fn change<T>(
+        &self,
+        change: impl FnOnce(&mut State) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let state = &mut *lock(&self.state);
+        self.volume.check_running()?;
+        let result = change(state).inspect_err(|error| self.volume.stop(error))?;
+        let _dropped_unlocked = std::mem::replace(&mut *lock(&self.view), View::of(state));
+        Ok(result)
+    }
+
+    /// Makes a change, and makes it durable with all before it as the commit `number`.
+    pub fn commit<T>(
+        &self,
+        number: u64,
+        change: impl FnOnce(&mut State) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let mut journal = lock(&self.journal);
+        let (result, steps) = self.change(|state| {
+            state.facts.commits = number;
+            Ok((change(state)?, std::mem::take(&mut state.unjournaled)))
+        })?;
+        journal.append(&encode(&(number, steps))).map(|()| result)
+    }
+
+    /// Starts a checkpoint if the changes since the last take `bytes` of memory or of the journal.
+    /// It first finishes the last one, if upkeep has not.
+    pub fn freeze_at(&self, bytes: usize) -> Result<(), DiskError> {
+        let fills_memory = || self.inspect(|state| state.live.memory_bytes >= bytes);
+        // Whoever holds the journal comes here after its commit, so nobody need wait for that.
+        let Ok(mut journal) = self.journal.try_lock() else { return Ok(()) };
+        if !fills_memory() && journal.bytes() < bytes as u64 {
+            return Ok(());
+        }
+        while self.is_frozen() {
+            self.upkeep()?;
+        }
+        self.change(|state| {
+            *lock(&self.frozen) = Some(Arc::new(Frozen::of(state, &mut journal)));
+            Ok(())
+        })
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        lock(&self.frozen).is_some()
+    }
+
+    /// Takes one step. Returns whether there was anything to do.
+    pub fn upkeep(&self) -> Result<bool, DiskError> {
+        let upkeep = &mut *lock(&self.upkeep);
+        self.volume.check_running()?;
+        let frozen = lock(&self.frozen).clone().filter(|_| !upkeep.is_crowded());
+        let worked = match &frozen {
+            Some(frozen) => upkeep.checkpoint(frozen).map(|()| true),
+            None => upkeep.step(),
+        };
+        if !worked.inspect_err(|error| self.volume.stop(error))? {
+            return Ok(false);
+        }
+        let runs = upkeep.current.runs_by_tree();
+        self.change(|state| {
+            for tree in state.live.trees_mut().values_mut() {
+                tree.runs = runs.get(&tree.id).map_or(Vec::new(), |runs| runs.to_vec());
+                tree.frozen.take_if(|_| frozen.is_some());
+            }
+            lock(&self.frozen).take_if(|_| frozen.is_some());
+            Ok(true)
+        })
+    }
+}

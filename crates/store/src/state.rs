@@ -1,0 +1,177 @@
+//! All that the store holds as of the latest write, and the steps that change it.
+//!
+//! The journal records steps, and not the rows that they change: the log's entries are in it anyway,
+//! and a recovery applies them again. A step that needs no sync waits for the next that does. It may
+//! then be in a checkpoint as well as in the journal after it, so taking it twice must do no harm.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_core::disk::{GroupWrite, LogEntry, LogPosition, Trust, Vote, Write, Written};
+use torpor_core::map::GroupId;
+use torpor_core::planted::Planted;
+use torpor_core::state::{self, Applied, DiskError, Row, Rows, RowsMut};
+
+use crate::disk::Disk;
+use crate::group::Group;
+use crate::table::{LiveTables, Name, Writer};
+use crate::wanted::Naming;
+
+/// Stored by position, as is [`GroupStep`]: add variants at the end.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Step {
+    Group(GroupId, GroupStep),
+    /// Trusts no group further than this.
+    Distrust(Trust),
+    /// Sets or ends an entry of [`Name::Wanted`].
+    Want(Bytes, Option<GroupId>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum GroupStep {
+    Stage { first: bool, rows: Vec<Row> },
+    Install(LogPosition),
+    Append(Vec<LogEntry>),
+    Vote(Vote),
+    ApplyUpTo(LogPosition),
+    Compact(LogPosition),
+    Whole,
+}
+
+/// What belongs to no group.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Facts {
+    /// The number of the last durable commit.
+    pub commits: u64,
+    pub wanted_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub facts: Facts,
+    pub groups: BTreeMap<GroupId, Group>,
+    pub live: LiveTables,
+    /// Taken since the last durable commit.
+    pub unjournaled: Vec<Step>,
+    pub planted: Planted,
+}
+
+/// What steps led to.
+#[derive(Default)]
+struct Outcome {
+    applied: Vec<Applied>,
+    namings: Vec<Naming>,
+}
+
+impl State {
+    pub fn write(&mut self, write: &Write, disk: &dyn Disk) -> Result<Written, DiskError> {
+        let mut written = Written::default();
+        for (&group, write) in &write.groups {
+            let mut outcome = Outcome::default();
+            for step in steps_of(write) {
+                self.carry_out_in(group, &step, &mut outcome)?;
+                self.unjournaled.push(Step::Group(group, step));
+            }
+            assert_eq!(outcome.applied.len(), write.apply.len(), "entries apply in order");
+            written.applied.insert(group, outcome.applied);
+            let mut wants = outcome.namings.iter().filter_map(|naming| naming.want(disk));
+            wants.try_for_each(|step| self.take(step))?;
+        }
+        write.obtained.iter().try_for_each(|component| self.review_wanted(*component, disk))?;
+        written.wanted_count = self.facts.wanted_count;
+        Ok(written)
+    }
+
+    pub fn take(&mut self, step: Step) -> Result<(), DiskError> {
+        self.carry_out(&step).map(|()| self.unjournaled.push(step))
+    }
+
+    pub fn carry_out(&mut self, step: &Step) -> Result<(), DiskError> {
+        match step {
+            Step::Group(group, step) => self.carry_out_in(*group, step, &mut Outcome::default())?,
+            Step::Distrust(trust) => {
+                let records = self.groups.values_mut().map(|group| &mut group.record);
+                records.for_each(|record| record.trust = record.trust.min(*trust));
+            }
+            Step::Want(key, group) => self.set_wanted(key, *group)?,
+        }
+        Ok(())
+    }
+
+    fn carry_out_in(
+        &mut self,
+        id: GroupId,
+        step: &GroupStep,
+        Outcome { applied, namings }: &mut Outcome,
+    ) -> Result<(), DiskError> {
+        let (group, live) = (self.groups.entry(id).or_default(), &mut self.live);
+        match step {
+            GroupStep::Stage { first, rows } => {
+                if *first {
+                    live.delete(Name::Staged(id));
+                }
+                let mut staged =
+                    Watched { table: Writer(live, Name::Staged(id)), group: id, namings };
+                rows.iter().try_for_each(|row| staged.put(&row.key, &row.value))?;
+            }
+            GroupStep::Install(position) => {
+                live.rename(Name::Staged(id), Name::Rows(id));
+                group.reset(*position);
+            }
+            GroupStep::Append(entries) => group.append(entries),
+            GroupStep::Vote(vote) => group.record.vote = *vote,
+            GroupStep::ApplyUpTo(last) => {
+                let mut rows = Watched { table: Writer(live, Name::Rows(id)), group: id, namings };
+                while let Some(entry) = group.next_to_apply(*last) {
+                    applied.push(state::apply(&mut rows, entry, self.planted)?);
+                }
+            }
+            GroupStep::Compact(position) => group.compact(*position),
+            GroupStep::Whole => group.record.trust = Trust::Whole,
+        }
+        Ok(())
+    }
+}
+
+fn steps_of(write: &GroupWrite) -> impl Iterator<Item = GroupStep> {
+    let GroupWrite { stage, install, append, vote, apply, compact, whole } = write;
+    let steps = [
+        stage.as_ref().map(|it| GroupStep::Stage { first: it.first, rows: it.rows.clone() }),
+        install.map(GroupStep::Install),
+        (!append.is_empty()).then(|| GroupStep::Append(append.clone())),
+        vote.map(GroupStep::Vote),
+        apply.last().map(|entry| GroupStep::ApplyUpTo(entry.position)),
+        compact.map(GroupStep::Compact),
+        whole.then_some(GroupStep::Whole),
+    ];
+    steps.into_iter().flatten()
+}
+
+/// A group's rows, with a note of the code that new ones name.
+struct Watched<'a> {
+    table: Writer<'a>,
+    group: GroupId,
+    namings: &'a mut Vec<Naming>,
+}
+
+impl Rows for Watched<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.table.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
+        self.table.scan(start, end, limit)
+    }
+}
+
+impl RowsMut for Watched<'_> {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        self.namings.extend(Naming::of(self.group, key));
+        self.table.put(key, value)
+    }
+
+    fn delete(&mut self, key: &[u8]) -> Result<(), DiskError> {
+        self.table.delete(key)
+    }
+}

@@ -1,0 +1,142 @@
+//! Sorted entries that never change: segments, and a directory of them that stays in memory.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_core::state::DiskError;
+
+use super::filter::Probe;
+use super::segment::{Cursor, Outline, Segment, SegmentWriter};
+use super::{Entries, Entry, Keys};
+use crate::codec::{decode, encode};
+use crate::volume::{Address, Blob, Volume};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    /// Before compression.
+    pub bytes: u64,
+    pub rows: u64,
+    pub deletions: u64,
+}
+
+pub(crate) struct Run {
+    pub directory: Arc<Blob>,
+    pub totals: Totals,
+    pub segments: Vec<Arc<Segment>>,
+}
+
+impl Run {
+    pub fn load(volume: &Arc<Volume>, address: Address) -> Result<Arc<Run>, DiskError> {
+        let directory = Blob::claim(volume, address)?;
+        let (totals, outlines): (_, Vec<Outline>) = decode(&directory.read()?)?;
+        let segments = outlines.into_iter().map(|outline| Segment::claim(volume, outline));
+        Ok(Arc::new(Run { directory, totals, segments: segments.collect::<Result<_, _>>()? }))
+    }
+
+    /// The first segment that does not end before `key`.
+    fn seek(&self, key: &[u8]) -> usize {
+        self.segments.partition_point(|segment| *segment.outline.last < *key)
+    }
+
+    /// The segment to look in, unless the run lacks the key for sure.
+    fn segment_for(&self, key: &[u8], probe: Probe) -> Result<Option<&Arc<Segment>>, DiskError> {
+        match self.segments.get(self.seek(key)).filter(|segment| *segment.outline.first <= *key) {
+            Some(segment) if segment.may_hold(probe)? => Ok(Some(segment)),
+            _ => Ok(None),
+        }
+    }
+
+    /// None if it has no entry for the key.
+    pub fn get(&self, key: &[u8], probe: Probe) -> Result<Option<Option<Bytes>>, DiskError> {
+        self.segment_for(key, probe)?.map_or(Ok(None), |segment| segment.get(key))
+    }
+
+    pub fn entries(self: &Arc<Self>, keys: Keys) -> Entries {
+        let (run, mut next_segment, mut cursor) = (self.clone(), self.seek(&keys.start), None);
+        let mut next = move || loop {
+            if let Some(entry) = cursor.as_mut().map_or(Ok(None), |it| Cursor::next(it, &keys))? {
+                return Ok(Some(entry));
+            }
+            let segment = run.segments.get(next_segment);
+            let Some(segment) = segment.filter(|it| !keys.ends_by(&it.outline.first)) else {
+                return Ok(None);
+            };
+            (cursor, next_segment) = (Cursor::open(segment, &keys)?, next_segment + 1);
+        };
+        Box::new(std::iter::from_fn(move || next().transpose()))
+    }
+}
+
+/// Writes a run, a segment at a time.
+pub(crate) struct RunWriter {
+    volume: Arc<Volume>,
+    segment_bytes: usize,
+    entries: Entries,
+    /// The runs under the new one. A deletion is kept only for their sake.
+    older: Vec<Arc<Run>>,
+    segment: SegmentWriter,
+    segments: Vec<Arc<Segment>>,
+    totals: Totals,
+}
+
+impl RunWriter {
+    pub fn new(
+        volume: &Arc<Volume>,
+        segment_bytes: usize,
+        entries: Entries,
+        older: &[Arc<Run>],
+    ) -> RunWriter {
+        let (volume, older) = (volume.clone(), older.to_vec());
+        let (segment, segments, totals) = Default::default();
+        RunWriter { volume, segment_bytes, entries, older, segment, segments, totals }
+    }
+
+    /// Works through about `bytes` of entries. Returns whether any may be left.
+    pub fn advance(&mut self, bytes: usize) -> Result<bool, DiskError> {
+        let mut taken = 0;
+        while taken < bytes {
+            let Some(entry) = self.entries.next().transpose()? else { return Ok(false) };
+            taken += entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
+            self.add(entry)?;
+        }
+        Ok(true)
+    }
+
+    fn add(&mut self, entry: Entry) -> Result<(), DiskError> {
+        match entry.value {
+            Some(_) => self.totals.rows += 1,
+            None if self.older_may_hold(&entry.key)? => self.totals.deletions += 1,
+            None => return Ok(()),
+        }
+        self.segment.add(entry, self.segment_bytes);
+        if self.segment.bytes >= self.segment_bytes { self.close_segment() } else { Ok(()) }
+    }
+
+    fn older_may_hold(&self, key: &[u8]) -> Result<bool, DiskError> {
+        let probe = Probe::of_key(key);
+        let mut holders =
+            self.older.iter().filter_map(|run| run.segment_for(key, probe).transpose());
+        Ok(holders.next().transpose()?.is_some())
+    }
+
+    fn close_segment(&mut self) -> Result<(), DiskError> {
+        let segment = std::mem::take(&mut self.segment);
+        self.totals.bytes += segment.bytes as u64;
+        self.segments.push(segment.finish(&self.volume)?);
+        Ok(())
+    }
+
+    /// Follows the last [`RunWriter::advance`]. None if no entry was worth keeping.
+    pub fn finish(mut self) -> Result<Option<Arc<Run>>, DiskError> {
+        if self.segment.bytes > 0 {
+            self.close_segment()?;
+        }
+        if self.segments.is_empty() {
+            return Ok(None);
+        }
+        let outlines: Vec<_> = self.segments.iter().map(|segment| &segment.outline).collect();
+        let directory = Blob::write(&self.volume, encode(&(self.totals, outlines)))?;
+        Ok(Some(Arc::new(Run { directory, totals: self.totals, segments: self.segments })))
+    }
+}

@@ -1,0 +1,102 @@
+//! The code that rows name and the disk lacks.
+//!
+//! An entry's key is the component and then the row's key, and its value is the row's group. It
+//! ends when the code is here, or when no group has the row any more.
+
+use bytes::Bytes;
+use torpor_core::map::GroupId;
+use torpor_core::state::{self, DiskError, Row};
+use torpor_model::Digest;
+
+use crate::codec::{decode, encode, unreadable};
+use crate::disk::Disk;
+use crate::state::{State, Step};
+use crate::table::{Name, Tables};
+use crate::tree::Keys;
+
+/// Sorts after every entry of the component before it, because no space has this number.
+const AFTER_ROWS: &[u8] = &[u8::MAX];
+
+/// A row that names code.
+pub(crate) struct Naming {
+    pub group: GroupId,
+    pub component: Digest,
+    row: Bytes,
+}
+
+impl Naming {
+    pub fn of(group: GroupId, row: &[u8]) -> Option<Naming> {
+        Some(Naming { group, component: state::code_named_by(row)?, row: row.to_vec().into() })
+    }
+
+    /// None if the code is here.
+    pub fn want(&self, disk: &dyn Disk) -> Option<Step> {
+        let want = || Step::Want(key(self.component, &self.row), Some(self.group));
+        (!disk.has_code(self.component)).then(want)
+    }
+}
+
+fn key(component: Digest, row: &[u8]) -> Bytes {
+    [&component.0[..], row].concat().into()
+}
+
+impl State {
+    pub fn set_wanted(&mut self, key: &[u8], group: Option<GroupId>) -> Result<(), DiskError> {
+        let was_wanted = self.live.tables.get(Name::Wanted, key)?.is_some();
+        self.facts.wanted_count += u64::from(group.is_some());
+        self.facts.wanted_count -= u64::from(was_wanted);
+        self.live.set(Name::Wanted, key, group.as_ref().map(encode).as_deref());
+        Ok(())
+    }
+
+    /// Ends those of the component's entries that have lost their reason.
+    pub fn review_wanted(&mut self, component: Digest, disk: &dyn Disk) -> Result<(), DiskError> {
+        let keys = Keys { start: key(component, &[]), end: Some(key(component, AFTER_ROWS)) };
+        let entries = self.live.tables.rows(Name::Wanted, keys).collect::<Result<Vec<_>, _>>()?;
+        let is_here = disk.has_code(component);
+        for Row { key, .. } in entries {
+            if is_here || !self.has_row(&key[component.0.len()..])? {
+                self.take(Step::Want(key, None))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In any group, because rows change groups when a shard moves or splits.
+    fn has_row(&self, key: &[u8]) -> Result<bool, DiskError> {
+        let names = self.groups.keys().flat_map(|id| [Name::Rows(*id), Name::Staged(*id)]);
+        let mut found = names.filter_map(|name| self.live.tables.get(name, key).transpose());
+        Ok(found.next().transpose()?.is_some())
+    }
+}
+
+/// The first `limit` components, each once.
+pub(crate) fn list(
+    tables: &Tables,
+    after: Option<Digest>,
+    limit: usize,
+) -> Result<Vec<(Digest, GroupId)>, DiskError> {
+    let start = after.map(|after| key(after, AFTER_ROWS)).unwrap_or_default();
+    let (mut rows, mut listed) = (tables.rows(Name::Wanted, Keys { start, end: None }), Vec::new());
+    while listed.len() < limit
+        && let Some(Row { key, value }) = rows.next().transpose()?
+    {
+        let component = Digest(*key.first_chunk().ok_or_else(|| unreadable("its key is short"))?);
+        if listed.last().is_none_or(|(last, _)| *last != component) {
+            listed.push((component, decode(&value)?));
+        }
+    }
+    Ok(listed)
+}
+
+/// Staged rows too. All rows of a space name code or none does, so of most trees it reads one row.
+pub(crate) fn namings(tables: &Tables) -> impl Iterator<Item = Result<Naming, DiskError>> {
+    let of_groups = tables.trees.iter().filter_map(|((name, _), tree)| match name {
+        Name::Rows(group) | Name::Staged(group) => Some((*group, tree)),
+        Name::Wanted => None,
+    });
+    of_groups.flat_map(|(group, tree)| {
+        let rows = tree.rows(&Keys::default(), tables.sequence);
+        rows.map_while(move |row| row.map(|row| Naming::of(group, &row.key)).transpose())
+    })
+}

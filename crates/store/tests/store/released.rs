@@ -1,0 +1,59 @@
+//! A database that the release wrote is converted whole, or not at all.
+
+use std::io::{ErrorKind, Read};
+
+use torpor_model::Digest;
+use torpor_store::{Condition, Options, Store};
+
+use crate::faults::at_every_call;
+use crate::faulty::{Fault, FaultyDisk};
+use crate::model::*;
+
+const ARCHIVE: &[u8] = include_bytes!("../../../cli/tests/releases/0.1.0.tar.zst");
+/// Where a label has its cluster.
+const CLUSTER: std::ops::Range<usize> = 1..33;
+
+fn released() -> (FaultyDisk, Options) {
+    let disk = FaultyDisk::default();
+    let mut archive = tar::Archive::new(ruzstd::decoding::StreamingDecoder::new(ARCHIVE).unwrap());
+    for mut entry in archive.entries().unwrap().map(Result::unwrap) {
+        let state = &mut *disk.state();
+        let file = match &*entry.path_bytes() {
+            b".torpor/n1/store" => &mut state.database,
+            b".torpor/n1.witness" => &mut state.witness,
+            _ => continue,
+        };
+        entry.read_to_end(&mut file.bytes).unwrap();
+    }
+    disk.power_cycle(crate::faulty::Unsynced::Kept);
+    let cluster = Digest(disk.copy_database().bytes[CLUSTER].try_into().unwrap());
+    (disk, Options { cluster, memory_bytes: 8 << 10, ..options() })
+}
+
+#[test]
+fn no_crash_or_full_disk_during_the_conversion_loses_anything() {
+    let (disk, options) = released();
+    let right = content(&Store::open(disk.fork().shared(), &options).unwrap());
+    assert_eq!(right.len(), 4);
+    assert!(right.values().all(|(group, _)| group.trust == Trust::Whole && !group.log.is_empty()));
+    for fault in [Fault::Crash, Fault::Once(ErrorKind::StorageFull)] {
+        let open = |disk: &FaultyDisk| drop(Store::open(disk.shared(), &options));
+        at_every_call(&disk, fault, open, |(), disk| {
+            let opened = Store::open(disk.shared(), &options).unwrap();
+            assert_eq!((&opened.condition, content(&opened)), (&Condition::Intact, right.clone()));
+        });
+    }
+}
+
+#[test]
+fn an_old_or_damaged_released_database_is_found_out() {
+    let (disk, options) = released();
+    let (copy, open) = (disk.copy_database(), || Store::open(disk.shared(), &options).unwrap());
+    open().store.write(&vote(9)).unwrap();
+    disk.state().database = copy.clone();
+    assert_eq!(open().condition, Condition::Old);
+
+    disk.state().database = copy;
+    disk.state().database.bytes.iter_mut().skip(8192).step_by(512).for_each(|byte| *byte ^= 1);
+    assert!(matches!(open().condition, Condition::Damaged(_)));
+}

@@ -1,0 +1,122 @@
+//! Many rows, through many checkpoints, merges and restarts.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use torpor_core::config::Boot;
+use torpor_core::disk::{GroupWrite, LogEntry, LogPosition, Read, ReadResult};
+use torpor_core::state::{self, Begin, Command, Finish, GroupTime, Query, Token};
+use torpor_model::{CallKey, Code, Generation, ServiceId};
+use torpor_store::{Condition, Options, Store};
+
+use crate::faulty::{FaultyDisk, Unsynced};
+use crate::model::*;
+
+const BATCH_ENTRIES: u64 = 20;
+const MS_PER_ENTRY: u64 = 20;
+
+fn call(number: u64) -> (ServiceId, CallKey) {
+    let service = format!("s{}", number % 5).parse().unwrap();
+    (ServiceId { tenant: "t".parse().unwrap(), service }, format!("k{number}").parse().unwrap())
+}
+
+fn begin(number: u64, retention: Duration) -> Command {
+    let ((service, key), token) = (call(number), Token { boot: Boot(0), number });
+    Command::Begin(Begin {
+        service,
+        key,
+        request: component(number),
+        token,
+        generation: Generation(1),
+        timeout: Duration::ZERO,
+        retention,
+        quota_bytes: u64::MAX,
+        refusal: None,
+    })
+}
+
+/// Keys come back, both while they are kept and after they have expired.
+fn any_command(random: &mut ChaCha8Rng) -> Command {
+    let number = random.random_range(..600);
+    let ((service, key), token) = (call(number), Token { boot: Boot(0), number });
+    let recorded = Code::GuestTrapped.because("x".repeat(random.random_range(..300))).into();
+    match random.random_range(..20_u8) {
+        0 => Command::Sweep,
+        1..10 => Command::Finish(Finish { service, key, token, recorded }),
+        _ => begin(number, Duration::from_secs(random.random_range(1..15))),
+    }
+}
+
+/// Appends and applies the commands from the index `first` on.
+fn batch(first: u64, commands: impl Iterator<Item = Command>) -> GroupWrite {
+    let entry = |(index, command)| LogEntry {
+        position: LogPosition { term: 1, index },
+        data: postcard::to_stdvec(&(GroupTime(index * MS_PER_ENTRY), command)).unwrap().into(),
+    };
+    let apply: Vec<_> = (first..).zip(commands).map(entry).collect();
+    let compact = Some(LogPosition { term: 1, index: first.saturating_sub(500) });
+    GroupWrite { append: apply.clone(), apply, compact, ..GroupWrite::default() }
+}
+
+fn look_up(number: u64) -> Query {
+    let (service, key) = call(number);
+    Query::Call { service, key }
+}
+
+#[test]
+fn a_churning_ledger_always_matches_a_plain_map() {
+    for (seed, memory_bytes) in [(1, 4 << 10), (2, 30 << 10), (3, 200 << 10)] {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let options = Options { memory_bytes, cache_bytes: 4 << 10, ..options() };
+        let (disk, mut model) = (FaultyDisk::default(), MapRows::default());
+        let mut store = Store::open(disk.shared(), &options).unwrap().store;
+        for first in (1..10_000).step_by(BATCH_ENTRIES as usize) {
+            let write = batch(first, (0..BATCH_ENTRIES).map(|_| any_command(&mut random)));
+            let apply = |entry| state::apply(&mut model, entry, Default::default()).unwrap();
+            let applied: Vec<_> = write.apply.iter().map(apply).collect();
+            assert_eq!(store.write(&to(SHARD, write)).unwrap().applied[&SHARD], applied);
+            (0..random.random_range(..6_u8)).for_each(|_| _ = store.upkeep().unwrap());
+            if random.random_ratio(1, 30) {
+                disk.power_cycle(Unsynced::Mixed(first));
+                let opened = Store::open(disk.shared(), &options).unwrap();
+                assert_eq!(opened.condition, Condition::Intact);
+                assert_eq!(rows_of(&opened.store, SHARD).unwrap(), model);
+                store = opened.store;
+            }
+            let query = look_up(random.random_range(..600));
+            let right = ReadResult::Query(state::query(&model, &query).unwrap());
+            assert_eq!(store.read(&Read::Query { group: SHARD, query }).unwrap(), right);
+        }
+        assert!(disk.copy_database().bytes.len() < 8 << 20, "what expired takes no room");
+    }
+}
+
+/// The bytes that opening reads, and the calls to the disk for 200 lookups after it.
+fn costs_with(records: u64) -> (usize, u64) {
+    let (disk, options) = (FaultyDisk::default(), Options { verify_bytes: 0, ..options() });
+    let store = Store::open(disk.shared(), &options).unwrap().store;
+    for first in (1..records).step_by(100) {
+        let commands = (first..first + 100).map(|number| begin(number, Duration::from_secs(9999)));
+        store.write(&to(SHARD, batch(first, commands))).and_then(|_| settle(&store)).unwrap();
+    }
+    store.rest().and_then(|()| settle(&store)).unwrap();
+    disk.state().bytes_read = 0;
+    let store = Store::open(disk.shared(), &options).unwrap().store;
+    let opening_bytes = disk.state().bytes_read;
+    settle(&store).unwrap();
+    let calls = disk.state().calls;
+    for query in (1..=200).map(|number| look_up(number * records / 200)) {
+        let found = store.read(&Read::Query { group: SHARD, query }).unwrap();
+        assert!(matches!(found, ReadResult::Query(state::Found::Call(_))));
+    }
+    (opening_bytes, disk.state().calls - calls)
+}
+
+#[test]
+fn opening_reads_no_rows_and_a_lookup_takes_one_read() {
+    let [(small_bytes, _), (large_bytes, large_calls)] = [2000, 20_000].map(costs_with);
+    // These segments are 64 times smaller than real ones, so their directories weigh that much more.
+    assert!((large_bytes - small_bytes) / 18_000 < 15, "{small_bytes} and {large_bytes}");
+    assert!((200..215).contains(&large_calls), "{large_calls}");
+}
