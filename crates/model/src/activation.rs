@@ -61,6 +61,10 @@ pub struct Finished {
     /// The time that loading the code took, if it was not loaded already.
     pub wake: Option<Duration>,
     pub run: Duration,
+    /// The host's CPU time for this call, with that of loading its code.
+    pub cpu: Duration,
+    /// The most that it held at once: memories, tables and bodies.
+    pub memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

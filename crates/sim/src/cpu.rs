@@ -35,6 +35,7 @@ struct Call {
     arrived: Instant,
     first_turn: Option<Instant>,
     wake: Option<Duration>,
+    cpu: Duration,
     guest: Option<Guest>,
     cancelled: bool,
 }
@@ -63,8 +64,11 @@ impl World {
         let (arrived, id) = (self.clock(node), activation.lease.id);
         let cpu = self.cpu(node, host);
         cpu.turns.arrive(arrived, &activation.service, &activation.lease);
-        let (first_turn, wake, guest, cancelled) = Default::default();
-        cpu.calls.insert(id, Call { activation, arrived, first_turn, wake, guest, cancelled });
+        let (first_turn, wake, used, guest, cancelled) = Default::default();
+        cpu.calls.insert(
+            id,
+            Call { activation, arrived, first_turn, wake, cpu: used, guest, cancelled },
+        );
         self.give_turn(node, host);
     }
 
@@ -79,7 +83,7 @@ impl World {
         self.reach(Rare::RunCancelled);
     }
 
-    fn want_turn(&mut self, (node, host, id): Cell) {
+    pub fn want_turn(&mut self, (node, host, id): Cell) {
         let now = self.clock(node);
         self.cpu(node, host).turns.wake(now, id);
         self.give_turn(node, host);
@@ -102,6 +106,7 @@ impl World {
     fn begin_turn(&mut self, cell @ (node, host, id): Cell) {
         let mut call = self.cpu(node, host).calls.remove(&id).expect("it has arrived");
         let (cost, next) = self.take_turn(node, host, &mut call);
+        call.cpu += cost;
         let cpu = self.cpu(node, host);
         cpu.calls.insert(id, call);
         cpu.in_turn = true;
@@ -131,6 +136,7 @@ impl World {
             call.first_turn = Some(now);
             call.wake = self.draw_wake(node, host, call.activation.component);
             if let Some(wake) = call.wake {
+                self.cpu(node, host).turns.mark_cold(call.activation.lease.id);
                 return (WAKE_COST, Next::Pause(wake - WAKE_COST));
             }
         }
@@ -165,12 +171,13 @@ impl World {
     fn report_end(&mut self, (node, host, id): Cell, ending: Ending) {
         let now = self.clock(node);
         let call = self.cpu(node, host).calls.remove(&id).expect("a call ends once");
+        let cpu = call.cpu;
         if let Some(guest) = call.guest {
             self.observe_run_end(guest.place);
         }
         let (since, wake) = (call.first_turn.unwrap_or(now), call.wake);
         let (waited, run) = (since - call.arrived, now - (since + wake.unwrap_or_default()));
-        self.finish(node, host, Finished { id, ending, waited, wake, run });
+        self.finish(node, host, Finished { id, ending, waited, wake, run, cpu, memory_bytes: 0 });
     }
 }
 

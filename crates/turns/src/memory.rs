@@ -45,11 +45,11 @@ impl Memory {
         admitted
     }
 
-    /// Draws first on what was set aside.
+    /// Draws first on what was set aside. A call that is released gets nothing.
     #[must_use]
     pub fn take(&mut self, id: ActivationId, bytes: u64) -> bool {
         let common_bytes = self.budget_bytes - self.reserve_bytes();
-        let call = self.calls.get_mut(&id).expect("it was admitted");
+        let Some(call) = self.calls.get_mut(&id) else { return false };
         let more = bytes.saturating_sub(call.spare_bytes);
         if more > 0 {
             let held = self.tenants.get(&call.tenant).copied();
@@ -69,14 +69,18 @@ impl Memory {
         true
     }
 
-    pub fn release(&mut self, id: ActivationId) {
-        let Some(call) = self.calls.remove(&id).filter(|call| call.held_bytes > 0) else { return };
+    /// Says how much the call held.
+    pub fn release(&mut self, id: ActivationId) -> u64 {
+        let Some(call) = self.calls.remove(&id).filter(|call| call.held_bytes > 0) else {
+            return 0;
+        };
         self.total_bytes -= call.held_bytes;
         let held = self.tenants.get_mut(&call.tenant).expect("it holds something");
         *held -= call.held_bytes;
         if *held == 0 {
             self.tenants.remove(&call.tenant);
         }
+        call.held_bytes
     }
 
     /// A call to stop and release now. Ask after every turn, until there is none.
@@ -132,7 +136,7 @@ mod tests {
             assert!(admit(&mut memory, u64::MAX, "modest", 500));
             memory.release(ActivationId(u64::MAX));
         }
-        (0..5000).for_each(|id| memory.release(ActivationId(id)));
+        (0..5000).for_each(|id| _ = memory.release(ActivationId(id)));
         assert_eq!((memory.total_bytes, memory.tenants.len()), (0, 0));
     }
 }

@@ -70,6 +70,8 @@ struct Call {
     service: Seat,
     /// None while it runs or waits for something other than the CPU.
     lane: Option<Lane>,
+    /// Its code had to be loaded.
+    cold: bool,
     used: Duration,
     arrived: Instant,
     due: Instant,
@@ -99,10 +101,19 @@ impl Turns {
         patience.set_busy(now, true);
         let due = patience.ends(now, now, lease.turn_by);
         let (used, deadline) = (Duration::ZERO, lease.deadline);
-        let call = Call { tenant, service, lane: None, used, arrived: now, due, deadline };
+        let call =
+            Call { tenant, service, lane: None, cold: false, used, arrived: now, due, deadline };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
         self.due.insert((due, lease.id));
         self.shift(now, lease.id, Some(Lane::New));
+    }
+
+    /// Say so in a call's first turn if its code is not loaded. It then gets no head start over
+    /// other tenants: in a storm some load has always just ended, and warm calls would never go.
+    pub fn mark_cold(&mut self, id: ActivationId) {
+        let call = self.calls.get_mut(&id).expect("it has a turn");
+        assert!(call.lane.is_none());
+        call.cold = true;
     }
 
     /// A call that has had a turn wants another. Does nothing if it is in line, or has left.
@@ -231,8 +242,8 @@ impl Turns {
         if from == Some(Lane::New) {
             self.due.remove(&(call.due, id));
         }
-        tenant.short_calls += u32::from(to == Some(Lane::Short));
-        tenant.short_calls -= u32::from(from == Some(Lane::Short));
+        tenant.short_calls += u32::from(to == Some(Lane::Short) && !call.cold);
+        tenant.short_calls -= u32::from(from == Some(Lane::Short) && !call.cold);
         let hungry = lanes[Lane::Hungry as usize].len() as u32;
         self.hungry_tenants -= tenant.hungry_calls.min(1);
         tenant.hungry_calls = tenant.hungry_calls + hungry - hungry_before;

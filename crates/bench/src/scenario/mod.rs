@@ -35,6 +35,9 @@ pub struct Options {
     /// The size of each component
     #[arg(long, default_value_t = 72, value_parser = clap::value_parser!(u32).range(..=100_000))]
     size_kb: u32,
+    /// Play only these noises of `noisy` [default: each in turn]
+    #[arg(long, value_delimiter = ',')]
+    noises: Option<Vec<noisy::Noise>>,
     /// Keep clusters in this folder, and reuse what an earlier run deployed there
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,

@@ -29,8 +29,23 @@ const FLOOD_WORK: Duration = Duration::from_millis(1);
 const CRAWLS_PER_S: u32 = 5000;
 const UPLOADS: u32 = 1000;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Noise {
+    Nobody,
+    Spinners,
+    Hogs,
+    Sleepers,
+    Flood,
+    Crawler,
+    Uploads,
+    All,
+}
+
 pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
-    let (mut stage, dormant, modest) = storm::stage(setting).await?;
+    let chosen = |noise| setting.options.noises.as_ref().is_none_or(|it| it.contains(&noise));
+    let crawled =
+        if chosen(Noise::Crawler) || chosen(Noise::All) { setting.options.services } else { 2 };
+    let (mut stage, dormant, modest) = storm::stage(setting, crawled).await?;
     let fleet = |name, kind| Fleet::new(name, kind, setting.scaled(SERVICES_PER_NOISE), 1);
     let (spin, hog) = (fleet("spin", Kind::Spin), fleet("hog", Kind::Hog));
     let (sleep, flood) = (fleet("sleep", Kind::Sleep), fleet("flood", Kind::Cpu));
@@ -41,24 +56,26 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     let crawler = |services| Stream { services, ..stream(&dormant, CRAWLS_PER_S) };
     let (crawled_alone, crawled_together) = dormant.services.split_at(dormant.services.len() / 2);
     let noises = [
-        ("spinners", stream(&spin, SPINS_PER_S)),
-        ("hogs", stream(&hog, HOGS_PER_S)),
-        ("sleepers", Stream { work: SLEEP, ..stream(&sleep, SLEEPS_PER_S) }),
-        ("flood", Stream { work: FLOOD_WORK, ..stream(&flood, FLOOD_PER_S) }),
+        (Noise::Spinners, stream(&spin, SPINS_PER_S)),
+        (Noise::Hogs, stream(&hog, HOGS_PER_S)),
+        (Noise::Sleepers, Stream { work: SLEEP, ..stream(&sleep, SLEEPS_PER_S) }),
+        (Noise::Flood, Stream { work: FLOOD_WORK, ..stream(&flood, FLOOD_PER_S) }),
     ];
     let uploads = [0, 1].map(|burst| new_services(burst, setting.scaled(UPLOADS)));
     let mut all: Vec<_> = noises.iter().map(|(_, noise)| noise.clone()).collect();
     all.push(crawler(crawled_together));
-    let mut phases = vec![("nobody", vec![], &[][..])];
+    let mut phases = vec![(Noise::Nobody, vec![], &[][..])];
     phases.extend(noises.map(|(name, noise)| (name, vec![noise], &[][..])));
-    phases.push(("crawler", vec![crawler(crawled_alone)], &[]));
-    phases.extend([("uploads", vec![], &uploads[0][..]), ("all", all, &uploads[1])]);
+    phases.push((Noise::Crawler, vec![crawler(crawled_alone)], &[]));
+    phases.extend([(Noise::Uploads, vec![], &uploads[0][..]), (Noise::All, all, &uploads[1])]);
+    phases.retain(|(noise, ..)| chosen(*noise));
 
     let modest = storm::warm_traffic(setting, &modest, PHASE_S);
     let warming = Phase { streams: vec![modest.clone()], ..Phase::default() };
     stage.play("warming", &warming, summary).await?;
     summary.note("noisy: modest tenants beside each noise [and what became of the noise]");
     for (name, noise, uploads) in phases {
+        let name = &format!("{name:?}").to_lowercase();
         let streams = [vec![modest.clone()], noise].concat();
         let played = stage.play(name, &Phase { streams, uploads }, summary).await?;
         let (modest, mut noise) = (played.stream(0), played.tally(|it| it.stream > 0).outcomes());
@@ -68,6 +85,9 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
         }
         let met = modest.succeeded() && modest.p99() <= P99_MS_MAX;
         summary.target(met, format_args!("{name}: {modest} [{noise}]"));
+        if !met {
+            summary.note(format_args!("         {}; {}", modest.outcomes(), modest.parts()));
+        }
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ const PREPARATION_PER_SERVICE: Duration = Duration::from_micros(800);
 const AROUND: Duration = Duration::from_secs(5);
 
 pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
-    let (mut stage, dormant, warm) = storm::stage(setting).await?;
+    let (mut stage, dormant, warm) = storm::stage(setting, setting.options.services).await?;
     let preparation = PREPARATION + PREPARATION_PER_SERVICE * setting.options.services;
     let minute = (SystemTime::UNIX_EPOCH.elapsed()? + preparation).as_secs().div_ceil(60);
     let tick = clock::from_unix_ns(minute * 60_000_000_000);

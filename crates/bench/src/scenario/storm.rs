@@ -22,9 +22,9 @@ const WARM: usize = 0;
 const WAKES: usize = 1;
 
 /// The cluster that holds the dormant services, with these and the warm ones on it.
-pub async fn stage<'a>(setting: &Setting<'a>) -> Result<(Stage<'a>, Fleet, Fleet)> {
-    let services = setting.options.services;
-    let dormant = Fleet::new("dormant", Kind::Echo, services, services / SERVICES_PER_TENANT);
+pub async fn stage<'a>(setting: &Setting<'a>, services: u32) -> Result<(Stage<'a>, Fleet, Fleet)> {
+    let dormant =
+        Fleet::new("dormant", Kind::Echo, services, services.div_ceil(SERVICES_PER_TENANT));
     let warm = Fleet::new("warm", Kind::Json, setting.scaled(WARM_SERVICES), WARM_TENANTS);
     let stage = Stage::open(setting, "tenants", Shape::default()).await?;
     stage.deploy(&[&dormant, &warm]).await?;
@@ -36,8 +36,8 @@ pub fn warm_traffic<'a>(setting: &Setting, warm: &'a Fleet, during: Range<f64>) 
 }
 
 pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
-    let (mut stage, dormant, warm) = stage(setting).await?;
     let services = setting.options.services;
+    let (mut stage, dormant, warm) = stage(setting, services).await?;
     let mut storm = async |name, per_second: u32, summary: &mut Summary| -> Result<_> {
         let during = STORM_START_S..STORM_START_S + f64::from(services) / f64::from(per_second);
         let background = warm_traffic(setting, &warm, 0.0..during.end + 1.0);
@@ -51,7 +51,7 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     summary.note(format_args!("storm: {services} wakes in 1 s; {}", wakes.outcomes()));
     let met = wakes.succeeded() && wakes.p99() <= WAKE_P99_MS_MAX;
     summary.target(met, format_args!("wakes: {wakes} ({})", wakes.parts()));
-    summary.target(warm.p99() <= WARM_P99_MS_MAX, format_args!("warm: {warm}"));
+    summary.target(warm.p99() <= WARM_P99_MS_MAX, format_args!("warm: {warm} ({})", warm.parts()));
 
     let (played, during) = storm("triple storm", 3 * services, summary).await?;
     let (late, wakes) = (played.tally(|_| true).late(), played.stream(WAKES).outcomes());

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::{Code, Digest, Size};
 
 use super::{Compiled, Verdict, build};
+use crate::engine::Profile;
 use crate::guest::Linker;
 use crate::wire::Wire;
 use crate::{artifact, child, engine};
@@ -36,14 +37,11 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     let memory = Some(settings.memory_bytes_max);
     rustix::process::setrlimit(Resource::Data, Rlimit { current: memory, maximum: memory })?;
     rayon::ThreadPoolBuilder::new().num_threads(settings.threads).build_global()?;
-    let (serial, parallel) = (linker(false)?, linker(true)?);
     wire.queue(&());
     loop {
         let component: Bytes = wire.next().await?;
-        if component.len() < PARALLEL_BYTES_MIN {
-            wire.queue(&compile(&serial, &component));
-        } else {
-            wire.queue(&compile(&parallel, &component));
+        wire.queue(&compile(&component));
+        if component.len() >= PARALLEL_BYTES_MIN {
             return_freed_memory();
         }
     }
@@ -56,15 +54,19 @@ fn return_freed_memory() {
 }
 
 /// The pool of one cell makes Wasmtime apply the same checks as a host's pool will.
-fn linker(parallel: bool) -> wasmtime::Result<Linker> {
-    let mut config = engine::native_config();
+fn linker(profile: Profile, parallel: bool) -> wasmtime::Result<Linker> {
+    let mut config = profile.config();
     config.parallel_compilation(parallel);
     Linker::new(&engine::pooled(config, 1, 0)?)
 }
 
-fn compile(linker: &Linker, bytes: &[u8]) -> Verdict {
-    let built = build::build(linker, bytes)?;
-    let code = built.component.serialize().map_err(build::invalid)?;
+fn compile(bytes: &[u8]) -> Verdict {
+    let profile = Profile::for_component(bytes);
+    let linker = linker(profile, bytes.len() >= PARALLEL_BYTES_MIN);
+    // Only the memory cap can be the cause, and the node reports that for a compiler that ends.
+    let built = build::build(&linker.expect("there is room for one cell"), bytes)?;
+    let mut code = built.component.serialize().map_err(build::invalid)?;
+    profile.stamp(&mut code);
     if artifact::HEADER_BYTES + code.len() > artifact::BYTES_MAX {
         let limit = Size(artifact::BYTES_MAX as u64);
         let detail = format!("the component's native code is over the limit of {limit}");

@@ -21,7 +21,10 @@ const RESOLUTION_NS: u64 = 1;
 pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
     linker.allow_shadowing(true);
     p2::add_to_linker::<State, HasState>(linker, |state| state)?;
-    p3::add_to_linker::<State, HasState>(linker, |state| state)
+    if linker.engine().get_concurrency_support() {
+        p3::add_to_linker::<State, HasState>(linker, |state| state)?;
+    }
+    Ok(())
 }
 
 struct HasState;

@@ -29,6 +29,11 @@ impl Budget {
         self.memory().victim()
     }
 
+    /// Ends a call's part, if it has one, and says how large it grew.
+    pub fn release(&self, id: ActivationId) -> u64 {
+        self.memory().release(id)
+    }
+
     pub(super) fn admit(&self, call: &Activation, initial: Initial) -> Result<Holding, Problem> {
         let holding = Holding { budget: self.clone(), id: call.lease.id };
         let body_bytes = call.request.body.len() as u64;
@@ -70,7 +75,7 @@ impl Initial {
     }
 }
 
-/// One call's part of the budget, which is given back when this is dropped.
+/// One call's part of the budget. It grants nothing once the call is released.
 pub(super) struct Holding {
     budget: Budget,
     id: ActivationId,
@@ -80,12 +85,6 @@ impl Holding {
     #[must_use]
     pub fn take(&self, bytes: u64) -> bool {
         self.budget.memory().take(self.id, bytes)
-    }
-}
-
-impl Drop for Holding {
-    fn drop(&mut self) {
-        self.budget.memory().release(self.id);
     }
 }
 
@@ -104,6 +103,10 @@ enum Denier {
 impl Limiter {
     pub fn new(holding: Arc<Holding>, limit: Size) -> Limiter {
         Limiter { holding, limit, used_bytes: 0, denied_by: None }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
     }
 
     /// Why the guest was last denied memory, if it ever was.

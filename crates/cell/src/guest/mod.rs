@@ -2,6 +2,7 @@
 //!
 //! Cell hosts and the deterministic runner share all of this, and differ only in their [`Machine`].
 
+mod cell;
 mod clocks;
 mod config;
 mod console;
@@ -24,6 +25,7 @@ use torpor_model::{Code, Instant, Problem};
 use wasmtime::Store;
 use wasmtime_wasi_http::FieldMapError;
 
+use self::cell::Cell;
 use self::exchange::Exchange;
 use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
@@ -53,9 +55,13 @@ pub(crate) trait Machine: Send + Sync {
 
     /// Runs a guest up to its next yield, and says how much CPU time that took.
     fn charge(&self, step: &mut dyn FnMut()) -> Duration;
+
+    /// Frees a store that may take long to free.
+    fn free_large(&self, _store: Store<State>) {}
 }
 
-/// When this returns or is dropped, the guest has stopped and its slots are free.
+/// When this returns or is dropped, the guest has stopped and its cell is free. The caller then
+/// releases its part of the budget.
 pub(crate) async fn run(
     machine: Arc<dyn Machine>,
     budget: &Budget,
@@ -73,12 +79,15 @@ pub(crate) async fn run(
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
     let limiter = Limiter::new(holding.clone(), limits.memory);
-    let mut store = State::store(handler.engine(), machine.clone(), limiter, line.0.clone());
+    let store = State::store(handler.engine(), machine.clone(), limiter, line.0.clone());
+    let now = machine.now();
+    let mut cell = Cell::new(store, &*machine, now);
+    let store = cell.store();
     let guest = async {
-        if machine.now() >= lease.start_by {
+        if now >= lease.start_by {
             return Ending::TooLate;
         }
-        match exchange.run(&mut store, handler).await {
+        match exchange.run(store, handler).await {
             Ok(response) => Ending::Answered(response),
             Err(error) => Ending::Failed(failure(error, store.data())),
         }

@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use rustix::time::ClockId;
 use tokio::sync::{Notify, oneshot};
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished};
 use torpor_model::{Code, Instant};
@@ -20,8 +19,9 @@ use super::Switchboard;
 use super::code_cache::CodeCache;
 use super::machine::RealMachine;
 use super::process::Settings;
+use crate::clock::Stopwatch;
 use crate::guest::{self, Budget, Handler, Machine};
-use crate::{clock, now};
+use crate::now;
 
 pub(super) struct Calls {
     cells: usize,
@@ -31,8 +31,7 @@ pub(super) struct Calls {
     started: HashMap<ActivationId, Started>,
     woken: Arc<Woken>,
     finished: Vec<Finished>,
-    /// The thread's CPU clock at the end of the last turn.
-    cpu: Duration,
+    stopwatch: Stopwatch,
 }
 
 struct Host {
@@ -48,6 +47,7 @@ struct Started {
     wanted: Option<oneshot::Sender<()>>,
     waited: Duration,
     since: Instant,
+    cpu: Duration,
 }
 
 /// The calls that want another turn.
@@ -69,7 +69,7 @@ impl Wake for CallWaker {
 impl Calls {
     pub fn new(settings: &Settings, switchboard: Arc<Switchboard>) -> anyhow::Result<Calls> {
         let code = CodeCache::new(settings)?;
-        let machine = RealMachine::start(code.engine().clone(), switchboard)?;
+        let machine = RealMachine::start(code.engines(), switchboard)?;
         let host = Host { code, machine, budget: Budget::new(settings.memory_bytes_max) };
         Ok(Calls {
             cells: settings.cells as usize,
@@ -79,7 +79,7 @@ impl Calls {
             started: HashMap::new(),
             woken: Arc::default(),
             finished: Vec::new(),
-            cpu: Duration::ZERO,
+            stopwatch: Stopwatch::default(),
         })
     }
 
@@ -134,22 +134,30 @@ impl Calls {
     /// Returns the time at its end.
     fn turn(&mut self, id: ActivationId, start: Instant) -> Instant {
         if let Some((activation, arrived)) = self.waiting.remove(&id) {
+            let handler = self.host.code.loaded(activation.component);
+            if handler.is_none() {
+                self.turns.mark_cold(id);
+            }
             let (wanted, unwanted) = oneshot::channel();
-            let future = tokio::task::unconstrained(call(self.host.clone(), activation, unwanted));
+            let future =
+                tokio::task::unconstrained(call(self.host.clone(), activation, handler, unwanted));
             let started = Started {
                 future: Box::pin(future),
                 waker: Arc::new(CallWaker(id, self.woken.clone())).into(),
                 wanted: Some(wanted),
                 waited: start - arrived,
                 since: start,
+                cpu: Duration::ZERO,
             };
             self.started.insert(id, started);
         }
-        let Started { future, waker, .. } = self.started.get_mut(&id).expect("it has a turn");
+        let Started { future, waker, cpu, .. } = self.started.get_mut(&id).expect("it has a turn");
+        self.stopwatch.start(start);
         let progress = future.as_mut().poll(&mut Context::from_waker(waker));
-        // Both clocks can only overstate: one has the loop's work, the other the machine's.
-        let (end, cpu) = (now(), clock::read(ClockId::ThreadCPUTime));
-        self.turns.ran(end, id, (end - start).min(cpu - std::mem::replace(&mut self.cpu, cpu)));
+        let end = now();
+        let cost = self.stopwatch.stop(start, end);
+        *cpu += cost;
+        self.turns.ran(end, id, cost);
         if let Poll::Ready((ending, wake)) = progress {
             self.end_started(id, ending, wake, end);
         }
@@ -162,7 +170,15 @@ impl Calls {
     fn end_waiting(&mut self, id: ActivationId, ending: Ending) {
         let (_, arrived) = self.waiting.remove(&id).expect("it has had no turn");
         let waited = now() - arrived;
-        self.finished.push(Finished { id, ending, waited, wake: None, run: Duration::ZERO });
+        self.finished.push(Finished {
+            id,
+            ending,
+            waited,
+            wake: None,
+            run: Duration::ZERO,
+            cpu: Duration::ZERO,
+            memory_bytes: 0,
+        });
     }
 
     fn end_started(
@@ -172,10 +188,12 @@ impl Calls {
         wake: Option<Duration>,
         now: Instant,
     ) {
-        let Started { waited, since, .. } = self.started.remove(&id).expect("it has had a turn");
+        let Started { waited, since, cpu, .. } =
+            self.started.remove(&id).expect("it has had a turn");
         self.turns.leave(now, id);
         let run = now - (since + wake.unwrap_or_default());
-        self.finished.push(Finished { id, ending, waited, wake, run });
+        let memory_bytes = self.host.budget.release(id);
+        self.finished.push(Finished { id, ending, waited, wake, run, cpu, memory_bytes });
     }
 }
 
@@ -183,9 +201,10 @@ impl Calls {
 async fn call(
     host: Arc<Host>,
     activation: Box<Activation>,
+    loaded: Option<Handler>,
     mut unwanted: oneshot::Receiver<()>,
 ) -> (Ending, Option<Duration>) {
-    let (handler, wake) = match host.code.loaded(activation.component) {
+    let (handler, wake) = match loaded {
         Some(handler) => (Ok(handler), None),
         None => {
             let start = now();

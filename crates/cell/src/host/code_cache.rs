@@ -1,35 +1,42 @@
 //! Loaded native code, and the loads that are under way.
 //!
-//! Each entry holds a descriptor and a few mappings. Evicted code lives on until the calls that use
+//! Each entry holds two mappings, and one with a mapped image a descriptor too.
+//! Evicted code lives on until the calls that use
 //! it end. A tenant has only a few loads at once, so its reads cannot bury another tenant's.
 //! So has the whole host, so a storm waits where it can still be refused, and not at the disk.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::{Resource, Rlimit};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
-use torpor_model::{Digest, Name};
+use torpor_model::{Digest, Instant, Name};
+use torpor_packs::Reader;
 use torpor_turns::Cache;
 use wasmtime::Engine;
 
-use super::code_file;
+use super::code_file::{Loader, Native};
 use super::code_pages::CodePages;
 use super::process::Settings;
-use crate::artifact::artifact_path;
-use crate::engine;
+use crate::engine::{self, Profile};
 use crate::guest::{Handler, Linker};
+use crate::now;
 
-/// With a full pool, this keeps a host well under the default `vm.max_map_count` of 65,530.
-const ENTRIES_MAX: u64 = 4096;
-/// A call that is loading holds the file and the copy. Later, a memory image may need one too.
-const DESCRIPTORS_PER_CELL: u64 = 2;
-const DESCRIPTORS_SPARE: u64 = 64;
-const LOADS_PER_TENANT_MAX: usize = 8;
-/// Enough to keep a disk busy. More would only wait there, each holding a cell.
-const LOADS_MAX: usize = 4 * LOADS_PER_TENANT_MAX;
+/// With all cells busy, this keeps a host under the default `vm.max_map_count` of 65,530.
+const ENTRIES_MAX: u64 = 8192;
+const MAPPED_ENTRIES_MAX: u64 = 4096;
+/// A call may keep evicted code, and with it the descriptor of a memory image.
+const DESCRIPTORS_PER_CELL: u64 = 1;
+const DESCRIPTORS_SPARE: u64 = 64 + Reader::DESCRIPTORS_MAX as u64;
+const LOADS_PER_TENANT_MAX: usize = 4;
+/// Enough to keep a disk busy. More would only wait there, or stand in line before warm calls.
+const LOADS_MAX: usize = 2 * LOADS_PER_TENANT_MAX;
+/// Fresh memory doubles the cost of a wake. So the cache grows by one entry in this long, after a
+/// burst, and the rest of a storm takes the place of code that has had only one call.
+const GROWTH_INTERVAL: Duration = Duration::from_millis(2);
+const GROWTH_BURST: Duration = Duration::from_millis(256);
 /// Of a host's cells, one in this many may wait for a load, which leaves the rest to loaded code.
 const CELLS_PER_WAITER: usize = 4;
 /// A small host can still take a burst.
@@ -42,11 +49,12 @@ type Loading = Arc<OnceCell<Option<Handler>>>;
 pub(super) type Permit = Option<[OwnedSemaphorePermit; 2]>;
 
 pub(super) struct CodeCache {
-    linker: Linker,
-    pages: Arc<CodePages>,
-    code_dir: PathBuf,
+    /// In the order of [`Profile::ALL`].
+    linkers: Vec<Linker>,
+    loader: Loader,
     /// No entry weighs less, which bounds their number.
     entry_bytes_min: u64,
+    mapped_entry_bytes_min: u64,
     cells: usize,
     loads: Arc<Semaphore>,
     /// Places in the line for `loads`.
@@ -60,13 +68,14 @@ struct Entries {
     /// At most two for each cell.
     permits: HashMap<Name, Arc<Semaphore>>,
     loaded: Cache<Handler>,
+    /// When the cache's recent growth will have been paid for.
+    grown_until: Instant,
 }
 
 impl CodeCache {
     pub fn new(settings: &Settings) -> anyhow::Result<CodeCache> {
-        let (pages, mut config) = (Arc::<CodePages>::default(), engine::native_config());
-        config.with_custom_code_memory(Some(pages.clone()));
-        let engine = engine::pooled(config, settings.cells, settings.memory_bytes_max)
+        let pages = Arc::<CodePages>::default();
+        let engines = engine::of_host(settings.cells, settings.memory_bytes_max, pages.clone())
             .map_err(|error| error.context(format!("cannot reserve {} cells", settings.cells)))?;
         let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
@@ -77,16 +86,21 @@ impl CodeCache {
             "{} cells need more than {reserved} open files: raise the hard limit of {descriptors}",
             settings.cells
         );
-        let entries_max = ENTRIES_MAX.min(descriptors - reserved);
+        let entries_max = MAPPED_ENTRIES_MAX.min(descriptors - reserved);
         // Once there are other threads, each doubling of the descriptor table stalls for milliseconds.
         rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), (reserved + entries_max - 1) as i32)?;
         let loaded = Cache::new(settings.cache_bytes_max);
-        let entries = Entries { loading: HashMap::new(), permits: HashMap::new(), loaded };
+        let entries = Entries {
+            loading: HashMap::new(),
+            permits: HashMap::new(),
+            loaded,
+            grown_until: now(),
+        };
         Ok(CodeCache {
-            linker: Linker::new(&engine)?,
-            pages,
-            code_dir: settings.code_dir.clone().into(),
-            entry_bytes_min: settings.cache_bytes_max.div_ceil(entries_max),
+            linkers: engines.iter().map(Linker::new).collect::<Result<_, _>>()?,
+            loader: Loader::new(settings.code_dir.clone().into(), engines.into(), pages),
+            entry_bytes_min: settings.cache_bytes_max.div_ceil(ENTRIES_MAX),
+            mapped_entry_bytes_min: settings.cache_bytes_max.div_ceil(entries_max),
             cells: settings.cells as usize,
             loads: Arc::new(Semaphore::new(LOADS_MAX)),
             waiters: Semaphore::new((settings.cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN)),
@@ -94,8 +108,8 @@ impl CodeCache {
         })
     }
 
-    pub fn engine(&self) -> &Engine {
-        self.linker.engine()
+    pub fn engines(&self) -> Vec<Engine> {
+        self.linkers.iter().map(|linker| linker.engine().clone()).collect()
     }
 
     pub fn loaded(&self, digest: Digest) -> Option<Handler> {
@@ -132,19 +146,39 @@ impl CodeCache {
 
     /// A failure is not remembered, so a repaired file is used at once.
     async fn admit(&self, digest: Digest) -> Option<Handler> {
-        let path = artifact_path(&self.code_dir, digest);
-        let loaded = code_file::load(self.engine(), &self.pages, path, digest).await;
-        let linked = loaded.and_then(|(code, bytes)| Ok((self.linker.link(&code)?, bytes)));
+        self.entries().limit_growth();
+        let linked = self.read_and_link(digest).await;
         let mut entries = self.entries();
         entries.loading.remove(&digest);
         let (handler, bytes) = linked
             .inspect_err(|error| tracing::warn!("the code of {digest} is unusable: {error:#}"))
             .ok()?;
-        entries.loaded.insert(digest, handler.clone(), bytes.max(self.entry_bytes_min));
+        entries.loaded.insert(digest, handler.clone(), bytes);
         Some(handler)
+    }
+
+    /// Also gives the weight.
+    async fn read_and_link(&self, digest: Digest) -> anyhow::Result<(Handler, u64)> {
+        let run = self.loader.read(digest).await?;
+        let Native { component, profile, bytes } = self.loader.native(run).await?;
+        let bytes_min = match profile {
+            Profile::Mapped => self.mapped_entry_bytes_min,
+            Profile::Copied | Profile::Plain => self.entry_bytes_min,
+        };
+        Ok((self.linkers[profile as usize].link(&component)?, bytes.max(bytes_min)))
     }
 
     fn entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().expect("a panic ends the host")
+    }
+}
+
+impl Entries {
+    fn limit_growth(&mut self) {
+        let now = now();
+        if self.grown_until < now + GROWTH_BURST || !self.loaded.shed() {
+            self.grown_until =
+                (self.grown_until.max(now) + GROWTH_INTERVAL).min(now + 2 * GROWTH_BURST);
+        }
     }
 }

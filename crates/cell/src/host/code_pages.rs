@@ -1,51 +1,40 @@
-//! Memory for small native code, used again and again.
+//! Memory for native code, used again and again.
 //!
-//! Fresh pages cost a fault each, which is much of a wake. So code is read straight into the pages
-//! that evicted code has left. They are never writable and executable at once.
+//! Fresh pages cost a fault each, which is much of a wake. So code is expanded straight into the
+//! pages that evicted code has left. They are never writable and executable at once.
 
 use std::collections::BTreeMap;
 use std::ptr::NonNull;
 use std::sync::{Mutex, MutexGuard};
 
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags};
+use rustix::mm::MprotectFlags;
 use wasmtime::component::Component;
 use wasmtime::{CustomCodeMemory, Engine, Result};
 
 use crate::artifact::HEADER_BYTES;
+use crate::engine::{Mapping, READ_WRITE};
 
-/// Sizes are rounded up to this, so that free pages are likely to fit the next code.
-const SIZE_STEP_BYTES: usize = 64 << 10;
-const FREE_MAX: usize = 64;
+/// Free pages may be this much larger than the code that takes them.
+const SLACK_BYTES_MAX: usize = 32 << 10;
+const FREE_MAX: usize = 16;
+/// Larger mappings are given back at once.
+const FREE_BYTES_EACH_MAX: usize = 2 << 20;
 
 unsafe extern "C" {
     fn __clear_cache(start: *const u8, end: *const u8);
 }
 
-/// A private mapping that holds one artifact, placed so that its code starts on the second page.
+/// Holds one artifact, placed so that its code starts on the second page.
 pub(super) struct Pages {
-    start: NonNull<u8>,
-    mapped_bytes: usize,
+    mapping: Mapping,
     artifact_bytes: usize,
 }
 
-// SAFETY: it owns its mapping, as a `Box` would.
-unsafe impl Send for Pages {}
-
 impl AsMut<[u8]> for Pages {
     fn as_mut(&mut self) -> &mut [u8] {
-        let offset = rustix::param::page_size() - HEADER_BYTES;
+        let start = self.mapping.at(rustix::param::page_size() - HEADER_BYTES);
         // SAFETY: `CodePages::take` left room for this, and pages that are not lent are writable.
-        unsafe {
-            std::slice::from_raw_parts_mut(self.start.add(offset).as_ptr(), self.artifact_bytes)
-        }
-    }
-}
-
-impl Drop for Pages {
-    fn drop(&mut self) {
-        // SAFETY: the mapping is ours, and lent pages are never dropped.
-        let unmapped = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), self.mapped_bytes) };
-        unmapped.expect("it was mapped");
+        unsafe { std::slice::from_raw_parts_mut(start, self.artifact_bytes) }
     }
 }
 
@@ -55,35 +44,39 @@ pub(super) struct CodePages(Mutex<Stock>);
 
 #[derive(Default)]
 struct Stock {
-    /// By address.
-    lent: BTreeMap<usize, Pages>,
+    /// By address, each with the number of its loan.
+    lent: BTreeMap<usize, (Mapping, u64)>,
+    loans: u64,
     /// The oldest first.
-    free: Vec<Pages>,
+    free: Vec<Mapping>,
 }
 
 impl CodePages {
     /// What it holds at first is arbitrary.
     pub fn take(&self, artifact_bytes: usize) -> Result<Pages> {
-        let mapped_bytes =
-            (rustix::param::page_size() + artifact_bytes).next_multiple_of(SIZE_STEP_BYTES);
-        let free = &mut self.stock().free;
-        free.drain(..free.len().saturating_sub(FREE_MAX));
-        if let Some(index) = free.iter().rposition(|pages| pages.mapped_bytes == mapped_bytes) {
-            let mut pages = free.remove(index);
-            pages.artifact_bytes = artifact_bytes;
-            return Ok(pages);
+        let bytes = mapped_bytes(artifact_bytes);
+        let fits = |free: &Mapping| (bytes..=bytes + SLACK_BYTES_MAX).contains(&free.bytes());
+        let fit = |free: Mapping| if fits(&free) { Some(free) } else { free.resize(bytes).ok() };
+        let mapping = self.nearest(bytes).and_then(fit);
+        Ok(Pages { mapping: mapping.map_or_else(|| Mapping::populate(bytes), Ok)?, artifact_bytes })
+    }
+
+    fn nearest(&self, bytes: usize) -> Option<Mapping> {
+        let (nearest, _surplus): (_, Vec<_>) = {
+            let free = &mut self.stock().free;
+            let misfit = |index: &usize| free[*index].bytes().abs_diff(bytes + SLACK_BYTES_MAX / 2);
+            let nearest = (0..free.len()).rev().min_by_key(misfit).map(|it| free.remove(it));
+            (nearest, free.drain(..free.len().saturating_sub(FREE_MAX)).collect())
+        };
+        nearest
+    }
+
+    /// Makes sure that there are some free pages.
+    pub fn stock_up(&self, artifact_bytes: usize) {
+        if self.stock().free.is_empty() {
+            let fresh = Mapping::populate(mapped_bytes(artifact_bytes));
+            self.stock().free.extend(fresh);
         }
-        let (access, flags) =
-            (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::POPULATE);
-        // SAFETY: the kernel chooses an unused address.
-        let start = unsafe {
-            rustix::mm::mmap_anonymous(std::ptr::null_mut(), mapped_bytes, access, flags)
-        }?;
-        Ok(Pages {
-            start: NonNull::new(start.cast()).expect("it was mapped"),
-            mapped_bytes,
-            artifact_bytes,
-        })
     }
 
     /// # Safety
@@ -91,8 +84,8 @@ impl CodePages {
     /// The pages must hold a verified artifact, and `self` must be the engine's code memory.
     pub unsafe fn deserialize(&self, engine: &Engine, mut pages: Pages) -> Result<Component> {
         let (address, code) =
-            (pages.start.addr().get(), NonNull::from(&pages.as_mut()[HEADER_BYTES..]));
-        self.stock().lent.insert(address, pages);
+            (pages.mapping.at(0).addr(), NonNull::from(&pages.as_mut()[HEADER_BYTES..]));
+        let loan = self.stock().lend(address, pages.mapping);
         // SAFETY: nothing writes or unmaps lent pages until Wasmtime has dropped their code.
         let component = unsafe { Component::deserialize_raw(engine, code) };
         if component.as_ref().is_ok_and(|component| !component.text().is_empty()) {
@@ -101,13 +94,27 @@ impl CodePages {
         // Nothing would say when code without instructions is gone, so it gets a copy of its own.
         // SAFETY: the pages are still lent, and as verified.
         let copy = component.and_then(|_| unsafe { Component::deserialize(engine, code.as_ref()) });
-        self.stock().lent.remove(&address);
+        // Code that failed late has ended its loan, and another thread may have the pages by now.
+        self.stock().lent.extract_if(address..=address, |_, it| it.1 == loan).for_each(drop);
         copy
     }
 
     fn stock(&self) -> MutexGuard<'_, Stock> {
         self.0.lock().expect("a panic ends the host")
     }
+}
+
+impl Stock {
+    fn lend(&mut self, address: usize, mapping: Mapping) -> u64 {
+        self.loans += 1;
+        self.lent.insert(address, (mapping, self.loans));
+        self.loans
+    }
+}
+
+fn mapped_bytes(artifact_bytes: usize) -> usize {
+    let page_bytes = rustix::param::page_size();
+    page_bytes + artifact_bytes.next_multiple_of(page_bytes)
 }
 
 impl CustomCodeMemory for CodePages {
@@ -123,22 +130,24 @@ impl CustomCodeMemory for CodePages {
         Ok(unsafe { rustix::mm::mprotect(text.cast_mut().cast(), bytes, access) }?)
     }
 
-    /// Wasmtime calls this as it drops the code. The pages stay as they are until the next `take`.
+    /// Wasmtime calls this as it drops the code. It does not look at the pages again.
     fn unpublish_executable(&self, text: *const u8, bytes: usize) -> Result<()> {
         if bytes == 0 {
             return Ok(());
         }
-        let Stock { lent, free } = &mut *self.stock();
+        let Stock { lent, free, .. } = &mut *self.stock();
         let before = lent.range(..=text.addr()).next_back();
-        let Some((&address, _)) =
-            before.filter(|(start, it)| text.addr() - *start < it.mapped_bytes)
+        let Some((&address, _)) = before.filter(|(start, it)| text.addr() - *start < it.0.bytes())
         else {
             return Ok(());
         };
-        let access = MprotectFlags::READ | MprotectFlags::WRITE;
-        // SAFETY: the pages are ours, and nothing will run them again.
-        unsafe { rustix::mm::mprotect(text.cast_mut().cast(), bytes, access) }?;
-        free.extend(lent.remove(&address));
+        let (mut mapping, _) = lent.remove(&address).expect("just found");
+        let offset = text.addr() - address;
+        if mapping.bytes() <= FREE_BYTES_EACH_MAX
+            && mapping.protect(offset..offset + bytes, READ_WRITE).is_ok()
+        {
+            free.push(mapping);
+        }
         Ok(())
     }
 }

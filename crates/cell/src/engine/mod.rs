@@ -3,14 +3,28 @@
 //! A pool holds the whole shape for each of its cells, and the compiler accepts only components
 //! that fit the shape. So a host that runs at most `cells` calls never runs out of slots.
 
+mod mapping;
+mod memories;
+mod profile;
+mod stacks;
+
+use std::sync::Arc;
+
 use torpor_model::limits::MEMORY_MAX;
-use wasmtime::{Config, Enabled, Engine, PoolingAllocationConfig};
+use wasmtime::{Config, CustomCodeMemory, Enabled, Engine, PoolingAllocationConfig};
+
+pub(crate) use self::mapping::{Mapping, READ_WRITE};
+use self::memories::Memories;
+pub(crate) use self::profile::Profile;
+use self::stacks::Stacks;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
 /// At this many, a host reserves 16 TiB of addresses and, at worst, about 30,000 mappings.
 pub const CELLS_MAX: u32 = 1024;
+/// For instances that have ended, and are still being freed.
+pub(crate) const SPARE_CELLS: u32 = 16;
 
 pub(crate) const MEMORIES_PER_CELL: u32 = 4;
 pub(crate) const TABLES_PER_CELL: u32 = 16;
@@ -23,8 +37,8 @@ const STACKS_PER_CELL: u32 = COMPONENT_INSTANCES_PER_CELL + 2;
 /// Wasmtime's bookkeeping for all the instances of one call.
 const INSTANCE_BYTES_MAX: usize = 8 * MIB;
 
-/// Dirty pages are reset in place, which saves faulting them in again. The cells share this much,
-/// or a quarter of the size of the memory budget if that is less.
+/// Dirty pages are reset in place, which saves faulting them in again. The pool's cells share this
+/// much, as do the other engines' memories, or a quarter of the size of the memory budget if that is less.
 const RESIDENT_BYTES_PER_HOST: usize = 256 * MIB;
 const RESIDENT_BYTES_PER_MEMORY_MAX: usize = 4 * MIB;
 const RESIDENT_BYTES_PER_TABLE: usize = 64 * KIB;
@@ -47,6 +61,8 @@ pub(crate) fn language_config() -> Config {
 pub(crate) fn native_config() -> Config {
     let mut config = language_config();
     config.epoch_interruption(true);
+    config.memory_reservation(memories::RESERVATION_BYTES as u64);
+    config.memory_guard_size(memories::GUARD_BYTES as u64);
     // Naming a target turns off the detection of this CPU's features: artifacts travel.
     let target = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
     config.target(&target).expect("Cranelift supports this architecture");
@@ -58,13 +74,39 @@ pub(crate) fn native_config() -> Config {
     config
 }
 
+/// A cell host's engines, in the order of [`Profile::ALL`].
+pub(crate) fn of_host(
+    cells: u32,
+    budget_bytes: u64,
+    code: Arc<dyn CustomCodeMemory>,
+) -> wasmtime::Result<Vec<Engine>> {
+    let cells = cells + SPARE_CELLS;
+    let memories = Arc::new(Memories::new(cells as usize, resident_bytes(budget_bytes)));
+    let stacks = Arc::new(Stacks::new((cells * STACKS_PER_CELL) as usize));
+    let engine = |profile: Profile| {
+        let mut config = profile.config();
+        config.with_custom_code_memory(Some(code.clone()));
+        match profile {
+            Profile::Mapped => pooled(config, cells, budget_bytes),
+            Profile::Copied | Profile::Plain => Engine::new(
+                config.with_host_memory(memories.clone()).with_host_stack(stacks.clone()),
+            ),
+        }
+    };
+    Profile::ALL.into_iter().map(engine).collect()
+}
+
+fn resident_bytes(budget_bytes: u64) -> usize {
+    RESIDENT_BYTES_PER_HOST.min(budget_bytes as usize / 4)
+}
+
 pub(crate) fn pooled(
     mut config: Config,
     cells: u32,
     budget_bytes: u64,
 ) -> wasmtime::Result<Engine> {
-    assert!((1..=CELLS_MAX).contains(&cells));
-    let resident_bytes = RESIDENT_BYTES_PER_HOST.min(budget_bytes as usize / 4) / cells as usize;
+    assert!((1..=CELLS_MAX + SPARE_CELLS).contains(&cells));
+    let resident_bytes = resident_bytes(budget_bytes) / cells as usize;
     let mut pool = PoolingAllocationConfig::new();
     pool.total_component_instances(cells)
         .max_component_instance_size(INSTANCE_BYTES_MAX)

@@ -1,0 +1,106 @@
+//! Which of a host's engines runs a component.
+//!
+//! Wasmtime settles for a whole engine how a memory gets its data, and whether calls can be
+//! concurrent. Interpreters need mapped images and 0.3 needs concurrency, but each of the two makes
+//! every other guest slower. The compiler chooses, and the native code says what it chose.
+
+use wasmtime::Config;
+use wasmtime_environ::wasmparser::{ComponentTypeRef, Parser, Payload, Validator, WasmFeatures};
+
+use super::native_config;
+
+/// Copying and clearing this much takes about as long as a call on a mapped image.
+const COPIED_BYTES_MAX: usize = 512 << 10;
+/// Each is copied by code of its own.
+const COPIED_SEGMENTS_MAX: u32 = 256;
+/// The last byte of padding in an ELF header's identification, which is otherwise zero.
+const STAMP_OFFSET: usize = 15;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Profile {
+    /// Images are mapped copy-on-write into Wasmtime's pool. It can run any component.
+    Mapped,
+    /// Data is copied into memories that keep their pages.
+    Copied,
+    /// As `Copied`, and without the bookkeeping for concurrent calls.
+    Plain,
+}
+
+impl Profile {
+    /// In the order of their stamps.
+    pub const ALL: [Profile; 3] = [Profile::Mapped, Profile::Copied, Profile::Plain];
+
+    /// The fastest that can run it. For bytes that are no valid component, any.
+    pub fn for_component(bytes: &[u8]) -> Profile {
+        let mut synchronous = Some(Validator::new_with_features(WasmFeatures::all() - ASYNC));
+        let (mut data_bytes, mut segments) = (0, 0);
+        for payload in Parser::new(0).parse_all(bytes).map_while(Result::ok) {
+            synchronous.take_if(|validator| validator.payload(&payload).is_err());
+            match payload {
+                Payload::DataSection(data) => {
+                    data_bytes += data.range().len();
+                    segments = data.count().saturating_add(segments);
+                }
+                Payload::ComponentImportSection(imports) => {
+                    for import in imports.into_iter().map_while(Result::ok) {
+                        if matches!(import.ty, ComponentTypeRef::Module(_)) {
+                            return Profile::Mapped;
+                        }
+                        synchronous.take_if(|_| import.name.name.contains("@0.3"));
+                    }
+                }
+                _ => {}
+            }
+            if data_bytes > COPIED_BYTES_MAX || segments > COPIED_SEGMENTS_MAX {
+                return Profile::Mapped;
+            }
+        }
+        if synchronous.is_some() { Profile::Plain } else { Profile::Copied }
+    }
+
+    /// Everything that its native code depends on.
+    pub fn config(self) -> Config {
+        let mut config = native_config();
+        if self != Profile::Mapped {
+            config.memory_init_cow(false);
+        }
+        if self == Profile::Plain {
+            config.wasm_features(ASYNC, false).concurrency_support(false);
+        }
+        config
+    }
+
+    pub fn stamp(self, code: &mut [u8]) {
+        code[STAMP_OFFSET] = self as u8;
+    }
+
+    pub fn of_code(code: &[u8]) -> Option<Profile> {
+        Profile::ALL.get(usize::from(*code.get(STAMP_OFFSET)?)).copied()
+    }
+}
+
+const ASYNC: WasmFeatures = WasmFeatures::CM_ASYNC
+    .union(WasmFeatures::CM_MORE_ASYNC_BUILTINS)
+    .union(WasmFeatures::CM_ASYNC_STACKFUL)
+    .union(WasmFeatures::CM_THREADING)
+    .union(WasmFeatures::CM_ERROR_CONTEXT);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_guest_gets_the_leanest_engine_that_suits_it() {
+        let with_data = |bytes| {
+            let data = "x".repeat(bytes);
+            let text =
+                format!(r#"(component (core module (memory 9) (data (i32.const 0) "{data}")))"#);
+            Profile::for_component(&wat::parse_str(text).unwrap())
+        };
+        assert_eq!([with_data(1), with_data(COPIED_BYTES_MAX)], [Profile::Plain, Profile::Mapped]);
+        let hello = include_bytes!("../../../../examples/hello/hello.wasm");
+        let hello_p3 = include_bytes!("../../../../examples/hello-p3/hello.wasm");
+        assert_eq!(Profile::for_component(hello), Profile::Plain);
+        assert_eq!(Profile::for_component(hello_p3), Profile::Copied);
+    }
+}

@@ -1,0 +1,82 @@
+//! Stacks for engines that have no pool. As in Wasmtime's pool, they are reused as they are: a
+//! guest cannot read the machine's stack.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rustix::param::page_size;
+use wasmtime::{Result, StackCreator, StackMemory, ensure};
+
+use super::mapping::{Mapping, READ_WRITE};
+
+#[derive(Clone)]
+pub(crate) struct Stacks(Arc<Mutex<Shelf>>);
+
+struct Shelf {
+    /// The warmest last.
+    idle: Vec<Mapping>,
+    /// How many more may be made.
+    spare: usize,
+}
+
+/// Its first page is a guard.
+struct Stack {
+    mapping: Option<Mapping>,
+    stacks: Stacks,
+}
+
+impl Stacks {
+    pub fn new(stacks_max: usize) -> Stacks {
+        Stacks(Arc::new(Mutex::new(Shelf { idle: Vec::new(), spare: stacks_max })))
+    }
+
+    fn shelf(&self) -> MutexGuard<'_, Shelf> {
+        self.0.lock().expect("a panic ends the host")
+    }
+}
+
+// SAFETY: each stack is lent to one fiber at a time, and is aligned and guarded.
+unsafe impl StackCreator for Stacks {
+    fn new_stack(&self, bytes: usize, zeroed: bool) -> Result<Box<dyn StackMemory>> {
+        let (bytes, mut shelf) = (page_size() + bytes, self.shelf());
+        let mapping = match shelf.idle.pop() {
+            Some(mapping) => mapping,
+            None => {
+                ensure!(shelf.spare > 0, "the host has no stack left");
+                let mut mapping = Mapping::reserve(bytes)?;
+                mapping.protect(page_size()..bytes, READ_WRITE)?;
+                shelf.spare -= 1;
+                mapping
+            }
+        };
+        assert!(mapping.bytes() == bytes && !zeroed);
+        Ok(Box::new(Stack { mapping: Some(mapping), stacks: self.clone() }))
+    }
+}
+
+impl Stack {
+    fn mapping(&self) -> &Mapping {
+        self.mapping.as_ref().expect("only the drop takes it")
+    }
+}
+
+// SAFETY: as for `Stacks`.
+unsafe impl StackMemory for Stack {
+    fn top(&self) -> *mut u8 {
+        self.mapping().at(self.mapping().bytes())
+    }
+
+    fn range(&self) -> Range<usize> {
+        self.guard_range().end.expose_provenance()..self.top().expose_provenance()
+    }
+
+    fn guard_range(&self) -> Range<*mut u8> {
+        self.mapping().at(0)..self.mapping().at(page_size())
+    }
+}
+
+impl Drop for Stack {
+    fn drop(&mut self) {
+        self.stacks.shelf().idle.extend(self.mapping.take());
+    }
+}

@@ -1,0 +1,130 @@
+//! Reads and verifies native code, without ever making the host's thread wait for a disk.
+//!
+//! Code runs from a private copy in memory, and it is that copy which is verified, so nothing that
+//! happens to a pack can reach a guest. A small wake stays on the host's thread from start to end.
+//! Work that could not be done in one turn goes to Tokio's blocking threads.
+
+mod ring;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::task::spawn_blocking;
+use torpor_model::Digest;
+use torpor_packs::{Found, ReadError, Reader, Run, Wait};
+use wasmtime::Engine;
+use wasmtime::component::Component;
+
+use self::ring::Ring;
+use super::code_pages::CodePages;
+use crate::artifact::{self, HEADER_BYTES};
+use crate::engine::Profile;
+
+/// Reading or expanding this much takes about a slice.
+const STORED_BYTES_PER_TURN: usize = 1 << 20;
+const PLAIN_BYTES_PER_TURN: usize = 2 << 20;
+/// How much larger native code usually is once it is expanded, in tenths.
+const EXPANSION_TENTHS: usize = 25;
+const CLOSE_DELETED_EVERY: Duration = Duration::from_secs(5);
+
+pub(super) struct Loader {
+    reader: Reader,
+    ring: Option<Ring>,
+    pages: Arc<CodePages>,
+    /// In the order of [`Profile::ALL`].
+    engines: Arc<[Engine]>,
+    code_dir: PathBuf,
+}
+
+pub(super) struct Native {
+    pub component: Component,
+    pub profile: Profile,
+    pub bytes: u64,
+}
+
+impl Loader {
+    /// `pages` must be the engines' code memory.
+    pub fn new(code_dir: PathBuf, engines: Arc<[Engine]>, pages: Arc<CodePages>) -> Loader {
+        let reader = Reader::new(&code_dir);
+        tokio::spawn(close_deleted(reader.clone()));
+        let ring = Ring::start()
+            .inspect_err(|error| tracing::debug!("threads read code, for io_uring gave: {error}"));
+        Loader { reader, ring: ring.ok(), pages, engines, code_dir }
+    }
+
+    /// What is stored for cell hosts under this name, not yet verified.
+    pub async fn read(&self, name: Digest) -> Result<Run> {
+        let found = match self.reader.find(name, Wait::No) {
+            Err(ReadError::WouldBlock) => {
+                let reader = self.reader.clone();
+                spawn_blocking(move || reader.find(name, Wait::Yes)).await?
+            }
+            found => found,
+        };
+        if found.is_err() {
+            return self.read_file(name);
+        }
+        let found = found?;
+        match self.read_small(&found).await {
+            Some(run) => Ok(run),
+            None => Ok(spawn_blocking(move || found.read(Wait::Yes)).await??),
+        }
+    }
+
+    fn read_file(&self, name: Digest) -> Result<Run> {
+        let run = &std::fs::read(artifact::artifact_path(&self.code_dir, name))?;
+        let (engine, shared, shape, needs, rest) = (None, false, None, &[], &[]);
+        let run_codec = torpor_packs::Codec::Raw;
+        let draft =
+            torpor_packs::Draft { name, engine, shared, shape, needs, run, run_codec, rest };
+        Ok(Run::parse(name, draft.seal().bytes().slice(..torpor_packs::HEADER_BYTES + run.len()))?)
+    }
+
+    async fn read_small(&self, found: &Found) -> Option<Run> {
+        if found.bytes > STORED_BYTES_PER_TURN {
+            return None;
+        }
+        let Some(ring) = &self.ring else { return found.read(Wait::No).ok() };
+        let read = ring.read(found);
+        if read.is_empty() {
+            // The page faults cost nothing while the disk is at work.
+            self.pages.stock_up(found.bytes * EXPANSION_TENTHS / 10);
+        }
+        Run::parse(found.name, read.await.ok()?.into()).ok()
+    }
+
+    pub async fn native(&self, run: Run) -> Result<Native> {
+        if run.plain_bytes() <= PLAIN_BYTES_PER_TURN {
+            return native(&self.engines, &self.pages, &run);
+        }
+        let (engines, pages) = (self.engines.clone(), self.pages.clone());
+        let large = move || {
+            let native = native(&engines, &pages, &run)?;
+            native.component.initialize_copy_on_write_image()?;
+            Ok(native)
+        };
+        spawn_blocking(large).await?
+    }
+}
+
+fn native(engines: &[Engine], stock: &CodePages, run: &Run) -> Result<Native> {
+    let mut pages = stock.take(run.plain_bytes())?;
+    run.expand_into(pages.as_mut())?;
+    artifact::verify(pages.as_mut(), run.header().name)?;
+    let profile = Profile::of_code(&pages.as_mut()[HEADER_BYTES..]);
+    let profile = profile.context("it is for an unknown engine")?;
+    // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
+    let component = unsafe { stock.deserialize(&engines[profile as usize], pages) }?;
+    Ok(Native { component, profile, bytes: run.plain_bytes() as u64 })
+}
+
+async fn close_deleted(reader: Reader) {
+    loop {
+        tokio::time::sleep(CLOSE_DELETED_EVERY).await;
+        // Closing the last hold on a large file takes a while.
+        let reader = reader.clone();
+        let _ = spawn_blocking(move || reader.close_deleted()).await;
+    }
+}

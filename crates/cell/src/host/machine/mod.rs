@@ -1,0 +1,81 @@
+//! Real clocks, the system's randomness, and preemption by epochs.
+
+mod reaper;
+mod ticker;
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rustix::time::ClockId;
+use torpor_model::Instant;
+use wasmtime::{Engine, Store};
+
+use self::reaper::Reaper;
+use super::Switchboard;
+use crate::clock::{self, Stopwatch, now};
+use crate::guest::{Machine, State, Wait};
+
+thread_local! {
+    static STOPWATCH: RefCell<Stopwatch> = RefCell::default();
+}
+
+pub(super) struct RealMachine {
+    reaper: Reaper,
+    switchboard: Arc<Switchboard>,
+}
+
+impl RealMachine {
+    pub fn start(
+        engines: Vec<Engine>,
+        switchboard: Arc<Switchboard>,
+    ) -> io::Result<Arc<RealMachine>> {
+        ticker::start(engines)?;
+        Ok(Arc::new(RealMachine { reaper: Reaper::start()?, switchboard }))
+    }
+}
+
+impl Machine for RealMachine {
+    fn now(&self) -> Instant {
+        now()
+    }
+
+    fn unix_time(&self) -> Duration {
+        clock::read(ClockId::Realtime)
+    }
+
+    fn sleep_until(&self, at: Instant) -> Wait<'_> {
+        Box::pin(async move {
+            while now() < at {
+                tokio::time::sleep(at - now()).await;
+            }
+        })
+    }
+
+    fn random(&self) -> StdRng {
+        StdRng::from_rng(&mut rand::rng())
+    }
+
+    fn switchboard(&self) -> Option<&Switchboard> {
+        Some(&self.switchboard)
+    }
+
+    fn arm(&self, store: &mut Store<State>) {
+        store.set_epoch_deadline(1);
+        store.epoch_deadline_async_yield_and_update(1);
+    }
+
+    fn charge(&self, step: &mut dyn FnMut()) -> Duration {
+        let start = now();
+        STOPWATCH.with_borrow_mut(|watch| watch.start(start));
+        ticker::during(step);
+        STOPWATCH.with_borrow_mut(|watch| watch.stop(start, now()))
+    }
+
+    fn free_large(&self, store: Store<State>) {
+        self.reaper.reap(store);
+    }
+}

@@ -1,0 +1,59 @@
+//! Ends guests' slices: a timer's signal advances the epoch of every engine.
+//!
+//! A thread would have to win a core from the very guest that it is to stop, and would have to be
+//! woken for most calls. The timer is set only while guests run, so an idle host has no ticks.
+
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use wasmtime::Engine;
+
+const TICK_US: libc::suseconds_t = 1000;
+
+static ENGINES: OnceLock<Vec<Engine>> = OnceLock::new();
+static GUEST_RUNNING: AtomicBool = AtomicBool::new(false);
+static TIMER_SET: AtomicBool = AtomicBool::new(false);
+
+/// Once in a process.
+pub(super) fn start(engines: Vec<Engine>) -> io::Result<()> {
+    assert!(ENGINES.set(engines).is_ok());
+    // SAFETY: zeros are a valid `sigaction` and `sigset_t`, and `tick` is safe in a signal handler.
+    let failed = unsafe {
+        let (mut action, mut alarm): (libc::sigaction, libc::sigset_t) = std::mem::zeroed();
+        action.sa_sigaction = tick as extern "C" fn(_) as usize;
+        action.sa_flags = libc::SA_RESTART | libc::SA_ONSTACK;
+        libc::sigaddset(&mut alarm, libc::SIGALRM);
+        libc::sigaction(libc::SIGALRM, &action, std::ptr::null_mut()) != 0
+            || libc::sigprocmask(libc::SIG_UNBLOCK, &alarm, std::ptr::null_mut()) != 0
+    };
+    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// There is a tick at least every millisecond while `step` runs.
+pub(super) fn during(step: &mut dyn FnMut()) {
+    GUEST_RUNNING.store(true, SeqCst);
+    set_timer();
+    step();
+    GUEST_RUNNING.store(false, SeqCst);
+}
+
+extern "C" fn tick(_signal: libc::c_int) {
+    ENGINES.get().into_iter().flatten().for_each(Engine::increment_epoch);
+    TIMER_SET.store(false, SeqCst);
+    if GUEST_RUNNING.load(SeqCst) {
+        set_timer();
+    }
+}
+
+fn set_timer() {
+    if !TIMER_SET.swap(true, SeqCst) {
+        let after = |tv_usec| libc::timeval { tv_sec: 0, tv_usec };
+        let once = libc::itimerval { it_interval: after(0), it_value: after(TICK_US) };
+        // SAFETY: it is a bare system call, which only reads `once`.
+        if unsafe { libc::setitimer(libc::ITIMER_REAL, &once, std::ptr::null_mut()) } != 0 {
+            std::process::abort();
+        }
+    }
+}
