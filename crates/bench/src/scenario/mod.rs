@@ -4,6 +4,7 @@
 //! target as met or missed. A missed target is a figure; only a broken promise fails the command.
 
 mod in_flight;
+mod keyed;
 mod noisy;
 mod overload;
 mod scheduled;
@@ -64,6 +65,8 @@ enum Scenario {
     Noisy,
     /// As many calls as possible wait at once
     InFlight,
+    /// Calls with keys, at rising rates
+    Keyed,
 }
 
 /// The number of services for which the targets are stated.
@@ -113,6 +116,7 @@ pub fn run(options: &Options) -> Result<bool> {
                 Scenario::Storm => storm::play(&setting, &mut summary).await?,
                 Scenario::Schedules => scheduled::play(&setting, &mut summary).await?,
                 Scenario::Overload => overload::play(&setting, &mut summary).await?,
+                Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
                 Scenario::InFlight => in_flight::play(&setting, &mut summary).await?,
             }
