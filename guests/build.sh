@@ -1,22 +1,23 @@
 #!/bin/bash
-# Usage: guests/build.sh [small|large|axum]
+# Usage: guests/build.sh [small|large|shortener|axum]
 #   small  rebuilds the committed Rust components (needs cargo)
 #   large  builds the JavaScript and Python examples, and the test guests in guests/target/large
 #          (needs cargo, Node 20, Python 3 and Go 1.24)
+#   shortener  builds only the JavaScript of examples/shortener (needs Node 20)
 #   axum   builds guests/target/axum-guest.wasm, for measurements (needs cargo)
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
 # shellcheck source=guests/tools.sh
 source "$root/guests/tools.sh"
 
-# build_rust FOLDER OUTPUT
+# build_rust FOLDER OUTPUT [CARGO ARGUMENTS...]
 build_rust() {
   local flags=("--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=/cargo")
   # A registry's folder is named after its host, which differs between machines.
   for registry in "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*; do
     flags+=("--remap-path-prefix=$registry=/crates")
   done
-  wasm_cargo "${flags[*]}" build --release --manifest-path "$root/$1/Cargo.toml"
+  wasm_cargo "${flags[*]}" build --release --manifest-path "$root/$1/Cargo.toml" "${@:3}"
   install -m 644 "$tools/rust/wasm32-wasip2/release/$(basename "$2")" "$root/$2"
 }
 
@@ -26,6 +27,10 @@ build_small() {
   done
   build_rust examples/hello examples/hello/hello.wasm
   build_rust examples/hello-p3 examples/hello-p3/hello.wasm
+  build_rust examples/shortener/links examples/shortener/links/links.wasm
+  build_rust guests/capable guests/capable.wasm --features p3
+  mv "$root/guests/capable.wasm" "$root/guests/capable_p3.wasm"
+  build_rust guests/capable guests/capable.wasm
   build_rust guests/probe guests/probe.wasm
   build_rust guests/probe-p3 guests/probe_p3.wasm
   build_rust crates/bench/guest crates/bench/guest/template.wasm
@@ -34,10 +39,16 @@ build_small() {
     --definitions "$root/guests/composed/dice.wat" -o "$root/guests/composed.wasm"
 }
 
-build_javascript_example() (
-  prepare_javascript examples/hello-js
-  cd "$root/examples/hello-js" && npm run --silent build
+# build_javascript FOLDER
+build_javascript() (
+  prepare_javascript "$1"
+  cd "$root/$1" && npm run --silent build
 )
+
+build_javascript_examples() {
+  build_javascript examples/hello-js
+  build_javascript examples/shortener/front
+}
 
 build_javascript_and_go() (
   prepare_javascript guests/probe-js
@@ -74,7 +85,7 @@ build_large() {
   # No two snapshots are alike: a second build is about as far from the first as another app is.
   local copies=("" -again)
   mkdir -p "$large"
-  for build in build_javascript_example build_javascript_and_go build_python; do
+  for build in build_javascript_examples build_javascript_and_go build_python; do
     $build &
     builds+=($!)
   done
@@ -86,9 +97,10 @@ build_large() {
 case "${1:-small}" in
   small) build_small ;;
   large) build_large ;;
+  shortener) build_javascript examples/shortener/front ;;
   axum) build_rust guests/axum guests/target/axum-guest.wasm ;;
   *)
-    echo "usage: $0 [small|large|axum]" >&2
+    echo "usage: $0 [small|large|shortener|axum]" >&2
     exit 2
     ;;
 esac

@@ -2,7 +2,10 @@
 # Installs the guests' toolchains under guests/target. Sourced by build.sh and lint.sh.
 tools=${root:?}/guests/target
 # shellcheck disable=SC2034
-rust_guests=(examples/hello examples/hello-p3 guests/probe guests/probe-p3 guests/axum crates/bench/guest)
+rust_guests=(
+  examples/hello examples/hello-p3 examples/shortener/links
+  guests/probe guests/probe-p3 guests/capable guests/axum crates/bench/guest
+)
 
 # wasm_cargo RUSTFLAGS SUBCOMMAND ARGUMENTS...
 wasm_cargo() {
