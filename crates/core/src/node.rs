@@ -272,6 +272,7 @@ impl Node {
             Message::Result { id, reply, valid_until } => {
                 self.entry.result(from, id, reply, valid_until, io);
             }
+            Message::Recruit(service) => self.leases.outposts.warm(service, true, io),
             Message::Return { id, call } => self.entry.returned(id, call, io),
             Message::AskTimeout { id, service } => {
                 let pinned =
@@ -381,6 +382,7 @@ impl Node {
             leads: self.groups.iter().filter_map(leads).collect(),
             serves: self.groups.keys().copied().filter(serves).collect(),
             ready: self.is_ready(now),
+            hot: self.leases.outposts.served(now),
             load: self.cells.load(),
         }
     }

@@ -325,6 +325,17 @@ impl Peers {
         self.session(node).filter(|_| self.is_present(node, now)).map(|session| &session.advert)
     }
 
+    pub fn recruits(
+        &self,
+        service: crate::map::Hash,
+        now: Instant,
+    ) -> impl Iterator<Item = NodeId> {
+        let serves = move |node: &NodeId| {
+            self.advert(*node, now).is_some_and(|it| it.hot.contains(&service))
+        };
+        self.peers.keys().copied().filter(serves)
+    }
+
     /// The node's load, if it takes the calls of `group` just now.
     pub fn offer(&self, node: NodeId, group: GroupId, now: Instant) -> Option<Load> {
         let advert = self.advert(node, now)?;

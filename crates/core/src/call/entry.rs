@@ -148,6 +148,13 @@ impl Entry {
         if !leased_here {
             io.want(group);
         }
+        let recruits: Vec<_> = io.peers.recruits(service, io.now).collect();
+        if !leased_here && !recruits.is_empty() {
+            recruits.iter().for_each(|recruit| io.peers.want(*recruit, io.now));
+            let mut holders = io.holders(group);
+            holders.extend(recruits.into_iter().filter(|it| io.peers.is_responsive(*it, io.now)));
+            return holders.get(lot as usize % holders.len().max(1)).copied();
+        }
         let look = |holder: NodeId, load: Load| {
             let given = self.at_holders.entry(holder).or_default();
             let has_cell = match holder == node {
@@ -185,7 +192,6 @@ impl Entry {
             io.note(Note::ResultFenced, None);
         }
         let client = dispatched.capped();
-        self.count_heat(dispatched, &reply, io);
         client.reply(reply, valid_until, io);
     }
 

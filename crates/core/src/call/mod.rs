@@ -15,6 +15,7 @@ mod host_calls;
 mod hosts;
 mod keyed;
 mod queue;
+mod recruit;
 mod resolver;
 mod route_cache;
 mod spill;

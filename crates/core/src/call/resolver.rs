@@ -28,6 +28,7 @@ use crate::state::{self, Found, Query};
 #[derive(Default)]
 pub(crate) struct Resolver {
     cache: RouteCache,
+    recruiter: super::recruit::Recruiter,
     /// However many calls wait for a service, it is read once.
     lookups: BTreeMap<ServiceId, Lookup>,
     waiting: Shared<CallId, Held>,
@@ -73,6 +74,7 @@ impl Resolver {
             return held.reject(problem, io);
         }
         let service = &held.call.service;
+        self.recruiter.count(service, io);
         let Some(lease) = leases.current(shard_of(service, io), io.now) else {
             return match leases.outposts.route(service, io.now) {
                 Some((lease, record)) => pin(held, Some(record.clone()), lease, io),

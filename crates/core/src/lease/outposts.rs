@@ -75,6 +75,14 @@ impl Outposts {
         serving.record.release.as_ref().and(Some((outpost.run?, &serving.record)))
     }
 
+    pub fn served(&self, now: Instant) -> Vec<Hash> {
+        self.services
+            .keys()
+            .filter(|it| self.route(it, now).is_some())
+            .map(Hash::of_service)
+            .collect()
+    }
+
     pub fn ends(&self, run: LeaseRun, now: Instant) -> Option<Instant> {
         self.runs.get(&run).copied().filter(|ends| now < *ends)
     }

@@ -119,6 +119,7 @@ pub enum Message {
     },
     /// With the number of the service's stay at the outpost.
     Sublease(ServiceId, u64, SubleaseMessage),
+    Recruit(ServiceId),
 }
 
 /// Between an outpost and a replica. The outpost will start no generation below a `floor`.
@@ -185,6 +186,7 @@ pub struct Advert {
     /// The shards whose calls it takes.
     pub serves: Vec<GroupId>,
     pub ready: bool,
+    pub hot: Vec<crate::map::Hash>,
     pub load: Load,
 }
 
