@@ -30,6 +30,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Synthetic tenants, open-loop load and faults for Torpor clusters.
 #[derive(Parser)]
 #[command(name = "torpor-bench", version)]

@@ -37,6 +37,8 @@ const READER_THREADS_MAX: usize = 4;
 pub struct ChildCommand {
     pub program: PathBuf,
     pub args: Vec<OsString>,
+    /// Whether the child does without [`crate::Heap`]'s fast allocator, as a compiler must.
+    pub plain_heap: bool,
 }
 
 impl ChildCommand {
@@ -44,7 +46,8 @@ impl ChildCommand {
         program: impl Into<PathBuf>,
         args: impl IntoIterator<Item = impl Into<OsString>>,
     ) -> ChildCommand {
-        ChildCommand { program: program.into(), args: args.into_iter().map(Into::into).collect() }
+        let args = args.into_iter().map(Into::into).collect();
+        ChildCommand { program: program.into(), args, plain_heap: false }
     }
 }
 
@@ -112,9 +115,11 @@ impl Place {
     ) -> anyhow::Result<Option<Child>> {
         let (ours, theirs) = UnixStream::pair()?;
         let wire = Wire::offer(ours, files)?;
+        let plain_variable = crate::heap::PLAIN_VARIABLE.to_str()?;
         let process = tokio::process::Command::new(&self.command.program)
             .args(&self.command.args)
             .env_clear()
+            .envs(self.command.plain_heap.then_some((plain_variable, "1")))
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .spawn()?;

@@ -18,6 +18,7 @@ mod detail;
 mod deterministic;
 mod engine;
 mod guest;
+mod heap;
 mod host;
 mod wire;
 
@@ -28,5 +29,6 @@ pub use clock::now;
 pub use compiler::{Compiled, Compiler, CompilerConfig, compiler_main};
 pub use deterministic::DeterministicRunner;
 pub use engine::CELLS_MAX;
+pub use heap::Heap;
 pub use host::{BEAT_INTERVAL, Courier, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
 pub use wire::{BELLS_MAX, Ear};

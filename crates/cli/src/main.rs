@@ -15,6 +15,9 @@ use clap::{Parser, Subcommand};
 
 use crate::settings::Settings;
 
+#[global_allocator]
+static HEAP: torpor_cell::Heap = torpor_cell::Heap;
+
 /// Runs millions of mostly dormant WebAssembly services on one cluster.
 #[derive(Parser)]
 #[command(name = "torpor", version, after_help = exit::HELP, max_term_width = 100)]

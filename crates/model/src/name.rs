@@ -3,13 +3,14 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use smol_str::{SmolStr, StrExt};
 
 use crate::limits::KEY_BYTES_MAX;
 use crate::text::{Invalid, quote, serde_as_text};
 
-/// A DNS label, in lower case.
+/// A DNS label, in lower case. A short one needs no allocation, and no count that threads share.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Name(Arc<str>);
+pub struct Name(SmolStr);
 serde_as_text!(Name);
 
 impl Name {
@@ -29,7 +30,7 @@ impl FromStr for Name {
         } else if text.starts_with('-') || text.ends_with('-') {
             "may not start or end with a hyphen"
         } else {
-            return Ok(Name(text.to_ascii_lowercase().into()));
+            return Ok(Name(text.to_ascii_lowercase_smolstr()));
         };
         Err(Invalid(format!("the name {} {rule}", quote(text))))
     }

@@ -85,7 +85,8 @@ impl Compiler {
         let (jobs, queue) = mpsc::channel(config.queue_jobs_max);
         let queue = Arc::new(Mutex::new(queue));
         let keep = |_, place| keep(place, config.clone(), queue.clone());
-        let _supervisor = Supervisor::start("compilers", &config.command, config.processes, keep)?;
+        let command = ChildCommand { plain_heap: true, ..config.command.clone() };
+        let _supervisor = Supervisor::start("compilers", &command, config.processes, keep)?;
         let queue_bytes = Arc::new(Semaphore::new(config.queue_bytes_max));
         Ok(Compiler { jobs, queue_bytes, _supervisor })
     }

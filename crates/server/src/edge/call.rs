@@ -39,8 +39,12 @@ impl Edge for CallEdge {
             }
             Err(problem) => (Err(problem), None),
         };
-        let reply = reply.unwrap_or_else(|problem| rejection(head, problem));
-        self.render(head, account(reply, now() - arrived, timeout))
+        let (reply, redirects) = reply.unwrap_or_else(|problem| (rejection(head, problem), 0));
+        let mut answer = self.render(head, account(reply, now() - arrived, timeout));
+        if redirects > 0 {
+            answer.headers_mut().insert(headers::REDIRECTS, u16::from(redirects).into());
+        }
+        answer
     }
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
@@ -49,7 +53,8 @@ impl Edge for CallEdge {
 }
 
 impl CallEdge {
-    /// Nothing may wait between its end and the write to the client.
+    /// Nothing may wait between its end and the write to the client. Also says how often the call
+    /// was sent back by a holder.
     async fn call(
         &self,
         mut call: Box<Call>,
@@ -57,7 +62,7 @@ impl CallEdge {
         head: &Parts,
         body: &mut Body,
         occupant: &Occupant,
-    ) -> Result<Reply, Problem> {
+    ) -> Result<(Reply, u8), Problem> {
         // Most refusals happen here, before anything is copied or read.
         let tenant = &call.service.tenant;
         occupant.serve(head, Some(tenant))?;
@@ -69,7 +74,8 @@ impl CallEdge {
         let answer_by = torpor_core::refuse_by(&call, arrived);
         let (fenced, place) = seat.call(call, arrived).await?;
         let room = self.room.settle(place, fenced.body_bytes(), answer_by - now()).await;
-        Ok(keep(fenced.release(now()), room))
+        let redirects = fenced.redirects;
+        Ok((keep(fenced.release(now()), room), redirects))
     }
 
     fn render(&self, head: &Parts, reply: Reply) -> Answer {

@@ -4,34 +4,36 @@
 //! for as long.
 
 use std::convert::Infallible;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::{HeaderValue, Method, Request, Response, Version};
-use http_body_util::Full;
-use hyper::body::Incoming;
+use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
-use torpor_model::Code;
 use torpor_model::limits::HEADER_BYTES_MAX;
+use torpor_model::{Code, Problem};
 
 use super::body::Body;
 use super::linger::Lingering;
-use super::{Edge, Occupant, headers};
+use super::outlet::{Answering, Outlet};
+use super::{Answer, Edge, Occupant, headers};
 use crate::budget::tie;
+use crate::responses::UNCOUNTED_BYTES_MAX;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a connection beyond the bound has to send its request, and any other to close.
 const GRACE: Duration = Duration::from_secs(1);
-/// Hyper refuses a larger head with a bare 431. Below this, we can say what is wrong.
+/// Hyper refuses a larger head unread. Below this, we can say exactly what is wrong.
 const HEAD_BYTES_PARSED_MAX: usize = 8 * HEADER_BYTES_MAX;
-const HEADERS_PARSED_MAX: usize = 1024;
+pub(super) const HEADERS_PARSED_MAX: usize = 1024;
 const STREAMS_MAX: u32 = 4096;
 
 pub(super) fn protocols() -> Builder<TokioExecutor> {
@@ -51,7 +53,9 @@ pub(super) async fn serve(
     http: &Builder<TokioExecutor>,
     edge: Arc<impl Edge>,
 ) {
-    let activity = Activity { requests: 0, idle_since: Instant::now(), untaken: Vec::new() };
+    let (idle_since, untaken) = (Instant::now(), Vec::new());
+    let activity =
+        Activity { requests: 0, ready: 0, is_quiet: true, is_http2: false, idle_since, untaken };
     Arc::new(Connection { edge, occupant, activity: activity.into() }).run(http, socket).await;
 }
 
@@ -62,16 +66,22 @@ struct Connection<E> {
 }
 
 struct Activity {
+    /// Those whose answers hyper has not taken whole.
     requests: usize,
+    /// Those of them that have an answer, so that it is the client's turn.
+    ready: usize,
+    is_quiet: bool,
+    is_http2: bool,
     idle_since: Instant,
-    /// When each answer was ready, oldest first. Its bytes keep the other half alive.
+    /// When each large answer was ready, oldest first. Its bytes keep the other half alive.
     untaken: Vec<(Instant, Weak<()>)>,
 }
 
 impl<E: Edge> Connection<E> {
     async fn run(self: Arc<Self>, http: &Builder<TokioExecutor>, socket: TcpStream) {
-        let service = service_fn(|request| self.clone().respond(request));
-        let mut served = pin!(http.serve_connection(TokioIo::new(Lingering::new(socket)), service));
+        let service = service_fn(|request| Busy::new(self.clone(), &request).respond(request));
+        let socket = TokioIo::new(Outlet::new(Lingering::new(socket), self.clone()));
+        let mut served = pin!(http.serve_connection(socket, service));
         let overstayed = async || match self.occupant.is_unwelcome() {
             true => tokio::time::sleep(GRACE).await,
             false => self.dawdled().await,
@@ -98,33 +108,6 @@ impl<E: Edge> Connection<E> {
         }
     }
 
-    async fn respond(
-        self: Arc<Self>,
-        request: Request<Incoming>,
-    ) -> Result<Response<Full<Bytes>>, Infallible> {
-        let _busy = Busy::new(&self.activity);
-        let (head, body) = request.into_parts();
-        let mut body = Body::new(body);
-        let admitted = match self.occupant.is_unwelcome() {
-            true => Err(Code::Overloaded.because("this node has too many connections")),
-            false => headers::check_size(&head),
-        };
-        let mut answer = match admitted {
-            Ok(()) => self.edge.answer(&head, &mut body, &self.occupant).await,
-            Err(problem) => self.edge.refuse(&head, problem),
-        };
-        if head.version == Version::HTTP_2 {
-            body.linger();
-        } else if self.occupant.must_leave() || !body.is_read() {
-            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        if head.method == Method::HEAD && !answer.body().is_empty() {
-            let length = std::mem::take(answer.body_mut()).len();
-            answer.headers_mut().insert(CONTENT_LENGTH, length.into());
-        }
-        Ok(answer.map(|bytes| Full::new(self.activity().watch(bytes))))
-    }
-
     fn activity(&self) -> MutexGuard<'_, Activity> {
         lock(&self.activity)
     }
@@ -132,9 +115,13 @@ impl<E: Edge> Connection<E> {
 
 impl Activity {
     fn watch(&mut self, answer: Bytes) -> Bytes {
+        (self.ready, self.idle_since) = (self.ready + 1, Instant::now());
+        if answer.len() <= UNCOUNTED_BYTES_MAX {
+            return answer;
+        }
         let alive = Arc::new(());
         self.forget_taken();
-        self.untaken.push((Instant::now(), Arc::downgrade(&alive)));
+        self.untaken.push((self.idle_since, Arc::downgrade(&alive)));
         tie(answer, alive)
     }
 
@@ -143,7 +130,7 @@ impl Activity {
         self.forget_taken();
         match self.untaken.first() {
             Some((ready, _)) => *ready,
-            None if self.requests > 0 => Instant::now(),
+            None if self.requests > self.ready => Instant::now(),
             None => self.idle_since,
         }
     }
@@ -153,21 +140,96 @@ impl Activity {
     }
 }
 
-/// Counts a request until it is answered or abandoned.
-struct Busy<'a>(&'a Mutex<Activity>);
+impl<E: Edge> Answering for Arc<Connection<E>> {
+    fn flushed(&self) {
+        let mut activity = self.activity();
+        activity.is_quiet = activity.requests == 0 && !activity.is_http2;
+    }
 
-impl Busy<'_> {
-    fn new(activity: &Mutex<Activity>) -> Busy<'_> {
-        lock(activity).requests += 1;
-        Busy(activity)
+    fn is_quiet(&self) -> bool {
+        self.activity().is_quiet
+    }
+
+    fn refuse(&self, problem: Problem) -> Answer {
+        self.edge.refuse(&Request::new(()).into_parts().0, problem)
     }
 }
 
-impl Drop for Busy<'_> {
+/// Counts a request until it is abandoned, or hyper has all of its answer.
+struct Busy<E>(Arc<Connection<E>>);
+
+impl<E: Edge> Busy<E> {
+    fn new(connection: Arc<Connection<E>>, request: &Request<Incoming>) -> Busy<E> {
+        let mut activity = connection.activity();
+        activity.requests += 1;
+        (activity.is_quiet, activity.is_http2) = (false, request.version() == Version::HTTP_2);
+        drop(activity);
+        Busy(connection)
+    }
+
+    async fn respond(self, request: Request<Incoming>) -> Result<Response<Payload<E>>, Infallible> {
+        let Connection { edge, occupant, .. } = &*self.0;
+        let (head, body) = request.into_parts();
+        let mut body = Body::new(body);
+        let admitted = match occupant.is_unwelcome() {
+            true => Err(Code::Overloaded.because("this node has too many connections")),
+            false => headers::check_size(&head),
+        };
+        let mut answer = match admitted {
+            Ok(()) => edge.answer(&head, &mut body, occupant).await,
+            Err(problem) => edge.refuse(&head, problem),
+        };
+        if head.version == Version::HTTP_2 {
+            body.linger();
+        } else if occupant.must_leave() || !body.is_read() {
+            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        if head.method == Method::HEAD && !answer.body().is_empty() {
+            let length = std::mem::take(answer.body_mut()).len();
+            answer.headers_mut().insert(CONTENT_LENGTH, length.into());
+        }
+        let answer = answer.map(|bytes| self.0.activity().watch(bytes));
+        Ok(answer.map(|bytes| Payload { bytes, busy: self }))
+    }
+}
+
+impl<E> Drop for Busy<E> {
     fn drop(&mut self) {
-        let mut activity = lock(self.0);
+        let mut activity = lock(&self.0.activity);
         activity.requests -= 1;
         activity.idle_since = Instant::now();
+    }
+}
+
+struct Payload<E> {
+    bytes: Bytes,
+    busy: Busy<E>,
+}
+
+impl<E> Drop for Payload<E> {
+    fn drop(&mut self) {
+        lock(&self.busy.0.activity).ready -= 1;
+    }
+}
+
+impl<E> hyper::body::Body for Payload<E> {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let bytes = std::mem::take(&mut self.bytes);
+        Poll::Ready((!bytes.is_empty()).then(|| Ok(Frame::data(bytes))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.bytes.len() as u64)
     }
 }
 

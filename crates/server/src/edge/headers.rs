@@ -12,6 +12,7 @@ use super::invalid;
 pub(super) const GENERATION: HeaderName = HeaderName::from_static(header::GENERATION);
 pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static(header::IDEMPOTENCY_KEY);
 pub(super) const OUTCOME: HeaderName = HeaderName::from_static(header::OUTCOME);
+pub(super) const REDIRECTS: HeaderName = HeaderName::from_static("torpor-redirects");
 pub(super) const SERVER_TIMING: HeaderName = HeaderName::from_static(header::SERVER_TIMING);
 pub(super) const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 

@@ -13,6 +13,8 @@ use tokio::net::TcpStream;
 use tokio::time::Sleep;
 
 pub(super) const LINGER_MAX: Duration = Duration::from_secs(10);
+/// Up to this, a copy and a `send` cost less than a `writev`, which passes through the file layer.
+const JOINED_BYTES_MAX: usize = 1 << 10;
 const DISCARD_BYTES: usize = 16 << 10;
 
 pub(super) struct Lingering {
@@ -44,7 +46,13 @@ impl AsyncWrite for Lingering {
         cx: &mut Context,
         bufs: &[IoSlice],
     ) -> Polled<usize> {
-        Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
+        let length = bufs.iter().map(|buf| buf.len()).sum();
+        if length > JOINED_BYTES_MAX {
+            return Pin::new(&mut self.stream).poll_write_vectored(cx, bufs);
+        }
+        let mut joined = [0; JOINED_BYTES_MAX];
+        io::Write::write_vectored(&mut &mut joined[..], bufs)?;
+        self.poll_write(cx, &joined[..length])
     }
 
     fn is_write_vectored(&self) -> bool {

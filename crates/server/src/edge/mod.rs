@@ -7,6 +7,7 @@ mod control;
 mod headers;
 mod linger;
 mod listener;
+mod outlet;
 mod reply;
 #[cfg(test)]
 mod tests;

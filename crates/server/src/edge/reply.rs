@@ -2,7 +2,6 @@
 //!
 //! Framing, `Torpor-*` and `Server-Timing` are always the edge's own, whatever a guest set.
 
-use std::fmt::Write;
 use std::time::Duration;
 
 use http::header::CONTENT_LENGTH;
@@ -64,15 +63,19 @@ fn guest_answer(mut response: Response, method: &Method) -> Answer {
 }
 
 fn server_timing(timing: Timing) -> HeaderValue {
-    let mut text = String::with_capacity(SERVER_TIMING_BYTES);
-    let mut add = |name, span: Duration| {
+    let mut text = Vec::with_capacity(SERVER_TIMING_BYTES);
+    // By hand, because the formatter is slow, and every answer has this.
+    let mut add = |name: &str, span: Duration| {
         let micros = span.as_micros() as u64;
-        write!(text, "{name};dur={}.{:03}", micros / 1000, micros % 1000).expect("a string grows");
+        let digit = |unit: u64| b'0' + (micros / unit % 10) as u8;
+        text.extend_from_slice(name.as_bytes());
+        text.extend((3..=micros.max(1000).ilog10()).rev().map(|power| digit(10_u64.pow(power))));
+        text.extend_from_slice(&[b'.', digit(100), digit(10), digit(1)]);
     };
-    add("queue", timing.queue);
-    timing.wake.into_iter().for_each(|wake| add(", wake", wake));
-    add(", run", timing.run);
-    text.try_into().expect("it is ASCII")
+    add("queue;dur=", timing.queue);
+    timing.wake.into_iter().for_each(|wake| add(", wake;dur=", wake));
+    add(", run;dur=", timing.run);
+    HeaderValue::from_maybe_shared(bytes::Bytes::from(text)).expect("it is ASCII")
 }
 
 #[cfg(test)]

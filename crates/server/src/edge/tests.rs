@@ -134,3 +134,20 @@ async fn a_connection_that_never_finishes_its_head_is_closed() {
     let _closed_or_reset = stream.read_to_end(&mut answer).await;
     assert!(answer.is_empty() && began.elapsed() >= Duration::from_secs(60));
 }
+
+#[tokio::test]
+async fn a_head_that_cannot_be_parsed_gets_a_problem_even_after_a_good_request() {
+    let address = start(8, &Shares::new(MIB)).await;
+    let many = format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(2000));
+    for (head, cause) in [("GET / / /\r\n\r\n", "not well-formed"), (&many, "over 1024 headers")] {
+        for first in ["", "GET /acme HTTP/1.1\r\n\r\n"] {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all([first, head].concat().as_bytes()).await.unwrap();
+            let mut answers = String::new();
+            stream.read_to_string(&mut answers).await.unwrap();
+            let (before, problem) = answers.split_once("HTTP/1.1 400 Bad Request").unwrap();
+            assert_eq!(before.ends_with("got 0"), !first.is_empty());
+            assert!(problem.contains(cause) && problem.ends_with("}\n"), "{problem}");
+        }
+    }
+}

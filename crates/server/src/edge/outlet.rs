@@ -1,0 +1,106 @@
+//! Puts a proper answer in the place of the bare one that hyper gives to a head it cannot parse.
+//!
+//! Hyper has no hook for this. But on HTTP/1 that answer is the only thing that it writes while no
+//! request is being answered, so no byte of a guest's can be mistaken for it.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use torpor_model::Problem;
+use torpor_model::Size;
+use torpor_model::limits::HEADER_BYTES_MAX;
+
+use super::{Answer, invalid};
+
+pub(super) trait Answering: Unpin {
+    /// All that hyper had to write is written.
+    fn flushed(&self);
+    /// Whether this is not HTTP/2, and all requests had their answers at the last flush.
+    fn is_quiet(&self) -> bool;
+    fn refuse(&self, problem: Problem) -> Answer;
+}
+
+pub(super) struct Outlet<S, A> {
+    stream: S,
+    answering: A,
+    /// What is left to write of ours.
+    replacement: Option<Bytes>,
+}
+
+impl<S, A> Outlet<S, A> {
+    pub fn new(stream: S, answering: A) -> Outlet<S, A> {
+        Outlet { stream, answering, replacement: None }
+    }
+}
+
+fn cause(bare: &[u8]) -> Option<Problem> {
+    let limit = Size(HEADER_BYTES_MAX as u64);
+    Some(match bare.strip_prefix(b"HTTP/1.")?.get(2..5)? {
+        b"414" | b"431" => invalid(format!(
+            "the path and headers are over the limit of {limit}, or there are over {} headers",
+            super::connection::HEADERS_PARSED_MAX
+        )),
+        _ => invalid("the request is not well-formed HTTP/1.1"),
+    })
+}
+
+fn encode(answer: &Answer) -> Bytes {
+    let (status, length) = (answer.status(), answer.body().len());
+    let mut bytes =
+        format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {length}\r\n")
+            .into_bytes();
+    for (name, value) in answer.headers() {
+        bytes.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
+    }
+    [&bytes[..], b"\r\n", answer.body()].concat().into()
+}
+
+type Polled<T> = Poll<io::Result<T>>;
+
+impl<S: AsyncRead + Unpin, A: Unpin> AsyncRead for Outlet<S, A> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
+        Pin::new(&mut self.stream).poll_read(cx, buf)
+    }
+}
+
+impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Polled<usize> {
+        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        bufs: &[IoSlice],
+    ) -> Polled<usize> {
+        let Outlet { stream, answering, replacement } = self.get_mut();
+        if replacement.is_none() && answering.is_quiet() {
+            let problem = bufs.first().and_then(|bare| cause(bare));
+            *replacement = problem.map(|problem| encode(&answering.refuse(problem)));
+        }
+        let Some(ours) = replacement else { return Pin::new(stream).poll_write_vectored(cx, bufs) };
+        while !ours.is_empty() {
+            match ready!(Pin::new(&mut *stream).poll_write(cx, ours))? {
+                0 => return Poll::Ready(Ok(0)),
+                written => ours.advance(written),
+            }
+        }
+        Poll::Ready(Ok(bufs.iter().map(|buf| buf.len()).sum()))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        self.answering.flushed();
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
