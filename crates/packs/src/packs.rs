@@ -174,6 +174,12 @@ impl Packs {
         answer.get_or_init(|| done.map_err(|error| PutError::Disk(error.into()))).clone()
     }
 
+    /// Like [`Packs::put`] for records that need nothing, but also keeps those that are unusable.
+    pub fn adopt(&self, mut records: Vec<Record>) -> io::Result<()> {
+        records.retain(|record| self.get(record.name()).is_none());
+        self.write(|writer| writer.append(&records))
+    }
+
     fn put_together(&self, waiting: Vec<(Vec<Record>, Answer)>, writer: &mut Writer) {
         let (mut new, mut coming, mut answers) = (Vec::new(), HashSet::new(), Vec::new());
         for (mut records, answer) in waiting {

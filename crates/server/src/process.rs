@@ -52,7 +52,6 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         Condition::Intact => tracing::info!("{}", opened.condition),
         _ => tracing::warn!("{}", opened.condition),
     }
-    files.prepare().with_context(|| format!("cannot keep code in {}", config.data.display()))?;
     serve(config, credentials, sizing, opened, files)
 }
 

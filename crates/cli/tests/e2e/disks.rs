@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use torpor_model::Digest;
+use torpor_packs::{Reader, Wait};
 
 use crate::harness::{Cluster, HELLO, HELLO_P3, files_under, repo, wait_until};
 
@@ -73,29 +74,20 @@ fn damaged_code_is_repaired_and_never_run() {
     cluster.deploy_hello("intact");
     let component = fs::read(repo(HELLO)).unwrap();
     let digest = Digest::of(&component);
-    let code = wait_for_code(&cluster, digest);
+    let reader = Reader::new(cluster.data(2).join("code"));
+    let sound =
+        || reader.find(digest, Wait::Yes).and_then(|it| Ok(it.read(Wait::Yes)?.expand()?));
+    // An upload waits only for a quorum.
+    wait_until("code to reach every replica", || sound().is_ok());
     cluster.kill(2);
-    code.iter().for_each(|path| damage(path));
+    files_under(&cluster.data(2).join("code/packs")).iter().for_each(|path| damage(path));
+    assert!(sound().is_err());
     cluster.restart(2);
     cluster.wait_ready(2);
-
-    let sound = |path: &PathBuf| {
-        let bytes = fs::read(path).unwrap_or_default();
-        bytes == component || torpor_cell::artifact::verify(&bytes, digest).is_ok()
-    };
     wait_until("the code to be repaired", || {
         cluster.assert_hello(2..3, 1, "intact");
-        code.iter().all(sound)
+        sound().is_ok()
     });
-}
-
-/// The last node's component and its native code. An upload waits only for a quorum.
-fn wait_for_code(cluster: &Cluster, digest: Digest) -> Vec<PathBuf> {
-    let is_code = |path: &PathBuf| path.file_stem().is_some_and(|stem| *stem == *digest.hex());
-    crate::harness::wait_for("code to reach every replica", || {
-        let code: Vec<_> = files_under(cluster.data(2)).into_iter().filter(is_code).collect();
-        (code.len() == 2).then_some(code)
-    })
 }
 
 #[test]

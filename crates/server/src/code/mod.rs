@@ -1,28 +1,35 @@
 //! A node's code: compiling it, keeping it, and moving it between members.
 //!
-//! Bytes are checked each time that they leave a disk or come from a peer, so damage never spreads.
+//! Records are checked each time that they leave a disk or come from a peer, so damage never spreads.
 //! Hashing and file work run on a fixed pool, and transfers on the control runtime.
 
+mod batches;
 mod compiles;
+mod fetch;
 mod files;
 mod read_ahead;
+mod released;
 mod transfer;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use torpor_cell::{Compiled, artifact};
 use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_core::map::NodeId;
+use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Digest, Problem};
+use torpor_packs::{PutError, Record};
 
+use self::batches::Batches;
 pub(crate) use self::compiles::Compiles;
-pub(crate) use self::files::CodeFiles;
+pub(crate) use self::files::{CodeFiles, seal_whole};
 pub(crate) use self::read_ahead::ReadAhead;
 use self::transfer::Client;
 use crate::budget::{Budget, tie};
@@ -30,31 +37,15 @@ use crate::metrics::Level;
 use crate::pool::Pool;
 use crate::shares::Tenant;
 
-/// They mostly wait for syncs, which the disk merges.
+/// Half of them may be waiting for a sync.
 const FILE_THREADS: usize = 8;
 /// In memory for transfers, each way. Beyond it, a transfer waits.
 const TRANSFER_BYTES_MAX: usize = 512 << 20;
-/// Enough to compile the largest component again. A silent peer is noticed much sooner.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+/// A load takes no further record once it has this much.
+const LOAD_BYTES: usize = 8 << 20;
 
-/// A component with its native code.
-#[derive(Clone)]
-pub(crate) struct Bundle {
-    pub digest: Digest,
-    pub component: Bytes,
-    pub artifact: Bytes,
-}
-
-impl Bundle {
-    fn size_bytes(&self) -> usize {
-        self.component.len() + self.artifact.len()
-    }
-
-    fn verify(&self) -> anyhow::Result<()> {
-        ensure!(Digest::of(&self.component) == self.digest, "the component is damaged");
-        artifact::verify(&self.artifact, self.digest).context("the native code is unusable")
-    }
-}
+/// The code of an upload. The shared records that it needs are on this node's disk.
+pub(crate) type Bundle = Record;
 
 pub(crate) struct CodeService {
     node: NodeId,
@@ -64,9 +55,13 @@ pub(crate) struct CodeService {
     pub runtime: Handle,
     /// One for each peer that has a session.
     clients: Mutex<BTreeMap<NodeId, Client>>,
+    /// One for each node that was ever pushed to.
+    batches: Mutex<BTreeMap<NodeId, Batches>>,
     /// Apart, so that two nodes that fetch from each other cannot each wait for the other's room.
     incoming: Budget,
     outgoing: Budget,
+    /// Whether the disk refused the last code that it was given.
+    full: AtomicBool,
 }
 
 impl CodeService {
@@ -76,6 +71,7 @@ impl CodeService {
         compiles: Compiles,
         runtime: &Handle,
     ) -> io::Result<CodeService> {
+        upkeep::start(Arc::downgrade(&files))?;
         Ok(CodeService {
             node,
             files,
@@ -83,26 +79,45 @@ impl CodeService {
             pool: Pool::start("code-files", FILE_THREADS)?,
             runtime: runtime.clone(),
             clients: Mutex::default(),
+            batches: Mutex::default(),
             incoming: Budget::new(TRANSFER_BYTES_MAX),
             outgoing: Budget::new(TRANSFER_BYTES_MAX),
+            full: AtomicBool::new(false),
         })
     }
 
-    /// Checks and compiles a component. Keeps nothing.
+    /// Checks a component, and compiles it unless this node has its code.
     pub async fn compile(
         &self,
         tenant: Tenant,
         digest: Digest,
         component: Bytes,
-    ) -> Result<Compiled, Problem> {
-        let bytes = component.clone();
-        let actual = self.pool.run(move || Digest::of(&bytes)).await;
+    ) -> Result<(Bundle, ComponentFacts), Problem> {
+        let (bytes, files, size_bytes) = (component.clone(), self.files.clone(), component.len());
+        let (actual, known) =
+            self.pool.run(move || (Digest::of(&bytes), files.claim(digest))).await;
         if actual != digest {
-            let length = component.len();
-            let detail = format!("the {length} bytes have the digest {actual}, not {digest}");
+            let detail = format!("the {size_bytes} bytes have the digest {actual}, not {digest}");
             return Err(Code::DigestMismatch.because(detail));
         }
-        self.compiles.compile(tenant, component).await
+        let known = if known { self.load(vec![digest]).await.pop() } else { None };
+        let record = match known.filter(|record| record.header().note != 0) {
+            Some(record) => record,
+            None => self.build(tenant, digest, component).await?,
+        };
+        let memory_bytes_min = record.header().note - 1;
+        Ok((record, ComponentFacts { size_bytes: size_bytes as u64, memory_bytes_min }))
+    }
+
+    /// The record's note is one more than the memory that the component needs to start.
+    async fn build(&self, tenant: Tenant, name: Digest, bytes: Bytes) -> Result<Record, Problem> {
+        let compiled = self.compiles.compile(tenant, bytes.clone()).await?;
+        let seal = move || {
+            let engine = torpor_cell::artifact::fingerprint();
+            let record = seal_whole(name, &bytes, &compiled.artifact, engine);
+            held(record.with_note(compiled.facts.memory_bytes_min + 1), compiled.artifact)
+        };
+        Ok(self.pool.run(seal).await)
     }
 
     pub fn levels(&self) -> impl Iterator<Item = Level> {
@@ -115,69 +130,92 @@ impl CodeService {
 
     /// Whether the bundle is now durable on `to`.
     pub async fn push(self: Arc<Self>, to: NodeId, bundle: Bundle) -> bool {
-        attempt("store", bundle.digest, UPLOAD_TIMEOUT, async {
-            if to == self.node {
-                return self.store(bundle).await.map(|()| true);
-            }
-            let Some(client) = self.client(to) else { return Ok(false) };
-            client.push(bundle).await.map(|()| true)
-        })
-        .await
+        let start = || {
+            let code = Arc::downgrade(&self);
+            Batches::start(&self.runtime, move |records| deliver(code.clone(), to, records))
+        };
+        let batches = lock(&self.batches).entry(to).or_insert_with(start).clone();
+        tokio::time::timeout(UPLOAD_TIMEOUT, batches.push(bundle)).await.unwrap_or(false)
     }
 
-    /// Whether this node's copy is now whole and durable.
-    pub async fn fetch(self: Arc<Self>, from: NodeId, digest: Digest) -> bool {
-        attempt("obtain", digest, FETCH_TIMEOUT, async {
-            if self.load(digest).await.is_some() {
-                return Ok(true);
-            }
-            let bundle = match self.client(from) {
-                _ if from == self.node => self.recompile(digest).await?,
-                Some(client) => client.fetch(digest, &self.incoming).await?,
-                None => None,
-            };
-            let Some(bundle) = bundle else { return Ok(false) };
-            self.store(bundle).await.map(|()| true)
-        })
-        .await
+    /// Sends the records, and before them any shared ones that the peer lacks.
+    async fn send(&self, client: Client, records: Vec<Record>) -> anyhow::Result<()> {
+        let needs = client.put(records.clone()).await?;
+        for &need in &needs {
+            let shared = self.load(vec![need]).await;
+            ensure!(!shared.is_empty(), "this node has lost its shared code");
+            client.put(shared).await?;
+        }
+        let stored = needs.is_empty() || client.put(records).await?.is_empty();
+        ensure!(stored, "a peer has lost its shared code");
+        Ok(())
     }
 
-    async fn recompile(&self, digest: Digest) -> anyhow::Result<Option<Bundle>> {
+    async fn store(&self, records: Vec<Record>) -> Result<(), PutError> {
         let files = self.files.clone();
-        let component = self.pool.run(move || files.load_component(digest)).await;
-        let Some(component) = component else { return Ok(None) };
-        let artifact = self.compiles.compile(None, component.clone()).await?.artifact;
-        Ok(Some(Bundle { digest, component, artifact }))
+        let stored = self.pool.run(move || files.put(&records)).await;
+        if matches!(stored, Ok(()) | Err(PutError::Disk(_))) {
+            self.full.store(stored.is_err(), Ordering::Relaxed);
+        }
+        stored
     }
 
-    async fn store(&self, bundle: Bundle) -> anyhow::Result<()> {
-        let files = self.files.clone();
-        self.pool.run(move || files.store(&bundle)).await
-    }
-
-    /// This node's copy, if it is whole and durable.
-    async fn load(&self, digest: Digest) -> Option<Bundle> {
+    /// This node's sound copies of the first few of `names`, in order.
+    async fn load(&self, names: Vec<Digest>) -> Vec<Record> {
         let (files, same_files) = (self.files.clone(), self.files.clone());
-        let size_bytes = self.pool.run(move || files.size_bytes(digest)).await?;
-        let claim = self.outgoing.claim(size_bytes).await;
-        let bundle = self.pool.run(move || same_files.load(digest)).await?;
-        Some(Bundle { artifact: tie(bundle.artifact, claim), ..bundle })
+        let choose = move || {
+            let (mut chosen, mut total) = (Vec::new(), 0);
+            let sizes = names.into_iter().filter_map(|name| Some((name, files.size_bytes(name)?)));
+            for (name, bytes) in sizes {
+                if total < LOAD_BYTES && files.claim(name) {
+                    chosen.push(name);
+                    total += bytes;
+                }
+            }
+            (chosen, total)
+        };
+        let (chosen, bytes) = self.pool.run(choose).await;
+        let claim = Arc::new(self.outgoing.claim(bytes).await);
+        let get = move |name| Some(held(same_files.get(name)?, claim.clone()));
+        self.pool.run(move || chosen.into_iter().filter_map(get).collect()).await
     }
 
     fn client(&self, peer: NodeId) -> Option<Client> {
-        self.clients.lock().expect("a panic ends the process").get(&peer).cloned()
+        lock(&self.clients).get(&peer).cloned()
     }
 }
 
-/// `work` gives false for the failures that are routine, such as a peer that is away.
-async fn attempt(
+async fn deliver(code: Weak<CodeService>, to: NodeId, records: Vec<Record>) -> bool {
+    let Some(code) = code.upgrade() else { return false };
+    attempt("store", records[0].name(), UPLOAD_TIMEOUT, async {
+        match code.client(to) {
+            _ if to == code.node => code.store(records).await?,
+            Some(client) => code.send(client, records).await?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    })
+    .await
+}
+
+/// The same record, which keeps `claim` for as long as it lives.
+fn held(record: Record, claim: impl Send + 'static) -> Record {
+    Record::take(&mut tie(record.bytes().clone(), claim)).expect("it was a record before")
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+/// `work` gives the default for the failures that are routine, such as a peer that is away.
+async fn attempt<T: Default>(
     action: &str,
     digest: Digest,
     limit: Duration,
-    work: impl Future<Output = anyhow::Result<bool>>,
-) -> bool {
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> T {
     let result = tokio::time::timeout(limit, work).await.unwrap_or_else(|late| Err(late.into()));
     result
         .inspect_err(|error| tracing::warn!("cannot {action} {digest}: {error:#}"))
-        .unwrap_or(false)
+        .unwrap_or_default()
 }

@@ -1,15 +1,13 @@
 //! Has the kernel read native code into its page cache, before the calls that will load it.
 
-use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use crossbeam_channel::Sender;
-use rustix::fs::{Advice, fadvise};
-use torpor_cell::artifact_path;
 use torpor_model::Digest;
+use torpor_packs::{Reader, Wait};
 
-/// Opening a file that is not cached waits for the disk, so several are opened at once.
+/// A page of the index that is not cached waits for the disk, so several are looked up at once.
 const THREADS: usize = 4;
 /// Beyond it, code is not read ahead, and its call waits for the disk.
 const WAITING_COMPONENTS_MAX: usize = 1 << 16;
@@ -22,8 +20,13 @@ impl ReadAhead {
         for _ in 0..THREADS {
             let (waiting, dir) = (waiting.clone(), code_dir.to_owned());
             let work = move || {
-                for component in waiting {
-                    let _left_to_its_call = advise(artifact_path(&dir, component));
+                // A reader that outlived a burst would keep deleted packs open.
+                while let Ok(first) = waiting.recv() {
+                    let reader = Reader::new(&dir);
+                    for component in std::iter::once(first).chain(waiting.try_iter()) {
+                        let _left_to_its_call =
+                            reader.find(component, Wait::Yes).map(|it| it.read_ahead());
+                    }
                 }
             };
             std::thread::Builder::new().name("read-ahead".into()).spawn(work)?;
@@ -34,8 +37,4 @@ impl ReadAhead {
     pub fn ask(&self, components: Vec<Digest>) {
         let _full = components.into_iter().try_for_each(|component| self.0.try_send(component));
     }
-}
-
-fn advise(path: PathBuf) -> io::Result<()> {
-    Ok(fadvise(File::open(path)?, 0, None, Advice::WillNeed)?)
 }

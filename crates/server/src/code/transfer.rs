@@ -1,17 +1,17 @@
 //! Code between two members, over HTTP/2 on connections that carry nothing else.
 //!
-//! `PUT /<digest>` stores a bundle, `GET` gives one, and `HEAD` asks whether a good one is there. A
-//! body is the component and then its native code. Every task here ends with its session.
+//! `PUT` stores records, or answers 409 with the names of the shared records that they need. `POST`
+//! takes names, and gives the first few of those records that are here. Bodies are records or names
+//! end to end. Every task here ends with its session.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use bytes::buf::Chain;
-use bytes::{Buf, Bytes};
-use http::{HeaderMap, Method, Request, Response, StatusCode};
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use http::{Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body as _, Incoming};
 use hyper::client::conn::http2::{self as client, SendRequest};
@@ -21,18 +21,16 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
-use torpor_cell::artifact;
 use torpor_core::map::NodeId;
 use torpor_model::Digest;
-use torpor_model::limits::COMPONENT_BYTES_MAX;
+use torpor_packs::{PutError, Record};
 
-use super::{Bundle, CodeService};
+use super::{CodeService, lock};
 use crate::budget::{Budget, tie};
 use crate::links::Stream;
 
-const COMPONENT_BYTES_HEADER: &str = "component-bytes";
-/// A smaller bundle is sent unasked, which costs less than a round trip.
-const ASK_FIRST_BYTES_MIN: usize = 1 << 20;
+const BODY_BYTES_MAX: u64 = u32::MAX as u64;
+const NAMES_BYTES_MAX: u64 = 1 << 20;
 const STREAMS_MAX: u32 = 32;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// Covers all streams, so that those which wait for room cannot block those which have it.
@@ -40,7 +38,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAMS_MAX * STREAM_WINDOW_BYTES;
 /// The lanes find a dead peer. This finds a connection that died alone, as an idle one can.
 const KEEP_ALIVE: Duration = Duration::from_secs(20);
 
-type Body = Full<Chain<Bytes, Bytes>>;
+type Body = Full<Bytes>;
 
 /// Spawns tasks that end when the sender of `session` is dropped.
 #[derive(Clone)]
@@ -99,28 +97,27 @@ impl CodeService {
     }
 
     async fn answer(self: Arc<Self>, request: Request<Incoming>) -> http::Result<Response<Body>> {
-        let (head, body) = request.into_parts();
-        let respond = |status| Response::builder().status(status);
-        let Ok(digest) = head.uri.path().trim_start_matches('/').parse() else {
-            return respond(StatusCode::BAD_REQUEST).body(Body::new(nothing()));
+        let answer = match *request.method() {
+            Method::PUT => self.take(request.into_body()).await,
+            _ => self.give(request.into_body()).await,
         };
-        if head.method == Method::PUT {
-            let receive = async {
-                self.store(receive(digest, &head.headers, body, &self.incoming).await?).await
-            };
-            let stored = receive.await.inspect_err(|error| {
-                tracing::warn!("cannot store {digest} for a peer: {error:#}");
-            });
-            let status = stored.map_or(StatusCode::INSUFFICIENT_STORAGE, |()| StatusCode::OK);
-            return respond(status).body(Body::new(nothing()));
+        let (status, body) = answer.unwrap_or_else(|error| {
+            tracing::warn!("cannot exchange code with a peer: {error:#}");
+            (StatusCode::INSUFFICIENT_STORAGE, Bytes::new())
+        });
+        Response::builder().status(status).body(Body::new(body))
+    }
+
+    async fn take(&self, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
+        match self.store(receive_records(body, &self.incoming).await?).await {
+            Ok(()) => Ok((StatusCode::OK, Bytes::new())),
+            Err(PutError::Needs(needs)) => Ok((StatusCode::CONFLICT, join_names(&needs))),
+            Err(error) => Err(error.into()),
         }
-        match self.load(digest).await {
-            None => respond(StatusCode::NOT_FOUND).body(Body::new(nothing())),
-            Some(_) if head.method == Method::HEAD => Ok(Response::new(Body::new(nothing()))),
-            Some(Bundle { component, artifact, .. }) => respond(StatusCode::OK)
-                .header(COMPONENT_BYTES_HEADER, component.len())
-                .body(Body::new(component.chain(artifact))),
-        }
+    }
+
+    async fn give(&self, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
+        Ok((StatusCode::OK, join_records(self.load(receive_names(body).await?).await)))
     }
 }
 
@@ -129,14 +126,14 @@ struct Listed<'a>(&'a CodeService, NodeId);
 
 impl Listed<'_> {
     fn new(code: &CodeService, peer: NodeId, client: Client) -> Listed<'_> {
-        code.clients.lock().expect("a panic ends the process").insert(peer, client);
+        lock(&code.clients).insert(peer, client);
         Listed(code, peer)
     }
 }
 
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
-        self.0.clients.lock().expect("a panic ends the process").remove(&self.1);
+        lock(&self.0.clients).remove(&self.1);
     }
 }
 
@@ -144,40 +141,27 @@ impl Drop for Listed<'_> {
 pub(super) struct Client(SendRequest<Body>);
 
 impl Client {
-    pub async fn push(mut self, bundle: Bundle) -> anyhow::Result<()> {
-        let digest = bundle.digest;
-        if bundle.size_bytes() >= ASK_FIRST_BYTES_MIN
-            && self.send(Method::HEAD, digest, nothing()).await?.status().is_success()
-        {
-            return Ok(());
-        }
-        let body = bundle.component.chain(bundle.artifact);
-        let status = self.send(Method::PUT, digest, body).await?.status();
-        ensure!(status.is_success(), "a peer refused it, and its log says why");
-        Ok(())
+    /// The shared records that the peer lacks. Only if there are none has it stored anything.
+    pub async fn put(&self, records: Vec<Record>) -> anyhow::Result<Vec<Digest>> {
+        receive_names(self.send(Method::PUT, join_records(records)).await?).await
     }
 
-    /// None if the peer has no good copy. The bundle is not verified yet.
-    pub async fn fetch(mut self, digest: Digest, room: &Budget) -> anyhow::Result<Option<Bundle>> {
-        let (head, body) = self.send(Method::GET, digest, nothing()).await?.into_parts();
-        if !head.status.is_success() {
-            return Ok(None);
-        }
-        receive(digest, &head.headers, body, room).await.map(Some)
+    /// The first few of `names` that the peer has. Their sections are not verified yet.
+    pub async fn get(&self, names: &[Digest], room: &Budget) -> anyhow::Result<Vec<Record>> {
+        let records =
+            receive_records(self.send(Method::POST, join_names(names)).await?, room).await?;
+        ensure!(records.iter().all(|it| names.contains(&it.name())), "a peer sent other code");
+        Ok(records)
     }
 
-    async fn send(
-        &mut self,
-        method: Method,
-        digest: Digest,
-        body: Chain<Bytes, Bytes>,
-    ) -> anyhow::Result<Response<Incoming>> {
-        let request = Request::builder()
-            .method(method)
-            .uri(format!("https://peer/{digest}"))
-            .header(COMPONENT_BYTES_HEADER, body.first_ref().len())
-            .body(Body::new(body))?;
-        self.0.send_request(request).await.map_err(link_broke)
+    async fn send(&self, method: Method, body: Bytes) -> anyhow::Result<Incoming> {
+        let request =
+            Request::builder().method(method).uri("https://peer/").body(Body::new(body))?;
+        let response = self.0.clone().send_request(request).await.map_err(link_broke)?;
+        match response.status() {
+            StatusCode::OK | StatusCode::CONFLICT => Ok(response.into_body()),
+            _ => bail!("a peer refused it, and its log says why"),
+        }
     }
 }
 
@@ -186,28 +170,43 @@ fn link_broke(_: hyper::Error) -> anyhow::Error {
     anyhow::anyhow!("the transfer was broken off")
 }
 
-fn nothing() -> Chain<Bytes, Bytes> {
-    Bytes::new().chain(Bytes::new())
+fn join_names(names: &[Digest]) -> Bytes {
+    names.iter().flat_map(|name| name.0).collect()
 }
 
-async fn receive(
-    digest: Digest,
-    headers: &HeaderMap,
-    mut body: Incoming,
-    room: &Budget,
-) -> anyhow::Result<Bundle> {
-    let length = body.size_hint().exact().context("it has no length")? as usize;
-    let split = headers.get(COMPONENT_BYTES_HEADER).context("it has no component")?;
-    let split: usize = split.to_str()?.parse()?;
-    let fits = split <= length.min(COMPONENT_BYTES_MAX) && length - split <= artifact::BYTES_MAX;
-    ensure!(fits, "it has impossible sizes");
+/// The records live as long as the body does, because they hold its room.
+fn join_records(records: Vec<Record>) -> Bytes {
+    match &records[..] {
+        [only] => only.bytes().clone(),
+        all => tie(all.iter().map(|it| &it.bytes()[..]).collect::<Vec<_>>().concat(), records),
+    }
+}
+
+async fn receive_names(body: Incoming) -> anyhow::Result<Vec<Digest>> {
+    let length = length_of(&body, NAMES_BYTES_MAX)?;
+    Ok(receive(body, length).await?.as_chunks().0.iter().copied().map(Digest).collect())
+}
+
+async fn receive_records(body: Incoming, room: &Budget) -> anyhow::Result<Vec<Record>> {
+    let length = length_of(&body, BODY_BYTES_MAX)?;
     let claim = room.claim(length).await;
+    let (mut bytes, mut records) = (tie(receive(body, length).await?, claim), Vec::new());
+    while !bytes.is_empty() {
+        records.push(Record::take(&mut bytes)?);
+    }
+    Ok(records)
+}
+
+fn length_of(body: &Incoming, bytes_max: u64) -> anyhow::Result<usize> {
+    let length = body.size_hint().exact().filter(|length| *length <= bytes_max);
+    Ok(length.context("it has no length, or an impossible one")? as usize)
+}
+
+async fn receive(mut body: Incoming, length: usize) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(length);
     while let Some(frame) = body.frame().await {
         bytes.extend_from_slice(frame.map_err(link_broke)?.data_ref().map_or(&[], |data| data));
     }
     ensure!(bytes.len() == length, "it was cut short");
-    let mut component = tie(bytes, claim);
-    let artifact = component.split_off(split);
-    Ok(Bundle { digest, component, artifact })
+    Ok(bytes)
 }

@@ -35,12 +35,15 @@ pub(crate) fn open_store(
     node: NodeId,
     files: Arc<CodeFiles>,
 ) -> anyhow::Result<Opened> {
-    let disk = RealDisk::new(&config.data, &config.witness, move |digest| files.has(digest));
-    disk.and_then(|mut disk| {
-        disk.code_needs_check = true;
-        Store::open(Arc::new(disk), &options(charter, node))
-    })
-    .with_context(|| format!("cannot open the store in {}", config.data.display()))
+    let (place, held) = (config.data.display(), files.clone());
+    let cannot_open = || format!("cannot open the store in {place}");
+    let mut disk = RealDisk::new(&config.data, &config.witness, move |digest| held.claim(digest))
+        .with_context(cannot_open)?;
+    files.open().with_context(|| format!("cannot keep code in {place}"))?;
+    disk.code_needs_check = !files.is_complete();
+    let opened = Store::open(Arc::new(disk), &options(charter, node)).with_context(cannot_open)?;
+    files.set_complete();
+    Ok(opened)
 }
 
 pub(crate) fn found_store(

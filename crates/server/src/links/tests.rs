@@ -15,7 +15,7 @@ use torpor_core::wire::{GroupMessage, Message, Stamp};
 use torpor_model::{Digest, Instant};
 
 use super::*;
-use crate::code::{Bundle, CodeFiles, Compiles};
+use crate::code::{CodeFiles, Compiles, seal_whole};
 use crate::driver::{self, Inbox, Input};
 use crate::responses::Room;
 use crate::setup::credentials::{Authority, Charter};
@@ -116,6 +116,7 @@ impl End {
     fn start(dir: &Path, node: NodeId, listener: TcpListener, address: &str) -> End {
         let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1), 1, &Room::new(1));
         let files = Arc::new(CodeFiles::new(&dir.join(format!("data{}", node.0))));
+        files.open().unwrap();
         let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
         let code = CodeService::new(
             node,
@@ -266,7 +267,7 @@ async fn a_peer_stores_no_unusable_code_and_serves_none_that_it_lacks() {
     let dir = issue(&charter_of(2));
     let (dialer, answerer) = pair(dir.path()).await;
     let digest = Digest::of(b"component");
-    let bundle = Bundle { digest, component: "component".into(), artifact: "junk".into() };
+    let bundle = seal_whole(digest, b"component", b"for another engine", 0);
     for (end, peer) in [(&dialer, ANSWERER), (&answerer, DIALER)] {
         assert!(!end.links.code.clone().push(peer, bundle.clone()).await);
         assert!(!end.links.code.clone().fetch(peer, digest).await);

@@ -28,7 +28,7 @@ use torpor_model::{Code, Digest, Name, Problem, ServiceId};
 use self::route::Route;
 pub(crate) use self::watch::Watched;
 use super::{Answer, Body, Edge, Occupant, headers, problem_answer};
-use crate::code::{Bundle, CodeService};
+use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
 use crate::setup::token;
 use crate::shares::Shares;
@@ -186,10 +186,9 @@ impl ControlEdge {
     ) -> Result<Answer, Problem> {
         let claim = self.uploads.open(seat.tenant());
         let component = body.read(COMPONENT_BYTES_MAX, COMPONENT_TIME_MAX, claim).await?;
-        let compiled = self.code.compile(seat.tenant(), digest, component.clone()).await?;
-        let request = ControlRequest::Upload { service, component: digest, facts: compiled.facts };
-        let reply =
-            seat.ask(request, Some(Bundle { digest, component, artifact: compiled.artifact }));
+        let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
+        let request = ControlRequest::Upload { service, component: digest, facts };
+        let reply = seat.ask(request, Some(bundle));
         Ok(render::stored(reply.await?, &json!({ "component": digest })))
     }
 

@@ -1,0 +1,126 @@
+//! Making this node's copies whole: from a peer's, or by compiling what is left of its own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use tokio::time::Instant;
+use torpor_core::map::NodeId;
+use torpor_model::Digest;
+use torpor_packs::{PutError, Record};
+
+use super::transfer::Client;
+use super::{CodeService, attempt};
+
+/// Enough to compile the largest component again. A silent peer is noticed much sooner.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+/// For each batch for which no call waits. The core has only a few under way.
+const BACKGROUND_BYTES_PER_SECOND: f64 = 64e6;
+const BACKGROUND_COMPILES_MAX: usize = 8;
+
+impl CodeService {
+    /// Whether this node's copy is now whole and durable.
+    pub async fn fetch(self: Arc<Self>, from: NodeId, component: Digest) -> bool {
+        attempt("obtain", component, FETCH_TIMEOUT, async {
+            if self.is_whole(component).await {
+                return Ok(true);
+            }
+            match self.client(from) {
+                _ if from == self.node => self.compile_again(component).await,
+                Some(client) => Ok(!self.copy(&client, &[component]).await?.is_empty()),
+                None => Ok(false),
+            }
+        })
+        .await
+    }
+
+    /// Those of the components that are now here. It takes its time, to leave the disks to calls.
+    pub async fn fetch_many(self: Arc<Self>, from: NodeId, components: &[Digest]) -> Vec<Digest> {
+        let (mut here, mut lacking) = self.sort_out(components.to_vec()).await;
+        if from == self.node {
+            let one = async |name| self.clone().fetch(from, name).await.then_some(name);
+            let compiles: Vec<_> = lacking.into_iter().map(one).collect();
+            let done =
+                futures_util::stream::iter(compiles).buffer_unordered(BACKGROUND_COMPILES_MAX);
+            here.extend(done.collect::<Vec<_>>().await.into_iter().flatten());
+            return here;
+        }
+        while let Some((client, first)) = self.client(from).zip(lacking.first().copied()) {
+            let began = Instant::now();
+            let copied =
+                attempt("obtain", first, FETCH_TIMEOUT, self.copy(&client, &lacking)).await;
+            let Some((last, _)) = copied.last() else { break };
+            // The peer goes through them in order, so it lacks those that it passed over.
+            lacking
+                .drain(..=lacking.iter().position(|name| name == last).expect("it was asked for"));
+            here.extend(copied.iter().map(|(name, _)| *name));
+            let bytes: usize = copied.iter().map(|(_, bytes)| bytes).sum();
+            let due = Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND);
+            tokio::time::sleep_until(began + due).await;
+        }
+        here
+    }
+
+    /// The bytes that were uploaded, from this node's disk or else from one of `replicas`.
+    pub async fn original(self: &Arc<Self>, name: Digest, replicas: &[NodeId]) -> Option<Bytes> {
+        let mut replicas = replicas.iter().filter(|replica| **replica != self.node);
+        loop {
+            let files = self.files.clone();
+            if let Some(bytes) = self.pool.run(move || files.original(name)).await {
+                return Some(bytes);
+            }
+            self.clone().fetch(*replicas.next()?, name).await;
+        }
+    }
+
+    /// Those that the index has, and the others.
+    async fn sort_out(&self, names: Vec<Digest>) -> (Vec<Digest>, Vec<Digest>) {
+        let files = self.files.clone();
+        self.pool.run(move || names.into_iter().partition(|name| files.claim(*name))).await
+    }
+
+    /// Reads the component and all that it needs. Whatever is damaged counts as absent from then on.
+    async fn is_whole(&self, component: Digest) -> bool {
+        let record = self.load(vec![component]).await.pop();
+        let Some(needs) = record.map(|record| record.header().needs.clone()) else { return false };
+        let mut whole = true;
+        for need in needs {
+            whole &= !self.load(vec![need]).await.is_empty();
+        }
+        whole
+    }
+
+    /// Stores the first few of `names` that the peer has, and returns their names and sizes.
+    async fn copy(&self, peer: &Client, names: &[Digest]) -> anyhow::Result<Vec<(Digest, usize)>> {
+        let mut records = peer.get(names, &self.incoming).await?;
+        if let Err(error) = self.store(records.clone()).await {
+            let PutError::Needs(needs) = error else { return Err(error.into()) };
+            // They are small beside what they need, and must not hold room while that waits for it.
+            records = records.iter().map(unheld).collect();
+            let mut absent = BTreeSet::new();
+            for need in needs {
+                let shared = peer.get(&[need], &self.incoming).await?;
+                absent.extend(shared.is_empty().then_some(need));
+                self.store(shared).await?;
+            }
+            records.retain(|it| !it.header().needs.iter().any(|need| absent.contains(need)));
+            self.store(records.clone()).await?;
+        }
+        Ok(records.iter().map(|record| (record.name(), record.bytes().len())).collect())
+    }
+
+    async fn compile_again(&self, name: Digest) -> anyhow::Result<bool> {
+        let files = self.files.clone();
+        let Some(bytes) = self.pool.run(move || files.original(name)).await else {
+            return Ok(false);
+        };
+        self.store(vec![self.build(None, name, bytes).await?]).await?;
+        Ok(true)
+    }
+}
+
+fn unheld(record: &Record) -> Record {
+    Record::take(&mut Bytes::copy_from_slice(record.bytes())).expect("it was a record before")
+}
