@@ -44,10 +44,9 @@ The random scenario could not have found the second or the fourth: it heals befo
 
 ## Limits of the design that it showed
 
-- **An entry that forwards a call cannot enforce the service's timeout**, because it has no route. With a
-  3 s service and no timeout from the client, answers came after as much as 5 s under faults.
-  If only the lane for calls hangs, while heartbeats pass and the connection does not
-  break, such a call waits for the longest timeout that any service may have.
+- **An entry that forwards a call could not enforce the service's timeout**, because it has no route. With a
+  3 s service and no timeout from the client, answers came after as much as 5 s under faults. It now
+  [asks for it](hot-services.md#two-things-that-came-with-it), which helps only while some replica answers.
 - **An idle entry does not know a service's home to be alive**, as quiet peers beat slowly. Its first calls go to
   whichever replica it heard last, and may wake the service there too.
 - **Rejected changes take a leader's room for 10 s each.** With room for one request, a single wrong `If-Match`
@@ -66,6 +65,7 @@ The random scenario could not have found the second or the fourth: it heals befo
 An independent review of these changes found that three checks ask less than they could:
 
 - A forwarded call, and a keyed call to a service that does not exist, are held only to their client's timeout. The first
-  check, of the service's timeout, was right: it shows the limit of the design above, which is still open.
+  check, of the service's timeout, was right: it showed the limit of the design above. `frozen-timeout` holds calls to it
+  where a replica can be reached.
 - The schedules' audit deploys again before it asks for progress, which would hide a timer that only a deploy re-arms.
 - A leader's table of requests is checked for leaks in one seed of ten, because it takes 10 s to drain.
