@@ -3,8 +3,10 @@
 //! A scenario plays phases on a cluster of its own, has every answer checked, and states each
 //! target as met or missed. A missed target is a figure; only a broken promise fails the command.
 
+mod capacity;
 mod in_flight;
 mod keyed;
+mod many;
 mod noisy;
 mod overload;
 mod scheduled;
@@ -12,6 +14,7 @@ mod stage;
 mod storm;
 mod tally;
 mod traffic;
+mod wake;
 
 use std::fmt::Display;
 use std::io::Write;
@@ -45,6 +48,12 @@ pub struct Options {
     /// The binary to run [default: `torpor` beside this one]
     #[arg(long, value_name = "PATH")]
     torpor: Option<PathBuf>,
+    /// The `wasmtime` command, whose start `wake` compares with
+    #[arg(long, value_name = "PATH")]
+    wasmtime: Option<PathBuf>,
+    /// The `bare` example of `torpor-cell`, whose wakes `wake` compares with
+    #[arg(long, value_name = "PATH")]
+    bare: Option<PathBuf>,
     /// How calls are sent. HTTP/1.1 takes a descriptor for each call in flight
     #[arg(long, default_value = "http2")]
     protocol: Protocol,
@@ -65,6 +74,10 @@ enum Scenario {
     Noisy,
     /// As many calls as possible wait at once
     InFlight,
+    /// Wakes from cold while the cluster runs at 70% of its warm capacity
+    Wake,
+    /// The capacity for skewed calls to all services, against that for one
+    Many,
     /// Calls with keys, at rising rates
     Keyed,
 }
@@ -118,6 +131,8 @@ pub fn run(options: &Options) -> Result<bool> {
                 Scenario::Overload => overload::play(&setting, &mut summary).await?,
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
+                Scenario::Wake => wake::play(&setting, &mut summary).await?,
+                Scenario::Many => many::play(&setting, &mut summary).await?,
                 Scenario::InFlight => in_flight::play(&setting, &mut summary).await?,
             }
         }

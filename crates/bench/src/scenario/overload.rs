@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use super::capacity::{self, successes};
 use super::stage::{Played, Shape, Stage};
 use super::traffic::{Fleet, Phase, Stream};
 use super::{Setting, Summary};
@@ -19,9 +20,6 @@ const TENANTS: u32 = 8;
 const WORK: Duration = Duration::from_millis(1);
 
 const FIRST_CALLS_PER_S: u32 = 2000;
-const STEP_S: f64 = 1.5;
-/// The search ends once the best second is below this share of the rate, so one stall cannot end it.
-const SATURATED_SHARE: f64 = 0.62;
 
 const BEFORE_S: Range<f64> = 0.0..1.0;
 const SURGE_S: Range<f64> = 1.0..6.0;
@@ -54,16 +52,8 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
         let stream =
             |rate, during| Stream { work: WORK, keyed, ..Stream::new(fleet, rate, during) };
         let phase = |streams| Phase { streams, ..Phase::default() };
-        let (mut offered, mut capacity) = (setting.scaled(FIRST_CALLS_PER_S), 1);
-        loop {
-            let step = phase(vec![stream(offered, 0.0..STEP_S)]);
-            let played = stage.play(&format!("{name} at {offered}"), &step, summary).await?;
-            capacity = successes(&played, STEP_S - 1.0).max(capacity);
-            if f64::from(capacity) < SATURATED_SHARE * f64::from(offered) {
-                break;
-            }
-            offered += offered / 2;
-        }
+        let first = setting.scaled(FIRST_CALLS_PER_S);
+        let capacity = capacity::search(&mut stage, name, first, stream, summary).await?;
         let calm = capacity / 2;
         let surge =
             vec![stream(calm, BEFORE_S), stream(3 * capacity, SURGE_S), stream(calm, AFTER_S)];
@@ -71,11 +61,6 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
         judge(name, capacity, &played, summary);
     }
     Ok(())
-}
-
-/// The good calls that ended in the second from `start_s`.
-fn successes(played: &Played, start_s: f64) -> u32 {
-    played.tally(|it| (start_s..start_s + 1.0).contains(&it.end.as_secs_f64())).good() as u32
 }
 
 fn judge(name: &str, capacity: u32, played: &Played, summary: &mut Summary) {

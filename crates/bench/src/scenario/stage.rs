@@ -46,6 +46,7 @@ pub struct Stage<'a> {
     entries: Arc<Entries>,
     pub control: Arc<Control>,
     changer: Changer,
+    node_cores: CpuSet,
     sender_cores: CpuSet,
     phases: u64,
 }
@@ -90,7 +91,16 @@ impl<'a> Stage<'a> {
         let control = Arc::new(Control::new(entries.clone(), described.token));
         control.settle().await?;
         let changer = Changer::new(control.clone());
-        Ok(Stage { options, cluster, entries, control, changer, sender_cores, phases: 0 })
+        Ok(Stage {
+            options,
+            cluster,
+            entries,
+            control,
+            changer,
+            node_cores,
+            sender_cores,
+            phases: 0,
+        })
     }
 
     /// Deploys those of the services that the cluster does not have yet.
@@ -119,7 +129,11 @@ impl<'a> Stage<'a> {
         eprintln!("restarting every node with a cold page cache");
         let nodes = self.entries.nodes.len();
         let faultless = Plan::faultless(nodes);
-        self.cluster.restart_cold(&faultless, &Network::new(nodes)).await?;
+        let all = sched_getaffinity(None)?;
+        sched_setaffinity(None, &self.node_cores)?;
+        let restarted = self.cluster.restart_cold(&faultless, &Network::new(nodes)).await;
+        sched_setaffinity(None, &all)?;
+        restarted?;
         self.control.settle().await.context("after the restart")
     }
 

@@ -9,7 +9,7 @@ use anyhow::Result;
 use indexmap::IndexMap;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_distr::Exp1;
+use rand_distr::{Exp1, Zipf};
 use torpor_model::ServiceId;
 
 use crate::clock;
@@ -47,6 +47,8 @@ pub struct Stream<'a> {
     pub work: Duration,
     pub deadline_ms: u32,
     pub keyed: bool,
+    /// The services do not take turns, but are drawn by Zipf's law.
+    pub skewed: bool,
 }
 
 impl<'a> Stream<'a> {
@@ -59,6 +61,7 @@ impl<'a> Stream<'a> {
             work: Duration::ZERO,
             deadline_ms: DEADLINE_MS,
             keyed: false,
+            skewed: false,
         }
     }
 
@@ -118,7 +121,10 @@ impl Phase<'_> {
         let (mut random, mut arrivals) = (SmallRng::seed_from_u64(seed), Vec::new());
         for (index, stream) in self.streams.iter().enumerate() {
             let times = stream.times_us(&mut random).into_iter().enumerate();
-            arrivals.extend(times.map(|(turn, at_us)| (at_us, index, turn)));
+            let ranks = Zipf::new(stream.services.len().max(1) as f64, 1.0).expect("it has a rank");
+            let mut pick =
+                |turn| if stream.skewed { random.sample(ranks) as usize - 1 } else { turn };
+            arrivals.extend(times.map(|(turn, at_us)| (at_us, index, pick(turn))));
         }
         arrivals.sort();
         arrivals
