@@ -54,11 +54,38 @@ struct Template {
     bytes: usize,
 }
 
+/// Components that have the same code, and differ only in the identity in their data.
+pub struct Copies {
+    bytes: Vec<u8>,
+    identity_at: usize,
+}
+
+impl Copies {
+    pub fn new(size_kb: u32) -> Copies {
+        let bytes = build(str::from_utf8(&marks::IDENTITY).expect("it is ASCII"), size_kb);
+        let identity_at = find(&bytes, &marks::IDENTITY).expect("it was put there");
+        Copies { bytes, identity_at }
+    }
+
+    pub fn make(&self, service: &ServiceId, kind: Kind, version: u64) -> Vec<u8> {
+        let (mut bytes, identity) = (self.bytes.clone(), identity(service, kind, version));
+        bytes[self.identity_at..][..identity.len()].copy_from_slice(identity.as_bytes());
+        bytes
+    }
+}
+
 pub fn synthesize(service: &ServiceId, kind: Kind, version: u64, size_kb: u32) -> Vec<u8> {
-    let template = &*TEMPLATE;
+    build(&identity(service, kind, version), size_kb)
+}
+
+fn identity(service: &ServiceId, kind: Kind, version: u64) -> String {
     let (kind, tenant, name) = (kind.as_str(), &service.tenant, &service.service);
     let width = marks::IDENTITY.len();
-    let identity = format!("{:width$}", format!("{kind} {tenant} {name} {version}"));
+    format!("{:width$}", format!("{kind} {tenant} {name} {version}"))
+}
+
+fn build(identity: &str, size_kb: u32) -> Vec<u8> {
+    let template = &*TEMPLATE;
     let random = &mut SmallRng::seed_from_u64(xxh64(identity.as_bytes(), 0));
 
     let own_bytes = (size_kb as usize * 1024).saturating_sub(template.bytes).max(OWN_BYTES_MIN);
@@ -73,7 +100,7 @@ pub fn synthesize(service: &ServiceId, kind: Kind, version: u64, size_kb: u32) -
             FUNCTIONS => append(&mut module, id, &template.function_types(functions)),
             MEMORIES => append(&mut module, id, &template.memory(data.len())),
             CODE => append(&mut module, id, &code.section),
-            DATA => append(&mut module, id, &template.data(content, &identity, &data)),
+            DATA => append(&mut module, id, &template.data(content, identity, &data)),
             _ => append(&mut module, id, content),
         }
     }

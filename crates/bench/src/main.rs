@@ -22,6 +22,7 @@ mod relay;
 mod replay;
 mod report;
 mod resize;
+mod scale;
 mod scenario;
 mod trace;
 mod versus;
@@ -43,6 +44,8 @@ enum Command {
     Replay(replay::Options),
     /// Play named loads, check every answer, and state each target as met or missed
     Scenario(scenario::Options),
+    /// Grow a catalog to millions of services, and measure what must not grow with it
+    Scale(scale::Options),
     /// Measure warm calls to a component on Torpor and on other servers, side by side
     Versus(versus::Options),
     /// Measure what further services cost on an interpreter that a node already has
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
         Command::Replay(options) => replay::run(&options),
         Command::Interpreter(options) => interpreter::run(&options).map(|()| true),
         Command::Scenario(options) => scenario::run(&options),
+        Command::Scale(options) => scale::run(&options).map(|()| true),
         Command::Versus(options) => versus::run(&options).map(|()| true),
     };
     match held {

@@ -60,7 +60,7 @@ impl Process {
     }
 
     /// This process and then its descendants. Empty once it has exited.
-    fn tree(&self) -> Result<Vec<Stat>> {
+    pub fn tree(&self) -> Result<Vec<Stat>> {
         let all = all_processes()?.filter_map(|process| process.ok()?.stat().ok());
         let (mut tree, mut rest): (Vec<_>, Vec<_>) = all.partition(|it| it.pid == self.pid as i32);
         let mut visited = 0;

@@ -1,9 +1,10 @@
 //! The main job: deploy, call any node, roll forward and back, and lose nothing in a power cut.
 
 use torpor_model::Digest;
+use torpor_packs::{Reader, Wait};
 
 use crate::harness::process::{self, Signal};
-use crate::harness::{Cluster, HELLO, HELLO_P3, files_under, repo};
+use crate::harness::{Cluster, HELLO, HELLO_P3, repo};
 
 fn main_job(nodes: usize) -> Cluster {
     let mut cluster = Cluster::start_with(nodes, &["--cores", "1", "--deploy", &repo(HELLO)]);
@@ -48,10 +49,9 @@ fn on_five_nodes_of_which_two_then_die() {
 #[test]
 fn on_thirty_nodes_of_which_five_store_the_service() {
     let cluster = main_job(30);
-    let digest = Digest::of(&std::fs::read(repo(HELLO)).unwrap()).hex();
-    let stores = |node: &usize| {
-        files_under(cluster.data(*node)).iter().any(|it| it.to_string_lossy().contains(&digest))
-    };
+    let digest = Digest::of(&std::fs::read(repo(HELLO)).unwrap());
+    let find = |node| Reader::new(cluster.data(node).join("code")).find(digest, Wait::Yes);
+    let stores = |node: &usize| find(*node).is_ok();
     // All thirty answered, so the other twenty-five forwarded their calls.
     assert_eq!(cluster.nodes().filter(stores).count(), 5);
     for node in cluster.nodes() {
