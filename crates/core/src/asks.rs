@@ -10,7 +10,7 @@ use torpor_model::Instant;
 
 use crate::call::CallId;
 use crate::event::RequestId;
-use crate::map::{GroupId, NodeId};
+use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::peers::Peers;
 use crate::wire::{Ask, AskId, Guard, Op};
 
@@ -53,6 +53,27 @@ impl Asks {
 
     pub fn group(&self, id: AskId) -> GroupId {
         self.pending[&id].group
+    }
+
+    /// Sends each ask of a group that was handed over to its heir from now on. A heir's terms are all
+    /// higher than any in which its parent answered.
+    pub fn redirect(&mut self, earlier: &ClusterMap, map: &ClusterMap) {
+        for pending in self.pending.values_mut() {
+            let gone = earlier.group(pending.group).filter(|it| map.group(it.group).is_none());
+            let Some(gone) = gone else { continue };
+            let heir = map.successor(gone).group;
+            match pending.op.home() {
+                Some(hash) => pending.group = map.shard_of(hash),
+                None if map.range(heir) == earlier.range(gone.group) => pending.group = heir,
+                None => {}
+            }
+        }
+    }
+
+    /// Ends an ask that was about the whole of a shard which has since been split.
+    pub fn take_stranded(&mut self, map: &ClusterMap) -> Option<(AskId, Asker)> {
+        let mut stranded = self.pending.extract_if(.., |_, it| map.group(it.group).is_none());
+        stranded.next().map(|(id, pending)| (id, pending.asker))
     }
 
     /// The next attempt, if one is due.

@@ -48,6 +48,7 @@ pub struct Boot(pub u64);
 pub struct Config {
     pub node: NodeId,
     pub boot: Boot,
+    /// A driver gives the one that the node began with. The node keeps here the one in force.
     pub map: Arc<ClusterMap>,
     pub bounds: Bounds,
     pub planted: Planted,
@@ -81,6 +82,8 @@ pub struct Bounds {
     pub history_generations: u32,
     /// Recorded outcomes of one service in one shard. Beyond it, new keys get `quota_exceeded`.
     pub ledger_bytes: u64,
+    /// A member that the root has not heard for this long is replaced.
+    pub replace_after: Duration,
     /// Hot services of other nodes' shards that run here. Beyond it, calls are forwarded as ever.
     pub hot_services: usize,
     /// The calls through this entry in half a second that make such a service hot.
@@ -103,6 +106,7 @@ impl Bounds {
             chunk_bytes: 1 << 20,
             history_generations: 100,
             ledger_bytes: 1 << 30,
+            replace_after: Duration::from_secs(300),
             hot_services: 256,
             hot_calls: 16,
         }

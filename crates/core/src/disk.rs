@@ -2,12 +2,14 @@
 //! group's state belong to [`crate::state`], which the store runs inside its transactions.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::Digest;
 
-use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::map::{ClusterMap, GroupId, Hash, NodeId};
 use crate::state::{self, Applied, Command, Found, Query, Row};
 
 /// Ordered as Raft orders logs: by term, then by index.
@@ -35,6 +37,8 @@ pub struct Recovered {
     /// A group that the map gives this node, but that is absent here, counts as lost.
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
     pub wanted_count: u64,
+    /// The last that was written. It names exactly the groups that the store may have.
+    pub map: Option<Arc<ClusterMap>>,
 }
 
 /// How far a replica's disk can be believed, from least to most.
@@ -65,6 +69,34 @@ pub struct Write {
     pub groups: BTreeMap<GroupId, GroupWrite>,
     /// Components that are no longer wanted, because their code is here now.
     pub obtained: Vec<Digest>,
+    /// Of groups that are not in `groups`.
+    pub handovers: Vec<Handover>,
+    pub map: Option<Arc<ClusterMap>>,
+}
+
+/// Drops all of a group, and starts its heirs with its trust.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Handover {
+    pub parent: GroupId,
+    pub heirs: Vec<Heir>,
+}
+
+/// Starts as [`RecoveredGroup::of_heir`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heir {
+    pub group: GroupId,
+    /// The last entry that the parent applied. Without it, the heir gets no rows.
+    pub base: Option<LogPosition>,
+    /// With it, the heir gets what [`state::inherit`] gives it, and otherwise all rows.
+    pub part: Option<RangeInclusive<Hash>>,
+}
+
+impl RecoveredGroup {
+    pub fn of_heir(trust: Trust, base: Option<LogPosition>) -> RecoveredGroup {
+        let base = base.unwrap_or_default();
+        let vote = Vote { term: base.term, candidate: None };
+        RecoveredGroup { trust, vote, compacted: base, log: Vec::new(), applied: base }
+    }
 }
 
 /// Carried out in the order of its fields. A group that the store does not know starts out lost.
@@ -106,7 +138,7 @@ impl GroupWrite {
 impl Write {
     /// Whether the commit, and all before it, must be durable before it is reported.
     pub fn must_sync(&self) -> bool {
-        self.groups.values().any(GroupWrite::must_sync)
+        self.groups.values().any(GroupWrite::must_sync) || !self.handovers.is_empty()
     }
 
     /// The first write to a founding member's store. Nothing else ever starts a group.
@@ -129,7 +161,7 @@ impl Write {
             };
             (group, write)
         };
-        Write { groups: map.groups_of(node).map(found).collect(), obtained: Vec::new() }
+        Write { groups: map.groups_of(node).map(found).collect(), ..Write::default() }
     }
 }
 

@@ -3,6 +3,7 @@
 //! A driver may be slow to carry out any effect, and may die before it does. Safety never depends
 //! on how soon an effect happens or an event arrives.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
@@ -12,7 +13,7 @@ use torpor_model::{Digest, Instant, Name, Outcome, Problem};
 
 use crate::control::{ControlReply, ControlRequest};
 use crate::disk::{Read, ReadId, ReadResult, Write, Written};
-use crate::map::{GroupId, NodeId};
+use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::note::Note;
 use crate::wire::{Envelope, Lane};
 
@@ -154,6 +155,9 @@ pub enum Effect {
         outbound: Box<Outbound>,
     },
     AbortOutbound(HostCallId),
+
+    /// The map that is now in force. It comes at the start too, and before any envelope that needs it.
+    Map(Arc<ClusterMap>),
 
     Note {
         note: Note,

@@ -6,13 +6,14 @@ use torpor_model::Instant;
 
 use crate::call::Resolver;
 use crate::consensus::{Progress, Replica};
+use crate::disk::LogPosition;
 use crate::io::Io;
 use crate::leader::Leader;
 use crate::lease::RouteLeases;
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, NodeId, Verdict};
 use crate::note::Note;
 use crate::state::Applied;
-use crate::wire::GroupMessage;
+use crate::wire::{GroupMessage, HeirReport, LeaderMessage};
 
 pub(crate) struct Group {
     id: GroupId,
@@ -20,16 +21,30 @@ pub(crate) struct Group {
     /// The term that the replica leads, and when it won.
     elected: Option<(u64, Instant)>,
     pub leader: Option<Leader>,
+    /// When this node's replica started.
+    started: Instant,
+    /// What the leader was last told of this replica's progress toward a heir, within this tick.
+    reported: Option<HeirReport>,
 }
 
 impl Group {
-    pub fn new(id: GroupId, replica: Replica) -> Group {
-        Group { id, replica, elected: None, leader: None }
+    pub fn new(id: GroupId, replica: Replica, started: Instant) -> Group {
+        Group { id, replica, elected: None, leader: None, started, reported: None }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.replica.is_closed()
+    }
+
+    /// Returns whether it must be polled again.
+    pub fn close(&mut self, base: Option<LogPosition>) -> bool {
+        (self.elected, self.leader) = (None, None);
+        self.replica.close(base)
     }
 
     /// Runs after anything that can change the replica's role.
     fn follow_role(&mut self, io: &mut Io) {
-        let term = self.replica.leads().then(|| self.replica.term());
+        let term = (self.replica.leads() && !self.is_closed()).then(|| self.replica.term());
         if self.elected.take_if(|(elected, _)| Some(*elected) != term).is_some() {
             self.leader = None;
             io.note(Note::Deposed, self.id);
@@ -41,6 +56,9 @@ impl Group {
     }
 
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, io: &mut Io) {
+        if self.is_closed() {
+            return;
+        }
         match (message, &mut self.leader) {
             (GroupMessage::Lead(message), Some(leader)) => leader.receive(from, message, io),
             (message, leader) => {
@@ -61,19 +79,39 @@ impl Group {
     }
 
     pub fn tick(&mut self, disk_stalled: bool, leases: &mut RouteLeases, io: &mut Io) {
+        if self.is_closed() {
+            return leases.tick(self.id, None, io);
+        }
+        self.reported = None;
         self.replica.tick(disk_stalled, io);
         self.follow_role(io);
-        self.leader.iter_mut().for_each(|leader| leader.tick(io));
+        self.leader.iter_mut().for_each(|leader| leader.tick(self.replica.applied(), io));
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
     }
 
-    pub fn poll(&mut self, has_code: bool, io: &mut Io) {
+    /// `wanted` counts the components that this node has yet to fetch.
+    pub fn poll(&mut self, wanted: u64, io: &mut Io) {
         if let Some(leader) = &mut self.leader {
             leader.flush(&mut self.replica, io);
         }
-        let confirmed = self.replica.poll(has_code, io);
+        let confirmed = self.replica.poll(wanted == 0, io);
         if let (Some(round), Some(leader)) = (confirmed, &mut self.leader) {
             leader.confirmed(round, io);
+        }
+        self.report_as_heir(wanted, io);
+    }
+
+    fn report_as_heir(&mut self, wanted: u64, io: &mut Io) {
+        let Some(planned) = io.config.map.move_of(self.id) else { return };
+        let report =
+            HeirReport { attempt: planned.attempt(), applied: self.replica.applied(), wanted };
+        if planned.nodes().any(|node| node == io.config.node)
+            && self.replica.is_ready()
+            && !self.is_closed()
+            && let Some(leader) = self.replica.leader()
+            && self.reported.replace(report) != Some(report)
+        {
+            io.send_to_leader(leader, self.id, LeaderMessage::Heir(report));
         }
     }
 
@@ -99,16 +137,34 @@ impl Group {
                 leases.sublessor.route_changed(self.id, position.index, service, record, io);
                 routes_changed = true;
             }
+            if let Some(learned) = &applied.placement {
+                learned.map.iter().for_each(|map| io.gossip.learn(map));
+                let given_up = learned.given_up.map(Verdict::GivenUp);
+                given_up.into_iter().for_each(|it| io.gossip.learn_verdict(self.id, it));
+            }
             match (&mut self.leader, self.elected) {
                 (Some(leader), _) => leader.applied(position, applied, io),
                 (None, Some((term, at))) if term == position.term => {
-                    self.leader = Some(Leader::establish(self.id, position, applied.clock, at, io));
+                    self.leader = Some(Leader::establish(
+                        self.id,
+                        position,
+                        applied.clock,
+                        at,
+                        self.started,
+                        io,
+                    ));
                 }
                 (None, _) => {}
             }
         }
         leases.applied(self.id, self.replica.applied(), io);
-        if let Some(leader) = self.replica.leader().filter(|_| routes_changed) {
+        // A heir's replicas that had no lease from its parent serve as soon as they can.
+        let base = io.config.map.group(self.id).and_then(|it| it.origin).map(|it| it.base.index);
+        if base == Some(before) && self.replica.applied() > before {
+            leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
+        }
+        let confirms = routes_changed && !self.replica.is_learner();
+        if let Some(leader) = self.replica.leader().filter(|_| confirms) {
             leases.confirm(self.id, leader, io);
         }
     }

@@ -20,6 +20,7 @@ use crate::leader::Requester;
 use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::peers::Peers;
+use crate::placement::Gossip;
 use crate::planted::Bug;
 use crate::schedule::WallClocks;
 use crate::state::Token;
@@ -80,6 +81,7 @@ pub(crate) struct Io {
     pub now: Instant,
     pub config: Config,
     pub peers: Peers,
+    pub gossip: Gossip,
     pub wall_clocks: WallClocks,
     pub asks: Asks,
     pub accounts: Accounts,
@@ -94,6 +96,7 @@ impl Io {
         Io {
             now,
             peers: Peers::new(&config),
+            gossip: Gossip::new(config.map.clone()),
             config,
             wall_clocks: WallClocks::default(),
             asks: Asks::default(),
@@ -178,6 +181,8 @@ impl Io {
     /// Asks the leader of `group`, until it answers or the asker cancels, as it must by `expires`.
     pub fn ask(&mut self, group: GroupId, op: Op, asker: Asker, expires: Instant) -> AskId {
         let id = AskId(self.number());
+        // Its asker may have chosen the group under an earlier map.
+        let group = op.home().map_or(group, |hash| self.config.map.shard_of(hash));
         self.asks.insert(id, group, op, asker, expires);
         self.send_ask(id);
         id
@@ -192,9 +197,8 @@ impl Io {
 
     fn send_ask(&mut self, id: AskId) {
         let group = self.asks.group(id);
-        if let Some((leader, term)) = self.leader(group)
-            && let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now)
-        {
+        let Some((leader, term)) = self.leader(group) else { return self.want(group) };
+        if let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now) {
             self.send_to_leader(leader, group, LeaderMessage::Ask(Box::new(ask)));
         }
     }

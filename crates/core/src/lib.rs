@@ -20,6 +20,7 @@ pub mod map;
 mod node;
 pub mod note;
 mod peers;
+mod placement;
 pub mod planted;
 mod repair;
 mod schedule;

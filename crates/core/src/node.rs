@@ -1,11 +1,14 @@
 //! A node: every protocol in one place, and the routing between them. It decides nothing itself.
 
+mod reshape;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::Instant;
 use torpor_model::api::{NodeStatus, ReplicaStatus};
 use torpor_model::host_call::FromGuest;
 
+use self::reshape::Reshape;
 use crate::accounts;
 use crate::asks::Asker;
 use crate::call::{CallId, Cells, Entry, HostCalls, Keyed, Resolver};
@@ -23,7 +26,7 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::repair::Repair;
 use crate::state::Found;
-use crate::wire::{Advert, Envelope, Message};
+use crate::wire::{Advert, AskId, Envelope, Message};
 
 /// A disk that takes this long over one write is treated as stuck.
 const WRITE_TICKS_MAX: u32 = 50;
@@ -43,24 +46,20 @@ pub struct Node {
     control: Control,
     logs: Logs,
     repair: Repair,
+    reshape: Reshape,
 }
 
 impl Node {
-    pub fn new(config: Config, mut recovered: Recovered, now: Instant) -> Node {
-        let io = Io::new(config, now);
-        let (mut groups, mut leases) = (BTreeMap::new(), RouteLeases::new(now));
-        for id in io.config.map.groups_of(io.config.node) {
-            let replica = Replica::new(id, recovered.groups.remove(&id).unwrap_or_default(), &io);
-            if id != GroupId::ROOT {
-                leases.add(id, replica.applied());
-            }
-            groups.insert(id, Group::new(id, replica));
-        }
-        Node {
+    pub fn new(mut config: Config, mut recovered: Recovered, now: Instant) -> Node {
+        let map = recovered.map.unwrap_or(config.map);
+        config.map = map.clone();
+        let mut io = Io::new(config, now);
+        io.effects.push(Effect::Map(map.clone()));
+        let mut node = Node {
             next_tick: now,
             write_ticks: None,
-            groups,
-            leases,
+            groups: BTreeMap::new(),
+            leases: RouteLeases::new(now),
             entry: Entry::default(),
             resolver: Resolver::default(),
             keyed: Keyed::default(),
@@ -69,8 +68,14 @@ impl Node {
             control: Control::default(),
             logs: Logs::default(),
             repair: Repair::new(recovered.wanted_count),
+            reshape: Reshape::default(),
             io,
+        };
+        for id in map.followed_by(node.io.config.node) {
+            let recovered = recovered.groups.remove(&id).unwrap_or_default();
+            node.start_group(id, Replica::new(id, recovered, &node.io));
         }
+        node
     }
 
     /// Takes one event. Read the clock after the event was received, never before.
@@ -139,12 +144,12 @@ impl Node {
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
             self.logs.poll(io);
-            let has_code = self.repair.wanted_count == 0;
-            self.groups.values_mut().for_each(|group| group.poll(has_code, io));
-            if self.io.peers.advertise(self.advert()) {
+            self.groups.values_mut().for_each(|group| group.poll(self.repair.wanted_count, io));
+            let closed_some = self.follow_map();
+            if self.io.peers.advertise(self.advert(), now) {
                 self.io.resend_asks();
             }
-            if self.io.signals.is_empty() {
+            if self.io.signals.is_empty() && !closed_some {
                 break;
             }
             self.settle();
@@ -175,7 +180,9 @@ impl Node {
     fn tick(&mut self) {
         self.write_ticks = self.write_ticks.map(|ticks| ticks.saturating_add(1));
         let stalled = self.write_ticks >= Some(WRITE_TICKS_MAX);
+        self.tick_map();
         let io = &mut self.io;
+        self.entry.tick(io);
         self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));
         self.leases.sublessor.tick(io);
         self.leases.outposts.tick(io);
@@ -239,6 +246,7 @@ impl Node {
         if received.leaders_changed {
             self.io.resend_asks();
         }
+        self.io.compare_maps(from);
         for message in received.messages {
             self.receive(from, message);
             self.settle();
@@ -252,7 +260,9 @@ impl Node {
         match message {
             Message::Advert(_) => unreachable!("the peer table keeps these"),
             Message::Group(id, message) => {
-                let member = io.config.map.replicas(id).contains(&from);
+                let map = &io.config.map;
+                let member =
+                    map.replicas(id).contains(&from) || map.learners(id).any(|it| it == from);
                 if let Some(group) =
                     self.groups.get_mut(&id).filter(|_| member || message.is_lead())
                 {
@@ -260,12 +270,11 @@ impl Node {
                 }
             }
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
-            Message::Answer { ask, term, found } => match io.asks.answer(ask, term) {
-                Some(Asker::Control(id)) => self.control.answered(id, ask, found, io),
-                Some(Asker::Account) => accounts::answered(ask, found, io),
-                Some(Asker::Keyed(id)) => self.keyed.answered(id, found, io),
-                None => {}
-            },
+            Message::Answer { ask, term, found } => {
+                if let Some(asker) = io.asks.answer(ask, term) {
+                    self.answered(asker, ask, found);
+                }
+            }
             Message::Dispatch { id, call, waited, accept_by } => {
                 self.resolver.dispatch(call_id(id), call, waited, accept_by, &self.leases, io);
             }
@@ -291,8 +300,19 @@ impl Node {
             Message::Abandon { id } => self.abandon(call_id(id)),
             Message::Disown { id } => self.entry.lose(id, io),
             Message::Logs(message) => self.logs.receive(from, message, io),
+            Message::PullMap => io.serve_map(from),
+            Message::Map(map) => io.gossip.learn(&map),
             Message::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),
             Message::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
+        }
+    }
+
+    fn answered(&mut self, asker: Asker, ask: AskId, found: Found) {
+        let io = &mut self.io;
+        match asker {
+            Asker::Control(id) => self.control.answered(id, ask, found, io),
+            Asker::Account => accounts::answered(ask, found, io),
+            Asker::Keyed(id) => self.keyed.answered(id, found, io),
         }
     }
 
@@ -320,11 +340,12 @@ impl Node {
         if self.write_ticks.is_some() {
             return;
         }
+        let mut write = self.write_of_map();
         let io = &mut self.io;
         let start =
             |(id, group): (&GroupId, &mut Group)| Some((*id, group.replica.start_write(io)?));
-        let groups = self.groups.iter_mut().filter_map(start).collect();
-        let write = Write { groups, obtained: std::mem::take(&mut self.repair.obtained) };
+        write.groups = self.groups.iter_mut().filter_map(start).collect();
+        write.obtained = std::mem::take(&mut self.repair.obtained);
         if write != Write::default() {
             self.write_ticks = Some(0);
             io.effects.push(Effect::Write(write));
@@ -337,11 +358,14 @@ impl Node {
         for group in self.groups.values_mut() {
             group.written(&mut written.applied, &mut self.resolver, &mut self.leases, &mut self.io);
         }
+        self.map_written();
     }
 
     fn read(&mut self, id: ReadId, result: ReadResult) {
         let io = &mut self.io;
         match (io.reads.remove(&id).expect("each read is answered once"), result) {
+            // It is read again once the handover is written.
+            (Reader::Route(service), _) if self.reshape.is_ending(&service, io) => {}
             (Reader::Route(service), ReadResult::Query(found)) => {
                 self.resolver.read(id, &service, found, &self.leases, io);
             }
@@ -367,10 +391,15 @@ impl Node {
         }
     }
 
+    /// Learners promise nothing, so they have no part in whether a node is ready.
+    fn replicas(&self) -> impl Iterator<Item = (&GroupId, &Group)> {
+        self.groups.iter().filter(|(_, group)| !group.replica.is_learner())
+    }
+
     fn is_ready(&self, now: Instant) -> bool {
-        let serves = |id| id == GroupId::ROOT || self.leases.current(id, now).is_some();
+        let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
-            && self.groups.iter().all(|(id, group)| group.replica.is_ready() && serves(*id))
+            && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
     }
 
     fn advert(&self) -> Advert {
@@ -381,6 +410,7 @@ impl Node {
             leads: self.groups.iter().filter_map(leads).collect(),
             serves: self.groups.keys().copied().filter(serves).collect(),
             ready: self.is_ready(now),
+            map: self.io.gossip.version(),
             load: self.cells.load(),
         }
     }
@@ -394,14 +424,15 @@ impl Node {
             term: group.replica.term(),
             applied: group.replica.applied(),
         };
-        let config = &self.io.config;
+        let Config { map, node, .. } = &self.io.config;
+        let member = map.member(*node).or(map.removed.iter().find(|member| member.id == *node));
         NodeStatus {
-            name: config.map.member(config.node).expect("a node is a member").name.clone(),
+            name: member.expect("a node is or was a member").name.clone(),
             ready: self.is_ready(now),
             cells: self.cells.counts(),
             queued_calls: self.cells.queued() as u64,
             wanted_components: self.repair.wanted_count,
-            replicas: self.groups.iter().map(replica).collect(),
+            replicas: self.replicas().map(replica).collect(),
         }
     }
 

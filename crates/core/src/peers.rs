@@ -5,7 +5,8 @@
 //! moves forward, however late old envelopes arrive, and nothing meant for one boot reaches the next.
 //!
 //! Nodes beat on every tick only while they share a group or have work for each other. A quiet peer
-//! may have frozen unnoticed, so it gets no call until it has answered a greeting.
+//! may have frozen unnoticed, so it gets no call until it has answered a greeting. Only a fixed number
+//! of *neighbours* beat while they are quiet, so an idle node does the same work in any cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use torpor_model::Instant;
 
 use crate::config::{Boot, Config, LEASE, shrink};
 use crate::event::Effect;
-use crate::map::{GroupId, NodeId};
+use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Load, Message, Stamp};
 
 /// A peer that is silent for this long gets no new calls.
@@ -25,6 +26,11 @@ const QUIET_TICKS: u64 = 5;
 /// How long a pair beats on every tick after its last work.
 const EAGER_FOR: Duration = Duration::from_secs(30);
 
+/// Long enough for two nodes that have never met to hear each other, with a loss or two.
+const GREETING_LASTS: Duration = Duration::from_millis(500);
+/// A node has this many neighbours on each side of it, in the order of IDs.
+const NEIGHBOURS_PER_SIDE: usize = 8;
+
 /// An envelope of calls that is overtaken by more than this many is taken for a duplicate.
 const OVERTAKEN_MAX: u64 = 4096;
 
@@ -33,14 +39,20 @@ pub(crate) struct Peers {
     boot: Boot,
     advert: Advert,
     peers: BTreeMap<NodeId, Peer>,
-    /// Whether any peer has something to be sent.
-    unsent: bool,
+    /// Any higher ID is of a member that this node has yet to hear of.
+    last_node: NodeId,
+    /// The peers that beat, or may still be present. No periodic work looks at any other.
+    in_touch: BTreeSet<NodeId>,
+    /// The peers that have something to be sent.
+    unsent: Vec<NodeId>,
     ticks: u64,
 }
 
 #[derive(Default)]
 struct Peer {
     shares_group: bool,
+    is_neighbour: bool,
+    has_unsent: bool,
     /// Until when this node has work for the peer, and until when the peer is known to have some for it.
     wanted_until: Instant,
     obliged_until: Instant,
@@ -125,7 +137,7 @@ impl Session {
         for message in messages {
             match message {
                 Message::Advert(advert) if sequence > self.advert_sequence => {
-                    received.leaders_changed = advert.leads != self.advert.leads;
+                    received.leaders_changed |= advert.leads != self.advert.leads;
                     (self.advert, self.advert_sequence) = (advert, sequence);
                 }
                 Message::Advert(_) => {}
@@ -142,24 +154,49 @@ impl Session {
 
 impl Peers {
     pub fn new(config: &Config) -> Peers {
-        let others = config.map.members.iter().filter(|member| member.id != config.node);
-        let groups: Vec<_> = config.map.groups_of(config.node).collect();
-        let peer = |id| {
-            let shares_group = groups.iter().any(|group| config.map.replicas(*group).contains(&id));
-            (id, Peer { shares_group, ..Peer::default() })
-        };
-        Peers {
+        let mut peers = Peers {
             node: config.node,
             boot: config.boot,
             advert: Advert::default(),
-            peers: others.map(|member| peer(member.id)).collect(),
-            unsent: false,
+            peers: BTreeMap::new(),
+            last_node: config.node,
+            in_touch: BTreeSet::new(),
+            unsent: Vec::new(),
             ticks: 0,
+        };
+        peers.follow(&config.map);
+        peers
+    }
+
+    /// Takes in new members, and shuts out removed ones. Returns those.
+    pub fn follow(&mut self, map: &ClusterMap) -> Vec<NodeId> {
+        let fellows = |group| map.replicas(group).iter().copied().chain(map.learners(group));
+        let sharing: BTreeSet<_> = map.followed_by(self.node).flat_map(fellows).collect();
+        let neighbours = neighbours(self.node, map);
+        for id in map.members.iter().map(|member| member.id).filter(|id| *id != self.node) {
+            let peer = self.peers.entry(id).or_default();
+            let shared = std::mem::replace(&mut peer.shares_group, sharing.contains(&id));
+            peer.is_neighbour = neighbours.contains(&id);
+            if peer.shares_group || peer.is_neighbour {
+                self.in_touch.insert(id);
+            }
+            if peer.shares_group && !shared {
+                peer.advertise(id, &mut self.unsent);
+            }
         }
+        self.last_node = map.last_node();
+        let removed = map.removed.iter().map(|member| member.id);
+        let removed: Vec<_> = removed.filter(|id| self.peers.remove(id).is_some()).collect();
+        self.in_touch.retain(|id| !removed.contains(id));
+        self.unsent.retain(|id| !removed.contains(id));
+        removed
     }
 
     pub fn receive(&mut self, from: NodeId, envelope: Envelope, now: Instant) -> Received {
         let mut received = Received::default();
+        if from > self.last_node {
+            self.peers.entry(from).or_default();
+        }
         let Some(peer) = self.peers.get_mut(&from) else { return received };
         let Envelope { sent, echo, to, eager, .. } = envelope;
         if peer.to_echo.is_none_or(|last| last.boot != sent.boot || last.at < sent.at) {
@@ -169,7 +206,10 @@ impl Peers {
         let known = peer.session.as_ref().is_some_and(|session| session.boot == sent.boot);
         let roused = eager && std::mem::replace(&mut peer.obliged_until, now + LEASE) <= now;
         if roused || !known || to != Some(self.boot) {
-            (peer.advertise, self.unsent) = (true, true);
+            peer.advertise(from, &mut self.unsent);
+        }
+        if !peer.shares_group {
+            self.in_touch.insert(from);
         }
         if !known {
             let adopted_at = peer.session.as_ref().map(|session| session.adopted_at);
@@ -180,6 +220,7 @@ impl Peers {
             peer.adopt(sent, now);
         }
         let session = peer.session.as_mut().expect("known or adopted");
+        received.leaders_changed = !session.is_present(now);
         session.hear(sent.at, echoed, now);
         if to == Some(self.boot) {
             session.receive(envelope, &mut received);
@@ -195,58 +236,82 @@ impl Peers {
 
     /// Says that there is work for `node`, and greets it if the pair was quiet.
     pub fn want(&mut self, node: NodeId, now: Instant) {
-        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.shares_group)
-            && std::mem::replace(&mut peer.wanted_until, now + EAGER_FOR) <= now
-        {
-            (peer.advertise, self.unsent) = (true, true);
+        self.want_until(node, now + EAGER_FOR, now);
+    }
+
+    /// Makes the node heard, if it is up and the pair was silent. Returns whether it was.
+    pub fn greet(&mut self, node: NodeId, now: Instant) -> bool {
+        let beats = |peer: &Peer| peer.shares_group || peer.is_neighbour;
+        let silent = !self.peers.get(&node).is_none_or(beats);
+        if silent {
+            self.want_until(node, now + GREETING_LASTS, now);
         }
+        silent && !self.is_present(node, now)
+    }
+
+    fn want_until(&mut self, node: NodeId, until: Instant, now: Instant) {
+        let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.shares_group) else {
+            return;
+        };
+        if peer.wanted_until <= now {
+            peer.advertise(node, &mut self.unsent);
+            self.in_touch.insert(node);
+        }
+        peer.wanted_until = until.max(peer.wanted_until);
     }
 
     /// Queues a message for the peer's present boot, or drops it if none is known.
     pub fn send(&mut self, to: NodeId, message: Message) {
         if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.session.is_some()) {
             peer.outbox[message.lane() as usize].push(message);
-            self.unsent = true;
+            peer.mark_unsent(to, &mut self.unsent);
         }
     }
 
     /// Queues a message for each peer that shares a group with this node.
     pub fn send_within_groups(&mut self, message: &Message) {
-        let sharing = self.peers.iter().filter(|(_, peer)| peer.shares_group);
-        for to in sharing.map(|(node, _)| *node).collect::<Vec<_>>() {
+        let sharing = self.in_touch.iter().filter(|node| self.peers[node].shares_group);
+        for to in sharing.copied().collect::<Vec<_>>() {
             self.send(to, message.clone());
         }
     }
 
     /// Sets what this node offers. Returns whether the groups that it leads changed.
-    pub fn advertise(&mut self, advert: Advert) -> bool {
+    pub fn advertise(&mut self, advert: Advert, now: Instant) -> bool {
         let leaders_changed = advert.leads != self.advert.leads;
-        // Load alone changes on every tick, and matters only to those who hear every tick.
-        self.advert.load = advert.load;
+        // These can change on every tick, and may as well wait for the next beat.
+        (self.advert.load, self.advert.map) = (advert.load, advert.map);
         if advert != self.advert {
             self.advert = advert;
-            self.peers.values_mut().for_each(|peer| peer.advertise = true);
-            self.unsent = true;
+            self.advertise_to(|_, peer| peer.is_eager(now) || peer.is_neighbour);
         }
         leaders_changed
     }
 
     pub fn beat(&mut self, now: Instant) {
         self.ticks += 1;
-        for (node, peer) in &mut self.peers {
-            let eager = peer.shares_group || now < peer.wanted_until.max(peer.obliged_until);
-            peer.advertise |= eager || (self.ticks + u64::from(node.0)).is_multiple_of(QUIET_TICKS);
+        let ticks = self.ticks;
+        self.advertise_to(|node, peer| {
+            let turn = (ticks + u64::from(node.0)).is_multiple_of(QUIET_TICKS);
+            peer.is_eager(now) || (peer.is_neighbour && turn)
+        });
+    }
+
+    fn advertise_to(&mut self, due: impl Fn(NodeId, &Peer) -> bool) {
+        for &node in &self.in_touch {
+            let peer = self.peers.get_mut(&node).expect("it is in touch");
+            if due(node, peer) {
+                peer.advertise(node, &mut self.unsent);
+            }
         }
-        self.unsent = true;
     }
 
     /// Sends all that is queued, in as few envelopes as each lane allows.
     pub fn flush(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        if !std::mem::take(&mut self.unsent) {
-            return;
-        }
         let sent = Stamp { boot: self.boot, at: now };
-        for (&to, peer) in &mut self.peers {
+        for to in self.unsent.drain(..) {
+            let peer = self.peers.get_mut(&to).expect("it has something to be sent");
+            peer.has_unsent = false;
             if std::mem::take(&mut peer.advertise) {
                 peer.outbox[Lane::Control as usize].insert(0, Message::Advert(self.advert.clone()));
             }
@@ -294,11 +359,18 @@ impl Peers {
 
     /// The peers that stopped being present since they were last heard.
     pub fn take_departed(&mut self, now: Instant) -> Vec<NodeId> {
-        let departed = |(node, peer): (&NodeId, &mut Peer)| {
-            let session = peer.session.as_mut().filter(|session| !session.is_present(now))?;
-            (!std::mem::replace(&mut session.departed, true)).then_some(*node)
-        };
-        self.peers.iter_mut().filter_map(departed).collect()
+        let mut departed = Vec::new();
+        self.in_touch.retain(|node| {
+            let peer = self.peers.get_mut(node).expect("it is in touch");
+            let beats = peer.is_eager(now) || peer.is_neighbour;
+            let Some(session) = &mut peer.session else { return beats };
+            let present = session.is_present(now);
+            if !present && !std::mem::replace(&mut session.departed, true) {
+                departed.push(*node);
+            }
+            beats || present
+        });
+        departed
     }
 
     /// Until when the node surely still counts this one as present.
@@ -346,7 +418,36 @@ impl Peers {
     }
 }
 
+/// The distances grow by a fixed factor up to half the cluster, so any node is a few hops from all.
+fn neighbours(node: NodeId, map: &ClusterMap) -> BTreeSet<NodeId> {
+    let (count, place) = (map.members.len(), map.members.partition_point(|it| it.id < node));
+    let distance = |step: usize| {
+        let doublings = (count / 2).max(1).ilog2() as usize * step / (NEIGHBOURS_PER_SIDE - 1);
+        (step + (1 << doublings)) % count
+    };
+    let near = count <= 2 * NEIGHBOURS_PER_SIDE + 1;
+    let distances =
+        (0..NEIGHBOURS_PER_SIDE).map(|it| if near { (it + 1) % count } else { distance(it) });
+    let places = distances.flat_map(|distance| [place + distance, place + count - distance]);
+    places.map(|place| map.members[place % count].id).collect()
+}
+
 impl Peer {
+    fn is_eager(&self, now: Instant) -> bool {
+        self.shares_group || now < self.wanted_until.max(self.obliged_until)
+    }
+
+    fn mark_unsent(&mut self, node: NodeId, unsent: &mut Vec<NodeId>) {
+        if !std::mem::replace(&mut self.has_unsent, true) {
+            unsent.push(node);
+        }
+    }
+
+    fn advertise(&mut self, node: NodeId, unsent: &mut Vec<NodeId>) {
+        self.advertise = true;
+        self.mark_unsent(node, unsent);
+    }
+
     fn adopt(&mut self, sent: Stamp, now: Instant) {
         self.outbox = Default::default();
         self.session = Some(Session {

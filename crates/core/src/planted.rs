@@ -54,6 +54,10 @@ bugs! {
     FireInheritedClaims,
     /// Schedules that follow a clock back fire the same ticks again.
     RewindRefires,
+    /// A heir forgets that its parent's route leases may still run.
+    NoParentWait,
+    /// A group is handed over to replicas that lack some of its code.
+    ReleaseWithoutCode,
     /// A key-value write that is sent again takes effect again.
     WriteWithoutReceipt,
     /// A leader takes a key-value write however long ago its activation lease ended.

@@ -203,6 +203,7 @@ impl World {
             Effect::Answer { host, id, result } => self.answer_guest(node, host, id, result),
             Effect::SendOutbound { id, outbound, .. } => self.send_outbound(node, id, *outbound),
             Effect::AbortOutbound(_) => {}
+            Effect::Map(_) => {}
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }
     }

@@ -68,7 +68,7 @@ fn time(what: &str, samples: std::ops::Range<u64>, run: impl Fn(u64) -> Outcome)
 }
 
 fn commit(store: &Store, write: GroupWrite) -> Outcome {
-    store.write(&Write { groups: [(GROUP, write)].into(), obtained: Vec::new() })?;
+    store.write(&Write { groups: [(GROUP, write)].into(), ..Write::default() })?;
     Ok(())
 }
 

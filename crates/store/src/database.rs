@@ -125,6 +125,7 @@ impl Database {
         self.inspect(|state| Recovered {
             groups: state.groups.iter().map(|(id, group)| (*id, group.recovered())).collect(),
             wanted_count: state.facts.wanted_count,
+            map: None,
         })
     }
 

@@ -243,6 +243,12 @@ impl Entry {
         }
     }
 
+    /// A pair that falls silent would lose its calls, however long they may run.
+    pub fn tick(&mut self, io: &mut Io) {
+        self.at_holders.retain(|_, given| given.calls > 0);
+        self.at_holders.keys().for_each(|holder| io.peers.want(*holder, io.now));
+    }
+
     /// Gives up on the calls at `holder`, whose results may never come.
     pub fn holder_lost(&mut self, holder: NodeId, io: &mut Io) {
         for id in self.dispatched.keys_where(|_, dispatched| dispatched.holder == holder) {

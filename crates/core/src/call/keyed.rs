@@ -39,7 +39,7 @@ struct KeyedCall {
     key: CallKey,
     request: Digest,
     token: Token,
-    ledger: GroupId,
+    ledger: Hash,
     deadline: Deadline,
     /// Whether the entry still waits for a reply.
     awaited: bool,
@@ -86,7 +86,7 @@ impl Keyed {
             key: key.clone(),
             request: Digest::of_parts(&parts),
             token: Token { boot: io.config.boot, number: io.number() },
-            ledger: io.config.map.shard_of(Hash::of_call(service, key)),
+            ledger: Hash::of_call(service, key),
             deadline: held.deadline,
             awaited: true,
             stage: Stage::Watching,
@@ -217,12 +217,15 @@ impl Keyed {
         let mut claims = BTreeMap::<GroupId, Vec<Token>>::new();
         for call in self.calls.values() {
             if matches!(call.stage, Stage::Running | Stage::Recording { .. }) {
-                claims.entry(call.ledger).or_default().push(call.token);
+                claims.entry(io.config.map.shard_of(call.ledger)).or_default().push(call.token);
             }
         }
         for (ledger, tokens) in claims {
-            if let Some((leader, _)) = io.leader(ledger) {
-                io.send_to_leader(leader, ledger, LeaderMessage::RenewClaims(tokens));
+            match io.leader(ledger) {
+                Some((leader, _)) => {
+                    io.send_to_leader(leader, ledger, LeaderMessage::RenewClaims(tokens))
+                }
+                None => io.want(ledger),
             }
         }
     }
@@ -259,7 +262,8 @@ impl OfTenant for KeyedCall {
 impl KeyedCall {
     fn ask(&mut self, op: Op, expires: Instant, io: &mut Io) {
         assert!(self.ask.is_none(), "one ask at a time");
-        self.ask = Some(io.ask(self.ledger, op, Asker::Keyed(self.id), expires));
+        self.ask =
+            Some(io.ask(io.config.map.shard_of(self.ledger), op, Asker::Keyed(self.id), expires));
     }
 
     fn look(&mut self, io: &mut Io) {

@@ -177,6 +177,14 @@ impl Resolver {
         }
     }
 
+    /// This node has other groups now, and what it was reading may have been in none of them.
+    pub fn groups_replaced(&mut self, io: &mut Io) {
+        self.cache = RouteCache::default();
+        for (service, lookup) in &mut self.lookups {
+            lookup.read = read_route(service, io);
+        }
+    }
+
     fn learn(&mut self, service: &ServiceId, route: Route, leases: &RouteLeases, io: &mut Io) {
         self.cache.put(service, route.clone(), io.config.bounds.route_cache_bytes);
         let calls = self.lookups.remove(service).map(|lookup| lookup.calls);

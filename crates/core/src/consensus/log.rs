@@ -4,13 +4,15 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use crate::disk::{LogEntry, LogPosition, RecoveredGroup};
 use crate::map::NodeId;
+use crate::wire::conf_state;
 
 pub(super) struct Log {
+    node: NodeId,
     voters: Vec<NodeId>,
     at_start: HardState,
     compacted: LogPosition,
@@ -19,7 +21,7 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn new(voters: &[NodeId], recovered: &RecoveredGroup) -> Log {
+    pub fn new(node: NodeId, voters: &[NodeId], recovered: &RecoveredGroup) -> Log {
         let at_start = HardState {
             term: recovered.vote.term,
             vote: recovered.vote.candidate.map_or(raft::INVALID_ID, |node| node.0.into()),
@@ -27,7 +29,7 @@ impl Log {
             ..HardState::default()
         };
         let (voters, compacted) = (voters.to_vec(), recovered.compacted);
-        let mut log = Log { voters, at_start, compacted, entries: VecDeque::new(), bytes: 0 };
+        let mut log = Log { node, voters, at_start, compacted, entries: VecDeque::new(), bytes: 0 };
         log.append(&recovered.log);
         log
     }
@@ -81,8 +83,7 @@ impl Log {
 
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let voters = self.voters.iter().map(|node| node.0.into()).collect();
-        Ok(RaftState::new(self.at_start.clone(), ConfState { voters, ..ConfState::default() }))
+        Ok(RaftState::new(self.at_start.clone(), conf_state(&self.voters, self.node)))
     }
 
     fn entries(
@@ -126,6 +127,6 @@ impl raft::Storage for Log {
 
     /// Only an offer. What the follower then pulls is at least this new.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(self.compacted.to_snapshot(&self.voters))
+        Ok(self.compacted.to_snapshot(&self.voters, self.node))
     }
 }

@@ -52,6 +52,11 @@ impl Rejoin {
         Rejoin { trust, replicas, answers: BTreeMap::new(), quorum_ticks: 0, clearance: None }
     }
 
+    /// Only the leader's word clears a learner: no number of answers is all of them, or a quorum.
+    pub fn of_learner(trust: Trust) -> Rejoin {
+        Rejoin::new(trust, usize::MAX)
+    }
+
     pub fn trust(&self) -> Trust {
         self.trust
     }
@@ -160,7 +165,12 @@ impl Rejoin {
 
     pub fn is_done(&self, log: LogPosition, applied: LogPosition, has_code: bool) -> bool {
         let reached = |position| self.floor().is_some_and(|floor| position >= floor);
-        if self.is_lost() { reached(applied) && has_code } else { reached(log) }
+        match self.trust {
+            Trust::Lost => reached(applied) && has_code,
+            // Only applying shows that the group was not released, and its heirs inherit the trust.
+            Trust::Unwitnessed => reached(applied),
+            Trust::Whole => reached(log),
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Drives one `RawNode`: lets through only what is safe for it to see, and carries out its `Ready`.
 
+mod succession;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -51,6 +53,14 @@ pub(crate) struct Replica {
     term_age: (u64, usize),
     /// The last term that was seen to have a leader.
     led_term: u64,
+    /// It follows the log without a vote, because it is to be a replica of a heir.
+    learns: bool,
+    /// It has met the group's release among the committed entries.
+    released: bool,
+    /// This node has no more use for it, so it only finishes writing.
+    closed: bool,
+    /// It is to be a heir's first leader, and has yet to be elected or beaten.
+    first_heir: bool,
 }
 
 /// What one write did to the state.
@@ -63,9 +73,9 @@ pub(crate) struct Progress {
 impl Replica {
     pub fn new(group: GroupId, recovered: RecoveredGroup, io: &Io) -> Replica {
         let voters = io.config.map.replicas(group);
-        let rank = voters.iter().position(|node| *node == io.config.node).expect("it is a replica");
+        let rank = voters.iter().position(|node| *node == io.config.node);
         // A range of one takes the crate's only randomness away. Ranks keep candidates apart instead.
-        let timeout = ELECTION_TICKS + 1 + rank;
+        let timeout = ELECTION_TICKS + 1 + rank.unwrap_or(0);
         let config = raft::Config {
             id: io.config.node.0.into(),
             heartbeat_tick: 1,
@@ -81,9 +91,13 @@ impl Replica {
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let mut raft = Raft::new(&config, Log::new(voters, &recovered), &logger).expect("valid");
+        let log = Log::new(io.config.node, voters, &recovered);
+        let mut raft = Raft::new(&config, log, &logger).expect("valid");
         raft.raft.election_elapsed = ELECTION_TICKS;
-        let rejoin = Rejoin::new(recovered.trust, voters.len());
+        let rejoin = match rank {
+            Some(_) => Rejoin::new(recovered.trust, voters.len()),
+            None => Rejoin::of_learner(recovered.trust),
+        };
         Replica {
             group,
             raft,
@@ -97,6 +111,10 @@ impl Replica {
             stalled: false,
             term_age: (recovered.vote.term, 0),
             led_term: recovered.vote.term,
+            learns: rank.is_none(),
+            released: false,
+            closed: false,
+            first_heir: false,
         }
     }
 
@@ -125,7 +143,7 @@ impl Replica {
         self.votes() && self.settling.is_none() && !self.writer.is_marking_whole()
     }
 
-    fn last(&self) -> LogPosition {
+    pub fn last(&self) -> LogPosition {
         let log = &self.raft.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
     }
@@ -141,6 +159,7 @@ impl Replica {
         if self.leader().is_some() {
             self.led_term = self.term();
         }
+        self.track_learners(io);
         if self.leads() || self.counts_toward_election() {
             self.raft.tick();
         } else {
@@ -173,6 +192,8 @@ impl Replica {
     fn counts_toward_election(&self) -> bool {
         let doublings = (self.term() - self.led_term).saturating_sub(2).min(BACKOFF_DOUBLINGS_MAX);
         self.rejoin.as_ref().is_none_or(|rejoin| rejoin.may_stand(self.last()))
+            // A heir that has nothing yet is not at the start of its log, but before it.
+            && self.last().index > 0
             && !self.stalled
             && self.writer.is_synced()
             && self.term_age.1 + ELECTION_TICKS >= ELECTION_TICKS << doublings
@@ -202,6 +223,7 @@ impl Replica {
             GroupMessage::Present(present) => {
                 self.rejoin.iter_mut().for_each(|rejoin| rejoin.hear(from, present));
                 self.try_clear(None, io);
+                self.stand_as_first_heir();
             }
             GroupMessage::Vouch(position) => self.try_clear(Some(position), io),
             GroupMessage::Pull { after } if self.leads() => {
@@ -232,8 +254,8 @@ impl Replica {
         }
     }
 
-    fn step(&mut self, message: eraftpb::Message, io: &mut Io) {
-        if self.rejoin.as_ref().is_some_and(Rejoin::is_silent) {
+    fn step(&mut self, mut message: eraftpb::Message, io: &mut Io) {
+        if self.rejoin.as_ref().is_some_and(Rejoin::is_silent) || !self.screen(&mut message, io) {
             return;
         }
         match message.msg_type {
@@ -309,6 +331,9 @@ impl Replica {
                 self.release(held, io);
             }
         }
+        if self.closed {
+            return None;
+        }
         let (last, applied) = (self.last(), self.applied);
         let done = self.rejoin.take_if(|rejoin| rejoin.is_done(last, applied, has_code));
         let floor = done.as_ref().and_then(Rejoin::floor);
@@ -340,7 +365,7 @@ impl Replica {
                 self.writer.next.vote = Some(vote);
             }
         }
-        self.writer.next.apply.extend(ready.take_committed_entries().iter().map(LogEntry::from));
+        self.apply_up_to_release(&ready.take_committed_entries(), io);
 
         let (prompt, held): (Vec<_>, _) =
             ready.take_persisted_messages().into_iter().partition(vouches_for_nothing);

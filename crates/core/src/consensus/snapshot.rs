@@ -94,7 +94,8 @@ impl Pull {
         }
         let position = self.position.expect("a chunk was received");
         let mut offer = std::mem::take(&mut self.offer);
-        offer.set_snapshot(position.to_snapshot(io.config.map.replicas(self.group)));
+        offer
+            .set_snapshot(position.to_snapshot(io.config.map.replicas(self.group), io.config.node));
         Some(offer)
     }
 }
@@ -124,6 +125,11 @@ impl Offers {
         let bytes_max = io.config.bounds.chunk_bytes;
         let read = Read::Snapshot { group, reader, after: after.clone(), bytes_max };
         io.read(read, Reader::Snapshot { group, reader, after });
+    }
+
+    pub fn release_all(&self, group: GroupId, io: &mut Io) {
+        let release = |&reader| Effect::ReleaseSnapshot { group, reader };
+        io.effects.extend(self.idle_ticks.keys().map(release));
     }
 
     /// Releases the followers that are done or gone, and returns them.

@@ -59,6 +59,10 @@ impl Writer {
         self.next.whole || self.in_flight.as_ref().is_some_and(|write| write.whole)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.next == GroupWrite::default() && self.in_flight.is_none()
+    }
+
     pub fn is_synced(&self) -> bool {
         !self.next.must_sync() && self.in_flight.as_ref().is_none_or(|write| !write.must_sync)
     }

@@ -1,6 +1,7 @@
 //! Control requests at the node that took them: each becomes asks to the leaders concerned.
 
 mod api;
+mod greeting;
 mod listing;
 mod tenants;
 mod translate;
@@ -10,6 +11,7 @@ use torpor_model::api::Change;
 use torpor_model::{Code, Instant, Name, Problem};
 
 pub use self::api::{ControlReply, ControlRequest};
+use self::greeting::Greeting;
 use self::listing::Listing;
 use self::tenants::{Ended, Ending, Errands};
 pub use self::tenants::{TenantReply, TenantRequest};
@@ -30,11 +32,15 @@ pub(crate) struct Control {
     uploads: Timed<RequestId, Upload>,
     asking: Timed<RequestId, Asking>,
     errands: Errands,
+    /// Requests that wait to hear from peers with which this node was not in touch.
+    greeting: Timed<RequestId, Greeting>,
 }
 
 struct Asking {
     request: ControlRequest,
     asks: Vec<AskId>,
+    /// The groups for which the asks were made.
+    groups: Vec<GroupId>,
     /// Whether an ask that was sent may change something.
     changes: bool,
     listing: Listing,
@@ -46,11 +52,12 @@ fn reply(id: RequestId, reply: Result<ControlReply, Problem>, io: &mut Io) {
 
 impl Control {
     pub fn len(&self) -> usize {
-        self.uploads.len() + self.asking.len() + self.errands.len()
+        self.uploads.len() + self.asking.len() + self.errands.len() + self.greeting.len()
     }
 
     pub fn next_due(&self) -> Instant {
-        self.uploads.next_due().min(self.asking.next_due()).min(self.errands.next_due())
+        let waits = [self.uploads.next_due(), self.asking.next_due(), self.errands.next_due()];
+        waits.into_iter().fold(self.greeting.next_due(), Instant::min)
     }
 
     pub fn request(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
@@ -58,6 +65,10 @@ impl Control {
             let problem = Code::Overloaded.because("this node has too many control requests");
             return reply(id, Err(problem), io);
         }
+        self.greet(id, request, io);
+    }
+
+    fn start(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
         match request {
             ControlRequest::Upload { service, component, facts } => {
                 let upload = Upload::start(id, service, component, facts, io);
@@ -116,12 +127,13 @@ impl Control {
         let expires = latest.min(io.now + translate::timeout(&request));
         assert!(expires <= io.now + CONTROL_TIMEOUT, "leaders remember rejections no longer");
         let changes = ops.iter().any(|(_, op)| matches!(op, Op::Command(..)));
+        let groups = ops.iter().map(|(group, _)| *group).collect();
         let ask = |(group, op)| io.ask(group, op, Asker::Control(id), expires);
         let asks = ops.into_iter().map(ask).collect();
         self.asking.insert(
             id,
             expires,
-            Asking { request, asks, changes, listing: Listing::default() },
+            Asking { request, asks, groups, changes, listing: Listing::default() },
         );
     }
 
@@ -164,6 +176,14 @@ impl Control {
                 }
                 Ok(ControlReply::Services(std::mem::take(&mut asking.listing).into_page(*limit)))
             }
+            // Neither has changed anything, and both were made for shards that are gone.
+            (ControlRequest::List { .. } | ControlRequest::Upload { .. }, Found::Rejected(_))
+                if asking.groups.iter().any(|group| io.config.map.group(*group).is_none()) =>
+            {
+                let Asking { request, asks, .. } = self.asking.remove(id).expect("just found");
+                cancel(&asks, io);
+                return self.greet(id, request, io);
+            }
             (request, found) => translate::reply(request, found, io),
         };
         cancel(&self.asking.remove(id).expect("just found").asks, io);
@@ -177,6 +197,7 @@ impl Control {
     }
 
     pub fn poll(&mut self, io: &mut Io) {
+        self.end_greetings(io);
         while let Some((id, upload)) = self.uploads.pop_due(io.now) {
             let durable = upload.has_quorum(io);
             self.end_upload(id, upload, durable, io);

@@ -6,6 +6,7 @@
 mod claims;
 mod clock;
 mod demands;
+mod handover;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,16 +17,20 @@ use torpor_model::Instant;
 use self::claims::Claims;
 use self::clock::LeaderClock;
 use self::demands::Demands;
+use self::handover::Handover;
 pub(crate) use self::requests::Requester;
 use self::requests::Requests;
-use crate::config::Boot;
+use crate::config::{Boot, LEASE, stretch};
 use crate::consensus::Replica;
 use crate::disk::{LogPosition, Read};
 use crate::io::{Io, Reader};
 use crate::lease::Grantor;
 use crate::map::{GroupId, NodeId};
+use crate::note::Note;
+use crate::placement::Planner;
 use crate::planted::Bug;
 use crate::schedule::{Scheduler, Step};
+use crate::state::placement::PlacementCommand;
 use crate::state::{self, Applied, Command, GroupClock, Query};
 use crate::wire::{GroupMessage, LeaderMessage, Message};
 
@@ -40,6 +45,11 @@ pub(crate) struct Leader {
     demands: Demands,
     requests: Requests,
     pub scheduler: Scheduler,
+    /// Only the root's leader has one.
+    planner: Option<Planner>,
+    handover: Option<Handover>,
+    /// Until then, leases that a parent of the group gave may still run.
+    parent_leases_end: Instant,
 
     /// Proposed together at the end of the step.
     unproposed: Vec<(Bytes, Purpose)>,
@@ -62,26 +72,33 @@ enum Purpose {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Sweep,
+    Publish,
+    GiveUp,
     Vouch(NodeId, Boot),
     Schedules(Step),
 }
 
 enum Confirmable {
     Grant { holder: NodeId, boot: Boot, asked: Instant },
+    Lingering { holder: NodeId, boot: Boot, ancestor: GroupId, asked: Instant },
     Query(Requester, Query),
 }
 
 impl Leader {
     /// `position` is the first entry of its term, and `elected` is no earlier than its election.
+    /// `known` is no earlier than when the group's parent was released.
     pub fn establish(
         group: GroupId,
         position: LogPosition,
         clock: GroupClock,
         elected: Instant,
+        known: Instant,
         io: &Io,
     ) -> Leader {
         let holders = io.config.map.replicas(group);
         let presumed = if io.planted(Bug::NoNewLeaderWait) { &[] } else { holders };
+        let has_parent = io.config.map.group(group).is_some_and(|it| it.origin.is_some());
+        let waits = has_parent && !io.planted(Bug::NoParentWait);
         Leader {
             group,
             term: position.term,
@@ -92,6 +109,9 @@ impl Leader {
             demands: Demands::default(),
             requests: Requests::default(),
             scheduler: Scheduler::new(group),
+            planner: group.is_root().then(Planner::default),
+            handover: None,
+            parent_leases_end: if waits { known + stretch(LEASE) } else { Instant(0) },
             unproposed: Vec::new(),
             proposed: BTreeMap::new(),
             chores: BTreeSet::new(),
@@ -108,6 +128,10 @@ impl Leader {
                 self.confirm_first(Confirmable::Grant { holder: from, boot, asked });
             }
             LeaderMessage::Confirm { applied } => self.grantor.confirm(from, applied),
+            LeaderMessage::RenewLingering { ancestor, asked } => {
+                self.confirm_first(Confirmable::Lingering { holder: from, boot, ancestor, asked });
+            }
+            LeaderMessage::Heir(report) => self.hear_heir(from, report, io.now),
             LeaderMessage::RenewClaims(tokens) => {
                 tokens.into_iter().for_each(|token| self.claims.renew(token, io.now));
             }
@@ -124,13 +148,26 @@ impl Leader {
         self.start_chore(Chore::Vouch(replica, boot), &Command::Mark, io);
     }
 
-    pub fn tick(&mut self, io: &Io) {
+    pub fn tick(&mut self, applied: u64, io: &mut Io) {
+        self.tick_handover(applied, io);
+        self.plan(io);
         self.claims.tick(io.now);
         self.demands.tick(io.now);
         self.requests.tick(io.now);
         self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {
             self.start_chore(Chore::Sweep, &Command::Sweep, io);
+        }
+    }
+
+    fn plan(&mut self, io: &mut Io) {
+        let Some(planner) = &mut self.planner else { return };
+        planner.tick(io);
+        if !self.chores.contains(&Chore::Publish)
+            && let Some(map) = planner.next(io)
+        {
+            let command = Command::Placement(PlacementCommand::Publish(map));
+            self.start_chore(Chore::Publish, &command, io);
         }
     }
 
@@ -166,7 +203,7 @@ impl Leader {
     /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
     pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
         self.run_schedules(io);
-        if !self.unproposed.is_empty() {
+        if !self.hand_over(replica, io) && !self.unproposed.is_empty() {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
             match replica.propose(entries) {
                 Some(first) => {
@@ -197,6 +234,9 @@ impl Leader {
 
     /// A quorum took this replica for its leader after all requests up to `round` had arrived.
     pub fn confirmed(&mut self, round: u64, io: &mut Io) {
+        if self.has_released() {
+            return self.unconfirmed.clear();
+        }
         let later = self.unconfirmed.split_off(&(round + 1));
         let (group, term) = (self.group, self.term);
         for confirmable in std::mem::replace(&mut self.unconfirmed, later).into_values().flatten() {
@@ -208,7 +248,13 @@ impl Leader {
                     self.grantor.grant(holder, self.route_index, io.now);
                     io.send(holder, Message::Grant { group, asked, index: self.route_index });
                 }
-                Confirmable::Grant { .. } => {}
+                // No call starts under it, so no change need wait for it.
+                Confirmable::Lingering { holder, boot, ancestor, asked }
+                    if io.peers.boot(holder) == Some(boot) =>
+                {
+                    io.send(holder, Message::Grant { group: ancestor, asked, index: 0 });
+                }
+                Confirmable::Grant { .. } | Confirmable::Lingering { .. } => {}
                 Confirmable::Query(requester, query) => {
                     io.read(
                         Read::Query { group, query },
@@ -238,6 +284,9 @@ impl Leader {
             Purpose::Request(requester) => self.found(requester, applied.found, io),
             Purpose::Chore(chore) => {
                 self.chores.remove(&chore);
+                if chore == Chore::GiveUp {
+                    io.note(Note::MoveGivenUp, self.group);
+                }
                 if let Chore::Vouch(replica, boot) = chore
                     && io.peers.boot(replica) == Some(boot)
                 {

@@ -21,7 +21,7 @@ use crate::wire::{Ask, AskId, Guard, Message, Op};
 const BEHIND_WAIT: Duration = Duration::from_millis(20);
 const BEHIND_CALLS: usize = 256;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Requester {
     node: NodeId,
     boot: Boot,
@@ -210,13 +210,14 @@ impl Leader {
                     WallTime::of(self.group, io).map_or(change.unix_ms, WallTime::unix_ms);
             }
             (_, Guard::Synced(synced)) => {
-                let current =
-                    synced.iter().filter(|(node, boot)| io.peers.boot(*node) == Some(*boot));
+                let replicas = io.config.map.replicas(self.group);
+                let current = synced.iter().filter(|(node, boot)| {
+                    replicas.contains(node) && io.peers.boot(*node) == Some(*boot)
+                });
                 let quorum = io.config.map.quorum(self.group);
                 if current.count() < quorum && !io.planted(Bug::CodeWithoutQuorum) {
-                    return Err(
-                        Code::ShardUnavailable.because("a replica restarted during the upload")
-                    );
+                    return Err(Code::ShardUnavailable
+                        .because("a replica restarted or moved during the upload"));
                 }
             }
             _ => {}
@@ -283,7 +284,7 @@ impl Leader {
 
     /// Answers each request whose route change no node can miss any more.
     pub(super) fn acknowledge(&mut self, io: &mut Io) {
-        if self.requests.unacknowledged.is_empty() {
+        if self.requests.unacknowledged.is_empty() || io.now < self.parent_leases_end {
             return;
         }
         // A query can also see a change before `route_index` does, while grants still lack it.

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_model::limits::TIMEOUT_MAX;
 
 use super::outposts::Outposts;
 use super::sublessor::Sublessor;
 use crate::config::LEASE;
 use crate::io::{Io, Signal};
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, Hash, NodeId, Shard};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::wire::LeaderMessage;
@@ -35,6 +36,9 @@ impl LeaseRun {
 
 pub(crate) struct RouteLeases {
     leases: BTreeMap<GroupId, RouteLease>,
+    /// Shards that were handed over, each with its start and when its last call must have ended. No
+    /// call can start under their leases, because the map leads to none of them.
+    lingering: BTreeMap<GroupId, (Hash, Instant)>,
     pub sublessor: Sublessor,
     pub outposts: Outposts,
 }
@@ -55,6 +59,7 @@ impl RouteLeases {
     pub fn new(now: Instant) -> RouteLeases {
         RouteLeases {
             leases: BTreeMap::new(),
+            lingering: BTreeMap::new(),
             sublessor: Sublessor::new(now),
             outposts: Outposts::default(),
         }
@@ -62,6 +67,38 @@ impl RouteLeases {
 
     pub fn add(&mut self, group: GroupId, applied: u64) {
         self.leases.insert(group, RouteLease { applied, ..RouteLease::default() });
+    }
+
+    /// A heir that has its parent's rows may serve until the parent's lease ends: its leader waits.
+    pub fn inherit(&mut self, parent: GroupId, heir: GroupId) {
+        let ends = self.leases.get(&parent).and_then(|lease| lease.ends);
+        self.leases.entry(heir).and_modify(|lease| lease.ends = ends);
+    }
+
+    /// This node's replica of `shard` is gone.
+    pub fn end(&mut self, shard: &Shard, now: Instant) {
+        if let Some(lease) = self.leases.get_mut(&shard.group) {
+            lease.waiting.clear();
+            self.lingering.insert(shard.group, (shard.start, now + TIMEOUT_MAX.0));
+        }
+    }
+
+    /// Keeps the leases of ended shards alive through their heirs, for as long as calls need them.
+    pub fn linger(&mut self, has_calls: bool, io: &mut Io) {
+        for (ancestor, (start, until)) in self.lingering.clone() {
+            let lease = self.leases.get_mut(&ancestor).expect("it lingers");
+            lease.advance(ancestor, io);
+            let heir = io.config.map.shard_of(start);
+            if !has_calls || lease.ends.is_none() || io.now >= until {
+                self.leases.remove(&ancestor);
+                self.lingering.remove(&ancestor);
+            } else if let Some((leader, _)) = io.leader(heir) {
+                let renew = LeaderMessage::RenewLingering { ancestor, asked: io.now };
+                io.send_to_leader(leader, heir, renew);
+            } else {
+                io.want(heir);
+            }
+        }
     }
 
     pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::api::Membership;
 
 use super::{ClusterMap, GroupId, Hash, Member, NodeId, REPLICAS, Seat, Shard};
+use crate::placement::settle;
 
 /// A cluster founded with up to this many nodes keeps every group on every node.
 const WHOLE_CLUSTER_NODES_MAX: usize = 9;
@@ -48,7 +49,9 @@ impl ClusterMap {
                 });
             }
         }
-        (&FoundingMap { epoch: 1, root: nodes[..replicas].to_vec(), shards, members }).into()
+        let rings = FoundingMap { epoch: 1, root: nodes[..replicas].to_vec(), shards, members };
+        // Uneven zones and shared machines need more care than rings take.
+        (&FoundingMap::from(&settle((&rings).into()))).into()
     }
 }
 

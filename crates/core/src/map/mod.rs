@@ -7,7 +7,7 @@
 mod founding;
 mod merge;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::{Deref, RangeInclusive};
 
@@ -283,6 +283,12 @@ impl ClusterMap {
         self.groups_of(node).chain(self.open_moves().filter(joins).map(|it| it.from))
     }
 
+    /// The nodes that hold a group, or that an open move will give one.
+    pub fn nodes_in_use(&self) -> BTreeSet<NodeId> {
+        let holding = self.all().flat_map(|shard| shard.replicas.iter().copied());
+        holding.chain(self.open_moves().flat_map(Move::nodes)).collect()
+    }
+
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         let place = self.members.binary_search_by_key(&node, |member| member.id).ok()?;
         Some(&self.members[place])
@@ -295,7 +301,7 @@ impl ClusterMap {
     }
 
     /// An ID for a heir of `parent`.
-    pub fn name_heir(&mut self, parent: GroupId) -> GroupId {
+    pub(crate) fn name_heir(&mut self, parent: GroupId) -> GroupId {
         self.groups_named += 1;
         GroupId(self.groups_named | if parent.is_root() { GroupId::ROOT_HEIR_BIT } else { 0 })
     }

@@ -73,7 +73,7 @@ impl Scheduler {
             group,
             outlook: Outlook::default(),
             // The root has no services.
-            recovered: group == GroupId::ROOT,
+            recovered: group.is_root(),
             behind_ticks: 0,
             advance_at: Instant(0),
             claim_ahead_ms: CLAIM_AHEAD_MS,

@@ -11,11 +11,12 @@ use torpor_model::call::{Call, Reply};
 use torpor_model::{Digest, Generation, GenerationRecord, Instant, ServiceId, limits};
 
 pub use self::raft::RaftMessage;
+pub(crate) use self::raft::conf_state;
 use crate::config::Boot;
 use crate::disk::{Chunk, LogPosition};
 use crate::event::RequestId;
 use crate::logs::LogMessage;
-use crate::map::{GroupId, NodeId};
+use crate::map::{ClusterMap, GroupId, Hash, MapVersion, NodeId};
 use crate::state::{Command, Found, Query, Token};
 
 /// The first byte of every encoded envelope.
@@ -101,6 +102,8 @@ pub enum Message {
     WallClock(Duration),
     /// These services will soon fire at the receiver, each with this component.
     ReadAhead(Vec<(ServiceId, Digest)>),
+    PullMap,
+    Map(Arc<ClusterMap>),
     Logs(LogMessage),
     /// The holder has no lease for this call, and did nothing with it.
     Return {
@@ -175,6 +178,21 @@ pub enum LeaderMessage {
         applied: u64,
     },
     RenewClaims(Vec<Token>),
+    /// Renews the lease of `ancestor`, which was handed over, for the calls that still run under it.
+    RenewLingering {
+        ancestor: GroupId,
+        asked: Instant,
+    },
+    Heir(HeirReport),
+}
+
+/// How far a future replica of a heir has come. Only one whose disk counts as whole says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeirReport {
+    pub attempt: GroupId,
+    pub applied: u64,
+    /// Components that its node has yet to fetch.
+    pub wanted: u64,
 }
 
 /// What a node can do for others. It is also the heartbeat.
@@ -185,6 +203,7 @@ pub struct Advert {
     /// The shards whose calls it takes.
     pub serves: Vec<GroupId>,
     pub ready: bool,
+    pub map: MapVersion,
     pub load: Load,
 }
 
@@ -204,7 +223,7 @@ pub struct Present {
     pub lost: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AskId(pub u64);
 
 /// A request to the leader of one term. Its instants are on that leader's clock.
@@ -234,6 +253,15 @@ pub enum Guard {
     Fence(Instant),
 }
 
+impl Op {
+    pub(crate) fn home(&self) -> Option<Hash> {
+        match self {
+            Op::Query(query) => query.home(),
+            Op::Command(command, _) => command.home(),
+        }
+    }
+}
+
 impl GroupMessage {
     /// Whether a node that is no replica of the group may send it.
     pub(crate) fn is_lead(&self) -> bool {
@@ -254,7 +282,9 @@ impl Message {
             | Message::Disown { .. } => Lane::Calls,
             Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
             Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,
-            Message::Answer { .. } | Message::ReadAhead(_) | Message::Logs(_) => Lane::Log,
+            Message::Map(_) | Message::Answer { .. } | Message::ReadAhead(_) | Message::Logs(_) => {
+                Lane::Log
+            }
             Message::Sublease(_, _, SubleaseMessage::Grant { record: Some(_), .. }) => Lane::Log,
             _ => Lane::Control,
         }

@@ -105,7 +105,7 @@ impl RaftMessage {
             reject_hint: self.reject_hint,
             context: self.context,
             entries: self.entries.iter().map(eraftpb::Entry::from).collect(),
-            snapshot: self.snapshot.map(|position| position.to_snapshot(voters)).into(),
+            snapshot: self.snapshot.map(|position| position.to_snapshot(voters, to)).into(),
             ..Default::default()
         }
     }
@@ -133,11 +133,18 @@ impl From<&eraftpb::Snapshot> for LogPosition {
 }
 
 impl LogPosition {
-    pub(crate) fn to_snapshot(self, voters: &[NodeId]) -> eraftpb::Snapshot {
+    pub(crate) fn to_snapshot(self, voters: &[NodeId], reader: NodeId) -> eraftpb::Snapshot {
         let mut snapshot = eraftpb::Snapshot::default();
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (self.term, self.index);
-        metadata.mut_conf_state().voters = voters.iter().map(|node| node.0.into()).collect();
+        metadata.set_conf_state(conf_state(voters, reader));
         snapshot
     }
+}
+
+/// A group as `node` sees it. Only the leader knows of learners besides, and they count for nothing.
+pub(crate) fn conf_state(voters: &[NodeId], node: NodeId) -> eraftpb::ConfState {
+    let learners = Some(node).filter(|node| !voters.contains(node));
+    let id = |node: &NodeId| u64::from(node.0);
+    (voters.iter().map(id), learners.iter().map(id)).into()
 }

@@ -211,6 +211,7 @@ impl Driver {
                 self.outputs.outbound.send(id, tenant, *outbound);
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
+            Effect::Map(map) => self.outputs.links.follow(map),
             Effect::Note { note, group } => self.note(note, group),
         }
     }

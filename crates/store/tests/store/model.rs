@@ -53,7 +53,7 @@ pub fn entries(term: u64, indexes: impl Iterator<Item = u64>) -> Vec<LogEntry> {
 }
 
 pub fn to(group: GroupId, write: GroupWrite) -> Write {
-    Write { groups: [(group, write)].into(), obtained: Vec::new() }
+    Write { groups: [(group, write)].into(), ..Write::default() }
 }
 
 pub fn vote(term: u64) -> Write {

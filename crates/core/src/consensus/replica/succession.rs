@@ -1,0 +1,137 @@
+//! A replica's part in a handover: learners, the release, and the start of a heir.
+//!
+//! The release is committed like any entry, but neither it nor any later one is ever applied. So no
+//! state, snapshot or leader exists beyond it, and all who hold its base hold the very same rows.
+
+use std::collections::BTreeSet;
+
+use raft::StateRole;
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry, MessageType};
+
+use super::{ELECTION_TICKS, Replica};
+use crate::consensus::node_of;
+use crate::consensus::rejoin::Rejoin;
+use crate::disk::{LogEntry, LogPosition, RecoveredGroup, Trust};
+use crate::io::Io;
+use crate::map::{GroupId, Origin, Verdict};
+use crate::state::placement::released_to;
+use crate::wire::{GroupMessage, Message, Present};
+
+/// For how long a heir's other replicas leave the election to the first.
+const FIRST_HEIR_TICKS: usize = 2;
+
+impl Replica {
+    pub fn is_learner(&self) -> bool {
+        self.learns
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
+    /// Whether all that it has to write is written.
+    pub fn is_idle(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        self.writer.is_idle() && !self.raft.has_ready() && log.persisted == log.last_index()
+    }
+
+    /// Makes a leader send its log to the learners of the map in force, and to no others.
+    pub(super) fn track_learners(&mut self, io: &Io) {
+        let learners = io.config.map.learners(self.group).filter(|_| self.leads());
+        let wanted: BTreeSet<u64> = learners.map(|node| node.0.into()).collect();
+        let tracked = self.raft.raft.prs().conf().learners().iter().copied();
+        let tracked: BTreeSet<u64> = tracked.filter(|id| *id != self.raft.raft.id).collect();
+        for &node_id in wanted.symmetric_difference(&tracked) {
+            let change_type = match wanted.contains(&node_id) {
+                true => ConfChangeType::AddLearnerNode,
+                false => ConfChangeType::RemoveNode,
+            };
+            let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }];
+            let change = ConfChangeV2 { changes: changes.into(), ..Default::default() };
+            self.raft.raft.apply_conf_change(&change).expect("no voter changes");
+        }
+    }
+
+    /// Returns whether Raft may see the message. A learner can be dropped and started afresh within
+    /// one boot, so what its leader believes it to have is only a hint.
+    pub(super) fn screen(&mut self, message: &mut eraftpb::Message, io: &Io) -> bool {
+        let log = &self.raft.raft.raft_log;
+        if self.learns && message.msg_type == MessageType::MsgHeartbeat {
+            message.commit *= u64::from(log.match_term(message.commit, message.term));
+        }
+        let from = node_of(message.from);
+        if io.config.map.replicas(self.group).contains(&from) {
+            return true;
+        }
+        let Some(progress) = self.raft.raft.prs().get(message.from) else { return false };
+        if message.reject && message.reject_hint < progress.matched {
+            self.forget(from);
+            return false;
+        }
+        true
+    }
+
+    pub(super) fn apply_up_to_release(&mut self, committed: &[Entry], io: &mut Io) {
+        for entry in committed.iter().map(LogEntry::from) {
+            if self.released {
+                return;
+            }
+            let Some(mut heirs) = released_to(&entry.data) else {
+                self.writer.next.apply.push(entry);
+                continue;
+            };
+            // Its leader had applied an entry of its own term before.
+            let base = LogPosition { index: entry.position.index - 1, ..entry.position };
+            heirs.iter_mut().for_each(|it| it.origin = Some(Origin { parent: self.group, base }));
+            let told: BTreeSet<_> = io.config.map.learners(self.group).collect();
+            io.gossip.learn_verdict(self.group, Verdict::Released(heirs));
+            if self.leads() {
+                told.into_iter().for_each(|learner| io.push_map(learner));
+            }
+            self.released = true;
+        }
+    }
+
+    /// Ends its part in the group. It still applies up to `base`, if its log reaches that far.
+    /// Returns whether it must be polled for that.
+    pub fn close(&mut self, base: Option<LogPosition>) -> bool {
+        self.closed = true;
+        let log = &mut self.raft.raft.raft_log;
+        if let Some(base) = base.filter(|base| log.match_term(base.index, base.term)) {
+            log.commit_to(base.index);
+        }
+        self.raft.has_ready()
+    }
+
+    pub fn release_snapshots(&self, io: &mut Io) {
+        self.offers.release_all(self.group, io);
+    }
+
+    /// This node's replica of a heir, which has this one's rows if it has a `base`.
+    pub fn heir(&self, group: GroupId, base: Option<LogPosition>, io: &mut Io) -> Replica {
+        let trust = self.rejoin.as_ref().map_or(Trust::Whole, Rejoin::trust);
+        let mut heir = Replica::new(group, RecoveredGroup::of_heir(trust, base), io);
+        // A ready parent was not released before this boot, so no earlier boot was in the heir.
+        if let Some(base) = base.filter(|_| self.is_ready()) {
+            heir.rejoin = None;
+            heir.raft.raft.election_elapsed = ELECTION_TICKS - FIRST_HEIR_TICKS;
+            let first = io.config.map.replicas(group)[0];
+            heir.first_heir = first == io.config.node;
+            let present =
+                GroupMessage::Present(Present { term: base.term, log: base, lost: false });
+            io.peers.send(first, Message::Group(group, present));
+            heir.stand_as_first_heir();
+        }
+        heir
+    }
+
+    /// Asks for votes again whenever another of the heir's replicas has started.
+    pub(super) fn stand_as_first_heir(&mut self) {
+        let undecided =
+            matches!(self.raft.raft.state, StateRole::Follower | StateRole::PreCandidate);
+        self.first_heir &= undecided && self.leader().is_none() && self.term() == self.applied.term;
+        if self.first_heir {
+            self.raft.campaign().expect("a follower may stand");
+        }
+    }
+}

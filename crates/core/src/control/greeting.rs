@@ -1,0 +1,47 @@
+//! In a large cluster most pairs are silent. A request that judges peers by their presence first gives
+//! those a moment to answer.
+
+use std::time::Duration;
+
+use super::{Control, ControlRequest};
+use crate::event::RequestId;
+use crate::io::Io;
+use crate::map::{Hash, NodeId};
+
+const GREETING_WAIT: Duration = Duration::from_millis(400);
+
+pub(super) struct Greeting {
+    request: ControlRequest,
+    unheard: Vec<NodeId>,
+}
+
+impl Control {
+    pub(super) fn greet(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
+        let map = &io.config.map;
+        let mut unheard = match &request {
+            ControlRequest::Upload { service, .. } => {
+                map.shard_at(Hash::of_service(service)).replicas.clone()
+            }
+            ControlRequest::Cluster => map.members.iter().map(|member| member.id).collect(),
+            _ => Vec::new(),
+        };
+        unheard.retain(|node| io.peers.greet(*node, io.now));
+        match unheard.is_empty() {
+            true => self.start(id, request, io),
+            false => {
+                self.greeting.insert(id, io.now + GREETING_WAIT, Greeting { request, unheard })
+            }
+        }
+    }
+
+    pub(super) fn end_greetings(&mut self, io: &mut Io) {
+        let heard = |node: &NodeId| io.peers.is_present(*node, io.now);
+        for id in self.greeting.keys_where(|_, greeting| greeting.unheard.iter().all(heard)) {
+            let greeting = self.greeting.remove(id).expect("just found");
+            self.start(id, greeting.request, io);
+        }
+        while let Some((id, greeting)) = self.greeting.pop_due(io.now) {
+            self.start(id, greeting.request, io);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! How a leader ends its group, once the root has planned its heirs.
+//!
+//! It waits until the heirs' replicas have caught up, pauses all proposals until a quorum of each has
+//! the whole log and all code, and then proposes the *release*. The pause is only this leader's own
+//! restraint: a successor that lacks the release carries on as if nothing had happened.
+//!
+//! A move that is given up is given up in the log, where every later leader finds it. Only then may
+//! its learners drop what they have copied.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::Instant;
+use torpor_model::api::Membership;
+
+use super::{Chore, Leader};
+use crate::consensus::Replica;
+use crate::io::Io;
+use crate::map::{GroupId, Move, NodeId, Shard};
+use crate::note::Note;
+use crate::planted::Bug;
+use crate::state::Command;
+use crate::state::placement::{self, PlacementCommand};
+use crate::wire::HeirReport;
+
+/// A replica is close enough for the pause if it has what the leader had this long ago.
+const CLOSE_TICKS: u32 = 5;
+const CLOSE_COMPONENTS: u64 = 64;
+const REPORT_LASTS: Duration = Duration::from_millis(500);
+/// How long a pause waits for more than a quorum. One that is left behind needs a snapshot.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(300);
+/// Doubles with each pause that fails, for slow disks. As long again passes before the next.
+const PAUSE_FIRST: Duration = Duration::from_secs(1);
+const PAUSE_MAX: Duration = Duration::from_secs(4);
+/// How long a move waits for a moment without firings, which would be recorded as lost.
+const FIRINGS_WAIT: Duration = Duration::from_secs(3);
+/// A move whose nodes stay away for this long is given up.
+const ABSENT_TICKS_MAX: u32 = 100;
+
+pub(super) struct Handover {
+    attempt: GroupId,
+    reports: BTreeMap<NodeId, (HeirReport, Instant)>,
+    ticks: u32,
+    absent_ticks: u32,
+    /// What the leader had applied one and two periods of `CLOSE_TICKS` ago.
+    marks: [u64; 2],
+    pause: Duration,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Copying { until: Instant },
+    CaughtUp { since: Instant },
+    Paused { since: Instant },
+    Released,
+}
+
+impl Handover {
+    fn has(&self, node: NodeId, applied: u64, wanted_max: u64, now: Instant) -> bool {
+        self.reports.get(&node).is_some_and(|(report, at)| {
+            report.applied >= applied && report.wanted <= wanted_max && now - *at < REPORT_LASTS
+        })
+    }
+}
+
+fn has_quorums(planned: &Move, counts: impl Fn(NodeId) -> bool) -> bool {
+    let has_quorum = |heir: &Shard| {
+        heir.replicas.iter().filter(|node| counts(**node)).count() * 2 > heir.replicas.len()
+    };
+    planned.heirs.iter().all(has_quorum)
+}
+
+impl Leader {
+    /// A released group may have heirs already, which makes all that its leader knows stale.
+    pub(super) fn has_released(&self) -> bool {
+        self.handover.as_ref().is_some_and(|handover| handover.phase == Phase::Released)
+    }
+
+    pub(super) fn hear_heir(&mut self, from: NodeId, report: HeirReport, now: Instant) {
+        if let Some(handover) = self.handover.as_mut().filter(|it| it.attempt == report.attempt) {
+            handover.reports.insert(from, (report, now));
+        }
+    }
+
+    pub(super) fn tick_handover(&mut self, applied: u64, io: &mut Io) {
+        if self.has_released() {
+            return;
+        }
+        let map = io.gossip.known().clone();
+        let planned = map.move_of(self.group);
+        self.handover.take_if(|it| Some(it.attempt) != planned.map(Move::attempt));
+        let Some(planned) = planned else { return };
+        let handover = self.handover.get_or_insert_with(|| Handover {
+            attempt: planned.attempt(),
+            reports: BTreeMap::new(),
+            ticks: 0,
+            absent_ticks: 0,
+            marks: [applied; 2],
+            pause: PAUSE_FIRST,
+            phase: Phase::Copying { until: io.now },
+        });
+        handover.ticks += 1;
+        if handover.ticks.is_multiple_of(CLOSE_TICKS) {
+            handover.marks = [applied, handover.marks[0]];
+        }
+        let present = |node| io.peers.is_present(node, io.now);
+        let able = map.learners(self.group).all(present) && has_quorums(planned, present);
+        handover.absent_ticks = if able { 0 } else { handover.absent_ticks + 1 };
+        let unwanted = |node| map.seats[&node].membership != Membership::Active;
+        if handover.absent_ticks > ABSENT_TICKS_MAX || map.learners(self.group).any(unwanted) {
+            handover.phase = Phase::Copying { until: Instant::NEVER };
+            let command = Command::Placement(PlacementCommand::GiveUp(planned.attempt()));
+            self.start_chore(Chore::GiveUp, &command, io);
+        }
+    }
+
+    /// Takes the handover as far as it can go. Returns whether proposals must wait.
+    pub(super) fn hand_over(&mut self, replica: &mut Replica, io: &mut Io) -> bool {
+        let Some(handover) = &mut self.handover else { return false };
+        let (map, now) = (io.gossip.known().clone(), io.now);
+        let Some(planned) = map.move_of(self.group).filter(|it| it.attempt() == handover.attempt)
+        else {
+            return handover.phase == Phase::Released;
+        };
+        let close = |node| handover.has(node, handover.marks[1], CLOSE_COMPONENTS, now);
+        let caught_up = map.learners(self.group).all(close) && has_quorums(planned, close);
+        let code_max = if io.planted(Bug::ReleaseWithoutCode) { u64::MAX } else { 0 };
+        let level = |node| handover.has(node, replica.last().index, code_max, now);
+        let all_level = planned.nodes().all(|node| level(node) || !close(node));
+        let done = has_quorums(planned, level) && self.proposed.is_empty();
+        handover.phase = match handover.phase {
+            Phase::Copying { until } if now >= until && caught_up => Phase::CaughtUp { since: now },
+            Phase::CaughtUp { since }
+                if caught_up
+                    && (self.scheduler.firings.len() == 0 || now - since > FIRINGS_WAIT) =>
+            {
+                Phase::Paused { since: now }
+            }
+            Phase::Paused { since }
+                if done
+                    && (all_level || now - since > STRAGGLER_WAIT)
+                    && replica
+                        .propose(vec![placement::release(planned.heirs.clone())])
+                        .is_some() =>
+            {
+                Phase::Released
+            }
+            Phase::Paused { since } if now - since > handover.pause => {
+                io.note(Note::HandoverPutOff, self.group);
+                handover.pause = PAUSE_MAX.min(handover.pause * 2);
+                Phase::Copying { until: now + handover.pause }
+            }
+            phase => phase,
+        };
+        matches!(handover.phase, Phase::Paused { .. } | Phase::Released)
+    }
+}

@@ -1,0 +1,172 @@
+//! How a node follows a new map: it ends the groups that it no longer has, and starts their heirs.
+//!
+//! The store changes its groups and its cached map in one commit, and only then does the new map come
+//! into force. So the groups in memory, those on disk and the map always agree.
+//!
+//! A heir inherits its parent's trust. That is right because a replica becomes whole or ready only
+//! by applying all that was committed before its boot, and no replica ever applies a release.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_model::api::Membership;
+use torpor_model::{Code, Instant, ServiceId};
+
+use super::Node;
+use crate::consensus::Replica;
+use crate::disk::{Handover, Heir, RecoveredGroup, Write};
+use crate::event::Effect;
+use crate::group::Group;
+use crate::io::Io;
+use crate::map::{ClusterMap, GroupId, Hash, Shard};
+use crate::note::Note;
+use crate::state::Found;
+
+/// A map that changes none of this node's groups is stored at most this often.
+const STORE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Reshape {
+    /// What the write in flight does, if it changes the groups.
+    writing: Option<(Arc<ClusterMap>, Vec<Handover>)>,
+    /// Set while the store's map is older than the one in force.
+    store_at: Option<Instant>,
+}
+
+impl Reshape {
+    /// Whether a read of the service's rows may have come too late to find them.
+    pub fn is_ending(&self, service: &ServiceId, io: &Io) -> bool {
+        let group = || io.config.map.shard_of(Hash::of_service(service));
+        self.writing.iter().flat_map(|(_, all)| all).any(|handover| handover.parent == group())
+    }
+}
+
+impl Node {
+    /// The newest known map, unless it is in force or on its way.
+    fn next_map(&self) -> Option<(Arc<ClusterMap>, BTreeSet<GroupId>)> {
+        let known = self.io.gossip.known();
+        (self.reshape.writing.is_none() && !Arc::ptr_eq(known, &self.io.config.map))
+            .then(|| (known.clone(), known.followed_by(self.io.config.node).collect()))
+    }
+
+    /// Returns whether that gave a replica more to do.
+    pub(super) fn follow_map(&mut self) -> bool {
+        let Some((map, followed)) = self.next_map() else { return false };
+        let mut roused = false;
+        for (id, group) in self.groups.iter_mut().filter(|(id, _)| !followed.contains(id)) {
+            let origins = followed.iter().filter_map(|heir| map.group(*heir)?.origin);
+            roused |= group.close(origins.filter(|it| it.parent == *id).map(|it| it.base).next());
+        }
+        // A group that was closed is ended even if a later move wants it here again.
+        if self.groups.keys().eq(&followed) && !self.groups.values().any(Group::is_closed) {
+            self.reshape.store_at.get_or_insert(self.io.now + STORE_EVERY);
+            self.adopt(map);
+        }
+        roused
+    }
+
+    /// A member that the root does not count on yet makes itself heard.
+    pub(super) fn tick_map(&mut self) {
+        let io = &mut self.io;
+        io.gossip.tick();
+        let seat = io.config.map.seats.get(&io.config.node);
+        if seat.is_some_and(|it| matches!(it.membership, Membership::Joining | Membership::Dead)) {
+            io.want(io.config.map.root.group);
+        }
+        self.leases.linger(self.cells.len() + self.keyed.len() > 0, io);
+    }
+
+    /// The part of the next write that stores the map, and does to the groups what that takes.
+    pub(super) fn write_of_map(&mut self) -> Write {
+        let mut write = Write::default();
+        let closed = || self.groups.iter().filter(|(_, group)| group.is_closed());
+        if let Some((map, followed)) = self.next_map()
+            && closed().all(|(_, group)| group.replica.is_idle())
+        {
+            write.handovers = closed().map(|(id, _)| self.handover(*id, &map, &followed)).collect();
+            write.map = Some(map.clone());
+            self.reshape =
+                Reshape { writing: Some((map, write.handovers.clone())), store_at: None };
+        } else if self.reshape.store_at.take_if(|at| self.io.now >= *at).is_some() {
+            write.map = Some(self.io.config.map.clone());
+        }
+        write
+    }
+
+    fn handover(
+        &self,
+        parent: GroupId,
+        map: &ClusterMap,
+        followed: &BTreeSet<GroupId>,
+    ) -> Handover {
+        let (range, applied) =
+            (self.io.config.map.range(parent), self.groups[&parent].replica.applied());
+        let descends = |heir: &&Shard| {
+            heir.group != parent
+                && heir.group.is_root() == parent.is_root()
+                && range.contains(&heir.start)
+                && heir.replicas.contains(&self.io.config.node)
+        };
+        let heir = |heir: &Shard| Heir {
+            group: heir.group,
+            base: heir
+                .origin
+                .filter(|origin| origin.parent == parent && origin.base.index == applied)
+                .map(|origin| origin.base),
+            part: Some(map.range(heir.group)).filter(|part| *part != range),
+        };
+        let heirs = followed.iter().filter_map(|group| map.group(*group)).filter(descends);
+        Handover { parent, heirs: heirs.map(heir).collect() }
+    }
+
+    /// Brings the map of a finished write into force, if it changed the groups.
+    pub(super) fn map_written(&mut self) {
+        let Some((map, handovers)) = self.reshape.writing.take() else { return };
+        let earlier = self.io.config.map.clone();
+        self.adopt(map.clone());
+        for Handover { parent, heirs } in handovers {
+            let ended = self.groups.remove(&parent).expect("it was closed");
+            ended.replica.release_snapshots(&mut self.io);
+            for Heir { group, base, part } in heirs {
+                let note = match (base, part) {
+                    (None, _) => Note::HeirBehind,
+                    (Some(_), None) => Note::GroupMoved,
+                    (Some(_), Some(_)) => Note::ShardSplit,
+                };
+                self.io.note(note, group);
+                let replica = ended.replica.heir(group, base, &mut self.io);
+                self.start_group(group, replica);
+                if base.is_some() {
+                    self.leases.inherit(parent, group);
+                }
+            }
+            self.leases.end(earlier.group(parent).expect("it was in force"), self.io.now);
+        }
+        for group in map.followed_by(self.io.config.node) {
+            if !self.groups.contains_key(&group) {
+                self.start_group(group, Replica::new(group, RecoveredGroup::default(), &self.io));
+            }
+        }
+        self.resolver.groups_replaced(&mut self.io);
+    }
+
+    pub(super) fn start_group(&mut self, id: GroupId, replica: Replica) {
+        if !id.is_root() && !replica.is_learner() {
+            self.leases.add(id, replica.applied());
+        }
+        self.groups.insert(id, Group::new(id, replica, self.io.now));
+    }
+
+    fn adopt(&mut self, map: Arc<ClusterMap>) {
+        let earlier = std::mem::replace(&mut self.io.config.map, map.clone());
+        self.io.effects.push(Effect::Map(map.clone()));
+        self.io.peers.follow(&map).into_iter().for_each(|removed| self.part_with(removed));
+        self.io.asks.redirect(&earlier, &map);
+        while let Some((ask, asker)) = self.io.asks.take_stranded(&map) {
+            let problem = Code::ShardUnavailable.because("a shard was split during the request");
+            self.answered(asker, ask, Found::Rejected(problem));
+        }
+        self.io.resend_asks();
+    }
+}

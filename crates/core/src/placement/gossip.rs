@@ -1,0 +1,74 @@
+//! How the map spreads. Every heartbeat carries its sender's version, and a node that hears of a
+//! higher one pulls that map and merges it. The root is only the first to have its own decisions.
+
+use std::sync::Arc;
+
+use crate::io::Io;
+use crate::map::{ClusterMap, GroupId, MapVersion, NodeId, Verdict};
+use crate::wire::Message;
+
+/// Maps that a node sends per tick. A peer beyond it pulls again, from whoever is ahead by then.
+const PULLS_SERVED_MAX: u32 = 16;
+
+pub(crate) struct Gossip {
+    /// Ahead of the map in force for as long as this node's store has yet to follow it.
+    known: Arc<ClusterMap>,
+    version: MapVersion,
+    /// Since the last tick.
+    pulled: bool,
+    served: u32,
+}
+
+impl Gossip {
+    pub fn new(known: Arc<ClusterMap>) -> Gossip {
+        Gossip { version: known.version(), known, pulled: false, served: 0 }
+    }
+
+    pub fn known(&self) -> &Arc<ClusterMap> {
+        &self.known
+    }
+
+    pub fn version(&self) -> MapVersion {
+        self.version
+    }
+
+    pub fn tick(&mut self) {
+        (self.pulled, self.served) = (false, 0);
+    }
+
+    pub fn learn(&mut self, map: &ClusterMap) {
+        self.raise(self.known.merged(map));
+    }
+
+    pub fn learn_verdict(&mut self, group: GroupId, verdict: Verdict) {
+        self.known.with_verdict(group, verdict).into_iter().for_each(|map| self.raise(map));
+    }
+
+    fn raise(&mut self, map: ClusterMap) {
+        let version = map.version();
+        if version > self.version {
+            (self.known, self.version) = (Arc::new(map), version);
+        }
+    }
+}
+
+impl Io {
+    /// Pulls the map of a peer that was just heard, if it is ahead.
+    pub fn compare_maps(&mut self, peer: NodeId) {
+        let theirs = self.peers.advert(peer, self.now).map(|advert| advert.map);
+        if theirs > Some(self.gossip.version) && !std::mem::replace(&mut self.gossip.pulled, true) {
+            self.peers.send(peer, Message::PullMap);
+        }
+    }
+
+    pub fn serve_map(&mut self, peer: NodeId) {
+        if self.gossip.served < PULLS_SERVED_MAX {
+            self.gossip.served += 1;
+            self.push_map(peer);
+        }
+    }
+
+    pub fn push_map(&mut self, peer: NodeId) {
+        self.peers.send(peer, Message::Map(self.gossip.known.clone()));
+    }
+}

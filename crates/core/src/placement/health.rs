@@ -1,0 +1,87 @@
+//! The root leader's view of who answers. It probes the members in turn, so its work per tick is the
+//! same in a cluster of any size.
+//!
+//! Being wrong about a member costs copying, never data: its groups decide for themselves.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use torpor_model::Instant;
+use torpor_model::api::Membership;
+
+use crate::io::Io;
+use crate::map::{ClusterMap, NodeId};
+use crate::note::Note;
+
+const PROBES_PER_TICK: usize = 2;
+/// A probe is judged this many ticks later. Time spent frozen does not count as waiting.
+const PROBE_TICKS: usize = 10;
+/// The brake. If more than one member in this many is silent, the cause is likely the network or a
+/// whole zone, and copying all their data would only add to the trouble.
+const SILENT_ONE_IN: usize = 5;
+
+#[derive(Default)]
+pub(super) struct Health {
+    turn: usize,
+    probed: VecDeque<NodeId>,
+    /// The first and the latest probe that each has failed since it last answered.
+    silent: BTreeMap<NodeId, (Instant, Instant)>,
+    braking: bool,
+}
+
+impl Health {
+    pub fn silent(&self) -> BTreeSet<NodeId> {
+        self.silent.keys().copied().collect()
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        let (map, now) = (io.config.map.clone(), io.now);
+        for _ in 0..PROBES_PER_TICK {
+            self.turn = (self.turn + 1) % map.members.len();
+            io.peers.greet(map.members[self.turn].id, now);
+            self.probed.push_back(map.members[self.turn].id);
+        }
+        let due = self.probed.len().saturating_sub(PROBES_PER_TICK * PROBE_TICKS);
+        for node in self.probed.drain(..due) {
+            self.silent.entry(node).or_insert((now, now)).1 = now;
+        }
+        let lacking = |node| map.member(node).is_some() && !io.peers.is_present(node, now);
+        self.silent.retain(|node, _| lacking(*node));
+    }
+
+    /// The memberships that should change.
+    pub fn judge(&mut self, map: &ClusterMap, io: &mut Io) -> Vec<(NodeId, Membership)> {
+        let (mut judged, mut overdue) = (Vec::new(), Vec::new());
+        for (&node, seat) in &map.seats {
+            match seat.membership {
+                Membership::Joining | Membership::Dead if io.peers.is_present(node, io.now) => {
+                    judged.push((node, Membership::Active));
+                }
+                Membership::Active if self.silence(node) >= io.config.bounds.replace_after => {
+                    overdue.push((node, Membership::Dead));
+                }
+                _ => {}
+            }
+        }
+        let brakes = !overdue.is_empty() && self.too_many_are_silent(map);
+        if !std::mem::replace(&mut self.braking, brakes) && brakes {
+            io.note(Note::RepairBraked, None);
+        }
+        if !brakes && !overdue.is_empty() {
+            io.note(Note::MemberDead, None);
+            judged.extend(overdue);
+        }
+        judged
+    }
+
+    fn silence(&self, node: NodeId) -> Duration {
+        self.silent.get(&node).map_or(Duration::ZERO, |(first, latest)| *latest - *first)
+    }
+
+    /// Members that hold nothing do not count, so the brake eases as the dead are replaced.
+    fn too_many_are_silent(&self, map: &ClusterMap) -> bool {
+        let in_use = map.nodes_in_use();
+        let silent = self.silent.keys().filter(|node| in_use.contains(node)).count();
+        silent > (in_use.len() / SILENT_ONE_IN).max(1)
+    }
+}

@@ -1,0 +1,92 @@
+//! Placement: what the root decides, and how every node comes to know the map.
+//!
+//! ```text
+//! health ──► memberships ──► pools ──► moves ──publish──► gossip ──► each group's leader hands over
+//! ```
+//!
+//! The root only plans. A group carries out its own move (`leader/handover.rs`), and each node then
+//! reshapes what it stores (`node/reshape.rs`). Neither needs the root.
+
+mod gossip;
+mod health;
+mod moves;
+mod pools;
+mod spread;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use torpor_model::api::Membership;
+
+pub(crate) use self::gossip::Gossip;
+use self::health::Health;
+use self::spread::Spread;
+use crate::io::Io;
+use crate::map::{ClusterMap, MapVersion, NodeId, Shard};
+
+/// The root leader's part. Like all of a leader's state, it lasts one term.
+#[derive(Default)]
+pub(crate) struct Planner {
+    health: Health,
+    /// What the last plan that changed nothing was made from.
+    settled: Option<(MapVersion, BTreeSet<NodeId>)>,
+}
+
+impl Planner {
+    pub fn tick(&mut self, io: &mut Io) {
+        self.health.tick(io);
+    }
+
+    /// The map of the next epoch, if there is anything to decide.
+    pub fn next(&mut self, io: &mut Io) -> Option<Arc<ClusterMap>> {
+        let known = io.gossip.known().clone();
+        let judged = self.health.judge(&known, io);
+        let inputs = (io.gossip.version(), self.health.silent());
+        if judged.is_empty() && self.settled.as_ref() == Some(&inputs) {
+            return None;
+        }
+        let mut next = ClusterMap::clone(&known);
+        for (node, membership) in judged {
+            next.seats.get_mut(&node).expect("it is a member").membership = membership;
+        }
+        plan(&mut next, &inputs.1);
+        if next == *known {
+            self.settled = Some(inputs);
+            return None;
+        }
+        next.epoch += 1;
+        Some(Arc::new(next))
+    }
+}
+
+fn plan(map: &mut ClusterMap, silent: &BTreeSet<NodeId>) {
+    map.moves = map.open_moves().cloned().collect();
+    let in_use = map.nodes_in_use();
+    let gone = |node| map.seats[&node].membership == Membership::Leaving && !in_use.contains(&node);
+    let removed: Vec<_> = map.members.extract_if(.., |member| gone(member.id)).collect();
+    removed.iter().for_each(|member| _ = map.seats.remove(&member.id));
+    map.removed.extend(removed);
+    if let Some(spread) = Spread::of(map) {
+        let pools = pools::regroup(map, &spread);
+        moves::plan(map, &spread, &pools, silent);
+    }
+}
+
+/// Makes at once the moves that the root of a new cluster would begin with.
+pub(crate) fn settle(mut map: ClusterMap) -> ClusterMap {
+    loop {
+        plan(&mut map, &BTreeSet::new());
+        if map.moves.is_empty() {
+            return map;
+        }
+        let moved = |shard: &Shard| match map.move_of(shard.group) {
+            Some(it) => Shard { replicas: it.heirs[0].replicas.clone(), ..shard.clone() },
+            None => shard.clone(),
+        };
+        let shards: Vec<_> = map.shards.iter().map(moved).collect();
+        (map.root, map.shards) = (moved(&map.root), shards.into());
+        map.moves.clear();
+    }
+}

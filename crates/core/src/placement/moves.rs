@@ -1,0 +1,229 @@
+//! Which groups move next: first to mend, then to even out data, to split, and to even out leaders.
+//!
+//! Services, their homes and their keys all go by hash, so a shard's width stands for its data and
+//! its calls, whatever the tenants' sizes. Each move that evens out lowers a sum of squared loads by a
+//! margin, so the moves come to an end.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::pools::Pools;
+use super::spread::Spread;
+use crate::map::{ClusterMap, Hash, Move, NodeId, Shard};
+
+/// The throttle: moves that one node takes part in at a time.
+const MOVES_PER_NODE_MAX: i64 = 2;
+/// Widths are counted in units of 2^32 hashes.
+const WIDTH_SHIFT: u32 = 32;
+
+/// A group as it will be once the open moves are done.
+#[derive(Clone)]
+struct Part {
+    shard: Shard,
+    last: Hash,
+}
+
+impl Part {
+    fn width(&self) -> i64 {
+        let hashes = if self.shard.group.is_root() { 0 } else { self.last.0 - self.shard.start.0 };
+        (hashes >> WIDTH_SHIFT) as i64
+    }
+}
+
+#[derive(Default)]
+struct Counts<K>(BTreeMap<K, i64>);
+
+impl<K: Ord> Counts<K> {
+    fn of(&self, key: K) -> i64 {
+        self.0.get(&key).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, key: K, amount: i64) {
+        *self.0.entry(key).or_default() += amount;
+    }
+}
+
+struct Board<'a> {
+    map: &'a mut ClusterMap,
+    spread: &'a Spread,
+    pools: &'a Pools,
+    silent: &'a BTreeSet<NodeId>,
+    capacities: BTreeMap<u16, i64>,
+    shards: usize,
+    widest: i64,
+    pool_loads: Counts<u16>,
+    loads: Counts<NodeId>,
+    /// The shards in which each node is the first to stand for election.
+    leads: Counts<NodeId>,
+    moves: Counts<NodeId>,
+}
+
+pub(super) fn plan(
+    map: &mut ClusterMap,
+    spread: &Spread,
+    pools: &Pools,
+    silent: &BTreeSet<NodeId>,
+) {
+    let part = |shard: &Shard| Part { shard: shard.clone(), last: *map.range(shard.group).end() };
+    let mut parts: Vec<_> = map.all().map(part).collect();
+    parts.sort_by_key(|part| Reverse(part.width()));
+    let open: BTreeMap<_, _> = map.moves.iter().map(|it| (it.from, it.heirs.clone())).collect();
+    let mut board = Board {
+        capacities: pools.iter().map(|(pool, all)| (*pool, spread.capacity(all) as i64)).collect(),
+        shards: map.shards.len(),
+        widest: parts[0].width(),
+        map,
+        spread,
+        pools,
+        silent,
+        pool_loads: Counts::default(),
+        loads: Counts(BTreeMap::new()),
+        leads: Counts(BTreeMap::new()),
+        moves: Counts(BTreeMap::new()),
+    };
+    parts.iter().for_each(|part| board.count(part, 1));
+    parts.retain(|part| {
+        open.get(&part.shard.group).inspect(|heirs| board.expect(part, heirs)).is_none()
+    });
+    let (mut sound, unsound): (Vec<Part>, Vec<Part>) =
+        parts.into_iter().partition(|it| board.is_sound(it));
+    for part in &unsound {
+        board.mend(part).into_iter().for_each(|sets| _ = board.start(part, sets));
+    }
+    let answers = |node: &NodeId| !silent.contains(node);
+    sound.retain(|it| !it.shard.group.is_root() && it.shard.replicas.iter().all(answers));
+    for step in [Board::change_pool, Board::even_out, Board::split, Board::change_leader] {
+        sound.retain(|part| {
+            let free = part.shard.replicas.iter().all(|node| board.is_free(*node));
+            !(free && step(&board, part).is_some_and(|sets| board.start(part, sets)))
+        });
+    }
+}
+
+/// The replicas of each heir.
+type Sets = Vec<Vec<NodeId>>;
+
+impl Board<'_> {
+    /// The pool with most of these nodes, and how many it has.
+    fn pool_of(&self, nodes: &[NodeId]) -> (u16, usize) {
+        let pools = || nodes.iter().map(|node| self.map.seats[node].pool).filter(|pool| *pool != 0);
+        let counted = pools().map(|pool| (pool, pools().filter(|other| *other == pool).count()));
+        counted.max_by_key(|(_, count)| *count).unwrap_or_default()
+    }
+
+    fn count(&mut self, part: &Part, sign: i64) {
+        let (replicas, width) = (&part.shard.replicas, part.width() * sign);
+        self.pool_loads.add(self.pool_of(replicas).0, width);
+        replicas.iter().for_each(|node| self.loads.add(*node, width));
+        self.leads.add(replicas[0], width.signum());
+    }
+
+    fn expect(&mut self, part: &Part, heirs: &[Shard]) {
+        self.count(part, -1);
+        let lasts = heirs[1..].iter().map(|next| Hash(next.start.0 - 1)).chain([part.last]);
+        for (heir, last) in heirs.iter().zip(lasts) {
+            self.count(&Part { shard: heir.clone(), last }, 1);
+        }
+        self.shards += heirs.len() - 1;
+        let nodes = heirs.iter().chain([&part.shard]).flat_map(|shard| &shard.replicas);
+        nodes.collect::<BTreeSet<_>>().into_iter().for_each(|node| self.moves.add(*node, 1));
+    }
+
+    fn is_free(&self, node: NodeId) -> bool {
+        self.silent.contains(&node) || self.moves.of(node) < MOVES_PER_NODE_MAX
+    }
+
+    /// Plans the move, unless the throttle holds it back or too few of its nodes answer.
+    fn start(&mut self, part: &Part, sets: Sets) -> bool {
+        let (parent, all) = (&part.shard, || sets.iter().chain([&part.shard.replicas]));
+        let has_quorum = |set: &Vec<NodeId>| {
+            set.iter().filter(|node| !self.silent.contains(node)).count() * 2 > set.len()
+        };
+        if !all().all(has_quorum) || !all().flatten().all(|node| self.is_free(*node)) {
+            return false;
+        }
+        let starts = [parent.start, Hash(parent.start.0.midpoint(part.last.0) + 1)];
+        let mut heirs: Vec<Shard> = Vec::new();
+        for (mut replicas, start) in sets.into_iter().zip(starts) {
+            let first = replicas.iter().enumerate().min_by_key(|(_, node)| {
+                let taken = heirs.iter().any(|heir| heir.replicas[0] == **node);
+                let leads = self.leads.of(**node) - i64::from(**node == parent.replicas[0]);
+                (self.silent.contains(node), leads + i64::from(taken))
+            });
+            let first = first.expect("a group has a replica").0;
+            replicas.rotate_left(first);
+            heirs.push(Shard::new(self.map.name_heir(parent.group), start, replicas));
+        }
+        self.expect(part, &heirs);
+        self.map.moves.push(Move { from: parent.group, heirs });
+        true
+    }
+
+    fn is_sound(&self, part: &Part) -> bool {
+        let Shard { group, replicas, .. } = &part.shard;
+        replicas.len() == self.spread.replicas
+            && self.spread.pick(replicas.iter().copied()) == *replicas
+            && (group.is_root() || self.pool_of(replicas).1 == replicas.len())
+    }
+
+    /// The least loaded of `nodes`, where a present replica counts as having `bonus` less.
+    fn choose(&self, part: &Part, nodes: &[NodeId], bonus: i64) -> Option<Vec<NodeId>> {
+        let holds = |node| part.shard.replicas.contains(&node);
+        let mut nodes = nodes.to_vec();
+        nodes.retain(|node| holds(*node) || !self.silent.contains(node));
+        nodes.sort_by_key(|node| {
+            (self.silent.contains(node), self.loads.of(*node) - i64::from(holds(*node)) * bonus)
+        });
+        Some(self.spread.pick(nodes)).filter(|chosen| chosen.len() == self.spread.replicas)
+    }
+
+    /// What a pool would hold per node with `extra` more.
+    fn fullness(&self, pool: u16, extra: i64) -> i64 {
+        (self.pool_loads.of(pool) + extra) / self.capacities[&pool]
+    }
+
+    fn emptiest(&self, extra: i64) -> u16 {
+        let fullness = |pool: &u16| self.fullness(*pool, extra);
+        self.pools.keys().copied().min_by_key(fullness).expect("there is a pool")
+    }
+
+    fn mend(&self, part: &Part) -> Option<Sets> {
+        let replicas = &part.shard.replicas;
+        // A dead replica that nobody can replace stays, as it may come back.
+        if self.spread.replicas < replicas.len().min(self.spread.replicas_wanted) {
+            return None;
+        }
+        let nodes = match self.pool_of(replicas) {
+            _ if part.shard.group.is_root() => &self.spread.sites.keys().copied().collect(),
+            (pool, count) if count * 2 > replicas.len() => &self.pools[&pool],
+            _ => &self.pools[&self.emptiest(part.width() / 2)],
+        };
+        Some(vec![self.choose(part, nodes, i64::MAX / 2)?])
+    }
+
+    fn change_pool(&self, part: &Part) -> Option<Sets> {
+        let (from, margin) = (self.pool_of(&part.shard.replicas).0, part.width() * 3 / 5);
+        let to = self.emptiest(margin);
+        let gains = self.fullness(to, margin) < self.fullness(from, -margin);
+        Some(vec![self.choose(part, gains.then_some(&self.pools[&to])?, 0)?])
+    }
+
+    fn even_out(&self, part: &Part) -> Option<Sets> {
+        let (pool, _) = self.pool_of(&part.shard.replicas);
+        let chosen = self.choose(part, &self.pools[&pool], part.width() * 6 / 5)?;
+        chosen.iter().any(|node| !part.shard.replicas.contains(node)).then(|| vec![chosen])
+    }
+
+    /// In place, and only among the widest, so that no shard is much more than twice another.
+    fn split(&self, part: &Part) -> Option<Sets> {
+        let due = self.shards < self.spread.sites.len() && part.width() > self.widest * 3 / 4;
+        due.then(|| vec![part.shard.replicas.clone(); 2])
+    }
+
+    fn change_leader(&self, part: &Part) -> Option<Sets> {
+        let replicas = &part.shard.replicas;
+        let gains = |node: &NodeId| self.leads.of(*node) + 2 <= self.leads.of(replicas[0]);
+        let settled = replicas.iter().all(|node| self.moves.of(*node) == 0);
+        (settled && replicas.iter().any(gains)).then(|| vec![replicas.clone()])
+    }
+}

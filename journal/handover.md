@@ -1,0 +1,65 @@
+# Handover: moving and splitting groups that never change
+
+## The problem
+
+A cluster must grow, shrink and replace dead nodes while it serves. The usual tool is Raft's change of membership. But
+[rejoining](rejoining.md) rests on a roll call of *all* a group's voters, and a disk that was emptied or put back in time
+does not know who those are any more. It would call the roll of a configuration that is gone, and the nodes of that
+configuration might all answer, and truthfully know nothing of what was committed since.
+
+## Options
+
+These were compared by argument, and the chosen one was then tested in the simulator.
+
+| Option | For | Against |
+|---|---|---|
+| Change voters one at a time, through the log | The leader and its leases stay. | The roll call needs a new proof over every configuration that a disk may have forgotten. Moving a shard to another set of five takes ten changes. Splits need a second mechanism. |
+| Joint consensus | One step for any move | The same proof, over two configurations at once. Splits still need their own. |
+| End the group with one entry, and start heirs from its state | A group's voters and range are fixed, so every existing proof stands. Moves, splits and repairs are one mechanism. | The entry is committed by the *old* voters. If the heirs' replicas lack it, the last copies of the state can be dropped. |
+| The same, but *seal* first, and release once the heirs have the sealed state | Safe | Three commands, a frozen state that `apply` must respect, and an unseal for heirs that die |
+| The same, where the seal is only the leader's own pause | One entry, and `apply` knows nothing of it | Each handover costs an election. |
+
+We took the last. A group's ID then *is* its range and its epoch: no grant or command needs either written on it, and a
+stale map can only lead to a group that no longer answers.
+
+## The steps
+
+1. The root plans a move: the group, and one or two heirs with new IDs and their replicas.
+2. New replicas follow the old group as learners, and fetch its code. A learner is a lost disk that only the leader's
+   word can clear, so this needed no new protocol.
+3. When they are close, the leader holds back all proposals. Leases and reads go on.
+4. Once a quorum of each heir has the whole log, all code and a whole disk, it proposes the *release*. If that takes over a
+   second, it goes on as before and tries later.
+5. Each node that learns of the release turns its rows into the heirs' rows, in the same commit that stores the new map.
+   The heirs continue the log's indexes and terms.
+
+## Why it is safe
+
+- **Nothing confirmed is lost.** The release is proposed only when a quorum of each heir durably has everything before it.
+  A replica that lacks the end of the log starts the heir empty, but *behind* and not lost, and never stands for election.
+- **The release is never applied.** So no state, snapshot or established leader exists beyond it. Our first sketch applied
+  it, and then needed three patches: for a snapshot taken just after it, for a restart just after it, and for a replica
+  that became whole just after it.
+- **A heir's voter has forgotten nothing.** A replica becomes ready only by applying all that was committed before its boot.
+  It cannot apply a release. So a ready replica's group was not released before this boot, no earlier boot can have voted in
+  the heir, and the heir starts without a roll call. Any other inherits its parent's trust and calls the roll.
+- **Leases.** A leader grants nothing once it has proposed the release. A heir's leader acknowledges no route change for one
+  lease from when its node learned of the heir. Calls that are running keep the old group's lease alive through the heir's
+  leader; no call can start under it.
+- **Requests.** A heir's terms are higher than any in which its parent answered, so to an asker a handover is an election.
+  Receipts and ledger records go with their hash.
+- **Giving up.** Only the group can give up its move, and it does so in its log. We first let the root cancel. Then a learner
+  could report that it has everything, hear of the cancellation, drop its rows, and see the release commit after all.
+
+## The map
+
+The root decides members and plans, ordered by epoch. Groups decide releases, and those need no order, because for each hash
+the higher ID is the later group. So any two maps merge, and a handover that has begun ends with the root down. Each heartbeat
+carries one number that grows with every merge. A node pulls at most one map per tick, and serves at most 16.
+
+## The price
+
+- A handover pauses writes for a few commits, and changes to that shard are then acknowledged up to 2 s late.
+- A firing that is running at a handover is recorded as lost, as at any change of leader. The leader waits up to 3 s for a
+  moment without one.
+- Shards never merge. A cluster that shrinks from 100 nodes to 20 keeps its 100 shards.
