@@ -22,6 +22,7 @@ pub enum Record {
     Fault(Fault),
     FiringRun(FiringRun),
     ScheduleRead(ScheduleRead),
+    Access(Access),
 }
 
 macro_rules! records {
@@ -33,7 +34,7 @@ macro_rules! records {
         }
     )*};
 }
-records!(Call, Change, Read, Lookup, Run, Fault, FiringRun, ScheduleRead);
+records!(Call, Change, Read, Lookup, Run, Fault, FiringRun, ScheduleRead, Access);
 
 /// One request to a call listener.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,6 +221,43 @@ pub struct ScheduleRead {
     pub service: ServiceId,
     pub start: Instant,
     pub schedules: Vec<ScheduleStatus>,
+}
+
+/// What one key-value operation of a guest did to one key. A refused one is not recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    #[serde(flatten)]
+    pub service: ServiceId,
+    pub key: String,
+    pub effect: Effect,
+    pub holder: Node,
+    pub start: Instant,
+    /// None for a write that may or may not have happened.
+    pub end: Option<Instant>,
+    /// No earlier than the deadline of the guest's call.
+    pub deadline: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Effect {
+    Get(Option<String>),
+    Exists(bool),
+    /// None deletes.
+    Set(Option<String>),
+    /// `sum` is the result, if one came.
+    Increment {
+        delta: i64,
+        sum: Option<i64>,
+    },
+    Swap {
+        expected: Option<String>,
+        new: String,
+    },
+    /// A swap that found another value.
+    Mismatch {
+        expected: Option<String>,
+    },
 }
 
 /// A time in which one node was unwell.

@@ -13,6 +13,7 @@ mod faults;
 mod fixtures;
 mod freshness;
 pub mod history;
+mod key_value;
 mod outcomes;
 mod runs;
 mod schedules;
@@ -70,6 +71,7 @@ pub fn check(history: &[Record], rules: &Rules) -> Verdict {
         outcomes::check(&service, rules, findings);
         stale_results::check(&service, &faults, rules, findings);
         schedules::check(&service, &catalog, rules, runs_recorded, findings);
+        key_value::check(&service, &faults, rules, findings);
         if runs_recorded {
             runs::check(&service, &catalog, rules, findings);
         }

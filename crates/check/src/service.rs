@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use indexmap::IndexMap;
 use torpor_model::{CallKey, Instant, OutcomeKind, ServiceId};
 
-use crate::history::{Answer, Call, Change, FiringRun, Lookup, Read, Record, Run, ScheduleRead};
+use crate::history::{
+    Access, Answer, Call, Change, FiringRun, Lookup, Read, Record, Run, ScheduleRead,
+};
 
 #[derive(Default)]
 pub struct Service<'a> {
@@ -16,6 +18,7 @@ pub struct Service<'a> {
     pub runs: Vec<&'a Run>,
     pub firing_runs: Vec<&'a FiringRun>,
     pub schedule_reads: Vec<&'a ScheduleRead>,
+    pub accesses: Vec<&'a Access>,
     pub keys: BTreeMap<&'a CallKey, Key<'a>>,
 }
 
@@ -96,6 +99,7 @@ pub fn split(history: &[Record]) -> impl Iterator<Item = (&ServiceId, Service<'_
             Record::Run(it) => all.entry(&it.service).or_default().runs.push(it),
             Record::FiringRun(it) => all.entry(&it.service).or_default().firing_runs.push(it),
             Record::ScheduleRead(it) => all.entry(&it.service).or_default().schedule_reads.push(it),
+            Record::Access(it) => all.entry(&it.service).or_default().accesses.push(it),
             Record::Fault(_) => {}
         }
     }

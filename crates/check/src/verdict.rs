@@ -44,6 +44,9 @@ pub enum Rule {
     RanAbandoned,
     /// A schedule's tick has no outcome and is not reported as missed, or is counted twice.
     TickUnaccounted,
+    /// No order of the accesses to a key explains their results, or only one in which a stale
+    /// activation wrote.
+    NotLinearizable,
     LateAnswer,
     NoAnswer,
 }
@@ -56,7 +59,7 @@ impl Rule {
             MalformedAnswer | ForeignAnswer | StaleGeneration | LostGeneration
             | PhantomGeneration | WrongVersion | GenerationReused | ChangeRepeated => 1,
             TwoOutcomes | KeyConfused | NonceRepeated | StaleResult | RanTwice | RunUnexplained
-            | RanAbandoned | TickUnaccounted => 2,
+            | RanAbandoned | TickUnaccounted | NotLinearizable => 2,
             LateAnswer | NoAnswer => 3,
         }
     }
@@ -81,6 +84,8 @@ impl fmt::Display for Violation {
 pub struct Verdict {
     pub counts: BTreeMap<Rule, u64>,
     pub examples: Vec<Violation>,
+    /// Keys with so many writes of unknown fate that the search for an order was given up.
+    pub unjudged_keys: u64,
     /// The `id` of each call that broke a rule.
     #[serde(skip)]
     pub wrong_calls: BTreeSet<u64>,
@@ -113,6 +118,10 @@ pub(crate) struct Findings<'a> {
 }
 
 impl Findings<'_> {
+    pub fn leave_unjudged(&mut self) {
+        self.verdict.unjudged_keys += 1;
+    }
+
     pub fn add(&mut self, rule: Rule, detail: fmt::Arguments<'_>) {
         let count = self.verdict.counts.entry(rule).or_default();
         *count += 1;

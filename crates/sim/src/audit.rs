@@ -35,12 +35,14 @@ impl World {
         self.wind_down();
         self.wait_until_ready()?;
         self.wait_for_answers()?;
+        self.lift_quotas()?;
         self.audit_schedules()?;
         let mut services = self.clients.services.clone();
         self.dice.shuffle(&mut services);
         services.iter().take(SERVICES_MAX).try_for_each(|service| self.audit_service(service))?;
         self.deploy(&services[0], None)?;
         self.audit_service(&services[0])?;
+        self.audit_tenant(&services[0])?;
         self.audit_keys()?;
         self.audit_replicas()?;
         self.audit_leaks()

@@ -171,13 +171,13 @@ impl World {
     fn report_end(&mut self, (node, host, id): Cell, ending: Ending) {
         let now = self.clock(node);
         let call = self.cpu(node, host).calls.remove(&id).expect("a call ends once");
-        let cpu = call.cpu;
+        let (cpu, memory_bytes) = (call.cpu, call.guest.as_ref().map_or(0, |_| 1 << 16));
         if let Some(guest) = call.guest {
             self.observe_run_end(guest.place);
         }
         let (since, wake) = (call.first_turn.unwrap_or(now), call.wake);
         let (waited, run) = (since - call.arrived, now - (since + wake.unwrap_or_default()));
-        self.finish(node, host, Finished { id, ending, waited, wake, run, cpu, memory_bytes: 0 });
+        self.finish(node, host, Finished { id, ending, waited, wake, run, cpu, memory_bytes });
     }
 }
 

@@ -109,6 +109,7 @@ impl World {
         if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string()) {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
         }
+        self.start_data_use(node, activation);
         if let Some(run) = self.firing_run(activation) {
             return (self.observe_run_start(node, service, nonce, run), ending, took);
         }

@@ -73,6 +73,7 @@ impl World {
     }
 
     pub fn answer_guest(&mut self, node: NodeId, _: HostId, id: HostCallId, result: HostResult) {
+        let Some(result) = self.answer_data_use(node, id, result) else { return };
         let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) else { return };
         let Some(then) = open.then.take() else {
             return self.fail("AnsweredTwice", format_args!("n{} answered {id:?}", node.0));

@@ -45,6 +45,10 @@ rare! {
     DamageFoundLate,
     /// Two nodes were without their disks at once.
     TwoDisksLost,
+    /// A guest was told that its write may or may not have happened.
+    WriteUnknown,
+    DataOverQuota,
+    ServiceOverQuota,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -76,6 +76,7 @@ impl World {
                 self.record_fault(node, kind, false);
             }
         }
+        self.close_data_use();
         let rules = Rules {
             lease: longest(LEASE),
             key_retention: shortest(self.setup.workload.key_retention),
@@ -83,7 +84,11 @@ impl World {
             faults_recorded: true,
             abandoned_after: longest(LEASE),
         };
-        for violation in torpor_check::check(&self.history, &rules).examples {
+        let verdict = torpor_check::check(&self.history, &rules);
+        if verdict.unjudged_keys > 0 {
+            self.fail("Unjudged", "the search for an order of a key's accesses was given up");
+        }
+        for violation in verdict.examples {
             self.add_failure(failure(&format!("{:?}", violation.rule), violation));
         }
     }

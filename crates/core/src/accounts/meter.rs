@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use torpor_model::activation::{Ending, Finished};
 use torpor_model::tenant::Usage;
-use torpor_model::{Instant, Name, ServiceId};
+use torpor_model::{Executed, Instant, Name, ServiceId};
 
 use super::{Purpose, Silence};
 use crate::config::CONTROL_TIMEOUT;
@@ -82,9 +83,13 @@ impl Meter {
     }
 }
 
-/// A guest has run.
-pub(crate) fn record(service: &ServiceId, usage: Usage, io: &mut Io) {
-    io.accounts.meter.add(&service.tenant, &service.service, usage, io.now);
+/// A call is billed if its guest had memory to run in, also when its client has left.
+pub(crate) fn record(service: &ServiceId, finished: &Finished, io: &mut Io) {
+    let refused = matches!(&finished.ending, Ending::Failed(it) if it.executed == Executed::No);
+    if finished.memory_bytes > 0 && !refused {
+        let usage = Usage::of_call(finished.cpu, finished.run, finished.memory_bytes);
+        io.accounts.meter.add(&service.tenant, &service.service, usage, io.now);
+    }
 }
 
 pub(super) fn report(io: &mut Io) {

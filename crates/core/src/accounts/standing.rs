@@ -1,9 +1,10 @@
 //! What a node knows of a busy tenant's quotas, and its share of that tenant's concurrent calls.
 //!
 //! A node asks the tenant's leader in the background, and only about tenants that it finds running
-//! at a tick, that have several calls here, or that write data. So a lone short call costs nothing.
+//! at two ticks in a row, that have several calls here, or that write data. So a lone short call
+//! costs nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,8 @@ pub(super) struct Standings {
     /// Each key of `known` once, with when it is next looked at for idleness.
     oldest_first: VecDeque<(Instant, Name)>,
     asking: usize,
+    /// The tenants that had calls at the last tick.
+    sampled: BTreeSet<Name>,
 }
 
 struct Known {
@@ -108,8 +111,19 @@ pub(crate) fn refusal(tenant: &Name, calls: usize, io: &mut Io) -> Option<Proble
     )))
 }
 
+/// Takes the calls that each tenant has at a tick.
+pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mut Io) {
+    let earlier = std::mem::take(&mut io.accounts.standings.sampled);
+    for (tenant, calls) in calls {
+        io.accounts.standings.sampled.insert(tenant.clone());
+        if earlier.contains(tenant) {
+            observe(tenant, calls, io);
+        }
+    }
+}
+
 /// The tenant wants `calls` at once on this node.
-pub(crate) fn observe(tenant: &Name, calls: usize, io: &mut Io) {
+fn observe(tenant: &Name, calls: usize, io: &mut Io) {
     let standings = &mut io.accounts.standings;
     let is_full = standings.known.len() >= TENANTS_MAX && !standings.known.contains_key(tenant);
     if standings.asking < ASKS_MAX && !is_full {

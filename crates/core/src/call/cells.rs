@@ -14,14 +14,14 @@ use torpor_model::activation::{
 use torpor_model::api::CellCounts;
 use torpor_model::call::{Reply, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
-use torpor_model::{Code, Digest, Instant, Name, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, Digest, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::callers::Callers;
 use super::hosts::Hosts;
 use super::queue::{Queue, Ticket};
 use super::spill::Pressure;
 use super::{CallId, Conclusion, Job};
-use crate::accounts::standing;
+use crate::accounts::{meter, standing};
 use crate::config::Bounds;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -44,7 +44,7 @@ pub(crate) struct Cells {
     queue: Queue,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its job may be gone already.
-    activations: BTreeMap<ActivationId, (HostId, CallId, Name)>,
+    activations: BTreeMap<ActivationId, (HostId, CallId, ServiceId)>,
     callers: Callers,
     pressure: Pressure,
     load: Load,
@@ -204,7 +204,7 @@ impl Cells {
         io.effects.push(Effect::Run { host, activation: run });
         self.hosts.occupy(host);
         self.queue.occupy(job.held.tenant());
-        self.activations.insert(activation, (host, id, job.held.tenant().clone()));
+        self.activations.insert(activation, (host, id, job.held.call.service.clone()));
         let stage = Stage::Running { host, activation, entered, since: io.now };
         self.jobs.insert(id, deadline, Admitted { job, stage, repairs });
     }
@@ -229,11 +229,12 @@ impl Cells {
     }
 
     pub fn finished(&mut self, finished: Finished, leases: &RouteLeases, io: &mut Io) {
-        let (host, id, tenant) =
+        let (host, id, service) =
             self.activations.remove(&finished.id).expect("each run finishes once");
         self.hosts.vacate(host);
         self.callers.vacate(finished.id);
-        self.queue.vacate(&tenant);
+        self.queue.vacate(&service.tenant);
+        meter::record(&service, &finished, io);
         let Some(admitted) = self.take(id, io) else { return };
         let outcome = match finished.ending {
             Ending::Answered(response) => Outcome::Success(response),
@@ -306,9 +307,9 @@ impl Cells {
         if !lost.is_empty() {
             io.note(Note::HostLost, None);
         }
-        for (activation, (_, id, tenant)) in lost {
+        for (activation, (_, id, service)) in lost {
             self.callers.vacate(activation);
-            self.queue.vacate(&tenant);
+            self.queue.vacate(&service.tenant);
             if let Some(admitted) = self.take(id, io) {
                 admitted.end(Code::LeaseLost.because("the call's cell host died"), io);
             }
@@ -342,7 +343,7 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
-        self.queue.calls_by_tenant().for_each(|(it, calls)| standing::observe(it, calls, io));
+        standing::sample(self.queue.calls_by_tenant(), io);
         let free_cells = self.hosts.free_cells() as u32;
         let CellCounts { busy, total } = self.counts();
         self.load = Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total) };

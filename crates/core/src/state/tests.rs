@@ -1,4 +1,5 @@
 mod schedules;
+mod tenancy;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

@@ -4,8 +4,10 @@
 
 mod calls;
 mod control;
+mod data;
 mod errands;
 mod noise;
+mod quotas;
 mod tenants;
 mod workload;
 
@@ -39,6 +41,8 @@ pub struct Clients {
     /// The calls with keys, to be sent again.
     keyed: Vec<CallDraft>,
     tokens: Vec<tenants::Token>,
+    data: data::Data,
+    limited: quotas::Limited,
     calls: BTreeMap<RequestId, calls::OpenCall>,
     /// Their node may have answered before it heard of that.
     hung_up: BTreeSet<RequestId>,

@@ -7,6 +7,7 @@ use torpor_model::api::Change;
 use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits};
 
 use super::CallDraft;
+use crate::Scenario;
 use crate::dice::{ms, secs, us};
 use crate::guests::VERSION_VARIABLE;
 use crate::rare::Rare;
@@ -30,6 +31,11 @@ impl World {
         self.recur(workload.change_gap, end, World::make_change);
         self.recur(workload.read_gap, end, World::make_read);
         self.watch_schedules(end);
+        // Scripted scenarios count what their own clients do.
+        if self.plan.scenario == Scenario::Random {
+            self.plan_data(end);
+            self.plan_quotas(end);
+        }
     }
 
     fn any_service(&mut self) -> ServiceId {
@@ -133,6 +139,7 @@ impl World {
         revision.limits.memory = torpor_model::Size(8 << 20);
         let version = self.components.version(component).to_string();
         revision.variables.insert(VERSION_VARIABLE.into(), version);
+        revision.capabilities.key_value_stores.push(super::data::STORE.into());
         self.draft_schedules(&mut revision);
         self.draft_grants(service, &mut revision);
         let upload = ControlRequest::Upload { service: service.clone(), component, facts: FACTS };

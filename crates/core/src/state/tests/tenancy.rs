@@ -1,0 +1,122 @@
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
+use torpor_model::tenant::Quota;
+
+use super::*;
+
+fn access(generation: u64, op: KeyValueOp) -> Access {
+    let call = KeyValueCall { store: "default".into(), op };
+    Access { service: service("s"), generation: Generation(generation), call }
+}
+
+fn token(number: u64) -> Token {
+    Token { boot: Boot(1), number }
+}
+
+fn reply(found: Found) -> Result<KeyValueReply, Code> {
+    match found {
+        Found::KeyValue(accessed) => Ok(accessed.reply),
+        Found::Rejected(problem) => Err(problem.code),
+        other => panic!("{other:?}"),
+    }
+}
+
+impl Group {
+    fn write(&mut self, number: u64, access: Access) -> Result<KeyValueReply, Code> {
+        let command = KeyValueCommand { access, token: token(number), quota_bytes: u64::MAX };
+        reply(self.run(Command::KeyValue(command)))
+    }
+
+    fn act(&mut self, action: TenantAction) -> Found {
+        let (tenant, token) = (service("s").tenant, token(self.index));
+        self.run(Command::Tenant(TenantCommand { tenant, token, action }))
+    }
+
+    fn rows_in(&self, space: Space) -> usize {
+        self.rows.keys().filter(|key| key[0] == space as u8).count()
+    }
+
+    fn with_keys(count: u64) -> Group {
+        let mut group = Group::default();
+        group.upload("s", "code", 0);
+        group.change(deploy("code", 100)).unwrap();
+        for number in 0..count {
+            let set = KeyValueOp::Set(vec![(format!("{number:04}\0"), Bytes::new())]);
+            group.write(number, access(1, set)).unwrap();
+        }
+        group
+    }
+}
+
+#[test]
+fn a_repeated_write_gets_its_first_result() {
+    let mut group = Group::with_keys(0);
+    let add = access(1, KeyValueOp::Increment { key: "n".into(), delta: i64::MAX });
+    for _ in 0..2 {
+        assert_eq!(group.write(1, add.clone()), Ok(KeyValueReply::Counter(i64::MAX)));
+    }
+    assert_eq!(group.write(2, add), Err(Code::Conflict));
+}
+
+#[test]
+fn pages_list_each_key_once() {
+    let (group, mut all, mut from) = (Group::with_keys(2500), Vec::new(), Some(String::new()));
+    while let cursor @ Some(_) = from {
+        let page = query(&group, &Query::KeyValue(access(1, KeyValueOp::Keys { cursor })));
+        let Ok(KeyValueReply::Keys { keys, cursor }) = reply(page.unwrap()) else { panic!() };
+        all.extend(keys);
+        from = cursor;
+    }
+    assert!(all.into_iter().eq((0..2500).map(|number| format!("{number:04}\0"))));
+}
+
+#[test]
+fn a_delete_fences_earlier_activations_and_sweeps_free_only_their_rows() {
+    let mut group = Group::with_keys(2500);
+    group.change(Change::Delete).unwrap();
+    group.change(deploy("code", 100)).unwrap();
+    let set = KeyValueOp::Set(vec![("k".into(), Bytes::new())]);
+    assert_eq!(group.write(9000, access(1, set.clone())), Err(Code::ServiceNotFound));
+    assert_eq!(group.write(9001, access(3, set)), Ok(KeyValueReply::Done));
+    while group.apply(Command::Sweep).clock.due == Some(group.time) {}
+    assert_eq!((group.rows_in(Space::Values), group.rows_in(Space::Trash)), (1, 0));
+}
+
+#[test]
+fn the_audit_trail_is_bounded() {
+    let mut group = Group::with_keys(0);
+    for limit in 0..1100 {
+        group.change(deploy("code", 100)).unwrap();
+        group
+            .act(TenantAction::Put { quotas: [(Quota::Services, Some(limit))].into(), unix_ms: 0 });
+    }
+    assert_eq!(group.rows_in(Space::Audit), 1000 + group.history().len());
+}
+
+#[test]
+fn a_census_does_not_forget_what_was_charged_while_it_ran() {
+    let mut group = Group::default();
+    group.act(TenantAction::Put { quotas: [(Quota::Services, Some(2))].into(), unix_ms: 0 });
+    let services = |services| Holdings { services, storage_bytes: 0 };
+    let mut create = |census: Option<(u64, u64)>| {
+        let census = census.map(|it| Census { counted: services(it.0), charged: services(it.1) });
+        group.act(TenantAction::Charge(Charge { is_deploy: true, growth: services(1), census }))
+    };
+    assert_eq!(create(None), Found::Nothing);
+    assert!(matches!(create(Some((1, 0))), Found::Stored { .. }));
+    assert!(matches!(create(Some((1, 0))), Found::Rejected(_)));
+    assert_eq!(create(None), Found::Nothing);
+    assert!(matches!(create(Some((1, 1))), Found::Stored { .. }));
+}
+
+#[test]
+fn a_minutes_deploys_may_come_at_once_and_then_at_the_rate() {
+    let mut group = Group::default();
+    group
+        .act(TenantAction::Put { quotas: [(Quota::DeploysPerMinute, Some(3))].into(), unix_ms: 0 });
+    let admitted = [0, 0, 0, 0, 19, 20, 20].map(|seconds| {
+        group.time = GroupTime(seconds * 1000);
+        let charge = Charge { is_deploy: true, ..Charge::default() };
+        matches!(group.act(TenantAction::Charge(charge)), Found::Stored { .. })
+    });
+    assert_eq!(admitted, [true, true, true, false, false, true, false]);
+}

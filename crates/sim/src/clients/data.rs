@@ -1,0 +1,201 @@
+//! Guests that use key-value data. Each makes one operation after another for as long as it lives,
+//! and the history records what it was told, key by key.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use torpor_check::history::{Access, Effect};
+use torpor_core::event::Event;
+use torpor_core::map::NodeId;
+use torpor_model::activation::Activation;
+use torpor_model::host_call::{
+    FromGuest, HostCall, HostCallId, HostFailure, HostReply, HostResult,
+};
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
+use torpor_model::{Code, Executed, Instant, ServiceId};
+
+use super::CallDraft;
+use crate::dice::{ms, secs, us};
+use crate::guests::sleep_of;
+use crate::observer::node_index;
+use crate::rare::Rare;
+use crate::world::World;
+
+pub const STORE: &str = "default";
+/// Ends the path of a sleeper that uses data while it waits.
+const PATH_END: &str = "/data";
+const TEXTS: [&str; 2] = ["a", "b"];
+const COUNTER: &str = "n";
+const OPERATIONS_MAX: u32 = 6;
+
+#[derive(Default)]
+pub struct Data {
+    /// By the order of their starts, so that a node's next boot cannot reuse a place.
+    open: BTreeMap<u64, Operation>,
+    /// What anybody last read, for the next swap to expect.
+    last_read: BTreeMap<(ServiceId, String), Option<Bytes>>,
+}
+
+#[derive(Clone)]
+struct Guest {
+    node: NodeId,
+    id: HostCallId,
+    service: ServiceId,
+    /// Both in true time.
+    deadline: Instant,
+    wakes: Instant,
+}
+
+struct Operation {
+    guest: Guest,
+    op: KeyValueOp,
+    start: Instant,
+}
+
+impl World {
+    pub(super) fn plan_data(&mut self, end: Instant) {
+        if let Some(gap) = self.dice.pick(&[None, Some(ms(60)), Some(ms(250))]) {
+            self.recur(gap, end, World::call_for_data);
+        }
+    }
+
+    fn call_for_data(&mut self) {
+        let Some(entry) = self.workload_entry() else { return };
+        let life = self.dice.scale(ms(20), secs(4));
+        let draft = CallDraft {
+            target: format!("/sleep/{}{PATH_END}", life.as_millis()),
+            timeout: self.dice.percent(50).then(|| self.dice.scale(ms(20), secs(1))),
+            ..CallDraft::plain(&self.dice.pick(&self.clients.services))
+        };
+        self.call(entry, draft, Box::new(|_, _| {}));
+    }
+
+    /// A guest has started.
+    pub fn start_data_use(&mut self, node: NodeId, activation: &Activation) {
+        if activation.request.target.ends_with(PATH_END) {
+            let id = HostCallId { activation: activation.lease.id, number: 0 };
+            let deadline = self.machines[node].clock.when(activation.lease.deadline);
+            let (service, wakes) =
+                (activation.service.clone(), self.now + sleep_of(&activation.request));
+            self.plan_operation(Guest { node, id, service, deadline, wakes });
+        }
+    }
+
+    fn plan_operation(&mut self, guest: Guest) {
+        let pause = self.dice.scale(us(100), ms(100));
+        self.after_in(guest.node, pause, move |world| {
+            if world.now < guest.deadline.min(guest.wakes) {
+                world.start_operation(guest);
+            }
+        });
+    }
+
+    fn start_operation(&mut self, guest: Guest) {
+        let (op, place) = (self.draft_operation(&guest.service), self.next_id());
+        let call = HostCall::KeyValue(KeyValueCall { store: STORE.into(), op: op.clone() });
+        self.tell(guest.node, Event::Guest(FromGuest::Call(guest.id, call)));
+        self.clients.data.open.insert(place, Operation { guest, op, start: self.now });
+    }
+
+    fn draft_operation(&mut self, service: &ServiceId) -> KeyValueOp {
+        let (key, value) = (self.dice.pick(&TEXTS).to_owned(), format!("v{}", self.next_id()));
+        let read = self.clients.data.last_read.get(&(service.clone(), key.clone())).cloned();
+        match self.dice.number(0..=11) {
+            0..=1 => KeyValueOp::Get(TEXTS.into_iter().chain([COUNTER]).map(Into::into).collect()),
+            2 => KeyValueOp::Get(vec![key]),
+            3 => self.dice.pick(&[KeyValueOp::Exists(key), KeyValueOp::Keys { cursor: None }]),
+            4 => KeyValueOp::Set(vec![(key, value.into())]),
+            5 => KeyValueOp::Set(TEXTS.map(|key| (key.into(), value.clone().into())).into()),
+            6 => KeyValueOp::Delete(vec![key]),
+            7..=8 => KeyValueOp::Swap { key, expected: read.flatten(), value: value.into() },
+            _ => KeyValueOp::Increment { key: COUNTER.into(), delta: 1 },
+        }
+    }
+
+    /// Gives the result back if it is for no such guest.
+    pub fn answer_data_use(
+        &mut self,
+        node: NodeId,
+        id: HostCallId,
+        result: HostResult,
+    ) -> Option<HostResult> {
+        let mut open = self.clients.data.open.iter().rev();
+        let is_asker = |it: &Guest| (it.node, it.id) == (node, id);
+        let Some((&place, _)) = open.find(|(_, it)| is_asker(&it.guest)) else {
+            return Some(result);
+        };
+        let operation = self.clients.data.open.remove(&place).expect("just found");
+        let next =
+            Guest { id: HostCallId { number: id.number + 1, ..id }, ..operation.guest.clone() };
+        match result {
+            Ok(HostReply::KeyValue(reply)) => self.record_operation(operation, Some(reply)),
+            Err(HostFailure::Problem(problem)) if problem.executed != Executed::No => {
+                self.reach(Rare::WriteUnknown);
+                self.record_operation(operation, None);
+            }
+            Err(HostFailure::Problem(problem)) if problem.code == Code::QuotaExceeded => {
+                self.reach(Rare::DataOverQuota);
+            }
+            Err(HostFailure::Problem(_)) => {}
+            other => self.fail("WrongReply", format_args!("{:?} got {other:?}", operation.op)),
+        }
+        if next.id.number < OPERATIONS_MAX {
+            self.plan_operation(next);
+        }
+        None
+    }
+
+    /// Records the operations whose guests ended before their answers came.
+    pub fn close_data_use(&mut self) {
+        for operation in std::mem::take(&mut self.clients.data.open).into_values() {
+            self.record_operation(operation, None);
+        }
+    }
+
+    fn record_operation(&mut self, operation: Operation, reply: Option<KeyValueReply>) {
+        let Operation { guest: Guest { node, service, deadline, .. }, op, start } = operation;
+        let (holder, end) = (node_index(node), reply.is_some().then_some(self.now));
+        for (key, effect) in effects(op, reply) {
+            if let Effect::Get(value) = &effect {
+                let value = value.clone().map(Bytes::from);
+                self.clients.data.last_read.insert((service.clone(), key.clone()), value);
+            }
+            let service = service.clone();
+            self.history.push(Access { service, key, effect, holder, start, end, deadline }.into());
+        }
+    }
+}
+
+/// What an operation did to each key, or with no reply may have done.
+fn effects(op: KeyValueOp, reply: Option<KeyValueReply>) -> Vec<(String, Effect)> {
+    use {KeyValueOp as Op, KeyValueReply as Reply};
+    let text = |value: Bytes| String::from_utf8_lossy(&value).into_owned();
+    match (op, reply) {
+        (Op::Get(_) | Op::Exists(_) | Op::Keys { .. }, None) => Vec::new(),
+        (Op::Get(keys), Some(Reply::Values(values))) => {
+            keys.into_iter().zip(values.into_iter().map(|it| Effect::Get(it.map(text)))).collect()
+        }
+        (Op::Exists(key), Some(Reply::Flag(exists))) => vec![(key, Effect::Exists(exists))],
+        (Op::Keys { .. }, Some(Reply::Keys { keys, cursor: None })) => {
+            let listed = |key: &str| (key.into(), Effect::Exists(keys.iter().any(|it| it == key)));
+            TEXTS.into_iter().chain([COUNTER]).map(listed).collect()
+        }
+        (Op::Set(pairs), None | Some(Reply::Done)) => {
+            pairs.into_iter().map(|(key, value)| (key, Effect::Set(Some(text(value))))).collect()
+        }
+        (Op::Delete(keys), None | Some(Reply::Done)) => {
+            keys.into_iter().map(|key| (key, Effect::Set(None))).collect()
+        }
+        (Op::Increment { key, delta }, None) => vec![(key, Effect::Increment { delta, sum: None })],
+        (Op::Increment { key, delta }, Some(Reply::Counter(sum))) => {
+            vec![(key, Effect::Increment { delta, sum: Some(sum) })]
+        }
+        (Op::Swap { key, expected, .. }, Some(Reply::Flag(false))) => {
+            vec![(key, Effect::Mismatch { expected: expected.map(text) })]
+        }
+        (Op::Swap { key, expected, value }, None | Some(Reply::Flag(true))) => {
+            vec![(key, Effect::Swap { expected: expected.map(text), new: text(value) })]
+        }
+        (op, reply) => unreachable!("{op:?} got {reply:?}"),
+    }
+}

@@ -1,0 +1,179 @@
+//! Quotas under faults, and what the audit trail and the usage must show at the end of a run.
+
+use std::collections::BTreeSet;
+
+use torpor_check::history::Record;
+use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
+use torpor_core::state::TenantAction;
+use torpor_model::api::Change;
+use torpor_model::limits::PAGE_ITEMS_MAX;
+use torpor_model::tenant::{Quota, QuotaChanges};
+use torpor_model::{Code, Instant, Name, ServiceId};
+
+use super::tenants::act;
+use crate::dice::{ms, secs};
+use crate::rare::Rare;
+use crate::world::{Script, World, failure};
+
+/// Has a quota of `SERVICES_MAX`, and one client, who makes one change after another.
+const FRUGAL: &str = "frugal";
+const SERVICES_MAX: usize = 2;
+
+#[derive(Default)]
+pub struct Limited {
+    /// The workload's tenants whose quotas are to be lifted for the audit.
+    tenants: BTreeSet<Name>,
+    /// The frugal tenant's services that surely exist, and how many more may.
+    live: Vec<ServiceId>,
+    doubtful: usize,
+}
+
+fn put(tenant: Name, quotas: QuotaChanges) -> ControlRequest {
+    act(tenant, TenantAction::Put { quotas, unix_ms: 0 })
+}
+
+fn frugal() -> Name {
+    FRUGAL.parse().expect("it is a name")
+}
+
+impl World {
+    pub(super) fn plan_quotas(&mut self, end: Instant) {
+        if self.dice.percent(25) {
+            self.recur(secs(2), end, World::change_quota);
+        }
+        if self.dice.percent(25)
+            && let Some(entry) = self.workload_entry()
+        {
+            let request = put(frugal(), [(Quota::Services, Some(SERVICES_MAX as u64))].into());
+            self.control(
+                entry,
+                request,
+                Box::new(move |world, result| {
+                    if result.is_ok() {
+                        world.plan_frugal_change(end);
+                    }
+                }),
+            );
+        }
+    }
+
+    /// Each leaves the tenant room for the changes of the workload, most of the time.
+    fn change_quota(&mut self) {
+        let Some(entry) = self.workload_entry() else { return };
+        let tenant = self.dice.pick(&self.clients.services).tenant;
+        let (quota, limit) = self.dice.pick(&[
+            (Quota::ConcurrentCalls, 2),
+            (Quota::KeyValueBytes, 150),
+            (Quota::StorageBytes, 200),
+            (Quota::DeploysPerMinute, 3),
+        ]);
+        self.clients.limited.tenants.insert(tenant.clone());
+        let limit = self.dice.percent(80).then_some(limit);
+        self.control(entry, put(tenant, [(quota, limit)].into()), Box::new(|_, _| {}));
+    }
+
+    fn plan_frugal_change(&mut self, end: Instant) {
+        let pause = self.dice.scale(ms(1), ms(600));
+        if self.now + pause < end {
+            self.after(pause, move |world| world.make_frugal_change(end));
+        }
+    }
+
+    fn make_frugal_change(&mut self, end: Instant) {
+        let Some(entry) = self.workload_entry() else { return self.plan_frugal_change(end) };
+        if let Some(service) = self.clients.limited.live.pop_if(|_| self.dice.percent(30)) {
+            return self.send_frugal_change(service, Change::Delete, end);
+        }
+        let name = format!("f{}", self.next_id()).parse().expect("it is a name");
+        let service = ServiceId { tenant: frugal(), service: name };
+        let (upload, mut change) = self.draft_deploy(&service, 100);
+        if let Change::Deploy { revision, .. } = &mut change {
+            revision.schedules.clear();
+        }
+        self.control(
+            entry,
+            upload,
+            Box::new(move |world, result| match result {
+                Ok(_) => world.send_frugal_change(service, change, end),
+                Err(_) => world.plan_frugal_change(end),
+            }),
+        );
+    }
+
+    fn send_frugal_change(&mut self, service: ServiceId, change: Change, end: Instant) {
+        let Some(entry) = self.workload_entry() else { return };
+        let (creates, (key, if_generation, unix_ms, author)) =
+            (change != Change::Delete, Default::default());
+        let request = ControlRequest::Change {
+            service: service.clone(),
+            change,
+            key,
+            if_generation,
+            unix_ms,
+            author,
+        };
+        self.control(
+            entry,
+            request,
+            Box::new(move |world, result| {
+                let Limited { live, doubtful, .. } = &mut world.clients.limited;
+                let refused = result.as_ref().is_err_and(|it| it.code == Code::QuotaExceeded);
+                live.extend((creates && result.is_ok()).then_some(service));
+                *doubtful += usize::from(result.is_err() && !refused);
+                let (least, most) = (live.len(), live.len() + *doubtful);
+                if least > SERVICES_MAX || (refused && most < SERVICES_MAX) {
+                    world.fail(
+                        "WrongQuota",
+                        format_args!("{least} to {most} services, and {result:?}"),
+                    );
+                }
+                if refused {
+                    world.reach(Rare::ServiceOverQuota);
+                }
+                world.plan_frugal_change(end);
+            }),
+        );
+    }
+
+    /// Afterwards every node has heard of it, or asks again before it refuses a second call.
+    pub fn lift_quotas(&mut self) -> Script {
+        use Quota::{ConcurrentCalls, DeploysPerMinute, KeyValueBytes, StorageBytes};
+        let none =
+            [ConcurrentCalls, DeploysPerMinute, KeyValueBytes, StorageBytes].map(|it| (it, None));
+        for tenant in std::mem::take(&mut self.clients.limited.tenants) {
+            self.ask(None, &put(tenant, none.into()))?.map_err(|it| failure("NoProgress", it))?;
+        }
+        Ok(())
+    }
+
+    /// The trail has the service's newest change, and no call is billed twice.
+    pub fn audit_tenant(&mut self, service: &ServiceId) -> Script {
+        let (tenant, limit) = (service.tenant.clone(), PAGE_ITEMS_MAX);
+        let acknowledged = self.clients.acknowledged.get(service).copied();
+        let trail = TenantRequest::Audit { tenant: tenant.clone(), after: None, limit };
+        let TenantReply::Audit(trail) = self.ask_about_tenant(trail)? else { unreachable!() };
+        let own = trail.items.iter().filter(|it| it.service.as_ref() == Some(&service.service));
+        if trail.next.is_none() && own.filter_map(|it| it.generation).max() < acknowledged {
+            return Err(failure("LostAuditEntry", format_args!("{service}: {trail:?}")));
+        }
+        let usage = TenantRequest::Usage { tenant, after: None, limit };
+        let TenantReply::Usage(usage) = self.ask_about_tenant(usage)? else { unreachable!() };
+        let billed = usage.items.iter().find(|it| it.service == service.service);
+        let runs = self.history.iter().filter(|record| match record {
+            Record::Run(run) => run.service == *service,
+            Record::FiringRun(run) => run.service == *service,
+            _ => false,
+        });
+        match (billed.map_or(0, |it| it.usage.calls), runs.count() as u64) {
+            (billed, runs) if billed <= runs => Ok(()),
+            counts => Err(failure("Overbilled", format_args!("{service}: {counts:?}"))),
+        }
+    }
+
+    fn ask_about_tenant(&mut self, request: TenantRequest) -> Script<TenantReply> {
+        match self.ask(None, &ControlRequest::Tenant(request))? {
+            Ok(ControlReply::Tenant(reply)) => Ok(reply),
+            other => Err(failure("WrongReply", format_args!("{other:?}"))),
+        }
+    }
+}
