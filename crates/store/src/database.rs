@@ -125,7 +125,7 @@ impl Database {
         self.inspect(|state| Recovered {
             groups: state.groups.iter().map(|(id, group)| (*id, group.recovered())).collect(),
             wanted_count: state.facts.wanted_count,
-            map: None,
+            map: state.facts.map.clone(),
         })
     }
 
@@ -162,19 +162,31 @@ impl Database {
     /// Starts a checkpoint if the changes since the last take `bytes` of memory or of the journal.
     /// It first finishes the last one, if upkeep has not.
     pub fn freeze_at(&self, bytes: usize) -> Result<(), DiskError> {
-        let fills_memory = || self.inspect(|state| state.live.memory_bytes >= bytes);
         // Whoever holds the journal comes here after its commit, so nobody need wait for that.
         let Ok(mut journal) = self.journal.try_lock() else { return Ok(()) };
-        if !fills_memory() && journal.bytes() < bytes as u64 {
-            return Ok(());
-        }
+        let taken = self.inspect(|state| state.live.memory_bytes).max(journal.bytes() as usize);
+        if taken >= bytes { self.freeze(&mut journal) } else { Ok(()) }
+    }
+
+    /// Returns once a checkpoint has all changes so far.
+    pub fn checkpoint(&self) -> Result<(), DiskError> {
+        let journal = &mut lock(&self.journal);
+        self.freeze(journal).and_then(|()| self.finish_checkpoint())
+    }
+
+    fn freeze(&self, journal: &mut Journal) -> Result<(), DiskError> {
+        self.finish_checkpoint()?;
+        self.change(|state| {
+            *lock(&self.frozen) = Some(Arc::new(Frozen::of(state, journal)));
+            Ok(())
+        })
+    }
+
+    fn finish_checkpoint(&self) -> Result<(), DiskError> {
         while self.is_frozen() {
             self.upkeep()?;
         }
-        self.change(|state| {
-            *lock(&self.frozen) = Some(Arc::new(Frozen::of(state, &mut journal)));
-            Ok(())
-        })
+        Ok(())
     }
 
     pub fn is_frozen(&self) -> bool {

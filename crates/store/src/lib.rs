@@ -13,6 +13,7 @@ mod codec;
 mod database;
 mod disk;
 mod group;
+mod handover;
 mod journal;
 mod label;
 mod open;

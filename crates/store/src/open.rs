@@ -180,7 +180,7 @@ impl Store {
             0 => options.entropy % FIRST_COUNT_MAX,
             witnessed => witnessed,
         };
-        database.commit(number, |state| state.take(Step::Distrust(trust)))?;
+        database.commit(number, |state| state.take(Step::Start(trust)))?;
         witness.raise(number)?;
         let store = Store::new(disk, database, witness, scrub);
         store.check_code()?;
@@ -199,6 +199,8 @@ impl Store {
         wanted::namings(&view.tables).try_for_each(|naming| match naming?.want(&*self.disk) {
             Some(step) => self.change(false, |state| state.take(step)),
             None => Ok(()),
-        })
+        })?;
+        // The next start may be told that nothing needs a check.
+        self.change(true, |_| Ok(()))
     }
 }

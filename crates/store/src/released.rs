@@ -43,14 +43,14 @@ pub(crate) fn convert(
     let new = Database::create(draft, options)?;
     copy(&old.begin_read().map_err(classify)?, &new, disk)?;
     drop(old);
-    settle(&new, 0)?;
+    new.checkpoint()?;
     disk.adopt_draft().map_err(failed).map(|()| new)
 }
 
 /// Staged rows are left behind, since a snapshot starts over after a restart.
 fn copy(old: &ReadTransaction, new: &Database, disk: &dyn Disk) -> Result<(), DiskError> {
     let change = |change: &mut dyn FnMut(&mut State) -> Result<(), DiskError>| {
-        new.change(change).and_then(|()| settle(new, new.memory_bytes))
+        new.change(change).and_then(|()| new.freeze_at(new.memory_bytes))
     };
     each_row(old, "meta", &[], |Row { key, value }| {
         if key.is_empty() {
@@ -68,15 +68,6 @@ fn copy(old: &ReadTransaction, new: &Database, disk: &dyn Disk) -> Result<(), Di
             })
         })
     })
-}
-
-/// Saves what is in memory, once that takes `bytes`.
-fn settle(new: &Database, bytes: usize) -> Result<(), DiskError> {
-    new.freeze_at(bytes)?;
-    if new.is_frozen() {
-        while new.upkeep()? {}
-    }
-    Ok(())
 }
 
 /// Each value ends in a checksum of itself and its key.

@@ -25,6 +25,10 @@ impl Pins {
         pins.get(&(group, reader)).cloned()
     }
 
+    pub fn release_all(&self, group: GroupId) {
+        lock(&self.0).retain(|(pinned, _), _| *pinned != group);
+    }
+
     pub fn release(&self, group: GroupId, reader: NodeId) {
         lock(&self.0).remove(&(group, reader));
     }

@@ -5,16 +5,18 @@
 //! then be in a checkpoint as well as in the journal after it, so taking it twice must do no harm.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_core::disk::{GroupWrite, LogEntry, LogPosition, Trust, Vote, Write, Written};
-use torpor_core::map::GroupId;
+use torpor_core::map::{ClusterMap, GroupId};
 use torpor_core::planted::Planted;
 use torpor_core::state::{self, Applied, DiskError, Row, Rows, RowsMut};
 
 use crate::disk::Disk;
 use crate::group::Group;
+use crate::handover::Succession;
 use crate::table::{LiveTables, Name, Writer};
 use crate::wanted::Naming;
 
@@ -22,10 +24,12 @@ use crate::wanted::Naming;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Step {
     Group(GroupId, GroupStep),
-    /// Trusts no group further than this.
-    Distrust(Trust),
+    /// A process starts. It trusts no group further than this, and has no use for staged rows.
+    Start(Trust),
     /// Sets or ends an entry of [`Name::Wanted`].
     Want(Bytes, Option<GroupId>),
+    Succeed(Succession),
+    Map(Arc<ClusterMap>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +49,7 @@ pub(crate) struct Facts {
     /// The number of the last durable commit.
     pub commits: u64,
     pub wanted_count: u64,
+    pub map: Option<Arc<ClusterMap>>,
 }
 
 #[derive(Default)]
@@ -78,6 +83,8 @@ impl State {
             let mut wants = outcome.namings.iter().filter_map(|naming| naming.want(disk));
             wants.try_for_each(|step| self.take(step))?;
         }
+        let successions = write.handovers.iter().map(Succession::of).map(Step::Succeed);
+        successions.chain(write.map.clone().map(Step::Map)).try_for_each(|step| self.take(step))?;
         write.obtained.iter().try_for_each(|component| self.review_wanted(*component, disk))?;
         written.wanted_count = self.facts.wanted_count;
         Ok(written)
@@ -90,10 +97,13 @@ impl State {
     pub fn carry_out(&mut self, step: &Step) -> Result<(), DiskError> {
         match step {
             Step::Group(group, step) => self.carry_out_in(*group, step, &mut Outcome::default())?,
-            Step::Distrust(trust) => {
+            Step::Start(trust) => {
+                self.live.trees_mut().retain(|(name, _), _| !matches!(name, Name::Staged(_)));
                 let records = self.groups.values_mut().map(|group| &mut group.record);
                 records.for_each(|record| record.trust = record.trust.min(*trust));
             }
+            Step::Succeed(succession) => succession.carry_out(self),
+            Step::Map(map) => self.facts.map = Some(map.clone()),
             Step::Want(key, group) => self.set_wanted(key, *group)?,
         }
         Ok(())

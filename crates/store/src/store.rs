@@ -12,6 +12,7 @@ use torpor_model::Digest;
 
 use crate::database::Database;
 use crate::disk::{Disk, lock};
+use crate::handover;
 use crate::scrub::Scrub;
 use crate::snapshot::{self, Pins};
 use crate::state::State;
@@ -47,6 +48,10 @@ impl Store {
 
     /// Commits all of `write` or none of it. One that needs no sync may overlap one that does.
     pub fn write(&self, write: &Write) -> Result<Written, DiskError> {
+        for handover in &write.handovers {
+            self.guarded(|| handover::stage_parts(&self.database, handover))?;
+            self.pins.release_all(handover.parent);
+        }
         self.change(write.must_sync(), |state| state.write(write, &*self.disk))
     }
 

@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod faulty;
 mod files;
+mod handover;
 mod model;
 mod released;
 mod rows;

@@ -21,7 +21,7 @@ fn call(number: u64) -> (ServiceId, CallKey) {
     (ServiceId { tenant: "t".parse().unwrap(), service }, format!("k{number}").parse().unwrap())
 }
 
-fn begin(number: u64, retention: Duration) -> Command {
+pub fn begin(number: u64, retention: Duration) -> Command {
     let ((service, key), token) = (call(number), Token { boot: Boot(0), number });
     Command::Begin(Begin {
         service,
@@ -49,7 +49,7 @@ fn any_command(random: &mut ChaCha8Rng) -> Command {
 }
 
 /// Appends and applies the commands from the index `first` on.
-fn batch(first: u64, commands: impl Iterator<Item = Command>) -> GroupWrite {
+pub fn batch(first: u64, commands: impl Iterator<Item = Command>) -> GroupWrite {
     let entry = |(index, command)| LogEntry {
         position: LogPosition { term: 1, index },
         data: postcard::to_stdvec(&(GroupTime(index * MS_PER_ENTRY), command)).unwrap().into(),
