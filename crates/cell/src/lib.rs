@@ -20,6 +20,7 @@ mod engine;
 mod guest;
 mod heap;
 mod host;
+pub mod wall;
 mod wire;
 
 pub use artifact::{artifact_path, component_path};

@@ -8,6 +8,7 @@ use torpor_model::{Code, Digest, Size};
 use super::{Compiled, Verdict, build};
 use crate::engine::Profile;
 use crate::guest::Linker;
+use crate::wall;
 use crate::wire::Wire;
 use crate::{artifact, child, engine};
 
@@ -36,7 +37,9 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     rustix::process::nice(NICENESS)?;
     let memory = Some(settings.memory_bytes_max);
     rustix::process::setrlimit(Resource::Data, Rlimit { current: memory, maximum: memory })?;
+    wall::confine_files(None)?;
     rayon::ThreadPoolBuilder::new().num_threads(settings.threads).build_global()?;
+    wall::confine_system_calls()?;
     wire.queue(&());
     loop {
         let component: Bytes = wire.next().await?;

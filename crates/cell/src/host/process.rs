@@ -10,7 +10,7 @@ use tokio::time::MissedTickBehavior;
 use super::calls::Calls;
 use super::{BEAT_INTERVAL, Order, Report, Switchboard};
 use crate::wire::{Rings, Wire};
-use crate::{child, now};
+use crate::{child, now, wall};
 
 /// Turns follow each other for this long before answers are sent and new calls are read.
 const BATCH: Duration = Duration::from_micros(250);
@@ -33,10 +33,12 @@ pub fn cell_host_main() -> anyhow::Result<()> {
 }
 
 async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
+    wall::confine_files(Some(settings.code_dir.as_ref()))?;
     let mut wire = Rings::open(wire)?;
     let (switchboard, mut from_guests) = Switchboard::new();
     let switchboard = Arc::new(switchboard);
     let mut calls = Calls::new(&settings, switchboard.clone())?;
+    wall::confine_system_calls()?;
     wire.say_ready().await?;
     let mut beats = tokio::time::interval(BEAT_INTERVAL);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);

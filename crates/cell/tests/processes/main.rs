@@ -8,3 +8,4 @@ mod fixture;
 mod lifecycle;
 mod limits;
 mod sharing;
+mod wall;

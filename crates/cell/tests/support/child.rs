@@ -1,15 +1,43 @@
-//! The children's entry points, and a parent for tests to kill.
+//! The children's entry points, a parent for tests to kill, and a process that tries the wall.
+
+use std::fs;
 
 use anyhow::bail;
-use torpor_cell::{ChildCommand, HostEvent, Hosts, HostsConfig};
+use torpor_cell::{ChildCommand, HostEvent, Hosts, HostsConfig, wall};
 
 fn main() -> anyhow::Result<()> {
     match std::env::args().nth(1).as_deref() {
         Some("cell-host") => torpor_cell::cell_host_main(),
         Some("compiler") => torpor_cell::compiler_main(),
         Some("parent") => parent(),
+        Some("free") => attempt_all(),
+        Some("confined") => {
+            wall::confine_files(Some("code".as_ref()))?;
+            wall::confine_system_calls()?;
+            attempt_all()
+        }
         other => bail!("unknown role {other:?}"),
     }
+}
+
+/// Prints the name of each thing that it could do.
+fn attempt_all() -> anyhow::Result<()> {
+    let (listener, own) = (std::env::args().nth(2).unwrap_or_default(), rustix::process::getpid());
+    let program = std::env::args().next().unwrap_or_default();
+    let attempts = [
+        ("read-code", fs::read("code/pack").is_ok()),
+        ("read-key", fs::read("key").is_ok()),
+        ("list", fs::read_dir(".").is_ok()),
+        ("write-code", fs::write("code/pack", "").is_ok()),
+        ("write-store", fs::write("store", "").is_ok()),
+        ("create", fs::write("code/new", "").is_ok()),
+        ("delete", fs::remove_file("store").is_ok()),
+        ("connect", std::net::TcpStream::connect(listener).is_ok()),
+        ("spawn", std::process::Command::new(program).status().is_ok()),
+        ("signal", rustix::process::test_kill_process(own).is_ok()),
+    ];
+    attempts.iter().filter(|(_, done)| *done).for_each(|(name, _)| print!("{name} "));
+    Ok(())
 }
 
 /// Starts one host, prints its pid, and stays.

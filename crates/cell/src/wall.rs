@@ -1,0 +1,108 @@
+//! The second line of defence: what a child can still do if a tenant breaks out of Wasmtime.
+//!
+//! Seccomp leaves it no way to make a socket, start a program, or touch another process. Landlock
+//! leaves it no file but those it is given to read. Both last for the life of the process.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::Context;
+use landlock::{
+    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
+    path_beneath_rules,
+};
+use libc::c_long;
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+
+/// Wasmtime asks it which pages a guest has dirtied.
+const PAGE_MAP: &str = "/proc/self/pagemap";
+/// `_IOWR('f', 16, struct pm_scan_arg)`.
+const PAGEMAP_SCAN: u64 = 0xc060_6610;
+
+#[rustfmt::skip]
+const ALLOWED: &[c_long] = {
+    use libc::*;
+    &[
+        // Its own memory.
+        SYS_brk, SYS_mmap, SYS_mprotect, SYS_mremap, SYS_munmap, SYS_madvise, SYS_process_madvise,
+        SYS_mincore, SYS_membarrier, SYS_memfd_create, SYS_ftruncate,
+        // The descriptors that it has.
+        SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_write, SYS_writev,
+        SYS_pwrite64, SYS_lseek, SYS_close, SYS_recvfrom, SYS_recvmsg, SYS_sendto,
+        SYS_fstat, SYS_statx, SYS_newfstatat, SYS_fadvise64, SYS_readahead,
+        // Only on the ring that it made beforehand, which is restricted to reading.
+        SYS_io_uring_enter,
+        // Its flags are out of a filter's sight, so only Landlock restricts it.
+        SYS_openat2,
+        // Waiting, and time.
+        SYS_futex, SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_ppoll, SYS_eventfd2,
+        SYS_sched_yield, SYS_nanosleep, SYS_clock_nanosleep, SYS_clock_gettime, SYS_getrusage,
+        SYS_setitimer, SYS_timerfd_create, SYS_timerfd_settime, SYS_restart_syscall,
+        #[cfg(target_arch = "x86_64")] SYS_epoll_wait,
+        #[cfg(target_arch = "x86_64")] SYS_poll,
+        // Its own threads and signals.
+        SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_rseq,
+        SYS_set_robust_list, SYS_getpid, SYS_gettid, SYS_sched_getaffinity, SYS_getrandom,
+        SYS_getcpu, SYS_exit, SYS_exit_group,
+    ]
+};
+
+/// Leaves this process only the files under `readable`, to read. Call it before the process has a
+/// second thread: only new threads inherit it.
+pub fn confine_files(readable: Option<&Path>) -> anyhow::Result<()> {
+    let paths = readable.into_iter().chain([Path::new(PAGE_MAP)]);
+    let status = Ruleset::default()
+        .handle_access(AccessFs::from_all(ABI::V3))?
+        .create()?
+        .add_rules(path_beneath_rules(paths, AccessFs::ReadFile))?
+        .restrict_self()
+        .context("cannot confine the process with Landlock")?;
+    if status.ruleset == RulesetStatus::NotEnforced && readable.is_some() {
+        eprintln!("this kernel has no Landlock, so a cell host is not kept from the node's files");
+    }
+    Ok(())
+}
+
+/// Other calls fail as if the kernel lacked them, which is what libraries are prepared for.
+/// It binds every thread, so it can wait until the process has set itself up.
+pub fn confine_system_calls() -> anyhow::Result<()> {
+    let mut rules: BTreeMap<_, _> = ALLOWED.iter().map(|call| (*call, Vec::new())).collect();
+    let mut allow = |call: c_long, argument: u8, test: SeccompCmpOp, values: &[u64]| {
+        for &value in values {
+            let condition =
+                SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test.clone(), value)?;
+            rules.entry(call).or_default().push(SeccompRule::new(vec![condition])?);
+        }
+        anyhow::Ok(())
+    };
+    use SeccompCmpOp::{Eq, MaskedEq};
+    let (own_pid, thread) = (std::process::id().into(), libc::CLONE_THREAD as u64);
+    let writing = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
+    let commands = [
+        libc::F_GETFD,
+        libc::F_SETFD,
+        libc::F_GETFL,
+        libc::F_SETFL,
+        libc::F_DUPFD_CLOEXEC,
+        libc::F_ADD_SEALS,
+    ];
+    allow(libc::SYS_openat, 2, MaskedEq(writing), &[0])?;
+    #[cfg(target_arch = "x86_64")]
+    allow(libc::SYS_open, 1, MaskedEq(writing), &[0])?;
+    allow(libc::SYS_clone, 0, MaskedEq(thread), &[thread])?;
+    allow(libc::SYS_tgkill, 0, Eq, &[own_pid])?;
+    allow(libc::SYS_pidfd_open, 0, Eq, &[own_pid])?;
+    allow(libc::SYS_prlimit64, 0, Eq, &[0])?;
+    allow(libc::SYS_prctl, 0, Eq, &[libc::PR_SET_NAME as u64])?;
+    allow(libc::SYS_fcntl, 1, Eq, &commands.map(|command| command as u64))?;
+    allow(libc::SYS_ioctl, 1, Eq, &[PAGEMAP_SCAN])?;
+
+    let (otherwise, architecture) =
+        (SeccompAction::Errno(libc::ENOSYS as u32), std::env::consts::ARCH.try_into()?);
+    let filter = SeccompFilter::new(rules, otherwise, SeccompAction::Allow, architecture)?;
+    seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)
+        .context("cannot confine the process with seccomp")
+}
