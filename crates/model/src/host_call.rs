@@ -94,6 +94,12 @@ impl From<Problem> for HostFailure {
     }
 }
 
+impl From<NetworkFailure> for HostFailure {
+    fn from(failure: NetworkFailure) -> Self {
+        HostFailure::Network(failure)
+    }
+}
+
 /// How a granted outbound request can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NetworkFailure {

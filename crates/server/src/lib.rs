@@ -20,6 +20,8 @@ mod shares;
 mod workers;
 
 pub use durable::write_durably;
+pub use ipnet::IpNet;
+pub use outbound::OutboundConfig;
 pub use process::run;
 pub use setup::config::{DEFAULT_DOMAIN, NodeConfig};
 pub use setup::founding::{Cluster, Founder, Founding, found, reopen};

@@ -64,7 +64,6 @@ fn serve(
 ) -> anyhow::Result<()> {
     let (workers, call_threads) = Workers::start(sizing.call_threads)?;
     let accepting = runtime("accept", 1)?;
-    let outbound = runtime("outbound", sizing.link_threads)?;
     let peers = runtime("links", sizing.link_threads)?;
     let heartbeats = runtime("heartbeats", 1)?;
     let control = runtime("control", 1)?;
@@ -102,7 +101,7 @@ fn serve(
         links: links.clone(),
         disk,
         hosts,
-        outbound: Outbound::new(outbound.handle().clone(), inputs.clone()),
+        outbound: Outbound::start(&config.outbound, sizing, inputs.clone())?,
         code: code.clone(),
         read_ahead,
         metrics: metrics.clone(),
@@ -137,7 +136,7 @@ fn serve(
 
     control.block_on(stopped);
     tracing::info!("stopping");
-    drop((accepting, call_threads, outbound, control, peers, heartbeats));
+    drop((accepting, call_threads, control, peers, heartbeats));
     core.stop();
     Ok(())
 }

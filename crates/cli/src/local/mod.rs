@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use torpor_model::cluster_file::FILE_NAME;
-use torpor_server::{Cluster, DEFAULT_DOMAIN, Founder, Founding, NodeConfig};
+use torpor_server::{Cluster, DEFAULT_DOMAIN, Founder, Founding, IpNet, NodeConfig};
 
 use self::ports::Claim;
 use crate::exit::Exit;
@@ -31,6 +31,10 @@ pub struct Shape {
     /// [default: 3000]
     #[arg(long)]
     port: Option<u16>,
+    /// Let guests reach this network, such as 127.0.0.1/32, where their manifests grant it. May be
+    /// repeated, and replaces what the cluster had
+    #[arg(long, value_name = "CIDR")]
+    allow_network: Vec<IpNet>,
     #[command(flatten)]
     sizing: Sizing,
 }
@@ -72,7 +76,13 @@ impl Folder {
                 let _ = existed || fs::remove_dir(&dir).is_ok();
             })?,
         };
-        let nodes = load(&cluster)?;
+        let mut nodes = load(&cluster)?;
+        if !shape.allow_network.is_empty() {
+            for FolderNode { path, config } in &mut nodes {
+                config.outbound.allowed_networks = shape.allow_network.clone();
+                config.save(path)?;
+            }
+        }
         Ok(Folder { dir, token: cluster.token, nodes, _lock: lock, _ports: ports })
     }
 }

@@ -5,6 +5,7 @@
 mod access;
 mod bad_input;
 mod calls;
+mod capabilities;
 mod changes;
 mod client;
 mod disks;

@@ -50,7 +50,7 @@ pub(super) fn check_size(head: &Parts) -> Result<(), Problem> {
 }
 
 /// Removes what may not cross the edge, in either direction.
-pub(super) fn strip(headers: &mut Headers) {
+pub(crate) fn strip(headers: &mut Headers) {
     let connection = headers.iter().filter(|(name, _)| name == "connection");
     let options = connection.flat_map(|(_, value)| value.split(|byte| *byte == b','));
     // A set, because a client chooses how many there are of both.

@@ -21,6 +21,7 @@ use torpor_model::{Code, Problem};
 use self::body::Body;
 pub(crate) use self::call::CallEdge;
 pub(crate) use self::control::{ControlEdge, Health, Watched};
+pub(crate) use self::headers::strip as strip_hop_headers;
 use self::listener::Occupant;
 pub(crate) use self::listener::{Listener, Occupancy};
 

@@ -1,26 +1,106 @@
 //! Guests' requests to servers outside the cluster, which the core has found to be granted.
+//!
+//! They have a runtime of their own, so that handshakes and lookups never delay a call.
 
+mod addresses;
+mod client;
+mod dial;
+mod idle;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
+use tokio::task::AbortHandle;
 use torpor_core::event::Event;
 use torpor_model::Name;
-use torpor_model::host_call::{self, HostCallId, HostFailure, NetworkFailure};
+use torpor_model::host_call::{self, HostCallId, HostReply};
 
+use self::client::Client;
+use self::dial::{Dialer, LOOKUPS_MAX};
 use crate::driver::Inputs;
+use crate::setup::sizing::Sizing;
+
+/// The table `[outbound]` of a node's file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OutboundConfig {
+    /// The networks that are open to every tenant's guests, beside the public internet.
+    pub allowed_networks: Vec<IpNet>,
+    /// Certificates to trust beside the public roots.
+    pub ca_file: Option<PathBuf>,
+}
+
+impl OutboundConfig {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == OutboundConfig::default()
+    }
+}
 
 pub(crate) struct Outbound {
-    runtime: tokio::runtime::Handle,
+    /// None only while it is dropped.
+    runtime: Option<Runtime>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    client: Client,
     inputs: Inputs,
+    /// Bounded by the core's table of host calls.
+    tasks: Mutex<HashMap<HostCallId, AbortHandle>>,
 }
 
 impl Outbound {
-    pub fn new(runtime: tokio::runtime::Handle, inputs: Inputs) -> Outbound {
-        Outbound { runtime, inputs }
+    pub fn start(config: &OutboundConfig, sizing: Sizing, inputs: Inputs) -> anyhow::Result<Self> {
+        let dialer = Dialer::new(config)?;
+        let client = Client::new(dialer, sizing.outbound_connections, sizing.body_bytes);
+        let shared = Arc::new(Shared { client, inputs, tasks: Mutex::default() });
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(usize::from(sizing.hosts).div_ceil(4))
+            .max_blocking_threads(LOOKUPS_MAX)
+            .thread_name("outbound")
+            .enable_all()
+            .build()?;
+        let swept = shared.clone();
+        runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(idle::SWEEP_INTERVAL).await;
+                swept.client.idle().sweep(torpor_cell::now());
+            }
+        });
+        Ok(Outbound { runtime: Some(runtime), shared })
     }
 
-    pub fn send(&self, id: HostCallId, _tenant: Name, _outbound: host_call::Outbound) {
-        let inputs = self.inputs.clone();
-        let result = Err(HostFailure::Network(NetworkFailure::AddressProhibited));
-        self.runtime.spawn(async move { inputs.complete(Event::Outbound { id, result }).await });
+    pub fn send(&self, id: HostCallId, tenant: Name, outbound: host_call::Outbound) {
+        let shared = self.shared.clone();
+        // Held over the spawn, so that a quick task finds its own entry.
+        let mut tasks = self.shared.tasks();
+        let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {
+            let result = shared.client.send(tenant, outbound).await.map(HostReply::Outbound);
+            shared.tasks().remove(&id);
+            shared.inputs.complete(Event::Outbound { id, result }).await;
+        });
+        tasks.insert(id, task.abort_handle());
     }
 
-    pub fn abort(&self, _id: HostCallId) {}
+    pub fn abort(&self, id: HostCallId) {
+        let task = self.shared.tasks().remove(&id);
+        task.inspect(AbortHandle::abort);
+    }
+}
+
+impl Shared {
+    fn tasks(&self) -> MutexGuard<'_, HashMap<HostCallId, AbortHandle>> {
+        self.tasks.lock().expect("a panic ends the process")
+    }
+}
+
+impl Drop for Outbound {
+    /// A lookup that hangs must not hold up the node's exit.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }

@@ -9,6 +9,7 @@ use torpor_model::Name;
 
 use super::sizing::{hosts_for, machine_cores};
 use crate::durable::{folder_of, write_durably};
+use crate::outbound::OutboundConfig;
 
 pub const DEFAULT_DOMAIN: &str = "localhost";
 
@@ -32,6 +33,8 @@ pub struct NodeConfig {
     pub cores: Option<u16>,
     /// Without it, as many as suit the cores and the memory.
     pub cells: Option<u32>,
+    #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
+    pub outbound: OutboundConfig,
     /// The address that this node dials for a member, in place of the one in the cluster map.
     #[serde(default)]
     pub peers: BTreeMap<Name, String>,
@@ -79,8 +82,9 @@ impl NodeConfig {
         NodeConfig { data, credentials, witness, ..self }
     }
 
-    fn paths(&mut self) -> [&mut PathBuf; 3] {
-        [&mut self.data, &mut self.credentials, &mut self.witness]
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let always = [&mut self.data, &mut self.credentials, &mut self.witness];
+        always.into_iter().chain(&mut self.outbound.ca_file)
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {

@@ -139,6 +139,7 @@ impl Founder {
             domain: domain.into(),
             cores,
             cells,
+            outbound: Default::default(),
             peers: BTreeMap::new(),
         };
         config.inside(Path::new(""))

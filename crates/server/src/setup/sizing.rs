@@ -36,6 +36,7 @@ pub(crate) struct Sizing {
     pub store_readers: usize,
     pub call_connections: usize,
     pub control_connections: usize,
+    pub outbound_connections: usize,
     /// Request and response bodies at the call listener.
     pub body_bytes: usize,
     /// Bodies at the control listener.
@@ -83,7 +84,9 @@ impl Machine {
             "this node needs {needed} open files, but the hard limit (ulimit -Hn) is {}",
             self.descriptors
         );
-        let connections = (self.descriptors - needed + DESCRIPTORS_RESERVED).min(CONNECTIONS_MAX);
+        let spare = self.descriptors - needed + DESCRIPTORS_RESERVED;
+        let outbound_connections = (spare / 8).min(CONNECTIONS_MAX / 4);
+        let connections = (spare - outbound_connections).min(CONNECTIONS_MAX);
         let control_connections = (connections / 4).min(4096);
         let code_cache_bytes_per_host =
             (memory_bytes / 4 / usize::from(hosts)).clamp(64 * MIB, 256 * MIB);
@@ -104,6 +107,7 @@ impl Machine {
             store_readers: cores.clamp(2, 4),
             call_connections: connections - control_connections,
             control_connections,
+            outbound_connections,
             body_bytes,
             upload_bytes: (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB),
         })

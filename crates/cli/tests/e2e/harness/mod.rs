@@ -3,6 +3,7 @@
 mod cluster;
 mod command;
 mod http;
+mod origin;
 pub mod process;
 
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 pub use self::cluster::Cluster;
 pub use self::command::{Ran, admitted, run, torpor};
 pub use self::http::{Answer, Ask};
+pub use self::origin::{OPEN_LOOPBACK, Origin};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

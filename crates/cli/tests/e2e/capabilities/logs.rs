@@ -1,0 +1,80 @@
+//! What guests print, read through any node.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+
+use serde_json::{Value, json};
+
+use super::{GUESTS, TRACE_ID, TRACEPARENT, deploy_both, order, result};
+use crate::harness::process::Owned;
+use crate::harness::{Cluster, wait_for, wait_until};
+
+/// The first lines of a service's log, once there are `count`.
+fn lines(cluster: &Cluster, service: &str, count: usize) -> Vec<Value> {
+    wait_for("lines", || {
+        let page = cluster.control(0, &format!("S/{service}/logs?limit=1000")).send().json(200);
+        page["items"].as_array().filter(|items| items.len() >= count).cloned()
+    })
+}
+
+#[test]
+fn lines_are_tagged_bounded_and_stay_text() {
+    let cluster = Cluster::start(1);
+    deploy_both(&cluster, "");
+    for (service, _) in GUESTS {
+        let print = order(&cluster, service, "print\none\n\x1b[2J\rtwo");
+        print.header("traceparent", TRACEPARENT).send().text();
+        result(&cluster, service, "complain\nthree\n");
+        let got = lines(&cluster, service, 3);
+        let tags = |it: &Value| json!([it["text"], it["stream"], it["generation"], it["trace_id"]]);
+        let expected = json!([
+            ["one", "stdout", 1, TRACE_ID],
+            ["\x1b[2J\rtwo", "stdout", 1, TRACE_ID],
+            ["three", "stderr", 1, null]
+        ]);
+        assert_eq!(Value::from_iter(got.iter().map(tags)), expected);
+        let calls: Vec<_> = got.iter().map(|line| &line["activation"]).collect();
+        assert!(calls[0] == calls[1] && calls[1] != calls[2]);
+        assert!(cluster.cli(&["logs", service]).ok().contains("stdout: \\u{1b}[2J\\rtwo\n"));
+
+        result(&cluster, service, &format!("print\n{}", "flood\n".repeat(100_000)));
+        let got = lines(&cluster, service, 3 + 257);
+        assert!(got.len() == 260 && got[259]["text"].as_str().unwrap().starts_with("dropped"));
+
+        order(&cluster, service, "trap").send().problem(502, "guest_trapped");
+        let last = || cluster.cli(&["logs", service, "-n", "9"]).ok();
+        wait_until("the trap", || last().contains("as asked") && last().contains("guest_trapped"));
+    }
+    cluster.cli(&["logs", "mistyped"]).fails(1, "service_not_found");
+}
+
+#[test]
+fn a_follower_sees_each_line_of_each_node_once_while_one_restarts() {
+    let mut cluster = Cluster::start(3);
+    deploy_both(&cluster, "");
+    let output = File::create(cluster.path("followed")).unwrap();
+    let mut follow = cluster.command(&["logs", "p2", "--follow", "--json"]);
+    let _follower = Owned::spawn(follow.stdout(output));
+    let followed = cluster.path("followed");
+    let seen = || -> Vec<Value> {
+        let text = fs::read_to_string(&followed).unwrap();
+        text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    };
+    let mut printed = Vec::new();
+    for round in 0..2 {
+        wait_until("a line from each node", || {
+            let (text, node) = (format!("{round}: {}", printed.len()), printed.len() % 3);
+            cluster.call(node, "p2", "/").post(format!("print\n{text}")).send().text();
+            printed.push(text);
+            wait_until("the line", || seen().len() >= printed.len());
+            let ours = seen().into_iter().filter(|it| it["text"].to_string().contains(&format!("{round}:")));
+            ours.map(|line| line["node"].to_string()).collect::<BTreeSet<_>>().len() == 3
+        });
+        cluster.kill(2);
+        let page = cluster.control(0, "S/p2/logs").send().json(200);
+        assert!(page["silent"].as_array().unwrap().contains(&json!("n3")), "{page}");
+        cluster.restart(2);
+        cluster.wait_ready(2);
+    }
+    assert_eq!(Value::from_iter(seen().iter().map(|line| line["text"].clone())), json!(printed));
+}

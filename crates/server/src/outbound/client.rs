@@ -1,0 +1,153 @@
+//! One outbound request, over HTTP/1.1, within its tenant's share of sockets and bytes.
+//!
+//! It is sent at most once, and redirects are the guest's to follow. The core ends every wait here at
+//! the guest's deadline, by aborting the request.
+
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{CONTENT_LENGTH, HOST};
+use http::{HeaderValue, Method};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use torpor_cell::now;
+use torpor_model::call::{Request, Response};
+use torpor_model::grants::Origin;
+use torpor_model::host_call::{HostFailure, NetworkFailure, Outbound};
+use torpor_model::limits::BODY_BYTES_MAX;
+use torpor_model::{Code, Name};
+
+use super::dial::{Connection, Dialer};
+use super::idle::{Idle, Place};
+use crate::edge::strip_hop_headers;
+use crate::shares::{Claim, Shares, no_room_for};
+
+pub(super) struct Client {
+    dialer: Dialer,
+    idle: Mutex<Idle<Connection>>,
+    requests: Shares,
+    bytes: Shares,
+}
+
+type Failed<T> = Result<T, HostFailure>;
+
+impl Client {
+    pub fn new(dialer: Dialer, connections_max: usize, bytes_max: usize) -> Client {
+        let idle_max = connections_max / 4;
+        Client {
+            dialer,
+            idle: Mutex::new(Idle::new(idle_max)),
+            requests: Shares::new(connections_max - idle_max),
+            bytes: Shares::new(bytes_max),
+        }
+    }
+
+    pub fn idle(&self) -> MutexGuard<'_, Idle<Connection>> {
+        self.idle.lock().expect("a panic ends the process")
+    }
+
+    pub async fn send(&self, tenant: Name, outbound: Outbound) -> Failed<Response> {
+        let claim = |shares: &Shares, units, what| {
+            shares.try_claim(Some(tenant.clone()), units).ok_or_else(|| no_room_for(what))
+        };
+        let _request = claim(&self.requests, 1, "outbound requests")?;
+        let _sent = claim(&self.bytes, outbound.request.body.len(), "outbound bodies")?;
+        let received = self.bytes.open(Some(tenant.clone()));
+
+        let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
+        let origin = Origin::new(outbound.scheme, &outbound.request.authority);
+        let place = (tenant, origin.ok_or_else(malformed)?);
+        let request = to_http(outbound.request).ok_or_else(malformed)?;
+        let connecting = self.connection(&place);
+        let mut connection =
+            within(outbound.connect_timeout, NetworkFailure::ConnectTimeout, connecting).await??;
+        let head = connection.sender.send_request(request);
+        let head =
+            within(outbound.first_byte_timeout, NetworkFailure::ResponseTimeout, head).await?;
+        let head = head.or(Err(NetworkFailure::ResponseIncomplete))?;
+        let response = collect(head, received, outbound.between_bytes_timeout).await?;
+        self.idle().put(place, connection, now());
+        Ok(response)
+    }
+
+    async fn connection(&self, place: &Place) -> Result<Connection, NetworkFailure> {
+        /// A server that answered before it had read a request's body may never read the rest.
+        const READY_WAIT: Duration = Duration::from_millis(5);
+        loop {
+            let Some(mut kept) = self.idle().take(place, now()) else { break };
+            if let Ok(Ok(())) = tokio::time::timeout(READY_WAIT, kept.sender.ready()).await {
+                return Ok(kept);
+            }
+        }
+        self.dialer.dial(&place.0, &place.1).await
+    }
+}
+
+/// A cell host has parsed all of this already. One that lies must still not reach past its grant.
+fn to_http(mut request: Request) -> Option<http::Request<Full<Bytes>>> {
+    let method = request.method.parse().ok().filter(|method| method != Method::CONNECT)?;
+    let target: http::uri::PathAndQuery = request.target.parse().ok()?;
+    let mut builder = http::Request::builder().uri(target).header(HOST, &request.authority);
+    if [Method::POST, Method::PUT, Method::PATCH].contains(&method) || !request.body.is_empty() {
+        builder = builder.header(CONTENT_LENGTH, request.body.len());
+    }
+    strip_hop_headers(&mut request.headers);
+    for (name, value) in request.headers {
+        let lower = http::HeaderName::from_lowercase(name.as_bytes()).ok()?;
+        builder = builder.header(lower, HeaderValue::from_maybe_shared(value).ok()?);
+    }
+    builder.method::<Method>(method).body(Full::new(request.body)).ok()
+}
+
+/// Trailers are dropped.
+async fn collect(
+    response: http::Response<Incoming>,
+    mut claim: Claim,
+    pause_max: Option<Duration>,
+) -> Failed<Response> {
+    let (head, mut frames) = response.into_parts();
+    let mut body = Vec::new();
+    let timeout = NetworkFailure::ResponseTimeout;
+    while let Some(frame) = within(pause_max, timeout, frames.frame()).await? {
+        let frame = frame.or(Err(NetworkFailure::ResponseIncomplete))?;
+        let data = frame.into_data().unwrap_or_default();
+        if body.len() + data.len() > BODY_BYTES_MAX {
+            return Err(NetworkFailure::ResponseTooLarge.into());
+        }
+        if !claim.try_raise(body.len() + data.len()) {
+            return Err(no_room_for("outbound bodies").into());
+        }
+        body.extend_from_slice(&data);
+    }
+    let own = |(name, value): (&http::HeaderName, &HeaderValue)| {
+        (name.to_string(), Bytes::copy_from_slice(value.as_bytes()))
+    };
+    let headers = head.headers.iter().map(own).collect();
+    Ok(Response { status: head.status.into(), headers, body: claim_with(body, claim) })
+}
+
+/// The bytes count until the last copy of them is gone, on their way to the guest.
+fn claim_with(body: Vec<u8>, _claim: Claim) -> Bytes {
+    struct Claimed {
+        body: Vec<u8>,
+        _claim: Claim,
+    }
+    impl AsRef<[u8]> for Claimed {
+        fn as_ref(&self) -> &[u8] {
+            &self.body
+        }
+    }
+    Bytes::from_owner(Claimed { body, _claim })
+}
+
+async fn within<T>(
+    limit: Option<Duration>,
+    failure: NetworkFailure,
+    work: impl Future<Output = T>,
+) -> Result<T, NetworkFailure> {
+    match limit {
+        Some(limit) => tokio::time::timeout(limit, work).await.or(Err(failure)),
+        None => Ok(work.await),
+    }
+}

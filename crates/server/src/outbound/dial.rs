@@ -1,0 +1,142 @@
+//! Opens a connection for a guest: resolves the name, keeps the open addresses, and dials those.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use http_body_util::Full;
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use ipnet::IpNet;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::task::AbortHandle;
+use tokio_rustls::TlsConnector;
+use torpor_model::Name;
+use torpor_model::grants::{Host, Origin};
+use torpor_model::host_call::{NetworkFailure, Scheme};
+use torpor_model::limits::HEADER_BYTES_MAX;
+
+use super::{OutboundConfig, addresses};
+use crate::shares::Shares;
+
+/// Each takes a thread, and cannot be called off.
+pub(super) const LOOKUPS_MAX: usize = 64;
+/// Of one name's addresses, this many are dialled, each this long after the one before.
+const ATTEMPTS_MAX: usize = 3;
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// Dropping it closes the socket, whatever the server is doing.
+pub(super) struct Connection {
+    pub sender: http1::SendRequest<Full<Bytes>>,
+    task: AbortHandle,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub(super) struct Dialer {
+    opened: Vec<IpNet>,
+    tls: TlsConnector,
+    lookups: Shares,
+}
+
+impl Dialer {
+    pub fn new(config: &OutboundConfig) -> anyhow::Result<Dialer> {
+        let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
+        if let Some(path) = &config.ca_file {
+            let mut add = || {
+                let added = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
+                ensure!(!added.is_empty(), "it holds no PEM certificate");
+                Ok(added.into_iter().try_for_each(|it| roots.add(it))?)
+            };
+            add().with_context(|| format!("cannot use outbound.ca_file, {}", path.display()))?;
+        }
+        #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let tls = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let (opened, lookups) = (config.allowed_networks.clone(), Shares::new(LOOKUPS_MAX));
+        Ok(Dialer { opened, tls: Arc::new(tls).into(), lookups })
+    }
+
+    pub async fn dial(&self, tenant: &Name, origin: &Origin) -> Result<Connection, NetworkFailure> {
+        let mut addresses = self.resolve(tenant, origin).await?;
+        addresses.retain(|address| addresses::is_open(address.ip(), &self.opened));
+        if addresses.is_empty() {
+            return Err(NetworkFailure::AddressProhibited);
+        }
+        let socket = first_to_answer(addresses).await.ok_or(NetworkFailure::ConnectionRefused)?;
+        if origin.scheme == Scheme::Http {
+            return speak_http(socket).await;
+        }
+        let name = match origin.host.clone() {
+            Host::Name(name) => ServerName::try_from(name).or(Err(NetworkFailure::Certificate))?,
+            Host::Address(address) => address.into(),
+        };
+        speak_http(self.tls.connect(name, socket).await.map_err(tls_failure)?).await
+    }
+
+    async fn resolve(
+        &self,
+        tenant: &Name,
+        origin: &Origin,
+    ) -> Result<Vec<SocketAddr>, NetworkFailure> {
+        let target = match &origin.host {
+            Host::Address(address) => return Ok(vec![(*address, origin.port).into()]),
+            Host::Name(name) => (name.clone(), origin.port),
+        };
+        let claim = self.lookups.claim(Some(tenant.clone()), 1).await;
+        let lookup = tokio::task::spawn_blocking(move || {
+            let _until_the_thread_is_free = claim;
+            target.to_socket_addrs().map(Vec::from_iter)
+        });
+        lookup.await.ok().and_then(Result::ok).ok_or(NetworkFailure::NameUnknown)
+    }
+}
+
+/// The second attempt is in the other address family, in case the first has no working route.
+async fn first_to_answer(mut addresses: Vec<SocketAddr>) -> Option<TcpStream> {
+    if let Some(other) = addresses.iter().position(|it| it.is_ipv4() != addresses[0].is_ipv4()) {
+        addresses.swap(1, other);
+    }
+    let mut rest = addresses.into_iter().take(ATTEMPTS_MAX);
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.extend(rest.next().map(TcpStream::connect));
+        if let Ok(attempt) = tokio::time::timeout(ATTEMPT_DELAY, attempts.next()).await
+            && let Ok(socket) = attempt?
+        {
+            return socket.set_nodelay(true).ok().map(|()| socket);
+        }
+    }
+}
+
+async fn speak_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> Result<Connection, NetworkFailure> {
+    let mut builder = http1::Builder::new();
+    let handshake = builder.max_buf_size(HEADER_BYTES_MAX).handshake(TokioIo::new(stream));
+    let (sender, connection) = handshake.await.or(Err(NetworkFailure::ConnectionRefused))?;
+    Ok(Connection { sender, task: tokio::spawn(connection).abort_handle() })
+}
+
+fn tls_failure(error: io::Error) -> NetworkFailure {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => NetworkFailure::Certificate,
+        _ => NetworkFailure::Tls,
+    }
+}
