@@ -20,6 +20,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(400);
 pub(crate) enum Asker {
     Control(RequestId),
     Keyed(CallId),
+    Collector(GroupId),
     Account,
 }
 

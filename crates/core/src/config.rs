@@ -82,12 +82,42 @@ pub struct Bounds {
     pub history_generations: u32,
     /// Recorded outcomes of one service in one shard. Beyond it, new keys get `quota_exceeded`.
     pub ledger_bytes: u64,
+    pub collection: Collection,
     /// A member that the root has not heard for this long is replaced.
     pub replace_after: Duration,
     /// Hot services of other nodes' shards that run here. Beyond it, calls are forwarded as ever.
     pub hot_services: usize,
     /// The calls through this entry in half a second that make such a service hot.
     pub hot_calls: u32,
+}
+
+/// When code that nothing names is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collection {
+    /// The least time between two rounds.
+    pub pause: Duration,
+    /// How long a round waits for uploads that are under way. One that takes longer is refused.
+    pub wait: Duration,
+    pub retention: Retention,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// For a component that no generation names, from its upload or from when the last one went.
+    pub unused: Duration,
+    /// For the history of a deleted service.
+    pub deleted: Duration,
+}
+
+impl Default for Collection {
+    fn default() -> Collection {
+        const DAY: Duration = Duration::from_secs(24 * 3600);
+        Collection {
+            pause: Duration::from_secs(600),
+            wait: UPLOAD_TIMEOUT + 3 * CONTROL_TIMEOUT,
+            retention: Retention { unused: DAY, deleted: 30 * DAY },
+        }
+    }
 }
 
 impl Bounds {
@@ -106,6 +136,7 @@ impl Bounds {
             chunk_bytes: 1 << 20,
             history_generations: 100,
             ledger_bytes: 1 << 30,
+            collection: Collection::default(),
             replace_after: Duration::from_secs(300),
             hot_services: 256,
             hot_calls: 16,

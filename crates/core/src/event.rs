@@ -15,6 +15,7 @@ use crate::control::{ControlReply, ControlRequest};
 use crate::disk::{Read, ReadId, ReadResult, Write, Written};
 use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::note::Note;
+use crate::repair::{CodeEffect, CodeEvent};
 use crate::wire::{Envelope, Lane};
 
 /// The driver's name for a call or a control request, below 2^62 and never used twice in a boot.
@@ -70,6 +71,7 @@ pub enum Event {
         component: Digest,
         synced: bool,
     },
+    Code(CodeEvent),
 
     HostUp(HostId),
     /// Sent by a host's own event loop, once per `TICK`.
@@ -130,6 +132,7 @@ pub enum Effect {
     },
     /// These will soon run here, so their code is worth having in memory. May be ignored.
     ReadCodeAhead(Vec<Digest>),
+    Code(CodeEffect),
 
     /// Gets `Event::Finished`, or `Event::HostDown`.
     Run {

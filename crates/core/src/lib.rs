@@ -6,6 +6,7 @@
 mod accounts;
 mod asks;
 mod call;
+mod collector;
 pub mod config;
 mod consensus;
 pub mod control;
@@ -22,7 +23,7 @@ pub mod note;
 mod peers;
 mod placement;
 pub mod planted;
-mod repair;
+pub mod repair;
 mod schedule;
 mod shares;
 pub mod state;

@@ -67,7 +67,7 @@ impl Node {
             host_calls: HostCalls::default(),
             control: Control::default(),
             logs: Logs::default(),
-            repair: Repair::new(recovered.wanted_count),
+            repair: Repair::new(recovered.wanted_count, &io),
             reshape: Reshape::default(),
             io,
         };
@@ -107,6 +107,7 @@ impl Node {
             Event::Read { id, result } => self.read(id, result),
             Event::CodePushed { upload, to, synced } => self.control.pushed(upload, to, synced, io),
             Event::CodeFetched { component, synced } => self.repair.fetched(component, synced, io),
+            Event::Code(event) => self.repair.handle(event, io),
             Event::HostUp(host) => self.cells.host_up(host),
             Event::HostBeat(host) => self.cells.host_beat(host),
             Event::HostDown(host) => {
@@ -191,6 +192,9 @@ impl Node {
         self.control.tick(io);
         accounts::tick(io);
         self.repair.tick(io);
+        let shards = self.groups.iter().filter(|(id, _)| !id.is_root());
+        self.repair.collector.tick(shards.map(|(id, group)| (*id, group.replica.applied())), io);
+        self.cells.stands_aside = self.repair.stands_aside(io);
         io.resend_asks();
         io.peers.beat(io.now);
         io.share_wall_clock();
@@ -312,6 +316,7 @@ impl Node {
         match asker {
             Asker::Control(id) => self.control.answered(id, ask, found, io),
             Asker::Account => accounts::answered(ask, found, io),
+            Asker::Collector(group) => self.repair.collector.answered(group, found),
             Asker::Keyed(id) => self.keyed.answered(id, found, io),
         }
     }
@@ -399,6 +404,7 @@ impl Node {
     fn is_ready(&self, now: Instant) -> bool {
         let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
+            && !self.repair.is_stuck()
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
     }
 

@@ -50,6 +50,10 @@ bugs! {
     AckBeforeSync,
     /// Code is recorded once one replica has it.
     CodeWithoutQuorum,
+    /// An upload is recorded although a replica that it counts on has begun to collect since.
+    NoUploadFence,
+    /// A replica collects code before it has applied its own fence.
+    CollectWhileBehind,
     /// A new leader fires the ticks that its predecessor claimed.
     FireInheritedClaims,
     /// Schedules that follow a clock back fire the same ticks again.

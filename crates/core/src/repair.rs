@@ -1,43 +1,137 @@
-//! Getting code that this node should have but does not: it missed an upload, lost its disk, or
-//! found a file damaged.
+//! Keeping a node's code level with its rows: fetching what it lacks, and dropping what none names.
+//!
+//! Code is lacking after a missed upload, a lost disk, damage or an upgrade, and on a learner. What a
+//! call waits for is fetched alone and at once. The rest comes in batches, which the driver paces.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use torpor_model::Digest;
 
+use crate::collector::Collector;
 use crate::disk::Read;
 use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 
-const FETCHES_MAX: usize = 16;
-const PAGE_COMPONENTS: usize = 256;
+const URGENT_FETCHES_MAX: usize = 16;
+const BATCHES_MAX: usize = 2;
+const BATCH_COMPONENTS: usize = 512;
+const PAGE_COMPONENTS: usize = 4096;
+/// What one sweep reports as missing. If there is more, another follows at once.
+pub const MISSING_MAX: usize = 1 << 16;
 
-#[derive(Default)]
+#[derive(Debug)]
+pub enum CodeEffect {
+    /// Like `Effect::FetchCode`, but at a bounded rate, and it trusts a copy that seems to be here.
+    /// Gets one `CodeEvent::Fetched`.
+    Fetch { batch: u64, components: Vec<Digest>, from: NodeId },
+    /// From now until the next `Collect` is done, the driver keeps each component that is pushed or
+    /// fetched, or that the store asks about. Gets `CodeEvent::CollectionBegun`.
+    BeginCollection,
+    /// Drops all other code that no row names. Gets `CodeEvent::Collected`.
+    Collect,
+}
+
+#[derive(Debug)]
+pub enum CodeEvent {
+    Fetched {
+        batch: u64,
+        obtained: Vec<Digest>,
+    },
+    CollectionBegun,
+    /// `missing` is named by rows, and is not here.
+    Collected {
+        missing: Vec<(Digest, GroupId)>,
+    },
+    /// A scrub found that some code is not usable.
+    Damaged,
+    /// Whether the disk refuses code. It is told when that changes.
+    Full(bool),
+}
+
 pub(crate) struct Repair {
     /// The size of the store's table of wanted components, as of the last write.
     pub wanted_count: u64,
-    /// Fetched, and yet to be taken off that table.
+    /// Fetched or given up. The store stops wanting those that are here, or that no row names any more.
     pub obtained: Vec<Digest>,
+    pub collector: Collector,
+    full: bool,
     /// Where the pass over that table goes on, while one is under way.
     cursor: Option<Digest>,
     reading: bool,
-    /// One page of the table, behind whatever calls are waiting for.
-    queue: VecDeque<(Digest, GroupId)>,
-    /// For each component being fetched, the sources left to try, last first.
+    /// One page of the table, and what one sweep found missing.
+    queue: VecDeque<(GroupId, Vec<Digest>)>,
+    batches: BTreeMap<u64, Batch>,
+    /// What calls wait for, the latest first.
+    urgent: VecDeque<(Digest, GroupId)>,
+    /// For each of those being fetched, the sources left to try, last first.
     fetching: BTreeMap<Digest, Vec<NodeId>>,
 }
 
+struct Batch {
+    components: Vec<Digest>,
+    /// Those left to try, last first.
+    sources: Vec<NodeId>,
+}
+
 impl Repair {
-    pub fn new(wanted_count: u64) -> Repair {
-        Repair { wanted_count, ..Repair::default() }
+    pub fn new(wanted_count: u64, io: &Io) -> Repair {
+        Repair {
+            wanted_count,
+            obtained: Vec::new(),
+            collector: Collector::new(io),
+            full: false,
+            cursor: None,
+            reading: false,
+            queue: VecDeque::new(),
+            batches: BTreeMap::new(),
+            urgent: VecDeque::new(),
+            fetching: BTreeMap::new(),
+        }
+    }
+
+    /// Whether there are calls that this node could only refuse, until its disk has room.
+    pub fn is_stuck(&self) -> bool {
+        self.full && self.wanted_count > 0
+    }
+
+    /// Whether to leave calls to others. Where they are no better off, some calls beat none.
+    pub fn stands_aside(&self, io: &Io) -> bool {
+        let (node, map) = (io.config.node, &io.config.map);
+        let ready = |peer: &NodeId| {
+            *peer != node && io.peers.advert(*peer, io.now).is_some_and(|advert| advert.ready)
+        };
+        self.is_stuck() && map.groups_of(node).all(|group| map.replicas(group).iter().any(ready))
     }
 
     /// Starts a pass. What the last one could not get is tried again.
     pub fn tick(&mut self, io: &mut Io) {
-        if self.wanted_count > 0 && self.fetching.is_empty() && self.obtained.is_empty() {
+        if self.wanted_count > 0 && self.batches.is_empty() && self.obtained.is_empty() {
             self.read_page(io);
+        }
+    }
+
+    pub fn handle(&mut self, event: CodeEvent, io: &mut Io) {
+        match event {
+            CodeEvent::Fetched { batch, obtained } => self.batch_fetched(batch, obtained, io),
+            CodeEvent::CollectionBegun => self.collector.begun(io.now),
+            CodeEvent::Collected { missing } => {
+                self.collector.swept(io);
+                if missing.len() >= MISSING_MAX {
+                    self.collector.hasten(io.now);
+                }
+                if self.queue.is_empty() {
+                    self.enqueue(missing, io);
+                }
+            }
+            CodeEvent::Damaged => self.collector.hasten(io.now),
+            CodeEvent::Full(full) => {
+                self.full = full;
+                if full {
+                    self.collector.hasten(io.now);
+                }
+            }
         }
     }
 
@@ -49,29 +143,71 @@ impl Repair {
 
     pub fn page(&mut self, wanted: Vec<(Digest, GroupId)>, io: &mut Io) {
         self.reading = false;
-        self.cursor = wanted.get(PAGE_COMPONENTS - 1).map(|(component, _)| *component);
-        self.queue.extend(wanted);
-        self.fill(io);
+        // A disk that is full is only tried, so that the node does not pull all its code in vain.
+        self.cursor = wanted.get(PAGE_COMPONENTS - 1).filter(|_| !self.full).map(|it| it.0);
+        let count = if self.full { 1 } else { PAGE_COMPONENTS };
+        self.enqueue(wanted.into_iter().take(count).collect(), io);
+    }
+
+    fn enqueue(&mut self, mut wanted: Vec<(Digest, GroupId)>, io: &mut Io) {
+        wanted.sort_by_key(|(component, group)| (*group, *component));
+        wanted.dedup();
+        for of_group in wanted.chunk_by(|one, next| one.1 == next.1) {
+            let batches = of_group.chunks(BATCH_COMPONENTS);
+            self.queue.extend(batches.map(|it| (it[0].1, it.iter().map(|it| it.0).collect())));
+        }
+        self.start_batches(io);
+    }
+
+    fn start_batches(&mut self, io: &mut Io) {
+        while self.batches.len() < BATCHES_MAX
+            && let Some((group, components)) = self.queue.pop_front()
+        {
+            let sources = sources(components[0], group, io);
+            self.try_batch(Batch { components, sources }, io);
+        }
+        if self.queue.is_empty() && self.cursor.is_some() {
+            self.read_page(io);
+        }
+    }
+
+    fn try_batch(&mut self, mut batch: Batch, io: &mut Io) {
+        if let Some(from) = batch.sources.pop().filter(|_| !batch.components.is_empty()) {
+            let (number, components) = (io.number(), batch.components.clone());
+            io.effects.push(Effect::Code(CodeEffect::Fetch { batch: number, components, from }));
+            self.batches.insert(number, batch);
+        } else {
+            self.obtained.extend(batch.components);
+        }
+    }
+
+    fn batch_fetched(&mut self, number: u64, mut obtained: Vec<Digest>, io: &mut Io) {
+        let mut batch = self.batches.remove(&number).expect("each fetch is answered once");
+        if !obtained.is_empty() {
+            io.note(Note::CodeRepaired, None);
+        }
+        obtained.sort();
+        batch.components.retain(|component| obtained.binary_search(component).is_err());
+        self.obtained.extend(obtained);
+        self.try_batch(batch, io);
+        self.start_batches(io);
     }
 
     /// A call waits for this component.
     pub fn hurry(&mut self, component: Digest, group: GroupId, io: &mut Io) {
         if !self.fetching.contains_key(&component) {
-            self.queue.push_front((component, group));
-            self.fill(io);
+            self.urgent.push_front((component, group));
+            self.start_urgent(io);
         }
     }
 
-    fn fill(&mut self, io: &mut Io) {
-        while self.fetching.len() < FETCHES_MAX
-            && let Some((component, group)) = self.queue.pop_front()
+    fn start_urgent(&mut self, io: &mut Io) {
+        while self.fetching.len() < URGENT_FETCHES_MAX
+            && let Some((component, group)) = self.urgent.pop_front()
         {
             if !self.fetching.contains_key(&component) {
                 self.try_next(component, sources(component, group, io), io);
             }
-        }
-        if self.queue.is_empty() && self.cursor.is_some() {
-            self.read_page(io);
         }
     }
 
@@ -94,16 +230,21 @@ impl Repair {
         } else {
             self.try_next(component, sources, io);
         }
-        self.fill(io);
+        self.start_urgent(io);
     }
 }
 
 /// This node comes last, because rebuilding from its own copy means compiling.
 fn sources(component: Digest, group: GroupId, io: &Io) -> Vec<NodeId> {
-    let node = io.config.node;
-    let usable = |peer: &NodeId| *peer != node && io.peers.is_responsive(*peer, io.now);
-    let mut sources: Vec<_> =
-        io.config.map.replicas(group).iter().copied().filter(usable).collect();
+    let (node, map) = (io.config.node, &io.config.map);
+    let mut sources = map.replicas(group).to_vec();
+    if sources.is_empty() {
+        // The group was handed over, and its heirs are among this node's.
+        sources.extend(map.groups_of(node).flat_map(|heir| map.replicas(heir)));
+        sources.sort();
+        sources.dedup();
+    }
+    sources.retain(|peer| *peer != node && io.peers.is_responsive(*peer, io.now));
     let turn = component.prefix() % sources.len().max(1) as u64;
     sources.rotate_left(turn as usize);
     sources.insert(0, node);

@@ -121,12 +121,17 @@ impl World {
             unix_ms: 0,
             author: None,
         };
-        for request in [upload, change] {
-            let rejected =
-                |problem| failure("NoProgress", format_args!("{request:?} got {problem}"));
-            self.ask(entry, &request)?.map_err(rejected)?;
+        let rejected = |problem| failure("NoProgress", format_args!("{change:?} got {problem}"));
+        let hasty = self.setup.bounds.iter().any(|it| it.collection.retention.unused < RECOVERY);
+        self.ask(entry, &upload)?.map_err(rejected)?;
+        let mut result = self.ask(entry, &change)?;
+        if hasty && result.as_ref().is_err_and(|it| it.code == Code::ComponentNotFound) {
+            // The upload was collected while the change waited for a leader to forget its rejections.
+            self.run_for(CONTROL_TIMEOUT + secs(1));
+            self.ask(entry, &upload)?.map_err(rejected)?;
+            result = self.ask(entry, &change)?;
         }
-        Ok(())
+        result.map(drop).map_err(rejected)
     }
 
     /// The checkers judge what is read here, like everything else that clients see.
@@ -140,7 +145,10 @@ impl World {
             _ => BTreeSet::new(),
         };
         let newest = kept.last().map_or(0, |it| it.0).max(acknowledged.0);
-        let mut due = (1..=newest).rev().take(self.history_kept() as usize).map(Generation);
+        let mut due = (1..=newest)
+            .rev()
+            .take(if self.may_have_expired(service) { 1 } else { self.history_kept() as usize })
+            .map(Generation);
         if let Some(lost) = due.find(|generation| !kept.contains(generation)) {
             return Err(failure("LostGeneration", format_args!("{service} lost {lost}: {kept:?}")));
         }
@@ -198,13 +206,14 @@ impl World {
                     (code.is_whole(component), code.spoiled.contains(&component))
                 });
                 let copies: Vec<_> = copies.collect();
-                (copies.iter().any(|it| it.0) && !copies.contains(&(false, false))).then_some(())
+                let kept = copies.iter().any(|it| it.0) && !copies.contains(&(false, false));
+                (kept || world.was_collected(component, shard)).then_some(())
             })?;
         }
         Ok(())
     }
 
-    fn state_of(&mut self, node: NodeId, group: GroupId) -> Option<Chunk> {
+    pub fn state_of(&mut self, node: NodeId, group: GroupId) -> Option<Chunk> {
         let store = &self.machines[node].process.as_ref()?.store;
         let read = Read::Snapshot { group, reader: AUDITOR, after: None, bytes_max: usize::MAX };
         let result = store.read(&read);

@@ -42,6 +42,12 @@ pub struct Code {
     pub uncompiled: BTreeSet<Digest>,
     /// A fault removed or damaged all that was here of these.
     pub spoiled: BTreeSet<Digest>,
+    /// Stored or asked about since a collection began.
+    pub claimed: BTreeSet<Digest>,
+    /// The disk has room for the store, but for no more code.
+    pub no_room: bool,
+    /// Whether the last code that came was refused.
+    pub refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,6 +169,13 @@ impl Code {
         self.present.insert(component);
         self.uncompiled.remove(&component);
         self.spoiled.remove(&component);
+        self.claimed.insert(component);
+    }
+
+    /// Drops and returns all that is neither marked nor claimed.
+    pub fn sweep(&mut self, marked: &BTreeSet<Digest>) -> Vec<Digest> {
+        let unused = |it: &Digest| !marked.contains(it) && !self.claimed.contains(it);
+        self.present.extract_if(.., unused).collect()
     }
 }
 
@@ -220,7 +233,9 @@ impl torpor_store::Disk for Disk {
     }
 
     fn has_code(&self, component: Digest) -> bool {
-        self.contents().code.present.contains(&component)
+        let code = &mut self.contents().code;
+        code.claimed.insert(component);
+        code.present.contains(&component)
     }
 }
 

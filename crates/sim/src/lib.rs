@@ -7,6 +7,7 @@ mod agenda;
 mod audit;
 mod clients;
 mod clock;
+mod code;
 mod cpu;
 mod dice;
 mod disk;

@@ -44,6 +44,8 @@ scenarios! {
     HotService      "hot-service"       10 "One service gets more than its replicas can take, spreads, is rolled out, and shrinks back",
     HotFaults       "hot-faults"        10 "Random faults, in a cluster where every call makes its service hot",
     FrozenTimeout   "frozen-timeout"    10 "A holder freezes, and its entry still keeps to the service's timeout",
+    Collection      "collection"        1 "Random faults while code is collected, and then only named code is left",
+    NoRoomForCode   "no-room-for-code"  3 "One disk takes no more code, and calls go to the other replicas",
     RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",
     KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",

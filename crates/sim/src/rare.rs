@@ -36,6 +36,7 @@ rare! {
     RefusedByHost,
     CodeUnusable,
     CodeFetchedFromPeer,
+    CodeCollected,
     PowerLostInCommit,
     UnsyncedWritesLost,
     WriteFailed,

@@ -9,6 +9,7 @@ use torpor_core::config::Bounds;
 
 use crate::dice::{Dice, ms, secs, us};
 use crate::faults::{Fault, SPAN_MAX};
+use crate::scenarios::code::hasty;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -177,6 +178,8 @@ fn draw_size(dice: &mut Dice) -> u16 {
 
 fn draw_bounds(dice: &mut Dice) -> Bounds {
     let usual = Bounds::new(dice.pick(&[1, 1, 2, 3]), dice.pick(&[1, 2, 4, 32]));
+    let collection = if dice.percent(30) { hasty(dice) } else { usual.collection };
+    let usual = Bounds { collection, ..usual };
     let tiny_percent = dice.pick(&[0, 25, 25, 70]);
     macro_rules! either {
         ($($bound:ident: $tiny:expr,)*) => {

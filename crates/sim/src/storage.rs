@@ -1,13 +1,11 @@
-//! A node's writes, reads and transfers of code. Each takes time, and happens at one moment of it.
+//! A node's writes and reads. Each takes time, and happens at one moment of it.
 
 use std::time::Duration;
 
 use torpor_core::disk::{Read, ReadId, Write};
-use torpor_core::event::{Event, RequestId};
+use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::state::DiskError;
-use torpor_core::wire::Lane;
-use torpor_model::Digest;
 
 use crate::dice::{ms, secs, us};
 use crate::disk::Trouble;
@@ -21,7 +19,7 @@ const CACHED_TIME: Duration = us(200);
 
 impl World {
     /// Half of what an operation takes: the time before it happens, or the time after.
-    fn disk_delay(&mut self, node: NodeId, synced: bool) -> Duration {
+    pub fn disk_delay(&mut self, node: NodeId, synced: bool) -> Duration {
         let lag = self.machines[node].disk_lag.at(self.now);
         let usual = match synced {
             true => self.setup.sync_time + lag,
@@ -97,56 +95,5 @@ impl World {
             _ => self.fail("DiskLost", format_args!("n{} kept its disk, but {error}", node.0)),
         }
         self.stop(node, downtime);
-    }
-
-    pub fn push_code(&mut self, node: NodeId, upload: RequestId, to: NodeId) {
-        let pushed = move |synced| Event::CodePushed { upload, to, synced };
-        match self.clients.uploaded_by(upload) {
-            Some(component) => self.transfer(node, to, (component, to), pushed),
-            None => self.tell(node, pushed(false)),
-        }
-    }
-
-    pub fn fetch_code(&mut self, node: NodeId, component: Digest, from: NodeId) {
-        let fetched = move |synced| Event::CodeFetched { component, synced };
-        if !self.machines[from].disk.contents().code.is_whole(component) {
-            let delay = self.link_delay();
-            return self.tell_after(node, delay, fetched(false));
-        }
-        if from != node {
-            self.reach(Rare::CodeFetchedFromPeer);
-        }
-        self.transfer(node, from, (component, node), fetched);
-    }
-
-    /// Stores a component on one of `node` and `peer`, if they can talk, and reports to `node`.
-    fn transfer(
-        &mut self,
-        node: NodeId,
-        peer: NodeId,
-        (component, receiver): (Digest, NodeId),
-        report: impl FnOnce(bool) -> Event + 'static,
-    ) {
-        let delay = self.setup.code_time + self.link_delay() + self.disk_delay(receiver, true) * 2;
-        self.after_in(node, delay, move |world| {
-            let fits = !matches!(world.machines[receiver].disk.contents().trouble, Some((_, 0)));
-            // An upload comes from its client, and anything else from a disk that must last as long.
-            let fetches = receiver == node && peer != node;
-            let sent = !fetches || world.machines[peer].disk.contents().code.is_whole(component);
-            let stored = sent && fits && world.can_transfer(node, peer);
-            if stored {
-                world.machines[receiver].disk.contents().code.store(component);
-                world.observer.code_stored(receiver, component);
-            }
-            let synced = stored && world.can_transfer(node, peer);
-            let delay = if synced { world.link_delay() } else { world.dice.scale(ms(1), secs(1)) };
-            world.tell_after(node, delay, report(synced));
-        });
-    }
-
-    fn can_transfer(&mut self, node: NodeId, peer: NodeId) -> bool {
-        let stopped = |from, to| self.network.stops(from, to, Lane::Log);
-        let open = self.machines[peer].is_awake() && !stopped(node, peer) && !stopped(peer, node);
-        node == peer || (open && !self.dice.percent(self.setup.weather.loss_percent))
     }
 }

@@ -12,6 +12,7 @@ fn assert_caught(bug: Bug) {
     // The random scenario catches these too, and takes longer.
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
+        Bug::NoUploadFence | Bug::CollectWhileBehind => Scenario::Collection,
         Bug::RewindRefires => Scenario::Schedules,
         Bug::NoOutpostWait => Scenario::HotFaults,
         _ => Scenario::Random,

@@ -39,6 +39,8 @@ const REPAIRS_MAX: u8 = 2;
 const STANDING_PARTS: u32 = 4;
 
 pub(crate) struct Cells {
+    /// The node lacks code that it cannot store, so calls should go to other replicas.
+    pub stands_aside: bool,
     hosts: Hosts,
     jobs: Timed<CallId, Admitted>,
     queue: Queue,
@@ -66,6 +68,7 @@ enum Stage {
 impl Cells {
     pub fn new(bounds: &Bounds) -> Cells {
         Cells {
+            stands_aside: false,
             hosts: Hosts::new(bounds),
             jobs: Timed::default(),
             queue: Queue::default(),
@@ -99,7 +102,7 @@ impl Cells {
     }
 
     pub fn can_run(&self) -> bool {
-        self.hosts.any_responsive()
+        !self.stands_aside && self.hosts.any_responsive()
     }
 
     pub fn load(&self) -> Load {

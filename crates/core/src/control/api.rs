@@ -24,6 +24,11 @@ pub enum ControlRequest {
         component: Digest,
         facts: ComponentFacts,
     },
+    /// `Component`, if the component was uploaded to the service.
+    Component {
+        service: ServiceId,
+        component: Digest,
+    },
     /// `Acknowledged`. An `if_generation` of zero asks that the service does not exist.
     Change {
         service: ServiceId,
@@ -95,6 +100,7 @@ pub enum ControlReply {
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),
     Authorized,
+    Component { size_bytes: u64, replicas: Vec<crate::map::NodeId> },
     Logs(LogPage),
     Node(NodeStatus),
     Cluster(ClusterStatus),

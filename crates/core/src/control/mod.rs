@@ -155,7 +155,7 @@ impl Control {
 
     fn end_upload(&mut self, id: RequestId, upload: Upload, durable: bool, io: &mut Io) {
         if durable {
-            let (request, op) = upload.record();
+            let (request, op) = upload.record(io.now);
             return self.ask(id, request, vec![op], Instant::NEVER, io);
         }
         reply(id, Err(upload.failure(io)), io);

@@ -59,6 +59,9 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Outcome { service, key } => {
             (Hash::of_call(&service, &key), Op::Query(Query::Call { service, key }))
         }
+        ControlRequest::Component { service, component } => {
+            (Hash::of_service(&service), Op::Query(Query::Code { service, component }))
+        }
         ControlRequest::Schedules { service } => {
             (Hash::of_service(&service), Op::Query(Query::Schedules { service }))
         }
@@ -106,6 +109,11 @@ pub(super) fn reply(
         (ControlRequest::Cluster, Found::Map(map)) => Ok(cluster_status(&map, io)),
         (ControlRequest::Cluster, _) => Ok(cluster_status(&io.config.map, io)),
         (_, Found::Rejected(problem)) => Err(problem),
+        (ControlRequest::Component { service, .. }, Found::Code(facts)) => {
+            let map = &io.config.map;
+            let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();
+            Ok(ControlReply::Component { size_bytes: facts.size_bytes, replicas })
+        }
         (_, Found::Map(map)) => Ok(ControlReply::Map(map)),
         (ControlRequest::CheckToken { .. }, Found::Stored { .. }) => Ok(ControlReply::Authorized),
         (ControlRequest::CheckToken { .. }, _) => {

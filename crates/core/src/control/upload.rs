@@ -10,12 +10,12 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
 
 use super::ControlRequest;
-use crate::config::Boot;
+use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
 use crate::map::{GroupId, Hash, NodeId};
 use crate::planted::Bug;
-use crate::state::Command;
+use crate::state::{CodeCommand, Command};
 use crate::wire::{Guard, Op};
 
 const STRAGGLER_WAIT: Duration = Duration::from_secs(2);
@@ -25,6 +25,7 @@ pub(super) struct Upload {
     component: Digest,
     facts: ComponentFacts,
     group: GroupId,
+    began: Instant,
     /// Each replica with the boot that it had when its push began.
     pushing: BTreeMap<NodeId, Boot>,
     synced: Vec<(NodeId, Boot)>,
@@ -60,7 +61,16 @@ impl Upload {
             pushing.clear();
         }
         io.effects.extend(pushing.keys().map(|&to| Effect::PushCode { upload: id, to }));
-        Upload { service, component, facts, group, pushing, synced: Vec::new(), quorum_at: None }
+        Upload {
+            service,
+            component,
+            facts,
+            group,
+            began: io.now,
+            pushing,
+            synced: Vec::new(),
+            quorum_at: None,
+        }
     }
 
     pub fn pushed(&mut self, to: NodeId, synced: bool) {
@@ -87,9 +97,12 @@ impl Upload {
         if patient && coming { Push::Waiting } else { Push::Durable }
     }
 
-    pub fn record(self) -> (ControlRequest, (GroupId, Op)) {
-        let Upload { service, component, facts, group, synced, .. } = self;
-        let command = Command::RecordCode { service: service.clone(), component, facts };
+    /// The ask must expire after `CONTROL_TIMEOUT`, and its leader takes what is left of that off `age`.
+    pub fn record(self, now: Instant) -> (ControlRequest, (GroupId, Op)) {
+        let Upload { service, component, facts, group, began, synced, .. } = self;
+        let age = stretch(now - began + CONTROL_TIMEOUT);
+        let command =
+            Command::Code(CodeCommand::Record { service: service.clone(), component, facts, age });
         let request = ControlRequest::Upload { service, component, facts };
         (request, (group, Op::Command(command, Guard::Synced(synced))))
     }

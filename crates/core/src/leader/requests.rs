@@ -13,7 +13,7 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::WallTime;
 use crate::shares::{OfTenant, Shared, Tally, may_take};
-use crate::state::{CallRecord, Command, Finish, Found, Query, TenantQuery, Token};
+use crate::state::{CallRecord, CodeCommand, Command, Finish, Found, Query, TenantQuery, Token};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
 /// The ledger is behind when a commit takes this long with this many calls waiting. Either alone may
@@ -132,7 +132,7 @@ fn accessor(op: &Op) -> Option<&Name> {
 }
 
 impl Leader {
-    pub(super) fn take(&mut self, node: NodeId, boot: Boot, ask: Ask, io: &mut Io) {
+    pub(super) fn take(&mut self, node: NodeId, boot: Boot, mut ask: Ask, io: &mut Io) {
         let requester = Requester { node, boot, ask: ask.id };
         let repeat = self.requests.open.contains_key(&requester);
         if repeat || ask.term != self.term || io.now >= ask.expires {
@@ -150,6 +150,9 @@ impl Leader {
             return;
         }
         self.requests.remember(requester, Subject::of(&ask.op));
+        if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut ask.op {
+            *age = age.saturating_sub(ask.expires - io.now);
+        }
         match ask.op {
             Op::Query(query) => self.confirm_first(Confirmable::Query(requester, query)),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {

@@ -17,7 +17,7 @@ use torpor_model::{
 
 use super::expiry::GroupClock;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
-use super::{Found, audit, key_value, secrets, survey};
+use super::{Found, audit, code, key_value, secrets, survey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredGeneration {
@@ -97,6 +97,15 @@ pub(super) fn generations(
     found[..wanted].iter().map(|row| rows::decode(&row.value)).collect()
 }
 
+pub(super) fn forget_generation(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    record: &GenerationRecord,
+) -> Result<(), DiskError> {
+    rows.delete(&generation_key(service, record.generation).0)?;
+    audit::forget_change(rows, service, record)
+}
+
 /// How many of the first `sizes` it takes to reach `bytes`, or else all of them.
 pub(crate) fn count_within(bytes: usize, sizes: impl Iterator<Item = usize>) -> usize {
     let before = sizes.scan(0, |total, size| Some(std::mem::replace(total, *total + size)));
@@ -135,7 +144,8 @@ impl ChangeCommand {
             Err(problem) => return Ok((Found::Rejected(problem), None)),
         };
         let generation = record.generation;
-        self.store(rows, StoredGeneration { record: record.clone(), index })?;
+        let dropped = self.store(rows, StoredGeneration { record: record.clone(), index })?;
+        code::changed(rows, &self.service, &record, &dropped, clock.now)?;
         let receipt = StoredReceipt { change, generation, index };
         clock.keep(rows, receipt_key, &receipt, clock.now + self.receipt.retention, None)?;
         Ok((Found::Changed { generation, index, replayed: false }, Some((self.service, record))))
@@ -227,8 +237,7 @@ impl ChangeCommand {
             let component = route.component;
             let Some(facts) = code_key(&self.service, component).get::<ComponentFacts>(rows)?
             else {
-                let detail = format_args!("{component} was not uploaded to {}", self.service);
-                return Err(Code::ComponentNotFound.because(detail).into());
+                return Err(code::not_uploaded(&self.service, component).into());
             };
             let (needed, limit) = (Size(facts.memory_bytes_min), revision.limits.memory);
             if needed > limit {
@@ -241,24 +250,30 @@ impl ChangeCommand {
         Ok(())
     }
 
-    fn store(&self, rows: &mut impl RowsMut, stored: StoredGeneration) -> Result<(), DiskError> {
+    /// Returns the generations that it pushed out of the history.
+    fn store(
+        &self,
+        rows: &mut impl RowsMut,
+        stored: StoredGeneration,
+    ) -> Result<Vec<StoredGeneration>, DiskError> {
         let GenerationRecord { generation, created_unix_ms, .. } = *stored.record;
         generation_key(&self.service, generation).put(rows, &stored)?;
 
         // Two at a time, so that the history also shrinks to a bound that was lowered.
         let kept = u64::from(self.history_generations.max(1));
         let newest_dropped = Generation(generation.0.saturating_sub(kept));
-        for dropped in generations(rows, &self.service, newest_dropped, 2)? {
-            rows.delete(&generation_key(&self.service, dropped.record.generation).0)?;
-            audit::forget_change(rows, &self.service, &dropped.record)?;
+        let dropped = generations(rows, &self.service, newest_dropped, 2)?;
+        for dropped in &dropped {
+            forget_generation(rows, &self.service, &dropped.record)?;
         }
 
         let listing = Key::new(Space::Listing).service(&self.service);
         if stored.record.release.is_none() {
-            return rows.delete(&listing.0);
+            return rows.delete(&listing.0).map(|()| dropped);
         }
         let name = self.service.service.clone();
-        listing.put(rows, &(ServiceSummary { name, generation, created_unix_ms }, stored.index))
+        listing.put(rows, &(ServiceSummary { name, generation, created_unix_ms }, stored.index))?;
+        Ok(dropped)
     }
 }
 

@@ -17,6 +17,7 @@ impl Command {
     pub(crate) fn home(&self) -> Option<Hash> {
         Some(match self {
             Command::RecordCode { service, .. } => Hash::of_service(service),
+            Command::Code(command) => return command.home(),
             Command::Change(change) => Hash::of_service(&change.service),
             Command::KeyValue(command) => command.access.hash(),
             Command::Tenant(command) => command.hash(),
@@ -39,9 +40,9 @@ impl Query {
     /// None for one that is about a whole group.
     pub(crate) fn home(&self) -> Option<Hash> {
         Some(match self {
-            Query::Generations { service, .. } | Query::Schedules { service } => {
-                Hash::of_service(service)
-            }
+            Query::Generations { service, .. }
+            | Query::Code { service, .. }
+            | Query::Schedules { service } => Hash::of_service(service),
             Query::Call { service, key } => Hash::of_call(service, key),
             Query::KeyValue(access) => access.hash(),
             Query::Growth(change) => Hash::of_service(&change.service),
@@ -66,7 +67,9 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
     let (space, rest) = key.split_first().ok_or_else(unknown)?;
     let hash = |bytes: Option<&[u8; 8]>| bytes.map(|it| Hash(u64::from_be_bytes(*it)));
     let found = match Space::of(*space).ok_or_else(unknown)? {
-        Space::Clock | Space::Timeline | Space::Map => return Ok(Home::Everywhere),
+        Space::Clock | Space::Collection | Space::Timeline | Space::Map => {
+            return Ok(Home::Everywhere);
+        }
         Space::Usage => return Ok(Home::Recounted),
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
@@ -74,6 +77,7 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         Space::Audit => hash(rest.last_chunk()),
         Space::Generation
         | Space::Code
+        | Space::Unused
         | Space::Receipt
         | Space::Call
         | Space::Tenant
@@ -90,7 +94,7 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
     found.map(Home::At).ok_or_else(unknown)
 }
 
-fn service_named(names: &[u8]) -> Option<ServiceId> {
+pub(super) fn service_named(names: &[u8]) -> Option<ServiceId> {
     let mut names = names.split(|byte| *byte == 0).map(|it| str::from_utf8(it).ok()?.parse().ok());
     Some(ServiceId { tenant: names.next()??, service: names.next()?? })
 }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod catalog;
+mod code;
 mod expiry;
 mod home;
 mod key_value;
@@ -32,6 +33,7 @@ use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Pr
 
 pub(crate) use self::catalog::count_within;
 pub use self::catalog::{AnonymousChange, ChangeCommand, Receipt, StoredGeneration};
+pub use self::code::CodeCommand;
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::inherit;
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
@@ -53,6 +55,7 @@ pub enum Command {
     /// Forgets records whose time is up.
     Sweep,
     PublishMap(FoundingMap),
+    /// Only in logs of version 0.1.
     RecordCode {
         service: ServiceId,
         component: Digest,
@@ -74,6 +77,7 @@ pub enum Command {
     Change(ChangeCommand),
     KeyValue(KeyValueCommand),
     Tenant(TenantCommand),
+    Code(CodeCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +119,10 @@ pub enum Query {
     /// What this change would add to its tenant's holdings, if it were made now.
     Growth(Box<ChangeCommand>),
     Survey(Survey),
+    Code {
+        service: ServiceId,
+        component: Digest,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -160,6 +168,12 @@ pub enum Found {
         items: Items,
         index: Option<u64>,
     },
+    /// `index` is the entry itself, and `next` is where the review of unused code goes on.
+    Collected {
+        index: u64,
+        next: Option<Bytes>,
+    },
+    Code(ComponentFacts),
 }
 
 impl Found {
@@ -221,8 +235,9 @@ pub fn apply(
         }
         Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
         Command::RecordCode { service, component, facts } => {
-            put_new(rows, catalog::code_key(&service, component), &facts)?
+            code::record(rows, &service, component, facts)?
         }
+        Command::Code(command) => command.apply(rows, clock.now, entry.position.index, planted)?,
         Command::AnonymousChange(change) => {
             let found;
             (found, route) =
@@ -274,6 +289,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         Query::Tenant { tenant, query } => query.query(rows, tenant)?,
         Query::Growth(change) => change.growth(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
+        Query::Code { service, component } => code::find(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,
         Query::Due { from, until_ms, limit } => schedules::due(rows, *from, *until_ms, *limit)?,
     })

@@ -101,6 +101,8 @@ spaces! {
     Metered = 35,
     Audit = 36,
     AuditIndex = 37,
+    Unused = 20,
+    Collection = 21,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

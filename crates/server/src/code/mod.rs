@@ -4,6 +4,7 @@
 //! Hashing and file work run on a fixed pool, and transfers on the control runtime.
 
 mod batches;
+mod collect;
 mod compiles;
 mod fetch;
 mod files;
@@ -25,7 +26,7 @@ use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_core::map::NodeId;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Digest, Problem};
-use torpor_packs::{PutError, Record};
+use torpor_packs::{Marks, PutError, Record};
 
 use self::batches::Batches;
 pub(crate) use self::compiles::Compiles;
@@ -62,6 +63,8 @@ pub(crate) struct CodeService {
     outgoing: Budget,
     /// Whether the disk refused the last code that it was given.
     full: AtomicBool,
+    /// Of the collection that has begun.
+    marks: Mutex<Option<io::Result<Marks>>>,
 }
 
 impl CodeService {
@@ -83,6 +86,7 @@ impl CodeService {
             incoming: Budget::new(TRANSFER_BYTES_MAX),
             outgoing: Budget::new(TRANSFER_BYTES_MAX),
             full: AtomicBool::new(false),
+            marks: Mutex::default(),
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Weak;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::CodeFiles;
@@ -37,6 +38,7 @@ fn step(files: &CodeFiles, scrub_due: &mut Instant) -> io::Result<()> {
     if Instant::now() >= *scrub_due {
         let scrubbed = files.scrub(SCRUB_BYTES)?;
         if scrubbed.damaged > 0 {
+            files.damaged.store(true, Ordering::Relaxed);
             tracing::warn!(
                 "{} records of code are damaged, and will be replaced",
                 scrubbed.damaged

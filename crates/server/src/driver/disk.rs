@@ -80,6 +80,7 @@ struct Progress {
 }
 
 pub(crate) struct DiskThreads {
+    pub store: Arc<Store>,
     writes: Queue,
     reads: Queue,
     /// One thread keeps pins and releases in order, and bulk out of the way of lookups.
@@ -89,11 +90,13 @@ pub(crate) struct DiskThreads {
 impl DiskThreads {
     pub fn start(store: Store, readers: usize, inputs: &Inputs) -> io::Result<DiskThreads> {
         let store = Arc::new(store);
+        let shared = store.clone();
         let keeper = store.clone();
         let keep = move || or_exit("maintain", upkeep::run(&keeper));
         let upkeep = thread::Builder::new().name("store-upkeep".into()).spawn(keep)?;
         let worker = Worker { store, inputs: inputs.clone(), upkeep: upkeep.thread().clone() };
         Ok(DiskThreads {
+            store: shared,
             writes: Queue::start("store-write", 1, &worker)?,
             reads: Queue::start("store-read", readers, &worker)?,
             snapshots: Queue::start("store-snapshot", 1, &worker)?,

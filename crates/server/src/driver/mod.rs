@@ -202,6 +202,7 @@ impl Driver {
                 let fetch = code.clone().fetch(from, component);
                 self.report(async move { Event::CodeFetched { component, synced: fetch.await } });
             }
+            Effect::Code(effect) => self.report(code.clone().carry_out(effect, disk.store.clone())),
             Effect::ReadCodeAhead(components) => self.outputs.read_ahead.ask(components),
             Effect::Run { host, activation } => hosts.run(host, activation),
             Effect::Cancel { host, id } => hosts.cancel(host, id),

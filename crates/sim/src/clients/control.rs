@@ -156,12 +156,20 @@ impl World {
         kept.min().expect("there is a node").into()
     }
 
+    /// Whether the service may have been deleted for so long that its history was dropped.
+    pub fn may_have_expired(&self, service: &ServiceId) -> bool {
+        let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.deleted);
+        self.clients.deleted.contains(service)
+            && periods.any(|deleted| u128::from(self.now.0) >= deleted.as_nanos())
+    }
+
     /// Whether too few changes were asked for to push a generation out of the service's history.
     fn keeps_all_of(&self, service: &ServiceId) -> bool {
         let changes = self.history.iter().filter(
             |record| matches!(record, history::Record::Change(it) if it.service == *service),
         );
-        (changes.count() + self.clients.requests.len()) as u64 <= self.history_kept()
+        !self.may_have_expired(service)
+            && (changes.count() + self.clients.requests.len()) as u64 <= self.history_kept()
     }
 
     fn record_read(

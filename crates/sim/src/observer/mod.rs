@@ -1,5 +1,6 @@
 //! What only an observer who sees everything can check. It shares no logic with the core.
 
+mod code;
 mod leases;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,7 @@ use torpor_core::disk::{LogEntry, Write};
 use torpor_core::event::Effect;
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::note::Note;
+use torpor_core::repair::CodeEffect;
 use torpor_core::wire::Message;
 use torpor_model::activation::Activation;
 use torpor_model::{Digest, Instant, ServiceId};
@@ -49,7 +51,7 @@ pub struct Observer {
     committed: BTreeMap<(GroupId, u64), LogEntry>,
     leaders: BTreeMap<(GroupId, u64), NodeId>,
     /// The acknowledged code that each node must have again before it is ready, having lost its disk.
-    owed: BTreeMap<NodeId, Vec<Digest>>,
+    owed: BTreeMap<NodeId, Vec<(GroupId, Digest)>>,
     /// The nodes that synced each component, less those that were rebuilt without it.
     stored: BTreeMap<Digest, BTreeSet<NodeId>>,
     /// By nonce.
@@ -88,12 +90,8 @@ impl World {
 
     pub fn observe_upload(&mut self, service: &ServiceId, component: Digest) {
         let shard = self.shard_of(service);
-        let stored = self.observer.stored.entry(component).or_default();
-        let replicas = self.map.replicas(shard);
-        let copies = replicas.iter().filter(|replica| stored.contains(replica)).count();
-        if copies * 2 <= replicas.len() {
-            let detail = format_args!("{component:?} of {service} has {copies} copies");
-            self.fail("CodeNotDurable", detail);
+        if !self.was_collected(component, shard) {
+            self.expect_copies(component, shard);
         }
         self.observer.uploads.insert((shard, component));
     }
@@ -102,7 +100,7 @@ impl World {
         let uploads = self.observer.uploads.iter();
         let own = uploads.filter(|(shard, _)| self.map.replicas(*shard).contains(&node));
         match lost_disk {
-            true => self.observer.owed.insert(node, own.map(|(_, component)| *component).collect()),
+            true => self.observer.owed.insert(node, own.copied().collect()),
             false => self.observer.owed.remove(&node),
         };
     }
@@ -115,7 +113,8 @@ impl World {
         for (_, nodes) in self.observer.stored.iter_mut().filter(|(it, _)| lacks(it)) {
             nodes.remove(&node);
         }
-        if let Some(component) = owed.into_iter().find(lacks) {
+        let is_owed = |(shard, it): &_| lacks(it) && !self.was_collected(*it, *shard);
+        if let Some((_, component)) = owed.into_iter().find(is_owed) {
             self.fail("CodeNotDurable", format_args!("n{} is ready without {component:?}", node.0));
         }
     }
@@ -134,7 +133,7 @@ impl World {
             }
             Effect::Run { activation, .. } => self.observe_order(node, activation),
             Effect::Read { .. } => work.reads += 1,
-            Effect::FetchCode { .. } => work.fetches += 1,
+            Effect::FetchCode { .. } | Effect::Code(CodeEffect::Fetch { .. }) => work.fetches += 1,
             Effect::Note { note: Note::Elected, .. } => work.elections += 1,
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! The scripts of the scenarios. Whatever one checks for itself, its history is judged as well.
 
 mod catalog;
+pub mod code;
 mod hot;
 mod load;
 mod outages;
@@ -30,6 +31,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Spill => hot::without(load::setup(calm(&[3, 3, 5, 10, 10]))),
         Scenario::HotService => load::setup(calm(&[15, 20, 30])),
         Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
+        Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
+        Scenario::NoRoomForCode => calm(&[3, 5, 10]),
         Scenario::FrozenTimeout => calm(&[10]),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
@@ -59,6 +62,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Overload => load::overload(world)?,
         Scenario::NoisyTenants => load::noisy_tenants(world)?,
         Scenario::Spill => load::spill(world)?,
+        Scenario::Collection => code::collection(world)?,
+        Scenario::NoRoomForCode => code::no_room(world)?,
         Scenario::HotService => hot::play(world)?,
         Scenario::FrozenTimeout => paused_holder::timeout(world)?,
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,

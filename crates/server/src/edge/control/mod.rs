@@ -2,6 +2,7 @@
 //!
 //! No body is read before its sender has shown a token that is good for the path.
 
+mod download;
 mod members;
 mod parse;
 mod render;
@@ -108,6 +109,7 @@ impl ControlEdge {
         let service = route.service().cloned();
         let request = match route {
             Route::Health | Route::Ready | Route::Metrics => unreachable!("these need no seat"),
+            Route::Download(service, digest) => return self.download(service, digest, seat).await,
             Route::Upload(service, digest) => {
                 return self.upload(service, digest, seat, body).await;
             }

@@ -65,7 +65,9 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         ControlReply::Node(status) => json(OK, &status),
         ControlReply::Cluster(status) => json(OK, &status),
         ControlReply::Map(map) => json(OK, &serde_json::json!({"map_epoch": map.epoch})),
-        ControlReply::Stored { .. } | ControlReply::Authorized => unreachable!("{reply:?}"),
+        ControlReply::Stored { .. } | ControlReply::Component { .. } | ControlReply::Authorized => {
+            unreachable!("{reply:?}")
+        }
     }
 }
 

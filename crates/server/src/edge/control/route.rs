@@ -23,6 +23,7 @@ pub(super) enum Route {
     Service(ServiceId),
     Delete(ServiceId),
     Upload(ServiceId, Digest),
+    Download(ServiceId, Digest),
     History(ServiceId),
     Change(ServiceId),
     Generation(ServiceId, Generation),
@@ -50,6 +51,7 @@ impl Route {
             Route::Service(service)
             | Route::Delete(service)
             | Route::Upload(service, _)
+            | Route::Download(service, _)
             | Route::History(service)
             | Route::Change(service)
             | Route::Generation(service, _)
@@ -111,6 +113,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 ("GET", []) => Route::Service(id()?),
                 ("DELETE", []) => Route::Delete(id()?),
                 ("PUT", ["components", digest]) => Route::Upload(id()?, digest.parse()?),
+                ("GET", ["components", digest]) => Route::Download(id()?, digest.parse()?),
                 ("GET", ["generations"]) => Route::History(id()?),
                 ("POST", ["generations"]) => Route::Change(id()?),
                 ("GET", ["generations", number]) => {

@@ -1,0 +1,143 @@
+//! When a node may drop the code that none of its rows names.
+//!
+//! Its rows may be behind, and an upload may have counted on its copy without having reached the log
+//! yet. So a round begins with the driver keeping whatever is pushed, fetched or named from then on.
+//! After a wait, the node commits `Collect` in each of its groups, which refuses all older uploads
+//! from then on. Once it has applied those entries, its rows name all older code that matters.
+//!
+//! No timing is assumed: a shorter wait only refuses more uploads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_model::Instant;
+
+use crate::asks::Asker;
+use crate::config::{CONTROL_TIMEOUT, shrink};
+use crate::event::Effect;
+use crate::io::Io;
+use crate::map::GroupId;
+use crate::planted::Bug;
+use crate::repair::CodeEffect;
+use crate::state::{CodeCommand, Command, Found};
+use crate::wire::{AskId, Guard, Op};
+
+/// A pause is this many times as long as the last sweep took, so that idle work does not grow with
+/// the catalog. It is no more than `PAUSE_FACTOR_MAX` times the usual pause.
+const PAUSE_PER_SWEEP: u32 = 1000;
+const PAUSE_FACTOR_MAX: u32 = 36;
+
+pub(crate) enum Collector {
+    Pausing { until: Instant },
+    Beginning,
+    Fencing { began: Instant, groups: BTreeMap<GroupId, Fence> },
+    Sweeping { since: Instant },
+}
+
+pub(crate) enum Fence {
+    /// The review of unused code goes on from this key.
+    Due(Bytes),
+    Asked {
+        ask: AskId,
+        expires: Instant,
+    },
+    Committed {
+        index: u64,
+    },
+}
+
+impl Collector {
+    /// Nodes that start together do not collect together.
+    pub fn new(io: &Io) -> Collector {
+        let pause = io.config.bounds.collection.pause;
+        Collector::Pausing { until: io.now + pause + pause * (io.config.boot.0 % 64) as u32 / 64 }
+    }
+
+    /// A round also finds the code that is missing.
+    pub fn hasten(&mut self, now: Instant) {
+        if let Collector::Pausing { until } = self {
+            *until = now;
+        }
+    }
+
+    /// `applied` has each shard that this node keeps rows of, with the last entry that it applied.
+    pub fn tick(&mut self, applied: impl Iterator<Item = (GroupId, u64)>, io: &mut Io) {
+        match self {
+            Collector::Pausing { until } if io.now >= *until => {
+                io.effects.push(Effect::Code(CodeEffect::BeginCollection));
+                *self = Collector::Beginning;
+            }
+            Collector::Fencing { began, groups }
+                if io.now - *began >= io.config.bounds.collection.wait =>
+            {
+                let (mut earlier, mut fenced) = (std::mem::take(groups), true);
+                for (group, applied) in applied {
+                    let fence = earlier.remove(&group).unwrap_or(Fence::Due(Bytes::new()));
+                    let fence = fence.advance(group, *began, io);
+                    let behind = |index| applied < index && !io.planted(Bug::CollectWhileBehind);
+                    fenced &= matches!(fence, Fence::Committed { index } if !behind(index));
+                    groups.insert(group, fence);
+                }
+                earlier.into_values().for_each(|gone| gone.cancel(io));
+                if fenced {
+                    io.effects.push(Effect::Code(CodeEffect::Collect));
+                    *self = Collector::Sweeping { since: io.now };
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn begun(&mut self, now: Instant) {
+        assert!(matches!(self, Collector::Beginning), "one round follows another");
+        *self = Collector::Fencing { began: now, groups: BTreeMap::new() };
+    }
+
+    pub fn answered(&mut self, group: GroupId, found: Found) {
+        let Collector::Fencing { groups, .. } = self else {
+            unreachable!("asks end with their round")
+        };
+        let fence = match found {
+            Found::Collected { index, next: None } => Fence::Committed { index },
+            Found::Collected { next: Some(from), .. } => Fence::Due(from),
+            _ => Fence::Due(Bytes::new()),
+        };
+        groups.insert(group, fence).expect("the ask of a group that is gone is cancelled");
+    }
+
+    pub fn swept(&mut self, io: &Io) {
+        let Collector::Sweeping { since } = *self else {
+            unreachable!("one round follows another")
+        };
+        let usual = io.config.bounds.collection.pause;
+        let pause: Duration = (io.now - since) * PAUSE_PER_SWEEP;
+        *self = Collector::Pausing { until: io.now + pause.clamp(usual, usual * PAUSE_FACTOR_MAX) };
+    }
+}
+
+impl Fence {
+    fn advance(self, group: GroupId, began: Instant, io: &mut Io) -> Fence {
+        match self {
+            Fence::Due(from) => {
+                let retention = io.config.bounds.collection.retention;
+                let collect =
+                    CodeCommand::Collect { from, waited: shrink(io.now - began), retention };
+                let (op, expires) =
+                    (Op::Command(Command::Code(collect), Guard::None), io.now + CONTROL_TIMEOUT);
+                Fence::Asked { ask: io.ask(group, op, Asker::Collector(group), expires), expires }
+            }
+            Fence::Asked { expires, .. } if io.now >= expires => {
+                self.cancel(io);
+                Fence::Due(Bytes::new())
+            }
+            fence => fence,
+        }
+    }
+
+    fn cancel(self, io: &mut Io) {
+        if let Fence::Asked { ask, .. } = self {
+            io.asks.cancel(ask);
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Which code each service may name, and when it may not any more.
+//!
+//! A code row goes only once no generation in the history names it, and nobody has uploaded it for
+//! a while. A replica then drops its copy by itself (see [`crate::collector`]). Its `Collect` entry
+//! fences out every upload that may have counted on a copy which it is about to drop.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_model::activation::ComponentFacts;
+use torpor_model::{Code, Digest, Generation, GenerationRecord, ServiceId};
+
+use super::Found;
+use super::catalog::{self, code_key};
+use super::expiry::GroupTime;
+use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use crate::config::Retention;
+use crate::map::Hash;
+use crate::planted::{Bug, Planted};
+
+/// What one entry looks at, and for how many of those it reads a history.
+const PAGE_ROWS: usize = 512;
+const REVIEWS_MAX: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CodeCommand {
+    /// The pushes began at most `age` before the entry was made.
+    Record { service: ServiceId, component: Digest, facts: ComponentFacts, age: Duration },
+    /// Reviews unused code from the key `from` on. Its sender has kept all code that was pushed to
+    /// it for at least `waited`.
+    Collect { from: Bytes, waited: Duration, retention: Retention },
+}
+
+/// Nothing is noted as unused until a group has this row. So entries of version 0.1 have the same
+/// effect on a replica that applies them late.
+#[derive(Serialize, Deserialize)]
+struct Collection {
+    /// Uploads that began by this group time are refused.
+    fence_ms: i64,
+    /// The code rows from this key on are older than this row, and have yet to be noted.
+    backlog: Option<Key>,
+}
+
+/// A component that may be unused. Without one, a service that is deleted.
+#[derive(Serialize, Deserialize)]
+struct Unused {
+    service: ServiceId,
+    component: Option<Digest>,
+    since: GroupTime,
+}
+
+fn unused_key(service: &ServiceId, component: Option<Digest>) -> Key {
+    Key::of_service(Space::Unused, service).bytes(component.as_ref().map_or(&[], |it| &it.0))
+}
+
+fn note(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    component: Option<Digest>,
+    since: GroupTime,
+) -> Result<(), DiskError> {
+    unused_key(service, component).put(rows, &Unused { service: service.clone(), component, since })
+}
+
+fn components(record: &GenerationRecord) -> impl Iterator<Item = Digest> {
+    let revisions = record.release.iter().flat_map(|release| {
+        std::iter::once(&release.stable).chain(release.canary.as_ref().map(|it| &it.revision))
+    });
+    revisions.flat_map(|revision| &revision.routes).map(|route| route.component)
+}
+
+fn before(now: GroupTime, span: Duration) -> i64 {
+    now.0 as i64 - span.as_millis() as i64
+}
+
+impl CodeCommand {
+    pub(super) fn home(&self) -> Option<Hash> {
+        match self {
+            CodeCommand::Record { service, .. } => Some(Hash::of_service(service)),
+            CodeCommand::Collect { .. } => None,
+        }
+    }
+
+    pub(super) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        now: GroupTime,
+        index: u64,
+        planted: Planted,
+    ) -> Result<Found, DiskError> {
+        let mut collection = Collection::load_or_begin(rows)?;
+        match self {
+            CodeCommand::Record { service, component, facts, age } => {
+                // One more on each side, for what group time rounds off.
+                if before(now, age) - 2 <= collection.fence_ms && !planted.has(Bug::NoUploadFence) {
+                    let detail = "the upload took too long, and its code may have been collected";
+                    return Ok(Found::Rejected(Code::ShardUnavailable.because(detail)));
+                }
+                let found = record(rows, &service, component, facts)?;
+                if matches!(found, Found::Stored { .. }) {
+                    note(rows, &service, Some(component), now)?;
+                }
+                Ok(found)
+            }
+            CodeCommand::Collect { from, waited, retention } => {
+                collection.fence_ms = collection.fence_ms.max(before(now, waited));
+                let next = match collection.backlog.take() {
+                    Some(backlog) => {
+                        collection.backlog = note_backlog(rows, &backlog, now)?;
+                        Some(from)
+                    }
+                    None => review_page(rows, &from, now, retention)?,
+                };
+                Key::new(Space::Collection).put(rows, &collection)?;
+                Ok(Found::Collected { index, next })
+            }
+        }
+    }
+}
+
+impl Collection {
+    fn load_or_begin(rows: &mut impl RowsMut) -> Result<Collection, DiskError> {
+        let (key, code) = (Key::new(Space::Collection), Key::new(Space::Code));
+        if let Some(collection) = key.get(rows)? {
+            return Ok(collection);
+        }
+        let backlog = rows.scan(&code.0, &code.end().0, 1)?.first().map(|_| code);
+        let collection = Collection { fence_ms: i64::MIN, backlog };
+        key.put(rows, &collection).map(|()| collection)
+    }
+}
+
+/// The one place where a code row is made.
+pub(super) fn record(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    component: Digest,
+    facts: ComponentFacts,
+) -> Result<Found, DiskError> {
+    super::put_new(rows, code_key(service, component), &facts)
+}
+
+/// The one place where a code row goes.
+fn forget(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    component: Digest,
+) -> Result<(), DiskError> {
+    rows.delete(&code_key(service, component).0)
+}
+
+pub(super) fn find(
+    rows: &impl Rows,
+    service: &ServiceId,
+    component: Digest,
+) -> Result<Found, DiskError> {
+    Ok(match code_key(service, component).get(rows)? {
+        Some(facts) => Found::Code(facts),
+        None => Found::Rejected(not_uploaded(service, component)),
+    })
+}
+
+pub(super) fn not_uploaded(service: &ServiceId, component: Digest) -> torpor_model::Problem {
+    Code::ComponentNotFound.because(format_args!("{component} was not uploaded to {service}"))
+}
+
+/// Follows a change, which made the generation `made` and pushed `dropped` out of the history.
+pub(super) fn changed(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    made: &GenerationRecord,
+    dropped: &[catalog::StoredGeneration],
+    now: GroupTime,
+) -> Result<(), DiskError> {
+    if rows.get(&Key::new(Space::Collection).0)?.is_none() {
+        return Ok(());
+    }
+    for component in dropped.iter().flat_map(|stored| components(&stored.record)) {
+        note(rows, service, Some(component), now)?;
+    }
+    if made.release.is_none() {
+        return note(rows, service, None, now);
+    }
+    components(made).try_for_each(|it| rows.delete(&unused_key(service, Some(it)).0))
+}
+
+/// Returns where to go on.
+fn note_backlog(
+    rows: &mut impl RowsMut,
+    from: &Key,
+    now: GroupTime,
+) -> Result<Option<Key>, DiskError> {
+    let page = rows.scan(&from.0, &Key::new(Space::Code).end().0, PAGE_ROWS + 1)?;
+    for Row { key, .. } in page.iter().take(PAGE_ROWS) {
+        let named = key.get(1 + size_of::<Hash>()..).and_then(super::home::service_named);
+        let service =
+            named.ok_or_else(|| DiskError::Damaged("a code row has no service".into()))?;
+        note(rows, &service, rows::code_named_by(key), now)?;
+        if is_deleted(rows, &service)? {
+            note(rows, &service, None, now)?;
+        }
+    }
+    Ok(page.get(PAGE_ROWS).map(|row| Key(row.key.to_vec())))
+}
+
+/// Returns where to go on.
+fn review_page(
+    rows: &mut impl RowsMut,
+    from: &[u8],
+    now: GroupTime,
+    retention: Retention,
+) -> Result<Option<Bytes>, DiskError> {
+    let (all, mut reviews) = (Key::new(Space::Unused), 0);
+    let page = rows.scan(from.max(&all.0), &all.end().0, PAGE_ROWS + 1)?;
+    for (place, row) in page.into_iter().enumerate() {
+        if place == PAGE_ROWS || reviews == REVIEWS_MAX {
+            return Ok(Some(row.key));
+        }
+        // An earlier review may have noted it again.
+        let Some(Unused { service, component, since }) = Key(row.key.to_vec()).get(rows)? else {
+            continue;
+        };
+        if now < since + component.map_or(retention.deleted, |_| retention.unused) {
+            continue;
+        }
+        reviews += 1;
+        rows.delete(&row.key)?;
+        match component {
+            Some(component) if is_named(rows, &service, component)? => {}
+            Some(component) => forget(rows, &service, component)?,
+            None if is_deleted(rows, &service)? => drop_history(rows, &service, now)?,
+            None => {}
+        }
+    }
+    Ok(None)
+}
+
+fn is_deleted(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
+    let newest = catalog::generations(rows, service, Generation(u64::MAX), 1)?;
+    Ok(newest.first().is_some_and(|stored| stored.record.release.is_none()))
+}
+
+/// Every generation that is kept, newest first.
+fn history(
+    rows: &impl Rows,
+    service: &ServiceId,
+) -> Result<Vec<catalog::StoredGeneration>, DiskError> {
+    let all = Key::of_service(Space::Generation, service);
+    all.scan(rows, &all.end(), usize::MAX)
+}
+
+fn is_named(rows: &impl Rows, service: &ServiceId, component: Digest) -> Result<bool, DiskError> {
+    let history = history(rows, service)?;
+    Ok(history.iter().flat_map(|stored| components(&stored.record)).any(|it| it == component))
+}
+
+/// The delete itself stays, so that numbers only rise.
+fn drop_history(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    now: GroupTime,
+) -> Result<(), DiskError> {
+    for stored in history(rows, service)?.into_iter().skip(1) {
+        catalog::forget_generation(rows, service, &stored.record)?;
+        components(&stored.record).try_for_each(|it| note(rows, service, Some(it), now))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! Carries out the core's effects on code in bulk, and tells it what the disk has found.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Context;
+use torpor_core::event::Event;
+use torpor_core::map::GroupId;
+use torpor_core::repair::{CodeEffect, CodeEvent, MISSING_MAX};
+use torpor_model::Digest;
+use torpor_store::Store;
+
+use super::{CodeService, lock};
+use crate::driver::Inputs;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+
+impl CodeService {
+    pub async fn carry_out(self: Arc<Self>, effect: CodeEffect, store: Arc<Store>) -> Event {
+        let code = self.clone();
+        Event::Code(match effect {
+            CodeEffect::Fetch { batch, components, from } => {
+                CodeEvent::Fetched { batch, obtained: self.fetch_many(from, &components).await }
+            }
+            CodeEffect::BeginCollection => {
+                self.pool
+                    .run(move || *lock(&code.marks) = Some(code.files.begin_collection()))
+                    .await;
+                CodeEvent::CollectionBegun
+            }
+            CodeEffect::Collect => {
+                let mut missing = Vec::new();
+                let collect = move || {
+                    if let Err(error) = code.collect(&store, &mut missing) {
+                        tracing::warn!("cannot collect unused code: {error:#}");
+                    }
+                    missing
+                };
+                CodeEvent::Collected { missing: self.pool.run(collect).await }
+            }
+        })
+    }
+
+    fn collect(&self, store: &Store, missing: &mut Vec<(Digest, GroupId)>) -> anyhow::Result<()> {
+        let mut marks = lock(&self.marks).take().context("none was begun")??;
+        store.each_code(|group, component| {
+            marks.add(component);
+            if missing.len() < MISSING_MAX && !self.files.has(component) {
+                missing.push((component, group));
+            }
+        })?;
+        let collected = self.files.collect(marks)?;
+        if collected != Default::default() {
+            let (records, mib) = (collected.records, collected.freed_bytes >> 20);
+            tracing::info!("collected {records} records of unused code, and freed {mib} MiB");
+        }
+        Ok(())
+    }
+
+    pub async fn watch(self: Arc<Self>, inputs: Inputs) {
+        let mut full = false;
+        loop {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            if self.full.load(Ordering::Relaxed) != full {
+                full = !full;
+                inputs.complete(Event::Code(CodeEvent::Full(full))).await;
+            }
+            if self.files.damaged.swap(false, Ordering::Relaxed) {
+                inputs.complete(Event::Code(CodeEvent::Damaged)).await;
+            }
+        }
+    }
+}

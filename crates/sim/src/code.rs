@@ -1,0 +1,131 @@
+//! A node's code: its transfers and its collection. Each takes time, and happens at one moment of it.
+
+use std::collections::BTreeSet;
+
+use torpor_core::event::{Event, RequestId};
+use torpor_core::map::NodeId;
+use torpor_core::repair::{CodeEffect, CodeEvent};
+use torpor_core::wire::Lane;
+use torpor_model::Digest;
+
+use crate::dice::{ms, secs, us};
+use crate::rare::Rare;
+use crate::trace::trace;
+use crate::world::World;
+
+impl World {
+    pub fn push_code(&mut self, node: NodeId, upload: RequestId, to: NodeId) {
+        let components = self.clients.uploaded_by(upload).into_iter().collect();
+        self.transfer(node, to, (components, to), move |stored| Event::CodePushed {
+            upload,
+            to,
+            synced: !stored.is_empty(),
+        });
+    }
+
+    pub fn fetch_code(&mut self, node: NodeId, component: Digest, from: NodeId) {
+        self.obtain(node, vec![component], from, move |stored| Event::CodeFetched {
+            component,
+            synced: !stored.is_empty(),
+        });
+    }
+
+    pub fn code_effect(&mut self, node: NodeId, effect: CodeEffect) {
+        let [before, after] = [(); 2].map(|()| self.dice.scale(us(100), ms(20)));
+        match effect {
+            CodeEffect::Fetch { batch, components, from } => {
+                let fetched = move |obtained| Event::Code(CodeEvent::Fetched { batch, obtained });
+                self.obtain(node, components, from, fetched);
+            }
+            CodeEffect::BeginCollection => self.after_in(node, before, move |world| {
+                world.machines[node].disk.contents().code.claimed.clear();
+                world.tell_after(node, after, Event::Code(CodeEvent::CollectionBegun));
+            }),
+            CodeEffect::Collect => self.after_in(node, before, move |world| world.mark(node)),
+        }
+    }
+
+    fn mark(&mut self, node: NodeId) {
+        let mut named = Vec::new();
+        let read = self.process(node).store.each_code(|group, it| named.push((it, group)));
+        if let Err(error) = read {
+            return self.disk_failed(node, &error);
+        }
+        let delay = self.dice.scale(us(100), ms(500));
+        self.after_in(node, delay, move |world| {
+            let marked: BTreeSet<_> = named.iter().map(|(component, _)| *component).collect();
+            let dropped = world.machines[node].disk.contents().code.sweep(&marked);
+            for component in dropped {
+                trace!(world, "n{} collects {component:?}", node.0);
+                world.reach(Rare::CodeCollected);
+                world.observe_collection(node, component);
+            }
+            named.retain(|(it, _)| !world.machines[node].disk.contents().code.present.contains(it));
+            world.tell(node, Event::Code(CodeEvent::Collected { missing: named }));
+        });
+    }
+
+    fn obtain(
+        &mut self,
+        node: NodeId,
+        mut components: Vec<Digest>,
+        from: NodeId,
+        report: impl FnOnce(Vec<Digest>) -> Event + 'static,
+    ) {
+        components.retain(|it| self.machines[from].disk.contents().code.is_whole(*it));
+        if components.is_empty() {
+            let delay = self.link_delay();
+            return self.tell_after(node, delay, report(components));
+        }
+        if from != node {
+            self.reach(Rare::CodeFetchedFromPeer);
+        }
+        self.transfer(node, from, (components, node), report);
+    }
+
+    /// Stores components on one of `node` and `peer`, if they can talk, and reports to `node`.
+    fn transfer(
+        &mut self,
+        node: NodeId,
+        peer: NodeId,
+        (mut components, receiver): (Vec<Digest>, NodeId),
+        report: impl FnOnce(Vec<Digest>) -> Event + 'static,
+    ) {
+        let delay = self.setup.code_time + self.link_delay() + self.disk_delay(receiver, true) * 2;
+        self.after_in(node, delay, move |world| {
+            // An upload comes from its client, and anything else from a disk that must last as long.
+            if receiver == node && peer != node {
+                components.retain(|it| world.machines[peer].disk.contents().code.is_whole(*it));
+            }
+            if components.is_empty() || !world.can_transfer(node, peer) || !world.fits(receiver) {
+                components.clear();
+            }
+            for &component in &components {
+                world.machines[receiver].disk.contents().code.store(component);
+                world.observer.code_stored(receiver, component);
+            }
+            let synced = !components.is_empty() && world.can_transfer(node, peer);
+            let delay = if synced { world.link_delay() } else { world.dice.scale(ms(1), secs(1)) };
+            world.tell_after(node, delay, report(if synced { components } else { Vec::new() }));
+        });
+    }
+
+    /// Whether the node's disk takes code. The node learns that too.
+    fn fits(&mut self, node: NodeId) -> bool {
+        let (full, news) = {
+            let mut contents = self.machines[node].disk.contents();
+            let full = contents.code.no_room || matches!(contents.trouble, Some((_, 0)));
+            (full, std::mem::replace(&mut contents.code.refused, full) != full)
+        };
+        if (full || news) && self.machines[node].process.is_some() {
+            self.tell(node, Event::Code(CodeEvent::Full(full)));
+        }
+        !full
+    }
+
+    fn can_transfer(&mut self, node: NodeId, peer: NodeId) -> bool {
+        let stopped = |from, to| self.network.stops(from, to, Lane::Log);
+        let open = self.machines[peer].is_awake() && !stopped(node, peer) && !stopped(peer, node);
+        node == peer || (open && !self.dice.percent(self.setup.weather.loss_percent))
+    }
+}

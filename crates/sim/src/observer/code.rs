@@ -1,0 +1,49 @@
+//! Code that a shard's state names has been synced by most of its replicas, and stays there.
+
+use std::collections::BTreeSet;
+
+use torpor_core::map::{GroupId, NodeId};
+use torpor_core::state::code_named_by;
+use torpor_model::Digest;
+
+use crate::world::World;
+
+impl World {
+    /// The code that a group names, according to the running replica that is furthest ahead.
+    pub fn recorded_code(&mut self, group: GroupId) -> BTreeSet<Digest> {
+        let replicas = self.map.replicas(group).to_vec();
+        let states = replicas.into_iter().filter_map(|node| self.state_of(node, group));
+        let rows = states.max_by_key(|state| state.position.index).map(|state| state.rows);
+        rows.iter().flatten().filter_map(|row| code_named_by(&row.key)).collect()
+    }
+
+    /// Whether an upload that was acknowledged may have been collected since.
+    pub fn was_collected(&mut self, component: Digest, shard: GroupId) -> bool {
+        let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
+        periods.any(|unused| u128::from(self.now.0) >= unused.as_nanos())
+            && !self.recorded_code(shard).contains(&component)
+    }
+
+    pub fn observe_collection(&mut self, node: NodeId, component: Digest) {
+        if !self.observer.stored.entry(component).or_default().remove(&node) {
+            return;
+        }
+        for group in self.map.clone().groups_of(node) {
+            if self.recorded_code(group).contains(&component) {
+                self.expect_copies(component, group);
+            }
+        }
+    }
+
+    pub(super) fn expect_copies(&mut self, component: Digest, shard: GroupId) {
+        let stored = self.observer.stored.entry(component).or_default();
+        let replicas = self.map.replicas(shard);
+        let copies = replicas.iter().filter(|replica| stored.contains(replica)).count();
+        if copies * 2 <= replicas.len() {
+            self.fail(
+                "CodeNotDurable",
+                format_args!("{component:?} of {shard} has {copies} copies"),
+            );
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Code that comes and goes: collection under faults, and a disk that has no room for it.
+
+use std::collections::BTreeSet;
+
+use torpor_core::config::{Collection, Retention};
+use torpor_core::control::ControlRequest;
+use torpor_core::map::NodeId;
+use torpor_model::api::Change;
+
+use super::{forbid, measure, prepare, random, succeeded};
+use crate::audit::RECOVERY;
+use crate::clients::CallDraft;
+use crate::dice::{Dice, ms, secs};
+use crate::setup::Setup;
+use crate::world::{Script, World};
+
+/// Rounds that follow each other so closely that uploads race with them.
+pub fn hasty(dice: &mut Dice) -> Collection {
+    let retention = Retention { unused: dice.pick(&[secs(1), secs(3)]), deleted: secs(2) };
+    Collection {
+        pause: dice.pick(&[ms(200), secs(1)]),
+        wait: dice.pick(&[ms(600), secs(3)]),
+        retention,
+    }
+}
+
+pub fn setup(mut setup: Setup, dice: &mut Dice) -> Setup {
+    for bounds in &mut setup.bounds {
+        (bounds.collection, bounds.history_generations) = (hasty(dice), dice.pick(&[1, 2, 3]));
+    }
+    setup.workload.change_gap = ms(200);
+    Setup { duration: secs(12), noises: 0, ..setup }
+}
+
+/// After the faults, every service but one is deleted, and only what is still named may be left.
+pub fn collection(world: &mut World) -> Script {
+    random(world);
+    world.audit()?;
+    let services = world.clients.services.clone();
+    for service in services.iter().skip(1).cloned() {
+        let (change, key) = (Change::Delete, Some(world.new_key()));
+        let delete = ControlRequest::Change {
+            service,
+            change,
+            key,
+            if_generation: None,
+            unix_ms: 0,
+            author: None,
+        };
+        let _deleted_before = world.ask(None, &delete)?;
+    }
+    let kept = world.setup.bounds.iter().map(|bounds| bounds.history_generations).max();
+    // A generation with a canary names two components.
+    let named_max = 2 * kept.expect("there is a node") as usize;
+    let map = world.map.clone();
+    for _ in 0..120 {
+        world.run_for(secs(1));
+        let mut all = BTreeSet::new();
+        let mut holds_only_named = |node| {
+            let named: BTreeSet<_> =
+                map.groups_of(node).flat_map(|it| world.recorded_code(it)).collect();
+            all.extend(named.iter().copied());
+            world.machines[node].disk.contents().code.present.is_subset(&named)
+        };
+        if map.members.iter().all(|member| holds_only_named(member.id)) && all.len() <= named_max {
+            return Ok(());
+        }
+    }
+    measure(world, "minutes until unused code was gone", 2, 1)
+}
+
+/// One disk takes no more code while every service is rolled out, and no call notices.
+pub fn no_room(world: &mut World) -> Script {
+    let (services, full) = (prepare(world)?, NodeId(1));
+    world.machines[full].disk.contents().code.no_room = true;
+    services.iter().try_for_each(|service| world.deploy(service, None))?;
+    world.run_for(secs(3));
+    let lacks = world.status(full).is_some_and(|status| status.wanted_components > 0);
+    let ready = world.status(full).is_some_and(|status| status.ready);
+    measure(world, "nodes that are ready without their code", u64::from(lacks && ready), 0)?;
+    for service in services.iter().cycle().take(20) {
+        for entry in world.nodes() {
+            world.call(entry, CallDraft::plain(service), Box::new(|_, _| {}));
+        }
+        world.run_for(ms(50));
+    }
+    world.wait_for("the answers", RECOVERY, |world| world.clients.are_idle().then_some(()))?;
+    forbid(world, "a call went to the node without room", |call| !succeeded(call))?;
+    world.machines[full].disk.contents().code.no_room = false;
+    world.wait_until_ready()
+}

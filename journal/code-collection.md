@@ -1,0 +1,45 @@
+# Collecting code
+
+## The problem
+
+Nothing was ever deleted: not an upload that was never deployed, nor the code of a generation that left the history,
+nor that of a shard that moved away. Deleting is dangerous because code travels outside the log. An upload counts a
+replica's copy toward its quorum *before* any row names it, and that replica's rows may be behind by any amount.
+
+## Two steps
+
+The log decides which service may name which component. An upload, or a generation that leaves the history, notes the
+component as possibly unused. A later `Collect` entry reads that service's history, and deletes the row if nothing names
+it. Deploys and rollbacks are entries of the same log, so they cannot race with it.
+
+Each node then compares its packs with all its rows, by itself.
+
+| How a node finds garbage | Verdict |
+|---|---|
+| A count of rows for each digest | Not built. It costs a write for each upload, and snapshots, splits, moves and restores would each have to keep it right. |
+| Mark and sweep over one view of all rows (chosen) | It knows nothing of how rows came or went, and it also finds code that is missing. It costs a scan, so the pause is a thousand times as long as the last sweep. |
+
+## The fence
+
+A round begins with the node keeping whatever is pushed, fetched or named from then on. What about a copy from before?
+
+| Option | Verdict |
+|---|---|
+| Keep whatever is younger than some age | Wrong: an entry can commit, or reach this replica, at any later time. |
+| Wait out the longest upload, then commit and apply a barrier | Safe if all nodes agree on that time and no entry node freezes before it asks. But 80 s is longer than a simulated run, so sweeps would never reach it. |
+| The barrier refuses older uploads (chosen) | `Collect` says for how long its sender has been keeping code, and `Record` says how old its pushes are. Both are compared in group time, which never gains. So any wait is safe, and the simulator uses 0.6 s. |
+
+The node sweeps once it has applied its own `Collect` in each of its groups, as learner too. The planted bugs
+`NoUploadFence` and `CollectWhileBehind` each remove one half of this.
+
+## What had to be added
+
+- Entries of version 0.1 must have the same effect on a replica that applies them after the upgrade. So nothing is noted
+  until a group has applied one of the new entries, and older rows are then noted a page at a time.
+- A replica could want code for ever, if its row was deleted and every peer had collected it. A failed fetch now has the
+  store look whether the row is still there.
+
+## What is left open
+
+A node that has not yet heard of a group at all, not even as a learner, commits no fence in it. An upload can count on
+such a node only if it stays without the new map for a whole round while it exchanges messages with the entry.
