@@ -51,6 +51,9 @@ impl<'de> Visitor<'de> for Layouts {
         let first: Vec<Route> = next(&mut fields)?;
         let extended = first.is_empty();
         let routes = if extended { next(&mut fields)? } else { first };
+        if routes.is_empty() {
+            return Err(Error::custom("a revision has no route"));
+        }
         let (limits, variables, capabilities, schedules) = next(&mut fields)?;
         let (secrets, sticky_header) =
             if extended { next(&mut fields)? } else { Default::default() };
@@ -66,6 +69,15 @@ fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(fields: &mut A) -> Result<T
 mod tests {
     use super::*;
     use crate::Digest;
+
+    #[test]
+    fn a_revision_that_could_not_be_written_again_is_not_read() {
+        let mut routeless = Revision::of(Digest::of(b"x"));
+        (routeless.routes, routeless.sticky_header) = (Vec::new(), Some("x-user".into()));
+        assert!(
+            postcard::from_bytes::<Revision>(&postcard::to_stdvec(&routeless).unwrap()).is_err()
+        );
+    }
 
     #[test]
     fn both_layouts_survive_and_the_first_is_its_five_fields() {
