@@ -67,7 +67,9 @@ fn a_follower_sees_each_line_of_each_node_once_while_one_restarts() {
             cluster.call(node, "p2", "/").post(format!("print\n{text}")).send().text();
             printed.push(text);
             wait_until("the line", || seen().len() >= printed.len());
-            let ours = seen().into_iter().filter(|it| it["text"].to_string().contains(&format!("{round}:")));
+            let ours = seen()
+                .into_iter()
+                .filter(|it| it["text"].to_string().contains(&format!("{round}:")));
             ours.map(|line| line["node"].to_string()).collect::<BTreeSet<_>>().len() == 3
         });
         cluster.kill(2);

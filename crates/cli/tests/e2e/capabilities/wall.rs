@@ -17,7 +17,8 @@ fn every_thread_that_touches_a_guest_is_under_seccomp() {
             // A compiler that was not needed may still be starting.
             crate::harness::wait_until("a child to be confined", || {
                 let tasks = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-                let mut all = tasks.filter_map(|it| fs::read_to_string(it.path().join("status")).ok());
+                let mut all =
+                    tasks.filter_map(|it| fs::read_to_string(it.path().join("status")).ok());
                 all.all(|it| it.contains("\nNoNewPrivs:\t1\n") && it.contains("\nSeccomp:\t2\n"))
             });
         }
