@@ -20,6 +20,7 @@ mod engine;
 mod guest;
 mod heap;
 mod host;
+pub mod parts;
 pub mod wall;
 mod wire;
 
@@ -27,7 +28,7 @@ pub use artifact::{artifact_path, component_path};
 pub use baton::Baton;
 pub use child::ChildCommand;
 pub use clock::now;
-pub use compiler::{Compiled, Compiler, CompilerConfig, compiler_main};
+pub use compiler::{Compiled, Compiler, CompilerConfig, Source, compiler_main};
 pub use deterministic::DeterministicRunner;
 pub use engine::CELLS_MAX;
 pub use heap::Heap;

@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::glue::STEP_BYTES;
 use crate::{Damaged, IMAGE_BYTES_MAX, Whole};
 
 pub(crate) const BLOCK_BYTES: usize = 64;
@@ -45,6 +46,12 @@ impl Blocks {
 
     pub fn bytes(&self) -> usize {
         self.contents.len() * BLOCK_BYTES
+    }
+
+    /// How many of a host's pages have any of these blocks.
+    pub(crate) fn pages_touched(&self) -> usize {
+        let page = |number: &u32| *number as usize * BLOCK_BYTES / STEP_BYTES;
+        self.numbers.chunk_by(|a, b| page(a) == page(b)).count()
     }
 
     /// The address after the last block.

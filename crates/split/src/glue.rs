@@ -17,6 +17,9 @@ pub const FILL: &str = "torpor-fill";
 /// `func(index: u32) -> u32`.
 pub const GLOBAL: &str = "torpor-global";
 
+/// The core instances that an engine has beyond its upload's: the memory and the filler.
+pub const INSTANCES: u64 = 2;
+
 pub const FILLED: u32 = 0;
 
 /// Asks for another call, after the memory has grown by `pages`.
@@ -29,15 +32,26 @@ pub(crate) const NAMESPACE: &str = "torpor:image";
 pub(crate) const VARIABLE: GlobalType =
     GlobalType { val_type: ValType::I32, mutable: true, shared: false };
 
+/// A page of the host's memory.
+pub(crate) const STEP_BYTES: usize = 4096;
+
 /// A module without code, whose memory starts as `contents`.
 ///
-/// One dense segment always gets a copy-on-write image, where Wasmtime would copy sparse ones.
-pub fn memory_module(pages: u32, pages_max: Option<u64>, contents: &[u8]) -> Vec<u8> {
-    const STEP_BYTES: usize = 4096;
-    let has_data = |step: &[u8]| step != &[0; STEP_BYTES][..step.len()];
-    let first = contents.chunks(STEP_BYTES).position(has_data).unwrap_or(0);
-    let after = contents.chunks(STEP_BYTES).rposition(has_data).map_or(0, |last| last + 1);
-    let (start, end) = (first * STEP_BYTES, contents.len().min(after * STEP_BYTES));
+/// If it is to be `mapped` it has one dense segment, since Wasmtime would copy sparse ones.
+pub fn memory_module(pages: u32, pages_max: Option<u64>, contents: &[u8], mapped: bool) -> Vec<u8> {
+    let mut stretches = Vec::<std::ops::Range<usize>>::new();
+    for (step, start) in contents.chunks(STEP_BYTES).zip((0..).step_by(STEP_BYTES)) {
+        match stretches.last_mut() {
+            _ if step == &[0; STEP_BYTES][..step.len()] => {}
+            Some(last) if mapped || last.end == start => last.end = start + step.len(),
+            _ => stretches.push(start..start + step.len()),
+        }
+    }
+    let mut data = DataSection::new();
+    for stretch in stretches {
+        let address = ConstExpr::i32_const(stretch.start as i32);
+        data.active(0, &address, contents[stretch].iter().copied());
+    }
     let memory = MemoryType {
         minimum: pages.into(),
         maximum: pages_max,
@@ -45,12 +59,11 @@ pub fn memory_module(pages: u32, pages_max: Option<u64>, contents: &[u8]) -> Vec
         shared: false,
         page_size_log2: None,
     };
-    let (address, data) = (ConstExpr::i32_const(start as i32), &contents[start..end]);
     let mut module = Module::new();
     module
         .section(MemorySection::new().memory(memory))
         .section(ExportSection::new().export(MEMORY, ExportKind::Memory, 0))
-        .section(DataSection::new().active(0, &address, data.iter().copied()));
+        .section(&data);
     module.finish()
 }
 

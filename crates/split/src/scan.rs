@@ -25,6 +25,16 @@ const PAGES_MAX: u64 = 1 << 16;
 /// A size in a skeleton is padded to this, so that it can be filled in afterwards.
 const SIZE_BYTES: usize = 5;
 
+/// Up to this, a host copies an image faster than it maps one.
+const SMALL_IMAGE_BYTES_MAX: usize = 512 << 10;
+/// A custom section, and the only one that a skeleton can have.
+const LARGE_IMAGES: &[u8] = b"\x00\x06\x05large";
+
+/// Whether the uploads with this skeleton have images that should be mapped.
+pub fn has_large_images(skeleton: &[u8]) -> bool {
+    sections(skeleton).map_while(Result::ok).any(|section| section.bytes == LARGE_IMAGES)
+}
+
 pub struct Split<'a> {
     pub skeleton: Vec<u8>,
     /// The memory's size at the start.
@@ -59,8 +69,12 @@ impl<'a> Split<'a> {
             Stretch::Segment { address, bytes } => Some((*address, *bytes)),
             _ => None,
         });
+        let blocks = Blocks::of(segments.collect())?;
+        if blocks.pages_touched() * glue::STEP_BYTES > SMALL_IMAGE_BYTES_MAX {
+            scan.skeleton.extend_from_slice(LARGE_IMAGES);
+        }
         Ok(Split {
-            memory: Blocks::of(segments.collect())?,
+            memory: blocks,
             skeleton: scan.skeleton,
             pages: memory.minimum as u32,
             pages_max: memory.maximum,
@@ -68,10 +82,6 @@ impl<'a> Split<'a> {
             table_elements: scan.table_elements,
             stretches: scan.stretches,
         })
-    }
-
-    pub fn memory(&self) -> &Blocks {
-        &self.memory
     }
 
     pub(crate) fn notes(&self) -> impl Iterator<Item = &'a [u8]> {

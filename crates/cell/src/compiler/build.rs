@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::limits::{COMPONENT_BYTES_MAX, MEMORY_MAX};
 use torpor_model::{Code, Problem, Size};
+use torpor_split::{PAGE_BYTES, glue};
 use wasmtime::component::Component;
 use wasmtime::error::Context;
 use wasmtime::{Engine, Result, bail, ensure};
@@ -44,6 +45,25 @@ pub(crate) fn build(linker: &Linker, bytes: &[u8]) -> Result<Built, Problem> {
         let facts =
             ComponentFacts { size_bytes: bytes.len() as u64, memory_bytes_min: needs.memory_bytes };
         Ok(Built { handler: linker.link(&component)?, component, facts })
+    };
+    build().map_err(invalid)
+}
+
+/// Its handler has an empty memory, and only shows that the engine links.
+pub(super) fn build_engine(linker: &Linker, skeleton: &[u8]) -> Result<Built, Problem> {
+    let build = || {
+        let engine = torpor_split::engine(skeleton, linker.engine().get_wasm_features())?;
+        let needs = Needs::of(linker.engine(), skeleton)?;
+        Needs { core_instances: needs.core_instances + glue::INSTANCES, ..needs }.check_fit()?;
+        let component = Component::from_binary(linker.engine(), &engine)?;
+        let pages = (needs.memory_bytes / PAGE_BYTES) as u32;
+        let memory = glue::memory_module(pages, Some(pages.into()), &[], false);
+        let memory = wasmtime::Module::from_binary(linker.engine(), &memory)?;
+        let facts = ComponentFacts {
+            size_bytes: engine.len() as u64,
+            memory_bytes_min: needs.memory_bytes,
+        };
+        Ok(Built { handler: linker.link_engine(&component, &memory, pages, 0)?, component, facts })
     };
     build().map_err(invalid)
 }

@@ -59,15 +59,29 @@ impl CompilerConfig {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compiled {
-    /// Sealed with the digest of the component.
+    /// Sealed with the digest of the component, or the name of the engine.
     pub artifact: Bytes,
     pub facts: ComponentFacts,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    Component(Bytes),
+    /// Gives the engine of the uploads that have this skeleton.
+    Skeleton(Bytes),
+}
+
+impl Source {
+    pub fn bytes(&mut self) -> &mut Bytes {
+        let (Source::Component(bytes) | Source::Skeleton(bytes)) = self;
+        bytes
+    }
 }
 
 type Verdict = Result<Compiled, Problem>;
 
 struct Job {
-    component: Bytes,
+    source: Source,
     verdict: oneshot::Sender<Verdict>,
     _bytes: OwnedSemaphorePermit,
 }
@@ -94,11 +108,15 @@ impl Compiler {
     /// Fails with `invalid_component` if it can never work, and with `overloaded` if it may later.
     /// Dropping the future withdraws a job that has not started.
     pub async fn compile(&self, component: Bytes) -> Result<Compiled, Problem> {
-        build::check_envelope(&component)?;
+        self.compile_source(Source::Component(component)).await
+    }
+
+    pub async fn compile_source(&self, mut source: Source) -> Result<Compiled, Problem> {
+        build::check_envelope(source.bytes())?;
         let full = || Code::Overloaded.because("too many components are waiting to be compiled");
-        let bytes = self.queue_bytes.clone().try_acquire_many_owned(component.len() as u32);
+        let bytes = self.queue_bytes.clone().try_acquire_many_owned(source.bytes().len() as u32);
         let (verdict, answer) = oneshot::channel();
-        let job = Job { component, verdict, _bytes: bytes.map_err(|_| full())? };
+        let job = Job { source, verdict, _bytes: bytes.map_err(|_| full())? };
         self.jobs.try_send(job).map_err(|_| full())?;
         answer.await.expect("the supervisor answers every job while the handle lives")
     }
@@ -123,7 +141,7 @@ async fn feed(child: &mut Child, config: &CompilerConfig, queue: &Mutex<mpsc::Re
         if job.verdict.is_closed() {
             continue;
         }
-        child.wire.queue(&job.component);
+        child.wire.queue(&job.source);
         let (verdict, usable) = match tokio::time::timeout(config.time_max, child.wire.next()).await
         {
             Ok(Ok(verdict)) => (verdict, true),

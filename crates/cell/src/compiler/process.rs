@@ -1,16 +1,15 @@
 //! A compiler process: it caps itself, then turns components into artifacts one at a time.
 
-use bytes::Bytes;
 use rustix::process::{Resource, Rlimit};
 use serde::{Deserialize, Serialize};
 use torpor_model::{Code, Digest, Size};
 
-use super::{Compiled, Verdict, build};
+use super::{Compiled, Source, Verdict, build};
 use crate::engine::Profile;
 use crate::guest::Linker;
 use crate::wall;
 use crate::wire::Wire;
-use crate::{artifact, child, engine};
+use crate::{artifact, child, engine, parts};
 
 /// Far below the cell hosts, which get about nine tenths of a core that both want.
 const NICENESS: i32 = 15;
@@ -42,9 +41,10 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     wall::confine_system_calls()?;
     wire.queue(&());
     loop {
-        let component: Bytes = wire.next().await?;
-        wire.queue(&compile(&component));
-        if component.len() >= PARALLEL_BYTES_MIN {
+        let mut source: Source = wire.next().await?;
+        let is_large = source.bytes().len() >= PARALLEL_BYTES_MIN;
+        wire.queue(&compile(&source, is_large));
+        if is_large {
             return_freed_memory();
         }
     }
@@ -63,11 +63,19 @@ fn linker(profile: Profile, parallel: bool) -> wasmtime::Result<Linker> {
     Linker::new(&engine::pooled(config, 1, 0)?)
 }
 
-fn compile(bytes: &[u8]) -> Verdict {
-    let profile = Profile::for_component(bytes);
-    let linker = linker(profile, bytes.len() >= PARALLEL_BYTES_MIN);
+fn compile(source: &Source, parallel: bool) -> Verdict {
+    let profile = match source {
+        Source::Skeleton(bytes) if torpor_split::has_large_images(bytes) => Profile::Mapped,
+        Source::Skeleton(bytes) | Source::Component(bytes) => Profile::for_component(bytes),
+    };
     // Only the memory cap can be the cause, and the node reports that for a compiler that ends.
-    let built = build::build(&linker.expect("there is room for one cell"), bytes)?;
+    let linker = linker(profile, parallel).expect("there is room for one cell");
+    let (name, built) = match source {
+        Source::Component(bytes) => (Digest::of(bytes), build::build(&linker, bytes)?),
+        Source::Skeleton(bytes) => {
+            (parts::engine_name(bytes), build::build_engine(&linker, bytes)?)
+        }
+    };
     let mut code = built.component.serialize().map_err(build::invalid)?;
     profile.stamp(&mut code);
     if artifact::HEADER_BYTES + code.len() > artifact::BYTES_MAX {
@@ -75,5 +83,5 @@ fn compile(bytes: &[u8]) -> Verdict {
         let detail = format!("the component's native code is over the limit of {limit}");
         return Err(Code::InvalidComponent.because(detail));
     }
-    Ok(Compiled { artifact: artifact::seal(&code, Digest::of(bytes)).into(), facts: built.facts })
+    Ok(Compiled { artifact: artifact::seal(&code, name).into(), facts: built.facts })
 }

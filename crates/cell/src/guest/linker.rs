@@ -1,11 +1,15 @@
 //! What guests may import and must export. An import is not a grant: the node checks each use.
 
+use std::sync::Arc;
+
+use torpor_split::Image;
 use wasmtime::component::Component;
 use wasmtime::error::Context;
-use wasmtime::{Engine, Result, bail};
+use wasmtime::{Engine, Module, Result, bail};
 use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
+use super::image::{self, Filling};
 use super::memory::Initial;
 use super::{State, clocks, config, key_value};
 
@@ -16,6 +20,7 @@ pub(crate) struct Linker(wasmtime::component::Linker<State>);
 pub(crate) struct Handler {
     pub(super) export: Export,
     pub(super) initial: Initial,
+    pub(super) filling: Filling,
 }
 
 #[derive(Clone)]
@@ -45,14 +50,33 @@ impl Linker {
 
     /// Imports and exports match by semver, so any 0.2.x and any 0.3.x will do.
     pub fn link(&self, component: &Component) -> Result<Handler> {
+        let export = self.export(component)?;
+        let initial = Initial::of(component).context("the component imports a core module")?;
+        Ok(Handler { export, initial, filling: Filling::default() })
+    }
+
+    /// The memory goes into a copy of this linker, so no other component can import it.
+    pub fn link_engine(
+        &self,
+        engine: &Component,
+        memory: &Module,
+        pages: u32,
+        table_elements: u64,
+    ) -> Result<Handler> {
+        let mut linker = Linker(self.0.clone());
+        image::link(&mut linker.0, memory, |state| &mut state.filling)?;
+        let (initial, filling) = (Initial::new(pages, table_elements), Filling::new(pages));
+        Ok(Handler { export: linker.export(engine)?, initial, filling })
+    }
+
+    fn export(&self, component: &Component) -> Result<Export> {
         let linked = self.0.instantiate_pre(component);
         let linked = linked.context("the component has an import that Torpor does not provide")?;
-        let initial = Initial::of(component).context("the component imports a core module")?;
         if let Ok(proxy) = ProxyPre::new(linked.clone()) {
-            return Ok(Handler { export: Export::P2(proxy), initial });
+            return Ok(Export::P2(proxy));
         }
         if let Ok(service) = ServicePre::new(linked) {
-            return Ok(Handler { export: Export::P3(service), initial });
+            return Ok(Export::P3(service));
         }
         bail!(
             "the component has no HTTP handler: it must export wasi:http/incoming-handler@0.2 \
@@ -62,6 +86,12 @@ impl Linker {
 }
 
 impl Handler {
+    /// For a handler from [`Linker::link_engine`], whose memory is the image's base.
+    pub fn with_image(&self, image: Arc<Image>) -> Handler {
+        let initial = self.initial.with_pages(image.pages);
+        Handler { export: self.export.clone(), initial, filling: self.filling.with_image(image) }
+    }
+
     pub fn engine(&self) -> &Engine {
         match &self.export {
             Export::P2(proxy) => proxy.engine(),

@@ -64,6 +64,15 @@ pub(super) struct Initial {
 }
 
 impl Initial {
+    pub fn new(pages: u32, table_elements: u64) -> Initial {
+        let table_bytes = table_elements.saturating_mul(TABLE_ELEMENT_BYTES);
+        Initial { memory_bytes: u64::from(pages) * PAGE_BYTES, table_bytes }
+    }
+
+    pub fn with_pages(self, pages: u32) -> Initial {
+        Initial { table_bytes: self.table_bytes, ..Initial::new(pages, 0) }
+    }
+
     pub fn of(component: &Component) -> Option<Initial> {
         let needs = component.resources_required()?;
         let pages = u64::from(needs.num_memories) * needs.max_initial_memory_size.unwrap_or(0);

@@ -7,6 +7,7 @@ mod clocks;
 mod config;
 mod console;
 mod exchange;
+mod image;
 mod key_value;
 mod line;
 mod linker;
@@ -79,7 +80,8 @@ pub(crate) async fn run(
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
     let limiter = Limiter::new(holding.clone(), limits.memory);
-    let store = State::store(handler.engine(), machine.clone(), limiter, line.0.clone());
+    let mut store = State::store(handler.engine(), machine.clone(), limiter, line.0.clone());
+    store.data_mut().filling = handler.filling.clone();
     let now = machine.now();
     let mut cell = Cell::new(store, &*machine, now);
     let store = cell.store();

@@ -16,6 +16,7 @@ use wasmtime_wasi_http::{Error, WasiHttpCtx, WasiHttpCtxView, WasiHttpView};
 use super::Machine;
 use super::clocks::Clocks;
 use super::console::Printer;
+use super::image::Filling;
 use super::line::Line;
 use super::memory::Limiter;
 use super::outgoing::Outgoing;
@@ -37,6 +38,7 @@ pub(crate) struct State {
     hooks: Outgoing,
     pub(super) line: Arc<Line>,
     pub(super) limiter: Limiter,
+    pub(super) filling: Filling,
 }
 
 impl State {
@@ -55,6 +57,7 @@ impl State {
             hooks: Outgoing(line.clone()),
             line,
             limiter,
+            filling: Filling::default(),
         };
         state.table.set_max_capacity(RESOURCES_MAX);
         state.http.set_field_size_limit(FIELDS_BYTES_MAX);

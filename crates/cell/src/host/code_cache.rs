@@ -9,20 +9,24 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use rustix::process::{Resource, Rlimit};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
 use torpor_model::{Digest, Instant, Name};
 use torpor_packs::Reader;
+use torpor_split::{BaseMemory, Image, Stored};
 use torpor_turns::Cache;
 use wasmtime::Engine;
 
 use super::code_file::{Loader, Native};
 use super::code_pages::CodePages;
+use super::images::{Service, SharedEngine, Stem};
 use super::process::Settings;
 use crate::engine::{self, Profile};
 use crate::guest::{Handler, Linker};
 use crate::now;
+use crate::parts::Needs;
 
 /// With all cells busy, this keeps a host under the default `vm.max_map_count` of 65,530.
 const ENTRIES_MAX: u64 = 8192;
@@ -43,14 +47,25 @@ const CELLS_PER_WAITER: usize = 4;
 const WAITERS_MIN: usize = 64;
 
 /// Every call that wants the code waits on the same cell, so it is loaded once.
-type Loading = Arc<OnceCell<Option<Handler>>>;
+type Loading = Arc<OnceCell<Option<Loaded>>>;
+
+type Weighed = anyhow::Result<(Loaded, u64)>;
 
 /// The right to start a load. Joining one needs none.
 pub(super) type Permit = Option<[OwnedSemaphorePermit; 2]>;
 
+#[derive(Clone)]
+enum Loaded {
+    /// A component that is whole, or a split one with a mapping of its own.
+    Ready(Handler),
+    Service(Arc<Service>),
+    Stem(Arc<Stem>),
+    Engine(SharedEngine),
+}
+
 pub(super) struct CodeCache {
     /// In the order of [`Profile::ALL`].
-    linkers: Vec<Linker>,
+    linkers: Arc<[Linker]>,
     loader: Loader,
     /// No entry weighs less, which bounds their number.
     entry_bytes_min: u64,
@@ -59,7 +74,9 @@ pub(super) struct CodeCache {
     loads: Arc<Semaphore>,
     /// Places in the line for `loads`.
     waiters: Semaphore,
-    entries: Mutex<Entries>,
+    entries: Arc<Mutex<Entries>>,
+    /// The right to make a service its own mapping.
+    mapping: Arc<Semaphore>,
 }
 
 struct Entries {
@@ -67,7 +84,7 @@ struct Entries {
     loading: HashMap<Digest, Loading>,
     /// At most two for each cell.
     permits: HashMap<Name, Arc<Semaphore>>,
-    loaded: Cache<Handler>,
+    loaded: Cache<Loaded>,
     /// When the cache's recent growth will have been paid for.
     grown_until: Instant,
 }
@@ -104,7 +121,8 @@ impl CodeCache {
             cells: settings.cells as usize,
             loads: Arc::new(Semaphore::new(LOADS_MAX)),
             waiters: Semaphore::new((settings.cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN)),
-            entries: Mutex::new(entries),
+            entries: Arc::new(Mutex::new(entries)),
+            mapping: Arc::new(Semaphore::new(1)),
         })
     }
 
@@ -113,7 +131,42 @@ impl CodeCache {
     }
 
     pub fn loaded(&self, digest: Digest) -> Option<Handler> {
-        self.entries().loaded.get(digest).cloned()
+        let loaded = &mut self.entries().loaded;
+        let service = match loaded.get(digest)? {
+            Loaded::Ready(handler) => return Some(handler.clone()),
+            Loaded::Service(service) => service.clone(),
+            Loaded::Stem(_) | Loaded::Engine(_) => return None,
+        };
+        // What it shares stays in the cache, and so is counted, for as long as any service uses it.
+        loaded.get(service.needs.engine);
+        let Loaded::Stem(stem) = loaded.get(service.needs.base)?.clone() else { return None };
+        if let Some(name) = service.mapping_name(digest) {
+            match loaded.get(name) {
+                Some(Loaded::Ready(handler)) => return Some(handler.clone()),
+                _ if service.has_earned_mapping() => self.start_mapping(name, &service, &stem),
+                _ => {}
+            }
+        }
+        Some(service.on(&stem))
+    }
+
+    /// Calls go on meanwhile. If another is being made, a later call tries again.
+    fn start_mapping(&self, name: Digest, service: &Arc<Service>, stem: &Arc<Stem>) {
+        let Ok(alone) = self.mapping.clone().try_acquire_owned() else { return };
+        let (service, stem, bytes_min) =
+            (service.clone(), stem.clone(), self.mapped_entry_bytes_min);
+        let entries = self.entries.clone();
+        let make = move || service.with_own_mapping(&stem);
+        tokio::spawn(async move {
+            match spawn_blocking(make).await.expect("a panic ends the host") {
+                Ok((handler, bytes)) => {
+                    let loaded = &mut entries.lock().expect("a panic ends the host").loaded;
+                    loaded.insert(name, Loaded::Ready(handler), bytes.max(bytes_min));
+                }
+                Err(error) => tracing::warn!("cannot map an image: {error:#}"),
+            }
+            drop(alone);
+        });
     }
 
     /// None if too many calls wait already. Safe to cancel.
@@ -136,36 +189,73 @@ impl CodeCache {
 
     /// The code, if it is usable. It must not be cancelled.
     pub async fn load(&self, digest: Digest, permit: Permit) -> Option<Handler> {
-        if let Some(handler) = self.loaded(digest) {
-            return Some(handler);
+        let joins = self.entries().loading.contains_key(&digest);
+        let _permit = permit.filter(|_| !joins);
+        let service = match self.once(digest, self.read_and_link(digest)).await? {
+            Loaded::Ready(handler) => return Some(handler),
+            Loaded::Service(service) => service,
+            Loaded::Stem(_) | Loaded::Engine(_) => return None,
+        };
+        match self.once(service.needs.base, Box::pin(self.read_stem(service.needs))).await? {
+            Loaded::Stem(stem) => Some(service.on(&stem)),
+            _ => None,
         }
-        let loading = self.entries().loading.entry(digest).or_default().clone();
-        let _permit = permit.filter(|_| Arc::strong_count(&loading) == 2);
-        loading.get_or_init(|| self.admit(digest)).await.clone()
+    }
+
+    /// What is loaded under this name, or else what `read` gives, with its weight.
+    async fn once(&self, name: Digest, read: impl Future<Output = Weighed>) -> Option<Loaded> {
+        let loading = {
+            let mut entries = self.entries();
+            if let Some(loaded) = entries.loaded.get(name) {
+                return Some(loaded.clone());
+            }
+            entries.loading.entry(name).or_default().clone()
+        };
+        loading.get_or_init(|| self.admit(name, read)).await.clone()
     }
 
     /// A failure is not remembered, so a repaired file is used at once.
-    async fn admit(&self, digest: Digest) -> Option<Handler> {
+    async fn admit(&self, name: Digest, read: impl Future<Output = Weighed>) -> Option<Loaded> {
         self.entries().limit_growth();
-        let linked = self.read_and_link(digest).await;
+        let read = read.await;
         let mut entries = self.entries();
-        entries.loading.remove(&digest);
-        let (handler, bytes) = linked
-            .inspect_err(|error| tracing::warn!("the code of {digest} is unusable: {error:#}"))
+        entries.loading.remove(&name);
+        let (loaded, bytes) = read
+            .inspect_err(|error| tracing::warn!("the code of {name} is unusable: {error:#}"))
             .ok()?;
-        entries.loaded.insert(digest, handler.clone(), bytes);
-        Some(handler)
+        entries.loaded.insert(name, loaded.clone(), bytes);
+        Some(loaded)
     }
 
-    /// Also gives the weight.
-    async fn read_and_link(&self, digest: Digest) -> anyhow::Result<(Handler, u64)> {
-        let run = self.loader.read(digest).await?;
+    async fn read_and_link(&self, name: Digest) -> Weighed {
+        let run = self.loader.read(name).await?;
+        if let Some(needs) = Needs::of(run.header()) {
+            let bytes = self.entry_bytes_min.max(run.plain_bytes() as u64);
+            let service = Service::new(needs, Image::decode(&run.expand()?)?);
+            return Ok((Loaded::Service(Arc::new(service)), bytes));
+        }
+        let is_engine = run.header().shared;
         let Native { component, profile, bytes } = self.loader.native(run).await?;
-        let bytes_min = match profile {
+        let bytes = bytes.max(match profile {
             Profile::Mapped => self.mapped_entry_bytes_min,
             Profile::Copied | Profile::Plain => self.entry_bytes_min,
-        };
-        Ok((self.linkers[profile as usize].link(&component)?, bytes.max(bytes_min)))
+        });
+        match is_engine {
+            true => Ok((
+                Loaded::Engine(SharedEngine { component, profile, linkers: self.linkers.clone() }),
+                bytes,
+            )),
+            false => Ok((Loaded::Ready(self.linkers[profile as usize].link(&component)?), bytes)),
+        }
+    }
+
+    async fn read_stem(&self, needs: Needs) -> Weighed {
+        let engine = self.once(needs.engine, self.read_and_link(needs.engine)).await;
+        let Some(Loaded::Engine(engine)) = engine else { bail!("it has no engine") };
+        let run = self.loader.read(needs.base).await?;
+        let link = move || Stem::new(engine, BaseMemory::decode(&run.expand()?)?);
+        let (stem, bytes) = spawn_blocking(link).await??;
+        Ok((Loaded::Stem(Arc::new(stem)), bytes.max(self.mapped_entry_bytes_min)))
     }
 
     fn entries(&self) -> MutexGuard<'_, Entries> {

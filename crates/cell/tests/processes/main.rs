@@ -8,4 +8,5 @@ mod fixture;
 mod lifecycle;
 mod limits;
 mod sharing;
+mod split;
 mod wall;

@@ -6,8 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use torpor_cell::{Compiled, Compiler};
+use torpor_cell::{Compiled, Compiler, Source};
 use torpor_model::{Code, Problem, Span};
 
 use crate::budget::tie;
@@ -39,10 +38,11 @@ impl Compiles {
         }
     }
 
-    pub async fn compile(&self, tenant: Tenant, component: Bytes) -> Result<Compiled, Problem> {
-        let turn = Arc::new(patiently(self.turn(&tenant, component.len())).await?);
+    pub async fn compile(&self, tenant: Tenant, mut source: Source) -> Result<Compiled, Problem> {
+        let turn = Arc::new(patiently(self.turn(&tenant, source.bytes().len())).await?);
         // A job that has started keeps the turn, even if its client hangs up.
-        let compiled = self.compiler.compile(tie(component, turn.clone())).await?;
+        *source.bytes() = tie(source.bytes().clone(), turn.clone());
+        let compiled = self.compiler.compile_source(source).await?;
         let room = patiently(self.artifacts.claim(tenant, compiled.artifact.len())).await?;
         Ok(Compiled { artifact: tie(compiled.artifact, room), ..compiled })
     }

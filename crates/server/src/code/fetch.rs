@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use tokio::time::Instant;
+use torpor_cell::parts::Needs;
 use torpor_core::map::NodeId;
 use torpor_model::Digest;
 use torpor_packs::{PutError, Record};
@@ -112,6 +113,13 @@ impl CodeService {
     }
 
     async fn compile_again(&self, name: Digest) -> anyhow::Result<bool> {
+        let files = self.files.clone();
+        let Some(record) = self.pool.run(move || files.salvage(name)).await else {
+            return Ok(false);
+        };
+        if let Some(needs) = Needs::of(record.header()) {
+            return self.restore_engine(record, needs).await.map(|()| true);
+        }
         let files = self.files.clone();
         let Some(bytes) = self.pool.run(move || files.original(name)).await else {
             return Ok(false);

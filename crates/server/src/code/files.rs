@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use torpor_cell::artifact;
+use torpor_cell::{artifact, parts};
 use torpor_model::Digest;
 use torpor_packs::{Codec, Draft, Options, Packs, Record};
 
@@ -41,8 +41,7 @@ impl CodeFiles {
 
     /// The bytes that were uploaded, if enough is left of them. They do not depend on the engine.
     pub(super) fn original(&self, component: Digest) -> Option<Bytes> {
-        let bytes = self.salvage(component)?.rest().ok();
-        bytes.filter(|bytes| Digest::of(bytes) == component)
+        parts::original(component, |name| self.salvage(name)).ok()
     }
 }
 

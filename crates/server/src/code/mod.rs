@@ -10,6 +10,7 @@ mod fetch;
 mod files;
 mod read_ahead;
 mod released;
+mod sharing;
 mod transfer;
 mod upkeep;
 
@@ -22,6 +23,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use tokio::runtime::Handle;
+use torpor_cell::Source;
 use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_core::map::NodeId;
 use torpor_model::activation::ComponentFacts;
@@ -32,6 +34,7 @@ use self::batches::Batches;
 pub(crate) use self::compiles::Compiles;
 pub(crate) use self::files::{CodeFiles, seal_whole};
 pub(crate) use self::read_ahead::ReadAhead;
+use self::sharing::Sharing;
 use self::transfer::Client;
 use crate::budget::{Budget, tie};
 use crate::metrics::Level;
@@ -52,6 +55,7 @@ pub(crate) struct CodeService {
     node: NodeId,
     files: Arc<CodeFiles>,
     compiles: Compiles,
+    sharing: Sharing,
     pool: Pool,
     pub runtime: Handle,
     /// One for each peer that has a session.
@@ -79,6 +83,7 @@ impl CodeService {
             node,
             files,
             compiles,
+            sharing: Sharing::default(),
             pool: Pool::start("code-files", FILE_THREADS)?,
             runtime: runtime.clone(),
             clients: Mutex::default(),
@@ -115,7 +120,12 @@ impl CodeService {
 
     /// The record's note is one more than the memory that the component needs to start.
     async fn build(&self, tenant: Tenant, name: Digest, bytes: Bytes) -> Result<Record, Problem> {
-        let compiled = self.compiles.compile(tenant, bytes.clone()).await?;
+        if let Some(tenant) = &tenant
+            && let Some(packed) = self.split(tenant, name, &bytes).await?
+        {
+            return Ok(packed.record.with_note(packed.facts.memory_bytes_min + 1));
+        }
+        let compiled = self.compiles.compile(tenant, Source::Component(bytes.clone())).await?;
         let seal = move || {
             let engine = torpor_cell::artifact::fingerprint();
             let record = seal_whole(name, &bytes, &compiled.artifact, engine);

@@ -1,0 +1,99 @@
+//! The three records of a split component, and the way back from them to the upload.
+//!
+//! | Record | Its name | `run` | `rest` |
+//! |---|---|---|---|
+//! | Engine, shared | From its skeleton | Native code | The skeleton |
+//! | Base, shared | From its content | Common data | Common custom sections |
+//! | Service | The upload's digest | Its image | Its recipe |
+//!
+//! A shared record is named by the hash of bytes that are no component, so no upload has its name.
+
+mod packer;
+
+use anyhow::Context;
+use bytes::Bytes;
+use torpor_model::Digest;
+use torpor_packs::{Codec, Draft, Header, Record};
+use torpor_split::{Base, BaseMemory, BaseNotes, Image, Recipe, Stored};
+
+pub use self::packer::{Packed, Packer, Plan};
+use crate::artifact::fingerprint;
+
+/// What a split service runs on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Needs {
+    pub engine: Digest,
+    pub base: Digest,
+}
+
+impl Needs {
+    /// None for a component that was compiled whole.
+    pub fn of(header: &Header) -> Option<Needs> {
+        let [engine, base] = header.needs[..].try_into().ok()?;
+        Some(Needs { engine, base })
+    }
+}
+
+pub fn engine_name(skeleton: &[u8]) -> Digest {
+    shared_name("engine", &[skeleton])
+}
+
+fn shared_name(kind: &str, contents: &[&[u8]]) -> Digest {
+    let mut text = format!("torpor {kind}").into_bytes();
+    contents.iter().for_each(|content| text.extend(Digest::of(content).0));
+    Digest::of(&text)
+}
+
+/// `artifact` was compiled from [`crate::Source::Skeleton`].
+pub fn engine_record(skeleton: &[u8], artifact: &[u8]) -> Record {
+    let draft = Draft {
+        name: engine_name(skeleton),
+        engine: Some(fingerprint()),
+        shared: true,
+        shape: None,
+        needs: &[],
+        run: artifact,
+        run_codec: Codec::Lz4,
+        rest: skeleton,
+    };
+    draft.seal()
+}
+
+/// Later uploads find it by its engine's name, if it is `offered`.
+fn base_record(base: &Base, offered: bool) -> Record {
+    let (run, rest) = (&base.memory.encode(), &base.notes.encode());
+    let (name, shape) = (shared_name("base", &[run, rest]), offered.then_some(base.notes.engine));
+    let run_codec = Codec::Zstd;
+    Draft { name, engine: None, shared: true, shape, needs: &[], run, run_codec, rest }.seal()
+}
+
+fn read_base(record: &Record) -> anyhow::Result<Base> {
+    let (memory, notes) =
+        (BaseMemory::decode(&record.run()?)?, BaseNotes::decode(&record.rest()?)?);
+    Ok(Base { memory, notes })
+}
+
+fn service_record(name: Digest, needs: Needs, image: &Image, recipe: &Recipe) -> Record {
+    let (needs, run, rest) = (&[needs.engine, needs.base], &image.encode(), &recipe.encode());
+    let run_codec = Codec::Raw;
+    Draft { name, engine: None, shared: false, shape: None, needs, run, run_codec, rest }.seal()
+}
+
+/// The bytes that were uploaded as `name`, exactly. It needs no native code. Blocks.
+pub fn original(name: Digest, read: impl Fn(Digest) -> Option<Record>) -> anyhow::Result<Bytes> {
+    let read = |name| read(name).with_context(|| format!("{name} is not stored here"));
+    let record = read(name)?;
+    let upload = match Needs::of(record.header()) {
+        None => record.rest()?,
+        Some(needs) => {
+            rebuild(&record, &read(needs.engine)?.rest()?, &read_base(&read(needs.base)?)?)?
+        }
+    };
+    anyhow::ensure!(Digest::of(&upload) == name, "{name} is damaged");
+    Ok(upload)
+}
+
+fn rebuild(service: &Record, skeleton: &[u8], base: &Base) -> anyhow::Result<Bytes> {
+    let memory = Image::decode(&service.run()?)?.expand(&base.memory)?;
+    Ok(Recipe::decode(&service.rest()?)?.follow(skeleton, &memory, &base.notes)?.into())
+}

@@ -1,0 +1,161 @@
+//! Decides how an upload is kept, and packs it without a compiler if its engine is known.
+//!
+//! Splitting pays only when code repeats. So an interpreter is split at once, and anything smaller
+//! is compiled whole until a second upload with its skeleton arrives.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use torpor_model::activation::ComponentFacts;
+use torpor_model::limits::MEMORY_MAX;
+use torpor_model::{Digest, Name};
+use torpor_packs::{Packs, PutError, Record};
+use torpor_split::{Base, Image, PAGE_BYTES, Recipe, Split};
+use torpor_turns::Cache;
+
+use super::{Needs, base_record, engine_name, read_base, rebuild, service_record};
+
+/// Hardly anything but an interpreter has this much code.
+const INTERPRETER_BYTES_MIN: usize = 4 << 20;
+const SKELETONS_REMEMBERED_MAX: u64 = 16 << 10;
+const BASES_BYTES_MAX: u64 = 96 << 20;
+/// No cached base weighs less, which bounds their number.
+const BASE_BYTES_MIN: u64 = 16 << 10;
+
+pub enum Plan {
+    Whole,
+    /// Store this engine, or [`Packer::refuse`] it, and ask again.
+    Engine {
+        name: Digest,
+        skeleton: Bytes,
+    },
+    Packed(Packed),
+}
+
+/// What the record needs is stored already.
+pub struct Packed {
+    pub record: Record,
+    pub facts: ComponentFacts,
+}
+
+/// Everything here blocks, and any thread may call it.
+pub struct Packer {
+    /// The first upload of each skeleton that has no engine.
+    seen: Mutex<Cache<Digest>>,
+    refused: Mutex<Cache<()>>,
+    bases: Mutex<Cache<Arc<Base>>>,
+    /// So that a burst of uploads makes one base, not one each.
+    making_base: Mutex<()>,
+}
+
+impl Default for Packer {
+    fn default() -> Packer {
+        Packer {
+            seen: Mutex::new(Cache::new(SKELETONS_REMEMBERED_MAX)),
+            refused: Mutex::new(Cache::new(SKELETONS_REMEMBERED_MAX)),
+            bases: Mutex::new(Cache::new(BASES_BYTES_MAX)),
+            making_base: Mutex::default(),
+        }
+    }
+}
+
+impl Packer {
+    /// `digest` must be that of `upload`. Whatever is wrong with an upload, the plan is to compile
+    /// it whole, so the compiler names the cause.
+    pub fn plan(
+        &self,
+        packs: &Packs,
+        tenant: &Name,
+        digest: Digest,
+        upload: &[u8],
+    ) -> Result<Plan, PutError> {
+        let Ok(split) = Split::of(upload) else { return Ok(Plan::Whole) };
+        let memory_bytes_min = u64::from(split.pages) * PAGE_BYTES;
+        if memory_bytes_min > MEMORY_MAX.0 {
+            return Ok(Plan::Whole);
+        }
+        let engine = engine_name(&split.skeleton);
+        if !packs.claim(engine) {
+            return Ok(match self.deserves_engine(engine, digest, split.skeleton.len()) {
+                true => Plan::Engine { name: engine, skeleton: split.skeleton.into() },
+                false => Plan::Whole,
+            });
+        }
+        let (name, base) = self.base_for(packs, tenant, engine, &split)?;
+        let (image, recipe) = (Image::new(&split, &base.memory), Recipe::new(&split, &base.notes));
+        let record = service_record(digest, Needs { engine, base: name }, &image, &recipe);
+        // The record is all that will be kept of the upload.
+        if !rebuild(&record, &split.skeleton, &base).is_ok_and(|rebuilt| rebuilt == upload) {
+            tracing::error!("{digest} does not read back as it was split, so it is compiled whole");
+            return Ok(Plan::Whole);
+        }
+        let facts = ComponentFacts { size_bytes: upload.len() as u64, memory_bytes_min };
+        Ok(Plan::Packed(Packed { record, facts }))
+    }
+
+    /// The engine cannot be made, so its uploads are compiled whole.
+    pub fn refuse(&self, engine: Digest) {
+        remember(&self.refused, engine, (), 1);
+    }
+
+    pub fn is_refused(&self, engine: Digest) -> bool {
+        lock(&self.refused).get(engine).is_some()
+    }
+
+    fn deserves_engine(&self, engine: Digest, upload: Digest, skeleton_bytes: usize) -> bool {
+        !self.is_refused(engine)
+            && (skeleton_bytes >= INTERPRETER_BYTES_MIN
+                || remember(&self.seen, engine, upload, 1) != upload)
+    }
+
+    fn base_for(
+        &self,
+        packs: &Packs,
+        tenant: &Name,
+        engine: Digest,
+        split: &Split,
+    ) -> Result<(Digest, Arc<Base>), PutError> {
+        let serves = |(_, base): &(Digest, Arc<Base>)| base.serves(split, tenant);
+        if let Some(found) = self.best_base(packs, engine).filter(serves) {
+            return Ok(found);
+        }
+        let _alone = lock(&self.making_base);
+        let best = match self.best_base(packs, engine) {
+            Some(found) if serves(&found) => return Ok(found),
+            other => other.map(|(_, base)| base),
+        };
+        let base = Base::new(best.as_deref(), split, engine, tenant);
+        let record = base_record(&base, best.is_none_or(|best| base.replaces(&best)));
+        packs.put(std::slice::from_ref(&record))?;
+        Ok((record.name(), Arc::new(base)))
+    }
+
+    /// Nodes that have the same bases choose the same, so the others fall out of use.
+    fn best_base(&self, packs: &Packs, engine: Digest) -> Option<(Digest, Arc<Base>)> {
+        let bases = packs.of_shape(engine).into_iter();
+        let bases = bases.filter_map(|name| Some((name, self.base(packs, name)?)));
+        bases.max_by_key(|(name, base)| (base.rank(), *name)).filter(|(name, _)| packs.claim(*name))
+    }
+
+    fn base(&self, packs: &Packs, name: Digest) -> Option<Arc<Base>> {
+        if let Some(base) = lock(&self.bases).get(name) {
+            return Some(base.clone());
+        }
+        let base = read_base(&packs.get(name)?).ok()?;
+        let bytes = BASE_BYTES_MIN.max(base.bytes() as u64);
+        Some(remember(&self.bases, name, Arc::new(base), bytes))
+    }
+}
+
+/// The value that was there, or else this one.
+fn remember<T: Clone>(cache: &Mutex<Cache<T>>, name: Digest, value: T, weight: u64) -> T {
+    let mut cache = lock(cache);
+    cache.get(name).cloned().unwrap_or_else(|| {
+        cache.insert(name, value.clone(), weight);
+        value
+    })
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}

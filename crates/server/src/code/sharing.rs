@@ -1,0 +1,121 @@
+//! Uploads whose code others have brought before: each needs an image, and no compile.
+//!
+//! An engine is obtained once, however many uploads wait for it: from a peer if one has it, and
+//! otherwise from a compiler. If that fails, the upload is compiled whole.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_cell::Source;
+use torpor_cell::parts::{self, Needs, Packed, Packer, Plan};
+use torpor_model::{Code, Digest, Name, Problem};
+use torpor_packs::{PutError, Record};
+
+use super::{CodeService, attempt, lock};
+use crate::shares::Tenant;
+
+/// Every replica of any of its services has an engine, so one that is in use is soon found.
+const PEERS_ASKED_MAX: usize = 8;
+/// About as long as compiling an interpreter takes.
+const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Sharing {
+    packer: Arc<Packer>,
+    /// At most one for each upload under way.
+    obtaining: Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+impl CodeService {
+    /// None if it is to be compiled whole.
+    pub(super) async fn split(
+        &self,
+        tenant: &Name,
+        digest: Digest,
+        upload: &Bytes,
+    ) -> Result<Option<Packed>, Problem> {
+        let plan = async || {
+            let (packer, files) = (self.sharing.packer.clone(), self.files.clone());
+            let (tenant, upload) = (tenant.clone(), upload.clone());
+            self.pool
+                .run(move || packer.plan(&files, &tenant, digest, &upload))
+                .await
+                .map_err(no_room)
+        };
+        let mut planned = plan().await?;
+        if let Plan::Engine { name, skeleton } = planned {
+            self.obtain_engine(Some(tenant.clone()), name, skeleton).await?;
+            planned = plan().await?;
+        }
+        Ok(match planned {
+            Plan::Packed(packed) => Some(packed),
+            Plan::Whole | Plan::Engine { .. } => None,
+        })
+    }
+
+    /// Makes a split service whole again, if only the native code of its engine is unusable.
+    pub(super) async fn restore_engine(&self, service: Record, needs: Needs) -> anyhow::Result<()> {
+        let files = self.files.clone();
+        let skeleton = self.pool.run(move || files.salvage(needs.engine)?.rest().ok()).await;
+        let skeleton = skeleton.ok_or_else(|| anyhow::anyhow!("its engine is lost"))?;
+        self.obtain_engine(None, needs.engine, skeleton).await?;
+        Ok(self.store(vec![service]).await?)
+    }
+
+    async fn obtain_engine(
+        &self,
+        tenant: Tenant,
+        name: Digest,
+        skeleton: Bytes,
+    ) -> Result<(), Problem> {
+        let turn = self.sharing.turn(name);
+        let _alone = turn.lock().await;
+        let (packer, files) = (self.sharing.packer.clone(), self.files.clone());
+        if self.pool.run(move || files.claim(name) || packer.is_refused(name)).await
+            || attempt("obtain", name, ASKING_TIMEOUT, self.engine_from_peers(name)).await
+        {
+            return Ok(());
+        }
+        match self.compiles.compile(tenant, Source::Skeleton(skeleton.clone())).await {
+            Ok(compiled) => {
+                let seal = move || parts::engine_record(&skeleton, &compiled.artifact);
+                self.store(vec![self.pool.run(seal).await]).await.map_err(no_room)
+            }
+            Err(problem) if problem.code == Code::InvalidComponent => {
+                tracing::debug!("{name} cannot be an engine: {problem}");
+                self.sharing.packer.refuse(name);
+                Ok(())
+            }
+            Err(problem) => Err(problem),
+        }
+    }
+
+    async fn engine_from_peers(&self, name: Digest) -> anyhow::Result<bool> {
+        let mut peers: Vec<_> =
+            lock(&self.clients).iter().map(|(id, it)| (*id, it.clone())).collect();
+        peers.sort_by_key(|(peer, _)| *peer < self.node);
+        for (_, peer) in peers.into_iter().take(PEERS_ASKED_MAX) {
+            let engine = peer.get(&[name], &self.incoming).await.unwrap_or_default();
+            if !engine.is_empty() && self.store(engine).await.is_ok() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Sharing {
+    fn turn(&self, engine: Digest) -> Arc<tokio::sync::Mutex<()>> {
+        let mut obtaining = lock(&self.obtaining);
+        obtaining.retain(|_, turn| turn.strong_count() > 0);
+        let turn = obtaining.get(&engine).and_then(Weak::upgrade).unwrap_or_default();
+        obtaining.insert(engine, Arc::downgrade(&turn));
+        turn
+    }
+}
+
+fn no_room(error: PutError) -> Problem {
+    Code::Overloaded.because(format!("this node cannot store shared code: {error}"))
+}
