@@ -37,10 +37,13 @@ const STACKS_PER_CELL: u32 = COMPONENT_INSTANCES_PER_CELL + 2;
 /// Wasmtime's bookkeeping for all the instances of one call.
 const INSTANCE_BYTES_MAX: usize = 8 * MIB;
 
-/// Dirty pages are reset in place, which saves faulting them in again. The pool's cells share this
-/// much, as do the other engines' memories, or a quarter of the size of the memory budget if that is less.
+/// Dirty pages are reset in place, which saves faulting them in again. The memories outside the
+/// pool share this much, or a quarter of the size of the memory budget if that is less.
 const RESIDENT_BYTES_PER_HOST: usize = 256 * MIB;
-const RESIDENT_BYTES_PER_MEMORY_MAX: usize = 4 * MIB;
+/// An interpreter dirties megabytes in each call, so the pool keeps few slots warm, and much of each.
+/// A burst can leave every cell's slot warm, which at worst takes half the size of the budget.
+const RESIDENT_BYTES_PER_MEMORY_MAX: usize = 12 * MIB;
+const CELLS_PER_WARM_SLOT: u32 = 4;
 const RESIDENT_BYTES_PER_TABLE: usize = 64 * KIB;
 
 /// The WebAssembly that guests may use, however they are metered.
@@ -106,7 +109,8 @@ pub(crate) fn pooled(
     budget_bytes: u64,
 ) -> wasmtime::Result<Engine> {
     assert!((1..=CELLS_MAX + SPARE_CELLS).contains(&cells));
-    let resident_bytes = resident_bytes(budget_bytes) / cells as usize;
+    let slot_bytes =
+        (budget_bytes / 2 / u64::from(cells)).min(RESIDENT_BYTES_PER_MEMORY_MAX as u64) as usize;
     let mut pool = PoolingAllocationConfig::new();
     pool.total_component_instances(cells)
         .max_component_instance_size(INSTANCE_BYTES_MAX)
@@ -122,8 +126,8 @@ pub(crate) fn pooled(
         .max_tables_per_module(TABLES_PER_CELL)
         .table_elements(TABLE_ELEMENTS_MAX)
         .total_stacks(cells * STACKS_PER_CELL)
-        .max_unused_warm_slots(cells)
-        .linear_memory_keep_resident(resident_bytes.min(RESIDENT_BYTES_PER_MEMORY_MAX))
+        .max_unused_warm_slots(cells.div_ceil(CELLS_PER_WARM_SLOT))
+        .linear_memory_keep_resident(slot_bytes)
         .table_keep_resident(RESIDENT_BYTES_PER_TABLE)
         .pagemap_scan(Enabled::Auto);
     Engine::new(config.allocation_strategy(pool))
