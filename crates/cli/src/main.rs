@@ -54,7 +54,10 @@ enum Verb {
     Call(verbs::call::Arguments),
     /// Show the recorded outcome of a call with a key
     Outcome(verbs::outcome::Arguments),
-    /// Create tenants and their tokens
+    /// Set, delete and list a service's secrets
+    #[command(subcommand)]
+    Secret(verbs::secret::Verb),
+    /// Manage tenants: their quotas, tokens, usage and audit trail
     #[command(subcommand)]
     Tenant(verbs::tenant::Verb),
     /// Found and inspect clusters
@@ -90,6 +93,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Logs(arguments) => block_on(verbs::logs::run(arguments, settings)),
         Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
+        Verb::Secret(verb) => block_on(verbs::secret::run(verb, settings)),
         Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),
         Verb::Cluster(verb) => block_on(verbs::cluster::run(verb, settings)),
         // These make their own runtimes, or must have none.

@@ -24,6 +24,7 @@ pub struct Manifest {
     pub variables: BTreeMap<String, String>,
     pub capabilities: Capabilities,
     pub schedules: Vec<Schedule>,
+    pub sticky_header: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -41,6 +42,7 @@ struct Written {
     capabilities: Capabilities,
     #[serde(default)]
     schedules: Vec<Schedule>,
+    sticky_header: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -78,7 +80,16 @@ impl Manifest {
             let message = error.message();
             locate(text, error.span(), &suggest(message).unwrap_or_else(|| message.into()))
         })?;
-        let Written { name, source, routes, limits, variables, capabilities, schedules } = written;
+        let Written {
+            name,
+            source,
+            routes,
+            limits,
+            variables,
+            capabilities,
+            schedules,
+            sticky_header,
+        } = written;
         let routes = match (source, routes.is_empty()) {
             (Some(source), true) => vec![("/".into(), folder.join(source.into_inner()))],
             (None, false) => routes.into_iter().map(|route| route.resolve(folder)).collect(),
@@ -87,7 +98,7 @@ impl Manifest {
                 return Err(locate(text, Some(source.span()), "give this or [[routes]], not both"));
             }
         };
-        Ok(Manifest { name, routes, limits, variables, capabilities, schedules })
+        Ok(Manifest { name, routes, limits, variables, capabilities, schedules, sticky_header })
     }
 }
 

@@ -50,6 +50,7 @@ impl Package {
             variables: Some(manifest.variables),
             capabilities: Some(manifest.capabilities),
             schedules: Some(manifest.schedules),
+            sticky_header: manifest.sticky_header,
             ..ChangeBody::default()
         };
         package.validate().with_context(|| path.display().to_string())?;

@@ -19,6 +19,7 @@ mod setup;
 mod shares;
 mod workers;
 
+pub use crate::setup::secret_key::issue as issue_secret_key;
 pub use durable::write_durably;
 pub use ipnet::IpNet;
 pub use outbound::OutboundConfig;

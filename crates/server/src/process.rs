@@ -27,7 +27,7 @@ use crate::responses::Room;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::{Charter, Credentials};
 use crate::setup::sizing::{Machine, Sizing};
-use crate::setup::token;
+use crate::setup::{secret_key, token};
 use crate::shares::Shares;
 use crate::workers::Workers;
 
@@ -73,6 +73,7 @@ fn serve(
         inside(&control, || net::listen("control_listen", &config.control_listen))?;
     let stopped = inside(&control, stop_signal)?;
 
+    let secret_key = secret_key::load(&config.credentials)?;
     let core_config = core_config(&credentials, sizing);
     let calls_queued_max = core_config.bounds.queue_calls;
     let Charter { cluster_id, operator_token, .. } = credentials.charter.clone();
@@ -128,8 +129,16 @@ fn serve(
         calls_queued_max,
     };
     let uploads = Shares::new(sizing.upload_bytes);
-    let control_edge =
-        ControlEdge { cluster_id, operator_token, health, inputs, code, uploads, watched };
+    let control_edge = ControlEdge {
+        cluster_id,
+        operator_token,
+        secret_key,
+        health,
+        inputs,
+        code,
+        uploads,
+        watched,
+    };
     accepting.spawn(call_listener.serve(call_edge, workers));
     control.spawn(control_listener.serve(control_edge, Workers::of([control.handle().clone()])));
     announce(&config, sizing);

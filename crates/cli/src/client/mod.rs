@@ -5,6 +5,7 @@
 
 mod http;
 mod members;
+mod tenants;
 
 use std::time::Duration;
 
@@ -110,11 +111,20 @@ impl Client {
         if_generation: Option<Generation>,
     ) -> anyhow::Result<Generation> {
         let path = service_path(id);
-        let mut ask = match body {
+        let ask = match body {
             Some(body) => Ask::new(Method::POST, format!("{path}/generations"))
                 .with_body("application/json", serde_json::to_vec(body)?),
             None => Ask::new(Method::DELETE, path),
         };
+        self.send_change(id, ask, if_generation).await
+    }
+
+    async fn send_change(
+        &self,
+        id: &ServiceId,
+        mut ask: Ask,
+        if_generation: Option<Generation>,
+    ) -> anyhow::Result<Generation> {
         ask.headers.insert(IDEMPOTENCY_KEY, format!("{:032x}", rand::random::<u128>()).parse()?);
         if let Some(generation) = if_generation {
             ask.headers.insert(IF_MATCH, format!("\"{generation}\"").parse()?);
@@ -126,18 +136,6 @@ impl Client {
         ));
         let answer = parse::<Acknowledgment>(&self.send(ask).await?);
         Ok(answer.map_err(|error| Exit::Unknown.because(format_args!("{error:#}")))?.generation)
-    }
-
-    /// Returns whether the tenant is new.
-    pub async fn put_tenant(&self, tenant: &Name) -> anyhow::Result<bool> {
-        let ask = Ask::new(Method::PUT, tenant_path(tenant)).with_body("application/json", "{}");
-        let doubt = Some("The tenant may exist. Run this again: that is harmless.".into());
-        Ok(self.send(Ask { doubt, ..ask }).await?.status() == ::http::StatusCode::CREATED)
-    }
-
-    /// A token whose answer was lost is known to nobody, so its fate is never in doubt.
-    pub async fn add_token(&self, tenant: &Name) -> anyhow::Result<serde_json::Value> {
-        parse(&self.send(Ask::new(Method::POST, format!("{}/tokens", tenant_path(tenant)))).await?)
     }
 
     /// Where a node takes calls, and the domain of the services there.

@@ -13,6 +13,7 @@ pub mod outcome;
 pub mod rollback;
 pub mod rollout;
 pub mod schedules;
+pub mod secret;
 pub mod sim;
 pub mod status;
 pub mod tenant;

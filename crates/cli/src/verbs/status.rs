@@ -45,5 +45,11 @@ fn describe_revision(f: &mut fmt::Formatter, revision: &Revision) -> fmt::Result
     for (key, value) in &revision.variables {
         writeln!(f, "  variable  {} = {value:?}", key.escape_debug())?;
     }
-    Ok(())
+    for name in revision.secrets.0.keys() {
+        writeln!(f, "  secret    {name}")?;
+    }
+    revision
+        .sticky_header
+        .iter()
+        .try_for_each(|name| writeln!(f, "  sticky    by the header {name}"))
 }

@@ -1,40 +1,233 @@
-//! `torpor tenant`. Both verbs need the operator's token.
+//! `torpor tenant`. A tenant's own token is enough for `show`, `usage` and `audit`.
+
+use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::Context;
-use torpor_model::Name;
+use torpor_model::api::Page;
+use torpor_model::limits::PAGE_ITEMS_MAX;
+use torpor_model::tenant::{
+    AuditEntry, KEY_VALUE_BYTES_DEFAULT, Quota, QuotaChanges, ServiceUsage, TenantStatus,
+    TenantSummary, TokenBody, TokenId, TokenSummary, Usage,
+};
+use torpor_model::{Invalid, Name, Size};
 
+use crate::client::{Client, tenant_path};
 use crate::output;
 use crate::settings::Settings;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
-    /// Create a tenant, unless it exists
+    /// Create a tenant unless it exists, and set the quotas that are given
+    #[command(visible_alias = "quota")]
     Create {
-        /// The tenant [default: --tenant]
-        name: Option<Name>,
+        #[command(flatten)]
+        tenant: Tenant,
+        #[command(flatten)]
+        quotas: Quotas,
     },
+    /// List all tenants
+    List,
+    /// Show a tenant's quotas, what it holds, and its total usage
+    Show(Tenant),
     /// Print a new token that is good for one tenant alone. It cannot be shown again
     Token {
-        /// The tenant [default: --tenant]
-        name: Option<Name>,
+        #[command(flatten)]
+        tenant: Tenant,
+        /// What the token is for, to tell it from others in the list
+        #[arg(long, default_value = "", hide_default_value = true)]
+        label: String,
+    },
+    /// List a tenant's tokens by their IDs
+    Tokens(Tenant),
+    /// Revoke a token. Exit 0 means that no node accepts it any more
+    #[command(allow_missing_positional = true)]
+    Revoke {
+        #[command(flatten)]
+        tenant: Tenant,
+        /// As `torpor tenant tokens` shows it
+        id: TokenId,
+    },
+    /// Show the calls, CPU and memory-time of each of a tenant's services
+    Usage(Tenant),
+    /// Show who changed what, newest first
+    Audit {
+        #[command(flatten)]
+        tenant: Tenant,
+        /// How many entries
+        #[arg(long, default_value_t = 100, value_name = "N")]
+        limit: usize,
     },
 }
 
+#[derive(clap::Args)]
+pub struct Tenant {
+    /// The tenant [default: --tenant]
+    name: Option<Name>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Quotas (\"none\" lifts one, and one that is not given stays)")]
+pub struct Quotas {
+    /// Services that exist at once
+    #[arg(long, value_name = "N", value_parser = count)]
+    services: Option<Limit>,
+    /// The components of all current generations, and all key-value data
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    storage: Option<Limit>,
+    /// The key-value data of each service, in place of 256MiB
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    key_value: Option<Limit>,
+    /// Deploys, of which a minute's may come at once
+    #[arg(long, value_name = "N", value_parser = count)]
+    deploys_per_minute: Option<Limit>,
+    /// Calls that run or wait at once, in the whole cluster
+    #[arg(long, value_name = "N", value_parser = count)]
+    concurrent_calls: Option<Limit>,
+}
+
+#[derive(Clone)]
+struct Limit(Option<u64>);
+
+fn limit<T: FromStr>(text: &str, number: fn(T) -> u64) -> Result<Limit, T::Err> {
+    Ok(Limit((!text.eq_ignore_ascii_case("none")).then(|| text.parse().map(number)).transpose()?))
+}
+
+fn count(text: &str) -> Result<Limit, std::num::ParseIntError> {
+    limit(text, |count| count)
+}
+
+fn size(text: &str) -> Result<Limit, Invalid> {
+    limit(text, |Size(bytes)| bytes)
+}
+
+impl Quotas {
+    fn changes(self) -> QuotaChanges {
+        let given = [
+            (Quota::Services, self.services),
+            (Quota::StorageBytes, self.storage),
+            (Quota::KeyValueBytes, self.key_value),
+            (Quota::DeploysPerMinute, self.deploys_per_minute),
+            (Quota::ConcurrentCalls, self.concurrent_calls),
+        ];
+        given.into_iter().filter_map(|(quota, limit)| Some((quota, limit?.0))).collect()
+    }
+}
+
 pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
-    let (Verb::Create { name } | Verb::Token { name }) = &verb;
-    let tenant = name.as_ref().unwrap_or(&settings.tenant);
-    let client = settings.client()?;
+    let client = &settings.client()?;
+    let named = |tenant: Tenant| tenant.name.unwrap_or_else(|| settings.tenant.clone());
     match verb {
-        Verb::Create { .. } => {
-            let created = client.put_tenant(tenant).await?;
-            let value = serde_json::json!({"tenant": tenant, "created": created});
-            let done = if created { "created" } else { "already exists" };
-            output::result(settings, &value, format_args!("tenant {tenant} {done}"))
+        Verb::Create { tenant, quotas } => create(&named(tenant), quotas, client, settings).await,
+        Verb::List => {
+            let tenants: Vec<TenantSummary> = client.list("/v1/tenants".into()).await?;
+            let rows = tenants.iter().map(|it| [it.tenant.to_string()]);
+            output::result(settings, &tenants, output::table(["TENANT"], rows))
         }
-        Verb::Token { .. } => {
-            let value = client.add_token(tenant).await?;
+        Verb::Show(tenant) => {
+            let status: TenantStatus = client.get(tenant_path(&named(tenant))).await?;
+            output::result(settings, &status, describe(&status))
+        }
+        Verb::Token { tenant, label } => {
+            let value = client.add_token(&named(tenant), &TokenBody { label }).await?;
             let token = value["token"].as_str().context("the server's answer holds no token")?;
             output::result(settings, &value, token)
         }
+        Verb::Tokens(tenant) => tokens(&named(tenant), client, settings).await,
+        Verb::Revoke { tenant, id } => {
+            client.revoke_token(&named(tenant), id).await?;
+            output::result(settings, &serde_json::json!({"id": id}), format_args!("{id} revoked"))
+        }
+        Verb::Usage(tenant) => usage(&named(tenant), client, settings).await,
+        Verb::Audit { tenant, limit } => audit(&named(tenant), limit, client, settings).await,
     }
+}
+
+async fn create(
+    tenant: &Name,
+    quotas: Quotas,
+    client: &Client,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    let changes = quotas.changes();
+    let created = client.put_tenant(tenant, &changes).await?;
+    let done = match (created, changes.is_empty()) {
+        (true, _) => "created",
+        (false, true) => "already exists",
+        (false, false) => "has its new quotas",
+    };
+    let value = serde_json::json!({"tenant": tenant, "created": created});
+    output::result(settings, &value, format_args!("tenant {tenant} {done}"))
+}
+
+fn describe(TenantStatus { quotas, holdings, usage, .. }: &TenantStatus) -> String {
+    let (count, size): (fn(u64) -> String, fn(u64) -> String) =
+        (|count| count.to_string(), |bytes| Size(bytes).to_string());
+    let rows = [
+        (Quota::Services, count, Some(holdings.services), None),
+        (Quota::StorageBytes, size, Some(holdings.storage_bytes), None),
+        (Quota::KeyValueBytes, size, None, Some(KEY_VALUE_BYTES_DEFAULT)),
+        (Quota::DeploysPerMinute, count, None, None),
+        (Quota::ConcurrentCalls, count, None, None),
+    ];
+    let rows = rows.into_iter().map(|(quota, show, held, default)| {
+        let limit = quotas.get(&quota).copied().or(default).map_or("none".into(), show);
+        [quota.as_str().into(), limit, held.map(show).unwrap_or_default()]
+    });
+    let [calls, cpu, memory] = figures(usage);
+    let quotas = output::table(["QUOTA", "LIMIT", "HELD"], rows);
+    format!("{quotas}\nused so far: {calls} calls, {cpu} s of CPU, {memory} MiB-s of memory")
+}
+
+fn figures(usage: &Usage) -> [String; 3] {
+    let seconds = |micros| format!("{:.3}", Duration::from_micros(micros).as_secs_f64());
+    [usage.calls.to_string(), seconds(usage.cpu_us), seconds(usage.memory_mib_us)]
+}
+
+async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
+    let tokens: Vec<TokenSummary> = client.list(format!("{}/tokens", tenant_path(tenant))).await?;
+    let rows = tokens.iter().map(|TokenSummary { id, label, created_unix_ms }| {
+        [id.to_string(), created_unix_ms.map(output::time).unwrap_or_default(), label.clone()]
+    });
+    output::result(settings, &tokens, output::table(["ID", "CREATED", "LABEL"], rows))
+}
+
+async fn usage(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
+    let services: Vec<ServiceUsage> = client.list(format!("{}/usage", tenant_path(tenant))).await?;
+    let rows = services.iter().map(|ServiceUsage { service, usage }| {
+        let [calls, cpu, memory] = figures(usage);
+        [service.to_string(), calls, cpu, memory]
+    });
+    let table = output::table(["SERVICE", "CALLS", "CPU (s)", "MEMORY (MiB-s)"], rows);
+    output::result(settings, &services, table)
+}
+
+async fn audit(
+    tenant: &Name,
+    limit: usize,
+    client: &Client,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    let (mut entries, mut next) = (Vec::<AuditEntry>::new(), Some(String::new()));
+    while let Some(after) = next.filter(|_| entries.len() < limit) {
+        let (wanted, after) =
+            ((limit - entries.len()).min(PAGE_ITEMS_MAX), crate::client::escape(&after));
+        let path = format!("{}/audit?limit={wanted}&after={after}", tenant_path(tenant));
+        let page: Page<AuditEntry> = client.get(path).await?;
+        next = page.next.filter(|_| !page.items.is_empty());
+        entries.extend(page.items);
+    }
+    let rows = entries.iter().map(|entry| {
+        let action = serde_json::json!(entry.action);
+        [
+            output::time(entry.unix_ms),
+            entry.token.map_or("operator".into(), |id| id.to_string()),
+            action.as_str().unwrap_or_default().into(),
+            entry.service.as_ref().map(Name::to_string).unwrap_or_default(),
+            entry.generation.map(|it| it.to_string()).unwrap_or_default(),
+            entry.detail.clone(),
+        ]
+    });
+    let table = output::table(["TIME", "BY", "ACTION", "SERVICE", "GENERATION", "DETAIL"], rows);
+    output::result(settings, &entries, table)
 }

@@ -43,6 +43,12 @@ pub struct Standing {
     pub recount: bool,
 }
 
+impl Standing {
+    /// Of a tenant with no quotas.
+    pub(crate) const USUAL: Standing =
+        Standing { calls_max: None, key_value_bytes: KEY_VALUE_BYTES_DEFAULT, recount: false };
+}
+
 #[derive(Default)]
 pub(super) struct Standings {
     known: BTreeMap<Name, Known>,
@@ -73,9 +79,7 @@ impl Standings {
     fn entry(&mut self, tenant: &Name, now: Instant) -> &mut Known {
         self.known.entry(tenant.clone()).or_insert_with(|| {
             self.oldest_first.push_back((now + KEPT_FOR, tenant.clone()));
-            let key_value_bytes = KEY_VALUE_BYTES_DEFAULT;
-            let standing = Standing { calls_max: None, key_value_bytes, recount: false };
-            Known { standing, learned: None, calls_peak: 0, asking: None }
+            Known { standing: Standing::USUAL, learned: None, calls_peak: 0, asking: None }
         })
     }
 

@@ -3,7 +3,7 @@
 //! Each node says how many calls it has wanted at once, and gets that proportion of the quota. A new
 //! leader knows no demands, and has learned them all after one round of asks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::tenant::{KEY_VALUE_BYTES_DEFAULT, Quota};
@@ -11,8 +11,9 @@ use torpor_model::{Instant, Name};
 
 use crate::accounts::Standing;
 use crate::accounts::standing::SHARE_REFRESH;
-use crate::map::NodeId;
-use crate::state::Book;
+use crate::map::{Hash, NodeId};
+use crate::state::{Book, Command, LISTED_BOOKS_MAX, Query, TenantAction, TenantQuery};
+use crate::wire::Op;
 
 /// A node that has missed one turn to ask still has its calls.
 const DEMAND_LASTS: Duration = SHARE_REFRESH.saturating_mul(5).checked_div(2).unwrap();
@@ -22,12 +23,36 @@ const RECOUNT_EVERY: Duration = Duration::from_secs(10);
 /// Holds only tenants with quotas that were asked about within seconds, so the asks bound it.
 #[derive(Default)]
 pub(super) struct Demands {
+    /// Every tenant that may have a quota, unless they are too many to list.
+    limited: Option<BTreeSet<Hash>>,
     calls: BTreeMap<Name, BTreeMap<NodeId, (u64, Instant)>>,
     recounted: BTreeMap<Name, Instant>,
     tidied: Instant,
 }
 
 impl Demands {
+    pub fn new(limited: Option<BTreeSet<Hash>>) -> Demands {
+        Demands { limited, ..Demands::default() }
+    }
+
+    /// Sees every ask, and answers those about a tenant with no quotas. So a storm of wakes costs
+    /// the leader neither a read nor a round of heartbeats for each tenant.
+    pub fn foresee(&mut self, op: &Op) -> Option<Standing> {
+        let limited = self.limited.as_mut()?;
+        match op {
+            Op::Query(Query::Tenant { tenant, query: TenantQuery::Standing { .. } }) => {
+                return (!limited.contains(&Hash::of_tenant(tenant))).then_some(Standing::USUAL);
+            }
+            Op::Command(Command::Tenant(command), _) => {
+                let limits = matches!(&command.action, TenantAction::Put { quotas, .. } if !quotas.is_empty());
+                limited.extend(limits.then(|| command.hash()));
+                self.limited.take_if(|limited| limited.len() > LISTED_BOOKS_MAX);
+            }
+            _ => {}
+        }
+        None
+    }
+
     pub fn standing(
         &mut self,
         tenant: &Name,

@@ -141,6 +141,9 @@ impl Leader {
         if let Some(Rejection { problem, .. }) = self.requests.rejected.get(requester) {
             return self.send_answer(requester, Found::Rejected(problem.clone()), io);
         }
+        if let Some(standing) = self.demands.foresee(&ask.op) {
+            return self.send_answer(requester, Found::Standing(standing), io);
+        }
         if !self.has_room(&ask.op, io) {
             // An earlier attempt of any other command may have taken effect, so it cannot be refused.
             if matches!(ask.op, Op::Query(_) | Op::Command(Command::Begin(_), _)) {

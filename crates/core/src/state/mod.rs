@@ -21,6 +21,7 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -43,9 +44,12 @@ pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
 pub use self::survey::{Item, Items, Survey, Topic};
-pub use self::tenants::{Book, Census, Charge, TenantAction, TenantCommand, TenantQuery};
+pub use self::tenants::{
+    Book, Census, Charge, LISTED_BOOKS_MAX, TenantAction, TenantCommand, TenantQuery,
+};
 use crate::accounts::Standing;
 use crate::disk::LogEntry;
+use crate::map::Hash;
 use crate::map::{ClusterMap, FoundingMap};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,6 +201,8 @@ pub struct Applied {
     pub(crate) clock: GroupClock,
     pub(crate) schedules: Option<Box<Outlook>>,
     pub(crate) placement: Option<Box<Learned>>,
+    /// For a leader's first entry: the tenants that have quotas, unless they are too many.
+    pub(crate) limited: Option<BTreeSet<Hash>>,
 }
 
 /// The data of a log entry.
@@ -266,7 +272,15 @@ pub fn apply(
         outlook = schedules::replace(rows, service, record)?;
     }
     clock.store(rows)?;
-    Ok(Applied { found, route, clock, schedules: outlook.map(Box::new), placement: learned })
+    let limited = if entry.data.is_empty() { Book::owners(rows)? } else { None };
+    Ok(Applied {
+        found,
+        limited,
+        route,
+        clock,
+        schedules: outlook.map(Box::new),
+        placement: learned,
+    })
 }
 
 pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {

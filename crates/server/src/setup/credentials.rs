@@ -163,6 +163,7 @@ impl Authority {
         write_durably(&dir.join(AUTHORITY_FILE), self.0.pem().as_bytes())?;
         write_durably(&dir.join(CERTIFICATE_FILE), certificate.pem().as_bytes())?;
         write_durably(&dir.join(KEY_FILE), key.serialize_pem().as_bytes())?;
+        super::secret_key::issue(self.key_pem().as_bytes(), dir)?;
         charter.write(&dir.join(CHARTER_FILE))
     }
 }

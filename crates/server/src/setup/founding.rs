@@ -86,8 +86,23 @@ pub fn reopen(dir: &Path) -> anyhow::Result<Option<Cluster>> {
     }
     let members = &Charter::read(&charter)?.map.members;
     let configs = members.iter().map(|member| config_path(dir, &member.name)).collect();
+    add_secret_keys(dir, members)?;
     let token = read_file(&dir.join(TOKEN_FILE), |text| Ok(str::from_utf8(text)?.trim().into()))?;
     Ok(Some(Cluster { token, configs }))
+}
+
+/// A cluster from before there were secrets gets its key, where its nodes lie beside the authority's.
+fn add_secret_keys(dir: &Path, members: &[Member]) -> anyhow::Result<()> {
+    let authority = dir.join(AUTHORITY_KEY_FILE);
+    let folders = members.iter().map(|member| credentials_path(dir, &member.name));
+    for folder in folders.filter(|folder| folder.is_dir() && authority.is_file()) {
+        read_file(&authority, |key| super::secret_key::issue(key, &folder))?;
+    }
+    Ok(())
+}
+
+fn credentials_path(dir: &Path, name: &Name) -> PathBuf {
+    dir.join(format!("{name}.credentials"))
 }
 
 fn move_into_place(dir: &Path) -> anyhow::Result<()> {
@@ -168,7 +183,7 @@ impl Founding {
         let others = self.members.iter().filter(|other| other.name != *name);
         NodeConfig {
             data: dir.join(name.as_str()),
-            credentials: dir.join(format!("{name}.credentials")),
+            credentials: credentials_path(dir, name),
             witness: dir.join(format!("{name}.witness")),
             peers: others.map(|other| (other.name.clone(), other.peer.clone())).collect(),
             ..founder.config(&self.domain, self.cores, self.cells)

@@ -4,5 +4,6 @@ pub(crate) mod config;
 pub(crate) mod credentials;
 pub(crate) mod founding;
 pub(crate) mod joining;
+pub(crate) mod secret_key;
 pub(crate) mod sizing;
 pub(crate) mod token;

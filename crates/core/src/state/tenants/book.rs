@@ -4,15 +4,20 @@
 //! is made, and nothing is given back, so the estimate is too high, if anything. Only when it leaves
 //! no room does somebody count the shards, and that census replaces it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{Holdings, Quota, QuotaChanges, Quotas};
 use torpor_model::{Code, Name, Problem, Size};
 
 use super::Verdict;
+use crate::map::Hash;
 use crate::state::GroupTime;
 use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
 
 const MINUTE_US: u64 = 60_000_000;
+/// A leader of more books than this keeps no list of them.
+pub const LISTED_BOOKS_MAX: usize = 16_384;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Book {
@@ -42,6 +47,15 @@ pub struct Census {
 impl Book {
     pub(super) fn load(rows: &impl Rows, tenant: &Name) -> Result<Book, DiskError> {
         Ok(Key::of_tenant(Space::Book, tenant).get(rows)?.unwrap_or_default())
+    }
+
+    /// The hashes of all tenants that have one. None if they are too many.
+    pub(crate) fn owners(rows: &impl Rows) -> Result<Option<BTreeSet<Hash>>, DiskError> {
+        let all = Key::new(Space::Book);
+        let books = rows.scan(&all.0, &all.end().0, LISTED_BOOKS_MAX)?;
+        let hashes = books.iter().filter_map(|row| row.key[1..].first_chunk());
+        let hashes = hashes.map(|hash| Hash(u64::from_be_bytes(*hash)));
+        Ok((books.len() < LISTED_BOOKS_MAX).then(|| hashes.collect()))
     }
 
     pub(super) fn edit<T>(

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usage};
 use torpor_model::{Digest, Name, Problem};
 
-pub use self::book::{Book, Census, Charge};
+pub use self::book::{Book, Census, Charge, LISTED_BOOKS_MAX};
 pub(super) use self::tokens::{is_valid, token_key};
 use super::expiry::{GroupClock, GroupTime};
 use super::once::once;

@@ -23,6 +23,7 @@ use serde_json::json;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::api::Change;
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
+use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenId;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
 
@@ -48,6 +49,7 @@ pub(crate) struct Health {
 pub(crate) struct ControlEdge {
     pub cluster_id: Name,
     pub operator_token: Digest,
+    pub secret_key: Option<SecretKey>,
     pub health: Health,
     pub inputs: Inputs,
     pub code: Arc<CodeService>,

@@ -14,7 +14,7 @@ impl ControlEdge {
         name: &str,
         value: &str,
     ) -> Result<Sealed, Invalid> {
-        let key = None::<&torpor_model::secret::SecretKey>.ok_or_else(|| {
+        let key = self.secret_key.as_ref().ok_or_else(|| {
             Invalid(format!(
                 "the node {} has no secrets.key: its operator makes one with `torpor secret key`",
                 self.health.name

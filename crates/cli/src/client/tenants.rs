@@ -1,0 +1,53 @@
+//! The requests that change tenants and secrets.
+
+use ::http::{Method, StatusCode};
+use torpor_model::tenant::{QuotaChanges, TokenBody, TokenId};
+use torpor_model::{Generation, Name, ServiceId};
+
+use super::{Ask, Client, escape, parse, service_path, tenant_path};
+
+const JSON: &str = "application/json";
+
+impl Client {
+    /// Returns whether the tenant is new.
+    pub async fn put_tenant(&self, tenant: &Name, quotas: &QuotaChanges) -> anyhow::Result<bool> {
+        let ask = Ask::new(Method::PUT, tenant_path(tenant));
+        let ask = ask.with_body(JSON, serde_json::to_vec(quotas)?);
+        let doubt = Some("It may have been done. Run this again: that is harmless.".into());
+        Ok(self.send(Ask { doubt, ..ask }).await?.status() == StatusCode::CREATED)
+    }
+
+    /// A token whose answer was lost is known to nobody, so its fate is never in doubt.
+    pub async fn add_token(
+        &self,
+        tenant: &Name,
+        body: &TokenBody,
+    ) -> anyhow::Result<serde_json::Value> {
+        let ask = Ask::new(Method::POST, format!("{}/tokens", tenant_path(tenant)));
+        parse(&self.send(ask.with_body(JSON, serde_json::to_vec(body)?)).await?)
+    }
+
+    pub async fn revoke_token(&self, tenant: &Name, id: TokenId) -> anyhow::Result<()> {
+        let ask = Ask::new(Method::DELETE, format!("{}/tokens/{id}", tenant_path(tenant)));
+        let doubt = format!("It may be revoked. Find out with `torpor tenant tokens {tenant}`.");
+        self.send(Ask { doubt: Some(doubt), ..ask }).await?;
+        Ok(())
+    }
+
+    /// Sets a secret, or with None deletes it.
+    pub async fn change_secret(
+        &self,
+        id: &ServiceId,
+        (name, value): (&str, Option<String>),
+        if_generation: Option<Generation>,
+    ) -> anyhow::Result<Generation> {
+        let path = format!("{}/secrets/{}", service_path(id), escape(name));
+        let ask = match value {
+            Some(value) => {
+                Ask::new(Method::PUT, path).with_body("text/plain; charset=utf-8", value)
+            }
+            None => Ask::new(Method::DELETE, path),
+        };
+        self.send_change(id, ask, if_generation).await
+    }
+}

@@ -1,0 +1,111 @@
+//! `torpor secret`. A value is never an argument, because other users of a machine can read those.
+
+use std::collections::BTreeSet;
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use torpor_model::secret::{SECRETS_BYTES_MAX, validate_name};
+use torpor_model::{GenerationRecord, Name};
+use torpor_server::issue_secret_key;
+
+use super::{Guard, acknowledge};
+use crate::client::service_path;
+use crate::exit::Exit;
+use crate::output;
+use crate::package::{read_at_most, take_at_most};
+use crate::settings::{Naming, Service, Settings};
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// Make a generation with this secret, whose value is read from standard input
+    Set(Secret),
+    /// Make a generation without this secret
+    Delete(Secret),
+    /// List the names of a service's secrets
+    List(Service),
+    /// Give nodes whose credentials lack it the key that seals secrets
+    Key {
+        /// The key of the cluster's authority
+        #[arg(value_name = "CA.KEY")]
+        authority: PathBuf,
+        /// Each gets the file secrets.key, which its node reads when it starts
+        #[arg(value_name = "CREDENTIALS FOLDER", required = true)]
+        folders: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(allow_missing_positional = true)]
+pub struct Secret {
+    /// The service [default: the manifest's name]
+    service: Option<Name>,
+    /// The secret's name
+    secret: String,
+    #[command(flatten)]
+    naming: Naming,
+    #[command(flatten)]
+    guard: Guard,
+}
+
+pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
+    match verb {
+        Verb::Set(secret) => change(secret, || read_value().map(Some), "has", settings).await,
+        Verb::Delete(secret) => change(secret, || Ok(None), "no longer has", settings).await,
+        Verb::List(service) => {
+            let path = service_path(&service.id(settings)?);
+            let record: GenerationRecord = settings.client()?.get(path).await?;
+            let revisions = record.release.iter().flat_map(|release| release.revisions());
+            let names: BTreeSet<_> = revisions.flat_map(|it| it.secrets.0.keys()).collect();
+            let table = output::table(["SECRET"], names.iter().map(|name| [name.to_string()]));
+            output::result(settings, &names, table)
+        }
+        Verb::Key { authority, folders } => {
+            let authority = read_at_most(&authority, SECRETS_BYTES_MAX, "a key")?;
+            let issue = |folder: &PathBuf| issue_secret_key(&authority, folder).transpose();
+            let written = folders.iter().filter_map(issue).collect::<Result<Vec<_>, _>>()?;
+            let text = format_args!("wrote {} of {} keys", written.len(), folders.len());
+            output::result(settings, &written, text)
+        }
+    }
+}
+
+async fn change(
+    Secret { service, secret, naming, guard }: Secret,
+    value: impl FnOnce() -> anyhow::Result<Option<String>>,
+    has: &str,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    check_name(&secret)?;
+    let (id, client) = (naming.service(service, settings)?, settings.client()?);
+    let generation = client.change_secret(&id, (&secret, value()?), guard.generation()).await?;
+    acknowledge(settings, &id, generation, &format!("{has} the secret {secret}"))
+}
+
+/// Not clap's job, because its error would repeat an argument such as `KEY=value`.
+fn check_name(name: &str) -> anyhow::Result<()> {
+    Ok(validate_name(name).map_err(|invalid| Exit::Usage.because(invalid))?)
+}
+
+/// Drops what editors and `echo` add: a byte order mark, and one line ending.
+fn read_value() -> anyhow::Result<String> {
+    let text = match std::io::stdin().is_terminal() {
+        true => rpassword::prompt_password("Value: ")?,
+        false => String::from_utf8(take_at_most(std::io::stdin(), SECRETS_BYTES_MAX, "a secret")?)
+            .ok()
+            .context("a secret must be UTF-8 text: encode other bytes, for example in Base64")?,
+    };
+    let text = text.trim_start_matches('\u{feff}');
+    let value = text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text);
+    ensure!(!value.is_empty(), "the value on standard input is empty");
+    Ok(value.into())
+}
+
+/// The secret of this name, from the environment variable of the same name.
+pub fn from_environment(name: String) -> anyhow::Result<(String, String)> {
+    check_name(&name)?;
+    let value = std::env::var(&name).ok().filter(|value| !value.is_empty());
+    let unset =
+        || Exit::Usage.because(format_args!("the environment variable {name} holds no text"));
+    Ok((name.clone(), value.ok_or_else(unset)?))
+}
