@@ -19,6 +19,9 @@ const SPILL_CELLS: u32 = 2;
 pub(super) struct Hosts {
     hosts: Vec<Host>,
     cells_per_host: u32,
+    /// Every call asks for these two several times, so they are kept in step with `hosts`.
+    any_responsive: bool,
+    free_cells: usize,
 }
 
 #[derive(Clone, Default)]
@@ -38,7 +41,7 @@ impl Hosts {
     pub fn new(bounds: &Bounds) -> Hosts {
         assert!(bounds.hosts > 0 && bounds.cells_per_host > 0, "a node has a cell");
         let hosts = vec![Host::default(); bounds.hosts.into()];
-        Hosts { hosts, cells_per_host: bounds.cells_per_host }
+        Hosts { hosts, cells_per_host: bounds.cells_per_host, any_responsive: false, free_cells: 0 }
     }
 
     fn host(&mut self, id: HostId) -> &mut Host {
@@ -57,15 +60,18 @@ impl Hosts {
     }
 
     pub fn any_responsive(&self) -> bool {
-        self.hosts.iter().any(Host::is_responsive)
+        self.any_responsive
     }
 
     pub fn set_up(&mut self, id: HostId, up: bool) {
         *self.host(id) = Host { up, ..Host::default() };
+        self.recount();
     }
 
     pub fn beat(&mut self, id: HostId) {
-        self.host(id).silent_ticks = 0;
+        if std::mem::take(&mut self.host(id).silent_ticks) >= AVOID_AFTER_TICKS {
+            self.recount();
+        }
     }
 
     pub fn tick(&mut self, io: &mut Io) {
@@ -77,37 +83,49 @@ impl Hosts {
                 io.effects.push(Effect::KillHost(HostId(id)));
             }
         }
+        self.recount();
     }
 
-    fn usable(&self) -> impl Iterator<Item = (usize, &Host)> {
+    fn is_usable(&self, host: &Host) -> bool {
         // When every host is late, the machine is more likely slow than all of them stuck.
-        let picky = self.any_responsive();
-        let usable = move |host: &Host| host.up && (host.is_responsive() || !picky);
-        self.hosts.iter().enumerate().filter(move |(_, host)| usable(host))
+        host.up && (host.is_responsive() || !self.any_responsive)
+    }
+
+    fn recount(&mut self) {
+        self.any_responsive = self.hosts.iter().any(Host::is_responsive);
+        let usable = self.hosts.iter().filter(|host| self.is_usable(host));
+        self.free_cells = usable.map(|host| (self.cells_per_host - host.busy) as usize).sum();
     }
 
     pub fn free_cells(&self) -> usize {
-        self.usable().map(|(_, host)| (self.cells_per_host - host.busy) as usize).sum()
+        self.free_cells
     }
 
     /// The host that should run `component`. There must be a free cell.
     pub fn choose(&self, component: Digest) -> HostId {
         let count = self.hosts.len();
         let own = (component.prefix() % count as u64) as usize;
-        let cost = |(index, host): &(usize, &Host)| {
-            let toll = if *index == own { 0 } else { SPILL_CELLS + host.busy / 2 };
-            (host.busy + toll, (index + count - own) % count)
+        let has_room = |host: &Host| self.is_usable(host) && host.busy < self.cells_per_host;
+        if self.hosts[own].busy <= SPILL_CELLS && has_room(&self.hosts[own]) {
+            return HostId(own as u16);
+        }
+        let cost = |index: &usize| match self.hosts[*index].busy {
+            busy if *index == own => busy,
+            busy => busy + SPILL_CELLS + busy / 2,
         };
-        let free = self.usable().filter(|(_, host)| host.busy < self.cells_per_host);
-        HostId(free.min_by_key(cost).expect("a cell is free").0 as u16)
+        let free = (own..count).chain(0..own).filter(|index| has_room(&self.hosts[*index]));
+        HostId(free.min_by_key(cost).expect("a cell is free") as u16)
     }
 
+    /// `id` is a usable host.
     pub fn occupy(&mut self, id: HostId) {
         self.host(id).busy += 1;
+        self.free_cells -= 1;
     }
 
     pub fn vacate(&mut self, id: HostId) {
-        let host = self.host(id);
-        (host.busy, host.silent_ticks) = (host.busy - 1, 0);
+        self.host(id).busy -= 1;
+        self.free_cells += usize::from(self.is_usable(&self.hosts[usize::from(id.0)]));
+        self.beat(id);
     }
 }

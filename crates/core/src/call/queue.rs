@@ -3,6 +3,7 @@
 //! A tenant whose line is not moving has its new calls refused at once, since they would only expire
 //! in it. So a burst can use the whole wait, but a standing overload is told so without delay.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -92,14 +93,18 @@ impl Queue {
     }
 
     fn update(&mut self, name: &Name, change: impl FnOnce(&mut Tenant)) {
-        let tenant = self.tenants.entry(name.clone()).or_default();
+        let mut entry = match self.tenants.entry(name.clone()) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry(Tenant::default()),
+        };
+        let tenant = entry.get_mut();
         if let Some(turn) = tenant.turn(name) {
             self.turns.remove(&turn);
         }
         change(tenant);
         self.turns.extend(tenant.turn(name));
         if tenant.cells == 0 && tenant.line.is_empty() {
-            self.tenants.remove(name);
+            entry.remove();
         }
     }
 }
