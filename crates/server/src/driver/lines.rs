@@ -1,7 +1,8 @@
 //! One thread's calls on their way to the core. Each tenant has a line, and the lines take turns.
 //!
-//! A long line stands if its first call has waited too long, or while the thread itself is behind:
-//! then requests wait unread in sockets, where no deadline runs, and only refusing gets to them.
+//! A long line stands if its first call has waited too long. A *round* lasts from the first call
+//! that joins until the lines are taken. While rounds are slow, requests wait unread in sockets, where
+//! no deadline runs. So the slower a round was, the smaller the share of calls that the next takes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,8 +29,11 @@ pub(super) struct Lines {
     turns: VecDeque<Name>,
     /// When the first call joined since the last were taken.
     round_began: Option<Instant>,
-    /// How many rounds in a row were slow, and when the last one ended.
-    slow_rounds: (u32, Instant),
+    /// The calls that came in this round, whether or not they were refused.
+    offered: usize,
+    slow_rounds: u32,
+    /// How many calls a round takes into long lines, if those begin before that time.
+    ration: (usize, Instant),
 }
 
 struct Lined {
@@ -40,17 +44,18 @@ struct Lined {
 
 impl Lines {
     pub fn new(bound: usize, patience: Duration) -> Lines {
-        let (len, lines, turns, round_began, slow_rounds) = Default::default();
-        Lines { bound, patience, len, lines, turns, round_began, slow_rounds }
+        let (len, lines, turns, round_began, offered, slow_rounds, ration) = Default::default();
+        Lines { bound, patience, len, lines, turns, round_began, offered, slow_rounds, ration }
     }
 
-    pub fn may_join(&self, tenant: &Name, now: Instant) -> bool {
-        let free = self.bound - self.len;
+    pub fn may_join(&mut self, tenant: &Name, now: Instant) -> bool {
+        let (free, (ration, until)) = (self.bound - self.len, self.ration);
         let Some(line) = self.lines.get(tenant) else { return may_take(0, free) };
-        let (slow_rounds, ended) = self.slow_rounds;
-        let is_behind = slow_rounds >= SLOW_ROUNDS_MIN && line[0].since - ended < self.patience * 4;
-        let stands = is_behind || now - line[0].since > self.patience;
-        may_take(line.len(), free) && !(stands && line.len() >= STANDING_CALLS_MIN)
+        let stands =
+            now - line[0].since > self.patience || (line[0].since < until && self.len >= ration);
+        let may_join = may_take(line.len(), free) && !(stands && line.len() >= STANDING_CALLS_MIN);
+        self.offered += usize::from(!may_join);
+        may_join
     }
 
     /// False if the call is refused.
@@ -64,7 +69,7 @@ impl Lines {
         });
         line.push_back(Lined { id, since: now, give_up });
         self.round_began.get_or_insert(now);
-        self.len += 1;
+        (self.len, self.offered) = (self.len + 1, self.offered + 1);
         true
     }
 
@@ -77,9 +82,7 @@ impl Lines {
         mut each: impl FnMut(RequestId, bool),
     ) -> bool {
         if let Some(began) = self.round_began.take() {
-            let is_slow = now - began > self.patience / 2;
-            self.slow_rounds =
-                (if is_slow { self.slow_rounds.0.saturating_add(1) } else { 0 }, now);
+            self.end_round(now - began, now);
         }
         if calls_max == 0 {
             self.expire(now, |id| each(id, false));
@@ -96,6 +99,18 @@ impl Lines {
             }
         }
         self.len > 0
+    }
+
+    fn end_round(&mut self, took: Duration, now: Instant) {
+        let (offered, quick) = (std::mem::take(&mut self.offered), self.patience / 2);
+        self.slow_rounds = if took > quick { self.slow_rounds.saturating_add(1) } else { 0 };
+        self.ration = match self.slow_rounds >= SLOW_ROUNDS_MIN {
+            // The square settles at short rounds even where only a small share can be served.
+            true => {
+                ((offered as f64 * quick.div_duration_f64(took).powi(2)) as usize, now + 4 * took)
+            }
+            false => Default::default(),
+        };
     }
 
     fn expire(&mut self, now: Instant, mut each: impl FnMut(RequestId)) {
@@ -147,14 +162,14 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_stays_behind_takes_few_calls_a_round_until_it_has_caught_up() {
+    fn a_thread_that_stays_behind_takes_fewer_calls_a_round_until_it_has_caught_up() {
         let (mut lines, mut now) = (Lines::new(900, PATIENCE), Instant(0));
-        let taken = [PATIENCE, PATIENCE, PATIENCE, Duration::ZERO, PATIENCE].map(|round| {
+        let taken = [PATIENCE, PATIENCE, 4 * PATIENCE, Duration::ZERO, PATIENCE].map(|round| {
             let joined = flood(&mut lines, now);
             now = now + round;
             lines.take(usize::MAX, now, |_, _| ());
             joined
         });
-        assert_eq!(taken, [800, 800, STANDING_CALLS_MIN, STANDING_CALLS_MIN, 800]);
+        assert_eq!(taken, [800, 800, 200, STANDING_CALLS_MIN, 800]);
     }
 }

@@ -12,6 +12,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use torpor_model::{Code, Executed, Problem, Size, Span};
 
+use super::connection::spawn_unless_done;
 use super::invalid;
 use super::linger::LINGER_MAX;
 use crate::budget::tie;
@@ -37,7 +38,7 @@ impl Body {
     pub(super) fn linger(mut self) {
         if !self.read {
             let discard = async move { while let Some(Ok(_)) = self.incoming.frame().await {} };
-            tokio::spawn(tokio::time::timeout(LINGER_MAX, discard));
+            spawn_unless_done(async { tokio::time::timeout(LINGER_MAX, discard).await });
         }
     }
 

@@ -4,9 +4,10 @@
 //! for as long.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::{HeaderValue, Method, Request, Response, Version};
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -36,8 +37,27 @@ const HEAD_BYTES_PARSED_MAX: usize = 8 * HEADER_BYTES_MAX;
 pub(super) const HEADERS_PARSED_MAX: usize = 1024;
 const STREAMS_MAX: u32 = 4096;
 
-pub(super) fn protocols() -> Builder<TokioExecutor> {
-    let mut http = Builder::new(TokioExecutor::new());
+/// Starts an HTTP/2 stream within its connection's task, so that a refusal needs none of its own.
+#[derive(Clone)]
+pub(super) struct Eager;
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Eager {
+    fn execute(&self, stream: F) {
+        spawn_unless_done(stream);
+    }
+}
+
+pub(super) fn spawn_unless_done(work: impl Future<Output: Send> + Send + 'static) {
+    let mut work = Box::pin(work);
+    // The connection's budget is for its socket.
+    let first_poll = pin!(tokio::task::coop::unconstrained(&mut work));
+    if first_poll.poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+        tokio::spawn(work);
+    }
+}
+
+pub(super) fn protocols() -> Builder<Eager> {
+    let mut http = Builder::new(Eager);
     http.http1().max_buf_size(HEAD_BYTES_PARSED_MAX).max_headers(HEADERS_PARSED_MAX);
     http.http2()
         .max_header_list_size(HEAD_BYTES_PARSED_MAX as u32)
@@ -50,12 +70,19 @@ pub(super) fn protocols() -> Builder<TokioExecutor> {
 pub(super) async fn serve(
     socket: TcpStream,
     occupant: Occupant,
-    http: &Builder<TokioExecutor>,
+    http: &Builder<Eager>,
     edge: Arc<impl Edge>,
 ) {
     let (idle_since, untaken) = (Instant::now(), Vec::new());
-    let activity =
-        Activity { requests: 0, ready: 0, is_quiet: true, is_http2: false, idle_since, untaken };
+    let activity = Activity {
+        requests: 0,
+        ready: 0,
+        is_quiet: true,
+        is_http2: false,
+        is_corked: false,
+        idle_since,
+        untaken,
+    };
     Arc::new(Connection { edge, occupant, activity: activity.into() }).run(http, socket).await;
 }
 
@@ -72,13 +99,15 @@ struct Activity {
     ready: usize,
     is_quiet: bool,
     is_http2: bool,
+    /// This poll of the connection has taken an HTTP/2 request, and may take many more.
+    is_corked: bool,
     idle_since: Instant,
     /// When each large answer was ready, oldest first. Its bytes keep the other half alive.
     untaken: Vec<(Instant, Weak<()>)>,
 }
 
 impl<E: Edge> Connection<E> {
-    async fn run(self: Arc<Self>, http: &Builder<TokioExecutor>, socket: TcpStream) {
+    async fn run(self: Arc<Self>, http: &Builder<Eager>, socket: TcpStream) {
         let service = service_fn(|request| Busy::new(self.clone(), &request).respond(request));
         let socket = TokioIo::new(Outlet::new(Lingering::new(socket), self.clone()));
         let mut served = pin!(http.serve_connection(socket, service));
@@ -87,15 +116,27 @@ impl<E: Edge> Connection<E> {
             false => self.dawdled().await,
         };
         tokio::select! {
-            _ = &mut served => return,
+            biased;
+            _ = self.uncorked(served.as_mut()) => return,
             () = overstayed() => served.as_mut().graceful_shutdown(),
         }
+        let mut served = self.uncorked(served);
         if tokio::time::timeout(GRACE, &mut served).await.is_err() {
             tokio::select! {
                 _ = served => {}
                 () = overstayed() => {}
             }
         }
+    }
+
+    fn uncorked<F: Future>(
+        &self,
+        mut served: Pin<&mut F>,
+    ) -> impl Future<Output = F::Output> + Unpin {
+        poll_fn(move |context| {
+            self.activity().is_corked = false;
+            served.as_mut().poll(context)
+        })
     }
 
     async fn dawdled(&self) {
@@ -150,6 +191,10 @@ impl<E: Edge> Answering for Arc<Connection<E>> {
         self.activity().is_quiet
     }
 
+    fn is_corked(&self) -> bool {
+        self.activity().is_corked
+    }
+
     fn refuse(&self, problem: Problem) -> Answer {
         self.edge.refuse(&Request::new(()).into_parts().0, problem)
     }
@@ -163,6 +208,7 @@ impl<E: Edge> Busy<E> {
         let mut activity = connection.activity();
         activity.requests += 1;
         (activity.is_quiet, activity.is_http2) = (false, request.version() == Version::HTTP_2);
+        activity.is_corked = activity.is_http2;
         drop(activity);
         Busy(connection)
     }

@@ -1,7 +1,9 @@
-//! Puts a proper answer in the place of the bare one that hyper gives to a head it cannot parse.
+//! What hyper writes to a client, with two changes for which it has no setting.
 //!
-//! Hyper has no hook for this. But on HTTP/1 that answer is the only thing that it writes while no
-//! request is being answered, so no byte of a guest's can be mistaken for it.
+//! A proper answer takes the place of its bare one to a head that it cannot parse. On HTTP/1 that is
+//! all it writes while no request is being answered, so no byte of a guest's can be mistaken for it.
+//!
+//! On HTTP/2 it would write each refusal before it takes the next request. These wait for each other.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -15,11 +17,16 @@ use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::{Answer, invalid};
 
+/// Half of what hyper gathers for one write.
+const CORKED_BYTES_MAX: usize = 8 << 10;
+
 pub(super) trait Answering: Unpin {
     /// All that hyper had to write is written.
     fn flushed(&self);
     /// Whether this is not HTTP/2, and all requests had their answers at the last flush.
     fn is_quiet(&self) -> bool;
+    /// Whether a small write should wait for the connection's next poll.
+    fn is_corked(&self) -> bool;
     fn refuse(&self, problem: Problem) -> Answer;
 }
 
@@ -77,6 +84,11 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
         bufs: &[IoSlice],
     ) -> Polled<usize> {
         let Outlet { stream, answering, replacement } = self.get_mut();
+        let length = bufs.iter().map(|buf| buf.len()).sum();
+        if length < CORKED_BYTES_MAX && answering.is_corked() {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         if replacement.is_none() && answering.is_quiet() {
             let problem = bufs.first().and_then(|bare| cause(bare));
             *replacement = problem.map(|problem| encode(&answering.refuse(problem)));
@@ -88,7 +100,7 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
                 written => ours.advance(written),
             }
         }
-        Poll::Ready(Ok(bufs.iter().map(|buf| buf.len()).sum()))
+        Poll::Ready(Ok(length))
     }
 
     fn is_write_vectored(&self) -> bool {
