@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use tempfile::{NamedTempFile, TempDir};
 use torpor_model::cluster_file::FILE_NAME;
+use torpor_tls::{Authority, is_loopback};
 use xxhash_rust::xxh64::xxh64;
 
 use crate::control::{PATIENCE, POLL_INTERVAL};
@@ -23,11 +24,16 @@ use crate::relay::Network;
 use crate::trace::FaultAction;
 use crate::{clock, disk};
 
+/// Before an address in a cluster file, it asks for TLS.
+const HTTPS: &str = "https://";
+
 /// A cluster file, in which a node on another machine needs only its addresses.
 #[derive(Deserialize)]
 pub struct Description {
     pub token: String,
     pub nodes: Vec<DescribedNode>,
+    #[serde(skip)]
+    authority: Authority,
 }
 
 #[derive(Deserialize)]
@@ -44,7 +50,7 @@ impl Description {
     pub fn read(file: &Path) -> Result<Description> {
         let description: Description = read_json(file)?;
         ensure!(!description.nodes.is_empty(), "the cluster file {file:?} has no nodes");
-        Ok(description)
+        Ok(Description { authority: Authority::beside(file), ..description })
     }
 
     /// Whether it says how to stop and start every node.
@@ -53,13 +59,18 @@ impl Description {
     }
 
     pub fn entries(&self) -> Result<Arc<Entries>> {
-        let resolve = |address: &String| {
+        let resolve = |address: &str| {
+            let address = address.trim_start_matches(HTTPS);
             let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
             found.with_context(|| format!("the address {address:?} is no host and port"))
         };
         let entry = |node: &DescribedNode| {
             let (calls, control) = (resolve(&node.calls)?, resolve(&node.control)?);
-            Ok(Entry { calls, control, down: false.into() })
+            let tls = |wanted: bool| wanted.then(|| self.authority.clone());
+            let calls_tls = tls(node.calls.starts_with(HTTPS));
+            // The token never leaves the machine in the clear.
+            let control_tls = tls(node.control.starts_with(HTTPS) || !is_loopback(control.ip()));
+            Ok(Entry { calls, control, calls_tls, control_tls, down: false.into() })
         };
         Ok(Arc::new(Entries { nodes: self.nodes.iter().map(entry).collect::<Result<_>>()? }))
     }
@@ -86,6 +97,8 @@ pub struct Entries {
 pub struct Entry {
     pub calls: SocketAddr,
     pub control: SocketAddr,
+    pub calls_tls: Option<Authority>,
+    pub control_tls: Option<Authority>,
     down: AtomicBool,
 }
 

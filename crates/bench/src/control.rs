@@ -101,8 +101,11 @@ impl Attempt {
 
 impl Control {
     pub fn new(entries: Arc<Entries>, token: String) -> Control {
-        let pools =
-            entries.nodes.iter().map(|node| Pool::new(node.control, Protocol::Http1)).collect();
+        let pools = entries
+            .nodes
+            .iter()
+            .map(|node| Pool::verifying(node.control, Protocol::Http1, node.control_tls.as_ref()))
+            .collect();
         Control { entries, pools, token, turn: 0.into(), faults_end: 0.into() }
     }
 

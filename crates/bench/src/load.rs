@@ -170,10 +170,12 @@ impl Caller {
         let usable = descriptors - descriptors / DESCRIPTORS_SPARED_SHARE;
         let per_node = (usable / entries.nodes.len() as u64).min(CONNECTIONS_PER_NODE_MAX);
         let slots = (per_node as usize).div_ceil(callers) * dialect.protocol.streams();
-        let nodes = entries
-            .nodes
-            .iter()
-            .map(|it| (Pool::new(it.calls, dialect.protocol), Semaphore::new(slots)));
+        let nodes = entries.nodes.iter().map(|it| {
+            (
+                Pool::verifying(it.calls, dialect.protocol, it.calls_tls.as_ref()),
+                Semaphore::new(slots),
+            )
+        });
         Caller { nodes: nodes.collect(), entries, dialect }
     }
 

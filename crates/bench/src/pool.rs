@@ -13,6 +13,7 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::TcpStream;
 use torpor_model::Instant;
+use torpor_tls::{Authority, Dialer, Stream};
 
 use crate::clock;
 
@@ -47,6 +48,8 @@ enum Sender {
 pub struct Pool {
     address: SocketAddr,
     protocol: Protocol,
+    /// None for plain HTTP.
+    tls: Option<Result<Dialer>>,
     /// Held while an HTTP/2 connection is opened, so that a burst shares it.
     opening: tokio::sync::Mutex<()>,
     /// From the longest idle to the shortest. Bounded by the requests in flight at once.
@@ -68,15 +71,31 @@ pub async fn dial(address: SocketAddr) -> Result<TcpStream> {
 
 impl Pool {
     pub fn new(address: SocketAddr, protocol: Protocol) -> Arc<Pool> {
-        Arc::new(Pool { address, protocol, opening: Default::default(), idle: Mutex::default() })
+        Pool::verifying(address, protocol, None)
+    }
+
+    /// With an authority, its connections use TLS.
+    pub fn verifying(
+        address: SocketAddr,
+        protocol: Protocol,
+        authority: Option<&Authority>,
+    ) -> Arc<Pool> {
+        let alpn = if matches!(protocol, Protocol::Http2) { "h2" } else { "http/1.1" };
+        let tls = authority.map(|it| Dialer::new(it, &address.ip().to_string(), alpn));
+        Arc::new(Pool {
+            address,
+            protocol,
+            tls,
+            opening: Default::default(),
+            idle: Mutex::default(),
+        })
     }
 
     pub async fn connect(self: &Arc<Self>) -> Result<Connection> {
         let sender = match (self.reuse().await, self.protocol) {
             (Some(sender), _) => sender,
             (None, Protocol::Http1) => {
-                let (sender, driver) =
-                    http1::handshake(TokioIo::new(dial(self.address).await?)).await?;
+                let (sender, driver) = http1::handshake(self.open().await?).await?;
                 tokio::spawn(driver);
                 Sender::Http1(sender)
             }
@@ -105,10 +124,19 @@ impl Pool {
         }
         let mut builder = http2::Builder::new(TokioExecutor::new());
         builder.initial_max_send_streams(HTTP2_STREAMS);
-        let (sender, driver) = builder.handshake(TokioIo::new(dial(self.address).await?)).await?;
+        let (sender, driver) = builder.handshake(self.open().await?).await?;
         tokio::spawn(driver);
         (1..HTTP2_STREAMS).for_each(|_| self.give_back(Sender::Http2(sender.clone())));
         Ok(Sender::Http2(sender))
+    }
+
+    async fn open(&self) -> Result<TokioIo<Box<dyn Stream>>> {
+        let stream = dial(self.address).await?;
+        Ok(TokioIo::new(match &self.tls {
+            None => Box::new(stream),
+            Some(Ok(tls)) => tls.secure(stream).await?,
+            Some(Err(error)) => return Err(anyhow!("{error:#}")),
+        }))
     }
 
     fn give_back(&self, sender: Sender) {

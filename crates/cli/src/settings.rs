@@ -9,6 +9,7 @@ use anyhow::Context;
 use clap::Args;
 use torpor_model::cluster_file::{ClusterFile, ClusterFileNode, DEFAULT_DIR, FILE_NAME};
 use torpor_model::{Name, ServiceId};
+use torpor_tls::Authority;
 
 use crate::client::{Address, Client};
 use crate::exit::Exit;
@@ -27,6 +28,10 @@ pub struct Settings {
     /// The cluster file, or its folder [default: the nearest .torpor/cluster.json]
     #[arg(long, global = true, env = "TORPOR_CLUSTER", value_name = "FILE")]
     cluster: Option<PathBuf>,
+    /// The authority that vouches for nodes over TLS [default: ca.pem beside the cluster file, or
+    /// with no such file the system's]
+    #[arg(long, global = true, env = "TORPOR_CA", value_name = "PEM FILE")]
+    ca: Option<PathBuf>,
     /// The tenant whose services are meant
     #[arg(long, global = true, env = "TORPOR_TENANT", default_value = "default")]
     pub tenant: Name,
@@ -43,24 +48,28 @@ impl Settings {
         if token.as_deref() == Some("") {
             anyhow::bail!(Exit::Usage.because(format_args!("{TOKEN_VARIABLE} is set, but empty")));
         }
-        if token.is_some() && !self.server.is_empty() {
-            return Client::new(self.server.clone(), token);
+        let client = |servers: &[Address], token, usual: Authority| {
+            let authority = self.ca.clone().map_or(usual, Authority::File);
+            Client::new(servers.iter().map(|it| it.clone().trusting(&authority)).collect(), token)
+        };
+        if token.is_some() && !self.server.is_empty() && self.cluster.is_none() {
+            return client(&self.server, token, Authority::System);
         }
-        let Some(file) = self.cluster_file()? else {
+        let Some((path, file)) = self.cluster_path()?.zip(self.cluster_file()?) else {
             if self.server.is_empty() {
                 anyhow::bail!(Exit::Usage.because(format_args!(
                     "there is no {DEFAULT_DIR}/{FILE_NAME} in this folder or above it: \
                      start a cluster with `torpor up`, or give --server or --cluster"
                 )));
             }
-            return Client::new(self.server.clone(), None);
+            return client(&self.server, None, Authority::System);
         };
         let listed = Address::controls(&file)?;
-        if self.server.is_empty() {
-            return Client::new(listed, token.or(Some(file.token)));
+        let servers = if self.server.is_empty() { &listed } else { &self.server };
+        match servers.iter().all(|server| listed.contains(server)) {
+            true => client(servers, token.or(Some(file.token)), Authority::beside(&path)),
+            false => client(servers, token, Authority::System),
         }
-        let trusted = self.server.iter().all(|server| listed.contains(server));
-        Client::new(self.server.clone(), trusted.then_some(file.token))
     }
 
     pub fn service(&self, service: Name) -> ServiceId {

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 /// Where `torpor up` keeps a cluster unless told otherwise, relative to the working directory.
 pub const DEFAULT_DIR: &str = ".torpor";
 pub const FILE_NAME: &str = "cluster.json";
+/// Beside it: the certificate of the cluster's authority.
+pub const AUTHORITY_FILE_NAME: &str = "ca.pem";
+/// Members' certificates have names under it. A client that asks for it is shown one of those.
+pub const MEMBERS_DOMAIN: &str = "torpor.internal";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClusterFile {

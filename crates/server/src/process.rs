@@ -18,7 +18,7 @@ use tracing::level_filters::LevelFilter;
 use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
-use crate::edge::{CallEdge, ControlEdge, Health, Listener, Watched};
+use crate::edge::{CallEdge, Certificates, ControlEdge, Health, Listener, Watched};
 use crate::links::{self, Links};
 use crate::metrics::Metrics;
 use crate::net;
@@ -118,8 +118,11 @@ fn serve(
         metrics: metrics.clone(),
     };
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
-    let call_listener = Listener::new(call_listener, sizing.call_connections)?;
-    let control_listener = Listener::new(control_listener, sizing.control_connections)?;
+    let certificates = Certificates::open(&config.credentials)?;
+    let call_listener =
+        Listener::new(call_listener, sizing.call_connections)?.with_tls(&certificates);
+    let control_listener =
+        Listener::new(control_listener, sizing.control_connections)?.with_tls(&certificates);
     let watched = Watched {
         calls: call_listener.occupancy(),
         control: control_listener.occupancy(),
@@ -132,6 +135,7 @@ fn serve(
     let control_edge = ControlEdge {
         cluster_id,
         operator_token,
+        without_tls: config.control_without_tls,
         secret_key,
         health,
         inputs,

@@ -1,7 +1,10 @@
 //! One HTTP exchange on a connection of its own, so that it is always known whether a request that
 //! got no answer can have reached the server.
+//!
+//! Whatever leaves the machine goes over TLS, unless `http://` asks otherwise and no token is sent.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -14,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use torpor_model::Invalid;
 use torpor_model::cluster_file::ClusterFile;
+use torpor_tls::{Authority as Issuer, Dialer, Stream, is_loopback};
 
 use crate::exit::{Exit, Stop};
 
@@ -23,9 +27,20 @@ const ANSWER_BYTES_MAX: usize = 256 << 20;
 /// A guest's headers are limited in bytes, and the shortest takes four.
 const ANSWER_HEADERS_MAX: usize = torpor_model::limits::HEADER_BYTES_MAX / 4;
 
-/// `host:port`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Address(Authority);
+/// `host:port`, and how to reach it.
+#[derive(Clone, Debug)]
+pub struct Address {
+    authority: Authority,
+    /// None if it was written with no scheme.
+    https: Option<bool>,
+    issuer: Issuer,
+}
+
+impl PartialEq for Address {
+    fn eq(&self, other: &Address) -> bool {
+        self.authority == other.authority
+    }
+}
 
 impl Address {
     pub fn controls(file: &ClusterFile) -> Result<Vec<Address>, Invalid> {
@@ -33,7 +48,21 @@ impl Address {
     }
 
     pub fn with_port(&self, port: u16) -> Address {
-        Address(format!("{}:{port}", self.0.host()).parse().expect("the host was valid before"))
+        let authority = format!("{}:{port}", self.authority.host()).parse();
+        Address { authority: authority.expect("the host was valid before"), ..self.clone() }
+    }
+
+    pub fn trusting(self, issuer: &Issuer) -> Address {
+        Address { issuer: issuer.clone(), ..self }
+    }
+
+    fn uses_tls(&self, peer: IpAddr, has_token: bool) -> anyhow::Result<bool> {
+        let exposed = self.https == Some(false) && has_token && !is_loopback(peer);
+        anyhow::ensure!(
+            !exposed,
+            "a token leaves this machine only over TLS: drop the \"http://\""
+        );
+        Ok(self.https.unwrap_or(!is_loopback(peer)))
     }
 }
 
@@ -41,13 +70,14 @@ impl FromStr for Address {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Address, Invalid> {
-        if text.starts_with("https://") {
-            return Err(Invalid("a node's listeners speak plain HTTP, not HTTPS".into()));
-        }
-        let bare = text.trim().trim_start_matches("http://").trim_end_matches('/');
+        let lower = text.trim().trim_end_matches('/').to_ascii_lowercase();
+        let (https, bare) = match lower.split_once("://") {
+            Some((scheme @ ("http" | "https"), bare)) => (Some(scheme == "https"), bare),
+            _ => (None, &*lower),
+        };
         match bare.parse::<Authority>() {
             Ok(authority) if authority.port().is_some() && !bare.contains('@') => {
-                Ok(Address(authority))
+                Ok(Address { authority, https, issuer: Issuer::System })
             }
             _ => Err(Invalid(format!("{text:?} is not an address, such as \"127.0.0.1:3001\""))),
         }
@@ -56,7 +86,7 @@ impl FromStr for Address {
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.authority.fmt(f)
     }
 }
 
@@ -66,11 +96,13 @@ pub async fn exchange(
     mut request: Request<Bytes>,
     wait: Duration,
 ) -> Result<Response<Bytes>, Stop> {
-    let host = address.0.as_str().parse().expect("an authority is a header value");
+    let host = address.authority.as_str().parse().expect("an authority is a header value");
     request.headers_mut().entry(http::header::HOST).or_insert(host);
-    let stream = within(CONNECT_TIMEOUT.min(wait), connect(address)).await.map_err(|error| {
-        Exit::Refused.because(format_args!("cannot connect to {address}: {error:#}"))
-    })?;
+    let has_token = request.headers().contains_key(http::header::AUTHORIZATION);
+    let stream =
+        within(CONNECT_TIMEOUT.min(wait), connect(address, has_token)).await.map_err(|error| {
+            Exit::Refused.because(format_args!("cannot connect to {address}: {error:#}"))
+        })?;
     within(wait, send(stream, request))
         .await
         .map_err(|error| Exit::Unknown.because(format_args!("no answer from {address}: {error:#}")))
@@ -84,13 +116,16 @@ async fn within<T>(
     timeout(wait, work).await.map_err(late)?
 }
 
-async fn connect(address: &Address) -> anyhow::Result<TcpStream> {
-    let stream = TcpStream::connect(address.0.as_str()).await?;
+async fn connect(address: &Address, has_token: bool) -> anyhow::Result<Box<dyn Stream>> {
+    let stream = TcpStream::connect(address.authority.as_str()).await?;
     stream.set_nodelay(true)?;
-    Ok(stream)
+    if !address.uses_tls(stream.peer_addr()?.ip(), has_token)? {
+        return Ok(Box::new(stream));
+    }
+    Dialer::new(&address.issuer, address.authority.host(), "http/1.1")?.secure(stream).await
 }
 
-async fn send(stream: TcpStream, request: Request<Bytes>) -> anyhow::Result<Response<Bytes>> {
+async fn send(stream: Box<dyn Stream>, request: Request<Bytes>) -> anyhow::Result<Response<Bytes>> {
     let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
         .max_headers(ANSWER_HEADERS_MAX)
         .handshake(TokioIo::new(stream))
@@ -111,8 +146,20 @@ mod tests {
     fn an_address_may_be_written_as_a_url() {
         assert_eq!("http://Node:1/".parse(), "node:1".parse::<Address>());
         assert_eq!("[::1]:1".parse::<Address>().unwrap().with_port(2).to_string(), "[::1]:2");
-        for bad in ["", "node", "node:1/path", "https://node:1", "127.0.0.1:1@node:1", "n:65536"] {
+        for bad in ["", "node", "node:1/path", "ftp://node:1", "127.0.0.1:1@node:1", "n:65536"] {
             assert!(bad.parse::<Address>().is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_token_leaves_the_machine_only_over_tls() {
+        let uses_tls = |address: &str, peer: &str, has_token| {
+            address.parse::<Address>().unwrap().uses_tls(peer.parse().unwrap(), has_token).ok()
+        };
+        assert_eq!(uses_tls("node:1", "192.0.2.1", true), Some(true));
+        assert_eq!(uses_tls("node:1", "::ffff:127.0.0.1", true), Some(false));
+        assert_eq!(uses_tls("HTTPS://node:1", "127.0.0.1", true), Some(true));
+        assert_eq!(uses_tls("http://node:1", "192.0.2.1", false), Some(false));
+        assert_eq!(uses_tls("http://node:1", "192.0.2.1", true), None);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
@@ -17,15 +18,17 @@ use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{Code, Problem};
 
 use super::body::Body;
 use super::linger::Lingering;
 use super::outlet::{Answering, Outlet};
-use super::{Answer, Edge, Occupant, headers};
+use super::tls::HANDSHAKE_RECORD;
+use super::{Answer, Certificates, Edge, Occupant, headers};
 use crate::budget::tie;
 use crate::responses::UNCOUNTED_BYTES_MAX;
 
@@ -69,7 +72,8 @@ pub(super) fn protocols() -> Builder<Eager> {
 
 pub(super) async fn serve(
     socket: TcpStream,
-    occupant: Occupant,
+    certificates: Option<Arc<Certificates>>,
+    mut occupant: Occupant,
     http: &Builder<Eager>,
     edge: Arc<impl Edge>,
 ) {
@@ -83,7 +87,22 @@ pub(super) async fn serve(
         idle_since,
         untaken,
     };
-    Arc::new(Connection { edge, occupant, activity: activity.into() }).run(http, socket).await;
+    let opened_by = Instant::now() + if occupant.is_unwelcome() { GRACE } else { PATIENCE };
+    let mut first = [0];
+    let Ok(Ok(1)) = timeout_at(opened_by, socket.peek(&mut first)).await else { return };
+    let tls = certificates.filter(|_| first == [HANDSHAKE_RECORD]);
+    let is_local = |peer: SocketAddr| peer.ip().to_canonical().is_loopback();
+    occupant.private = tls.is_some() || socket.peer_addr().is_ok_and(is_local);
+    let connection = Arc::new(Connection { edge, occupant, activity: activity.into() });
+    let socket = Lingering::new(socket);
+    let Some(tls) = tls else { return connection.run(http, socket).await };
+    // Boxed, so that a plain connection does not pay for the room that TLS takes.
+    Box::pin(async {
+        if let Ok(Ok(stream)) = timeout_at(opened_by, tls.accept(socket)).await {
+            connection.run(http, stream).await;
+        }
+    })
+    .await;
 }
 
 struct Connection<E> {
@@ -107,9 +126,13 @@ struct Activity {
 }
 
 impl<E: Edge> Connection<E> {
-    async fn run(self: Arc<Self>, http: &Builder<Eager>, socket: TcpStream) {
+    async fn run(
+        self: Arc<Self>,
+        http: &Builder<Eager>,
+        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    ) {
         let service = service_fn(|request| Busy::new(self.clone(), &request).respond(request));
-        let socket = TokioIo::new(Outlet::new(Lingering::new(socket), self.clone()));
+        let socket = TokioIo::new(Outlet::new(socket, self.clone()));
         let mut served = pin!(http.serve_connection(socket, service));
         let overstayed = async || match self.occupant.is_unwelcome() {
             true => tokio::time::sleep(GRACE).await,

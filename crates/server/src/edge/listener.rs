@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use torpor_model::{Name, Problem};
 
-use super::{Edge, connection};
+use super::{Certificates, Edge, connection};
 use crate::metrics::Level;
 use crate::net::{self, Backlog};
 use crate::shares::{Claim, Shares, no_room_for};
@@ -25,6 +25,7 @@ pub(crate) struct Listener {
     socket: TcpListener,
     refusing: Arc<Semaphore>,
     occupancy: Arc<Occupancy>,
+    certificates: Option<Arc<Certificates>>,
 }
 
 pub(crate) struct Occupancy {
@@ -38,6 +39,8 @@ pub(crate) struct Occupancy {
 pub(crate) struct Occupant {
     _permit: OwnedSemaphorePermit,
     unwelcome: bool,
+    /// Whether what it carries is hidden from the network.
+    pub(super) private: bool,
     tenants: Shares,
     charge: Mutex<Charge>,
 }
@@ -58,7 +61,13 @@ impl Listener {
             serving_max,
             tenants: Shares::new(serving_max),
         });
-        Ok(Listener { socket, refusing: Arc::new(Semaphore::new(refusing_max)), occupancy })
+        let refusing = Arc::new(Semaphore::new(refusing_max));
+        Ok(Listener { socket, refusing, occupancy, certificates: None })
+    }
+
+    /// The same port then takes TLS too.
+    pub fn with_tls(self, certificates: &Arc<Certificates>) -> Listener {
+        Listener { certificates: Some(certificates.clone()), ..self }
     }
 
     pub fn occupancy(&self) -> Arc<Occupancy> {
@@ -71,10 +80,11 @@ impl Listener {
             let socket = net::accept(&self.socket).await.into_std();
             let (Ok(socket), Some(occupant)) = (socket, self.occupy()) else { continue };
             let (edge, http) = (edge.clone(), http.clone());
+            let certificates = self.certificates.clone();
             workers.spawn(async move {
                 // A socket is watched by the runtime that it is made in.
                 if let Ok(socket) = TcpStream::from_std(socket) {
-                    connection::serve(socket, occupant, &http, edge).await;
+                    connection::serve(socket, certificates, occupant, &http, edge).await;
                 }
             });
         }
@@ -86,7 +96,13 @@ impl Listener {
             Err(_) => (self.refusing.clone().try_acquire_owned().ok()?, true),
         };
         let tenants = self.occupancy.tenants.clone();
-        Some(Occupant { _permit, unwelcome, tenants, charge: Mutex::new(Charge::Nobody) })
+        Some(Occupant {
+            _permit,
+            unwelcome,
+            private: false,
+            tenants,
+            charge: Mutex::new(Charge::Nobody),
+        })
     }
 }
 

@@ -11,6 +11,7 @@ mod outlet;
 mod reply;
 #[cfg(test)]
 mod tests;
+mod tls;
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
@@ -24,6 +25,7 @@ pub(crate) use self::control::{ControlEdge, Health, Watched};
 pub(crate) use self::headers::strip as strip_hop_headers;
 use self::listener::Occupant;
 pub(crate) use self::listener::{Listener, Occupancy};
+pub(crate) use self::tls::Certificates;
 
 type Answer = http::Response<Bytes>;
 

@@ -27,6 +27,9 @@ pub struct NodeConfig {
     pub peer_listen: String,
     pub calls_listen: String,
     pub control_listen: String,
+    /// Takes tokens without TLS from other machines too, as from a proxy on a private network.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub control_without_tls: bool,
     #[serde(default = "default_domain")]
     pub domain: String,
     /// Without it, every core that the process may use.

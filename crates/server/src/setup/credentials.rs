@@ -20,6 +20,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use torpor_core::map::{ClusterMap, FoundingMap, Member, NodeId};
+use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, MEMBERS_DOMAIN};
 use torpor_model::{Digest, Name};
 
 use super::token;
@@ -27,9 +28,8 @@ use crate::durable::{create_folder, write_durably};
 
 const VERSION: u32 = 1;
 const CHARTER_FILE: &str = "charter.json";
-const AUTHORITY_FILE: &str = "ca.pem";
-const CERTIFICATE_FILE: &str = "node.pem";
-const KEY_FILE: &str = "node.key";
+pub(crate) const CERTIFICATE_FILE: &str = "node.pem";
+pub(crate) const KEY_FILE: &str = "node.key";
 
 /// What was settled when the cluster was founded. Every member has the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,7 +103,7 @@ impl Charter {
     }
 
     fn under_cluster(&self, labels: impl Display) -> ServerName<'static> {
-        let name = format!("{labels}.{}.torpor.internal", self.cluster_id);
+        let name = format!("{labels}.{}.{MEMBERS_DOMAIN}", self.cluster_id);
         name.try_into().expect("names are DNS labels")
     }
 
@@ -145,6 +145,10 @@ impl Authority {
         Ok(Authority(CertifiedIssuer::self_signed(params, key)?))
     }
 
+    pub fn pem(&self) -> String {
+        self.0.pem()
+    }
+
     pub fn key_pem(&self) -> String {
         self.0.key().serialize_pem()
     }
@@ -160,7 +164,7 @@ impl Authority {
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &self.0)?;
         create_folder(dir)?;
-        write_durably(&dir.join(AUTHORITY_FILE), self.0.pem().as_bytes())?;
+        write_durably(&dir.join(AUTHORITY_FILE_NAME), self.0.pem().as_bytes())?;
         write_durably(&dir.join(CERTIFICATE_FILE), certificate.pem().as_bytes())?;
         write_durably(&dir.join(KEY_FILE), key.serialize_pem().as_bytes())?;
         super::secret_key::issue(self.key_pem().as_bytes(), dir)?;
@@ -187,7 +191,7 @@ impl Credentials {
         );
         let key: PrivateKeyDer = read_pem(&dir.join(KEY_FILE))?;
         let mut roots = RootCertStore::empty();
-        roots.add(read_pem(&dir.join(AUTHORITY_FILE))?)?;
+        roots.add(read_pem(&dir.join(AUTHORITY_FILE_NAME))?)?;
         let (acceptor, connector) = mutual_tls(Arc::new(roots), certificate, key)
             .with_context(|| format!("cannot use the credentials in {}", dir.display()))?;
         Ok(Credentials { charter, node, acceptor, connector })

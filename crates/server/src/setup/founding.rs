@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use torpor_core::map::{ClusterMap, Member, NodeId};
 use torpor_model::Name;
+use torpor_model::cluster_file::AUTHORITY_FILE_NAME;
 use torpor_model::limits::MEMBERS_MAX;
 
 use super::config::{NodeConfig, check_address};
@@ -151,6 +152,7 @@ impl Founder {
             peer_listen: self.peer_listen.clone(),
             calls_listen: self.calls_listen.clone(),
             control_listen: self.control_listen.clone(),
+            control_without_tls: false,
             domain: domain.into(),
             cores,
             cells,
@@ -205,6 +207,7 @@ impl Founding {
         let charter = Charter::new(self.map(), token::digest(&token));
         let authority = Authority::new(&charter)?;
         write_durably(&dir.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
+        write_durably(&dir.join(AUTHORITY_FILE_NAME), authority.pem().as_bytes())?;
         write_durably(&dir.join(AUTHORITY_KEY_FILE), authority.key_pem().as_bytes())?;
         for (founder, member) in self.members.iter().zip(&charter.map.members) {
             let config = self.config(founder, dir);

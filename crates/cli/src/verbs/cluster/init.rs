@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use torpor_model::Name;
-use torpor_model::cluster_file::{ClusterFile, ClusterFileNode, FILE_NAME};
+use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile, ClusterFileNode, FILE_NAME};
 use torpor_server::{CONFIG_FILE, DEFAULT_DOMAIN, Founding, NodeConfig};
 
 use super::{Listening, Member, SECRETS_DIR};
@@ -96,6 +96,8 @@ fn write(out: &Path, founding: &Founding, nodes: Vec<ClusterFileNode>) -> anyhow
     for config in &cluster.configs {
         gather(config, staging.path())?;
     }
+    let authority = staging.path().join(SECRETS_DIR).join(AUTHORITY_FILE_NAME);
+    fs::rename(authority, staging.path().join(AUTHORITY_FILE_NAME))?;
     let file = serde_json::to_vec_pretty(&ClusterFile { token: cluster.token, nodes })?;
     torpor_server::write_durably(&staging.path().join(FILE_NAME), &file)?;
     Ok(fs::rename(staging.path(), out)?)

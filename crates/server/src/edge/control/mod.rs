@@ -49,6 +49,7 @@ pub(crate) struct Health {
 pub(crate) struct ControlEdge {
     pub cluster_id: Name,
     pub operator_token: Digest,
+    pub without_tls: bool,
     pub secret_key: Option<SecretKey>,
     pub health: Health,
     pub inputs: Inputs,
@@ -83,7 +84,7 @@ impl ControlEdge {
     ) -> Result<Answer, Problem> {
         let route = Route::parse(&head.method, head.uri.path());
         if !matches!(route, Ok(Route::Health | Route::Ready))
-            && let Some(tenant) = self.authenticate(head).await?
+            && let Some(tenant) = self.authenticate(head, occupant).await?
         {
             route.as_ref().map_or(Ok(()), |route| route.admit(&tenant))?;
         }
@@ -160,7 +161,16 @@ impl ControlEdge {
     }
 
     /// The tenant whose token the request bears, or None for the operator's.
-    async fn authenticate(&self, head: &Parts) -> Result<Option<Name>, Problem> {
+    async fn authenticate(
+        &self,
+        head: &Parts,
+        occupant: &Occupant,
+    ) -> Result<Option<Name>, Problem> {
+        if !occupant.private && !self.without_tls {
+            let detail =
+                "from another machine this listener takes tokens only over TLS: use https://";
+            return Err(Code::Forbidden.because(detail));
+        }
         let unauthorized = |detail| Code::Unauthorized.because(detail);
         let bearer = bearer(head);
         let bearer = bearer

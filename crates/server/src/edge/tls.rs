@@ -1,0 +1,152 @@
+//! TLS on the call and control listeners, and which certificate a client is shown.
+//!
+//! For the name `a.b.c` it is the first of `a.b.c.pem`, `b.c.pem` and `default.pem` in the folder of
+//! certificates, or else the node's own as a member. Files are read when a client asks for their
+//! name, so one for each tenant costs nothing while it is dormant, and rotating one needs no restart.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rustls::ServerConfig;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::Acceptor;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
+use torpor_model::cluster_file::MEMBERS_DOMAIN;
+
+use super::linger::Lingering;
+use crate::pool::Pool;
+use crate::setup::credentials::{CERTIFICATE_FILE, KEY_FILE};
+
+/// The first byte of every TLS connection, and of no HTTP request.
+pub(super) const HANDSHAKE_RECORD: u8 = 0x16;
+const FOLDER: &str = "certificates";
+const DEFAULT_NAME: &str = "default";
+/// How long a file, or its absence, is remembered.
+const REREAD_AFTER: Duration = Duration::from_secs(2);
+/// Beyond it, all files are forgotten and read again.
+const FILES_MAX: usize = 16_384;
+
+pub(crate) struct Certificates {
+    folder: PathBuf,
+    member: Arc<ServerConfig>,
+    files: Mutex<HashMap<String, File>>,
+    reader: Pool,
+}
+
+#[derive(Clone)]
+struct File {
+    read: Instant,
+    pem: Arc<[u8]>,
+    /// From the last content that could be used. None if the file is absent.
+    config: Option<Arc<ServerConfig>>,
+}
+
+impl Certificates {
+    pub fn open(credentials: &Path) -> anyhow::Result<Arc<Certificates>> {
+        #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let [certificate, key] =
+            [CERTIFICATE_FILE, KEY_FILE].map(|it| std::fs::read(credentials.join(it)));
+        let own = certified(&[certificate?, key?].join(&b'\n'), &provider)?;
+        let mut member = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(own);
+        member.alpn_protocols = vec!["h2".into(), "http/1.1".into()];
+        let (folder, reader) = (credentials.join(FOLDER), Pool::start("certificates", 1)?);
+        Ok(Arc::new(Certificates {
+            folder,
+            member: member.into(),
+            files: Mutex::default(),
+            reader,
+        }))
+    }
+
+    pub(super) async fn accept(
+        self: &Arc<Self>,
+        socket: Lingering,
+    ) -> io::Result<TlsStream<Lingering>> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let host = start.client_hello().server_name().map(str::to_ascii_lowercase);
+        start.into_stream(self.config_for(host.as_deref()).await).await
+    }
+
+    /// Rustls has checked that `host` is a DNS name, so it cannot lead out of the folder.
+    async fn config_for(self: &Arc<Self>, host: Option<&str>) -> Arc<ServerConfig> {
+        let parent = host.and_then(|host| Some(host.split_once('.')?.1));
+        let names = [host, parent, Some(DEFAULT_NAME)].into_iter().flatten();
+        for name in names.filter(|_| host != Some(MEMBERS_DOMAIN)) {
+            let config = match self.fresh(name) {
+                Some(file) => file.config,
+                None => {
+                    let (this, name) = (self.clone(), name.to_owned());
+                    self.reader.run(move || this.read(name)).await
+                }
+            };
+            if let Some(config) = config {
+                return config;
+            }
+        }
+        self.member.clone()
+    }
+
+    fn fresh(&self, name: &str) -> Option<File> {
+        self.files().get(name).filter(|file| file.read.elapsed() < REREAD_AFTER).cloned()
+    }
+
+    fn read(&self, name: String) -> Option<Arc<ServerConfig>> {
+        let (path, last) =
+            (self.folder.join(format!("{name}.pem")), self.files().get(&name).cloned());
+        let (pem, config) = match (std::fs::read(&path), last) {
+            (Err(error), _) if is_absent(&error) => Default::default(),
+            (Ok(pem), Some(last)) if *last.pem == pem => (last.pem, last.config),
+            (pem, last) => {
+                let config = pem
+                    .as_ref()
+                    .map_err(|it| anyhow::anyhow!("{it}"))
+                    .and_then(|it| self.serving(it));
+                let config = config.inspect_err(|error| {
+                    tracing::warn!("cannot use {}: {error:#}", path.display())
+                });
+                (pem.unwrap_or_default().into(), config.ok().or(last.and_then(|it| it.config)))
+            }
+        };
+        let mut files = self.files();
+        if files.len() >= FILES_MAX {
+            files.clear();
+        }
+        files.insert(name, File { read: Instant::now(), pem, config: config.clone() });
+        config
+    }
+
+    fn serving(&self, pem: &[u8]) -> anyhow::Result<Arc<ServerConfig>> {
+        let mut config = ServerConfig::clone(&self.member);
+        config.cert_resolver = certified(pem, self.member.crypto_provider())?;
+        Ok(config.into())
+    }
+
+    fn files(&self) -> MutexGuard<'_, HashMap<String, File>> {
+        self.files.lock().expect("a panic ends the process")
+    }
+}
+
+/// A name that is too long for a file has none either.
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename)
+}
+
+fn certified(pem: &[u8], provider: &CryptoProvider) -> anyhow::Result<Arc<SingleCertAndKey>> {
+    let pem = String::from_utf8_lossy(pem).replace('\u{feff}', "");
+    let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
+    let key = key.context("it must hold the private key, after the chain of certificates")?;
+    Ok(Arc::new(CertifiedKey::from_der(chain, key, provider)?.into()))
+}
