@@ -79,7 +79,9 @@ impl Keyed {
         }
         let (service, key) = (&held.call.service, held.call.key.as_ref().expect("it is keyed"));
         let request = &held.call.request;
-        let parts = [request.method.as_bytes(), request.target.as_bytes(), &request.body];
+        let mut parts = vec![request.method.as_bytes(), request.target.as_bytes(), &request.body];
+        // Or a client who guessed the key could have the answer that was meant for a service.
+        parts.extend(request.header(torpor_model::call::header::CALLER));
         Some(KeyedCall {
             id: held.id,
             service: service.clone(),

@@ -51,6 +51,7 @@ fn a_caller_gets_the_outcomes_that_a_client_would() {
         }
         let keyed = || result(fetch("p2", &format!("idempotency-key={caller}\necho")));
         assert!(!keyed().contains("torpor-replayed") && keyed().contains("torpor-replayed: true"));
+        order(&cluster, "p2", "echo").key(caller).send().problem(422, "key_reused");
         let endless = result(format!("again http://{caller}.torpor.internal/"));
         assert_eq!(endless.matches("torpor-outcome: success").count(), 8, "{endless}");
         assert!(endless.contains("nest 8 deep at most"), "{endless}");
