@@ -21,6 +21,7 @@ fn perform(bucket: &Bucket, operation: &[&str], payload: &str) -> Result<String,
             let found = batch::get_many(bucket, &owned(keys))?.into_iter();
             return Ok(found.map(|(key, value)| format!("{key}={}\n", text(value))).collect());
         }
+        ["open"] => {}
         ["set", key] => bucket.set(key, payload.as_bytes())?,
         ["delete", key] => bucket.delete(key)?,
         ["append", key] => append(bucket, key, payload)?,

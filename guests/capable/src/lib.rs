@@ -10,7 +10,7 @@
 //! | `config [NAME]`, `env NAME` | Reads settings. `leak NAME` prints one. |
 //! | `sleep MS`, `trap` | |
 //! | `kv STORE get\|exists\|delete KEY`, `kv STORE set KEY` | The payload is the value |
-//! | `kv STORE increment KEY DELTA`, `kv STORE keys` | |
+//! | `kv STORE increment KEY DELTA`, `kv STORE keys\|open` | |
 //! | `kv STORE append KEY` | Adds the payload by compare-and-swap, until that succeeds |
 //! | `kv STORE get-many\|delete-many KEY...`, `kv STORE set-many KEY=VALUE...` | |
 //! | `times N` | Runs the payload as a command N times, and answers with the last result |

@@ -1,7 +1,5 @@
 //! Outbound requests, to servers that these tests start.
 
-use std::fs;
-
 use super::{GUESTS, TRACEPARENT, deploy_both, order, result};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, wait_until};
 
@@ -70,11 +68,7 @@ fn a_server_that_misbehaves_gives_the_guest_an_error() {
 fn https_needs_a_certificate_that_the_node_trusts() {
     let (trusted, unknown) = (Origin::start("https"), Origin::start("https"));
     let mut cluster = granting(&[&trusted, &unknown]);
-    fs::write(cluster.path("ca.pem"), &trusted.pem).unwrap();
-    let path = cluster.path(".torpor/n1.toml");
-    let config = fs::read_to_string(&path).unwrap();
-    fs::write(path, config.replace("[outbound]", "[outbound]\nca_file = '../ca.pem'")).unwrap();
-    cluster.power_cut();
+    trusted.be_trusted_by(&mut cluster);
     for (service, _) in GUESTS {
         let fetch = |url| result(&cluster, service, &format!("fetch {url}/\nprivate"));
         assert!(fetch(&trusted.url).ends_with("\n\nprivate"));

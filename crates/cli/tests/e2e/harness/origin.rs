@@ -3,6 +3,7 @@
 //! `/bytes/N` answers with N bytes, `/silent` never, and `/hang-up` closes. Any other path echoes
 //! the request's body.
 
+use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,13 +11,15 @@ use std::sync::{Arc, Mutex};
 
 use rustls::pki_types::PrivateKeyDer;
 
+use super::Cluster;
+
 /// The flags that let a cluster's guests reach an origin.
 pub const OPEN_LOOPBACK: [&str; 4] = ["--cores", "1", "--allow-network", "127.0.0.1/32"];
 
 pub struct Origin {
     pub url: String,
     /// Its self-signed certificate, if it speaks TLS.
-    pub pem: String,
+    pem: String,
     seen: Arc<Seen>,
 }
 
@@ -53,6 +56,18 @@ impl Origin {
             }
         });
         origin
+    }
+
+    /// Restarts the nodes of a cluster that was started with [`OPEN_LOOPBACK`].
+    pub fn be_trusted_by(&self, cluster: &mut Cluster) {
+        fs::write(cluster.path("ca.pem"), &self.pem).unwrap();
+        for node in &cluster.file.nodes {
+            let path = cluster.path(&format!(".torpor/{}.toml", node.name));
+            let config = fs::read_to_string(&path).unwrap();
+            fs::write(path, config.replace("[outbound]", "[outbound]\nca_file = '../ca.pem'"))
+                .unwrap();
+        }
+        cluster.power_cut();
     }
 
     /// Each with its head and its body.
