@@ -5,6 +5,7 @@
 //! units stay free, and only those who hold few can take them.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::ops::Deref;
 
 use torpor_model::{Instant, Name};
@@ -71,7 +72,7 @@ pub(crate) struct Shared<K, V> {
     tally: Tally,
 }
 
-impl<K, V> Default for Shared<K, V> {
+impl<K: Ord, V> Default for Shared<K, V> {
     fn default() -> Self {
         Shared { table: Timed::default(), tally: Tally::default() }
     }
@@ -85,7 +86,7 @@ impl<K, V> Deref for Shared<K, V> {
     }
 }
 
-impl<K: Copy + Ord, V: OfTenant> Shared<K, V> {
+impl<K: Copy + Ord + Hash, V: OfTenant> Shared<K, V> {
     pub fn has_room(&self, tenant: &Name, bound: usize) -> bool {
         self.tally.has_room(tenant, bound)
     }

@@ -5,7 +5,7 @@
 //! route lease that the job was pinned under has run without a gap. A cell is free again only when
 //! its host says so, however early the call was answered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_model::activation::{
@@ -30,7 +30,7 @@ use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::OfTenant;
-use crate::timed::Timed;
+use crate::timed::{Table, Timed};
 use crate::wire::Load;
 
 /// Code that is still unusable after this many repairs will not be mended by another.
@@ -46,7 +46,7 @@ pub(crate) struct Cells {
     queue: Queue,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its job may be gone already.
-    activations: BTreeMap<ActivationId, (HostId, CallId, ServiceId)>,
+    activations: Table<ActivationId, (HostId, CallId, ServiceId)>,
     callers: Callers,
     pressure: Pressure,
     load: Load,
@@ -73,7 +73,7 @@ impl Cells {
             jobs: Timed::default(),
             queue: Queue::default(),
             awaiting_code: BTreeSet::new(),
-            activations: BTreeMap::new(),
+            activations: Table::default(),
             callers: Callers::default(),
             pressure: Pressure::default(),
             load: Load::default(),
@@ -233,7 +233,7 @@ impl Cells {
 
     pub fn finished(&mut self, finished: Finished, leases: &RouteLeases, io: &mut Io) {
         let (host, id, service) =
-            self.activations.remove(&finished.id).expect("each run finishes once");
+            self.activations.swap_remove(&finished.id).expect("each run finishes once");
         self.hosts.vacate(host);
         self.callers.vacate(finished.id);
         self.queue.vacate(&service.tenant);

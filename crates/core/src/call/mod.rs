@@ -46,7 +46,7 @@ const ROUTE_WAIT: Duration = Duration::from_millis(500);
 const REFUSAL_MARGIN: Duration = Duration::from_millis(20);
 
 /// Names a call at its holder.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct CallId {
     pub entry: NodeId,
     pub boot: Boot,
