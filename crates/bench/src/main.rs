@@ -24,6 +24,7 @@ mod report;
 mod resize;
 mod scale;
 mod scenario;
+mod tenancy;
 mod trace;
 mod versus;
 
@@ -50,6 +51,8 @@ enum Command {
     Versus(versus::Options),
     /// Measure what further services cost on an interpreter that a node already has
     Interpreter(interpreter::Options),
+    /// Measure key-value operations, and the requests about tenants and secrets
+    Tenancy(tenancy::Options),
 }
 
 fn main() -> ExitCode {
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         Command::Interpreter(options) => interpreter::run(&options).map(|()| true),
         Command::Scenario(options) => scenario::run(&options),
         Command::Scale(options) => scale::run(&options).map(|()| true),
+        Command::Tenancy(options) => tenancy::run(&options).map(|()| true),
         Command::Versus(options) => versus::run(&options).map(|()| true),
     };
     match held {
