@@ -15,7 +15,7 @@ use torpor_model::Instant;
 
 use crate::config::{Boot, Config, LEASE, shrink};
 use crate::event::Effect;
-use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::map::{ClusterMap, GroupId, MapVersion, NodeId};
 use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Load, Message, Stamp};
 
 /// A peer that is silent for this long gets no new calls.
@@ -395,6 +395,11 @@ impl Peers {
             return Some(&self.advert);
         }
         self.session(node).filter(|_| self.is_present(node, now)).map(|session| &session.advert)
+    }
+
+    /// The newest map of any peer that is present.
+    pub fn newest_map(&self, now: Instant) -> Option<MapVersion> {
+        self.in_touch.iter().filter_map(|node| Some(self.advert(*node, now)?.map)).max()
     }
 
     /// The node's load, if it takes the calls of `group` just now.

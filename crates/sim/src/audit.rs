@@ -33,6 +33,9 @@ const AUDITOR: NodeId = NodeId(0);
 impl World {
     pub fn audit(&mut self) -> Script {
         self.wind_down();
+        if self.setup.churn.is_some() || self.map.epoch > 1 {
+            self.wait_until_placed()?;
+        }
         self.wait_until_ready()?;
         self.wait_for_answers()?;
         self.lift_quotas()?;
@@ -199,7 +202,8 @@ impl World {
                 return Err(failure("StatesDiverged", detail));
             }
         }
-        for (shard, component) in self.observer.uploads.clone() {
+        for (hash, component) in self.observer.uploads.clone() {
+            let shard = map.shard_of(hash);
             self.wait_for(format_args!("{shard} to have {component:?}"), RECOVERY, |world| {
                 let copies = map.replicas(shard).iter().map(|node| {
                     let code = &world.machines[*node].disk.contents().code;

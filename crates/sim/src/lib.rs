@@ -5,6 +5,7 @@
 
 mod agenda;
 mod audit;
+mod churn;
 mod clients;
 mod clock;
 mod code;
@@ -34,5 +35,5 @@ mod world;
 
 pub use plan::{NODES_MAX, Plan, Scenario};
 pub use report::{Failure, Report};
-pub use run::run;
+pub use run::{run, run_weighing};
 pub use sweep::{SEEDS_FOR_COVERAGE, Summary, Sweep, sweep};

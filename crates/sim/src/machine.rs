@@ -8,11 +8,12 @@ use torpor_check::history::FaultKind;
 use torpor_core::Node;
 use torpor_core::config::{Boot, Config};
 use torpor_core::event::Event;
-use torpor_core::map::NodeId;
+use torpor_core::map::{ClusterMap, NodeId};
 use torpor_model::api::NodeStatus;
 use torpor_model::{Digest, Instant};
 use torpor_store::{Condition, OpenError, Opened, Options, Store};
 
+use crate::Scenario;
 use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::disk::Disk;
@@ -22,6 +23,8 @@ use crate::trace::trace;
 use crate::world::World;
 
 pub struct Machine {
+    /// The map that it was founded or admitted with.
+    pub charter: Arc<ClusterMap>,
     pub clock: Clock,
     pub disk: Disk,
     pub disk_lag: Lag,
@@ -65,8 +68,9 @@ impl IndexMut<NodeId> for Machines {
 }
 
 impl Machine {
-    pub fn new(dice: &mut Dice, drifts: bool) -> Machine {
+    pub fn new(dice: &mut Dice, drifts: bool, charter: Arc<ClusterMap>) -> Machine {
         Machine {
+            charter,
             clock: Clock::running(dice, drifts),
             disk: Disk::default(),
             disk_lag: Lag::default(),
@@ -83,6 +87,10 @@ impl Machine {
     }
 }
 
+pub fn store_options(node: NodeId, entropy: u64) -> Options {
+    Options::new(Digest::of(b"simulated"), node, entropy)
+}
+
 impl World {
     /// The process of a node that is known to have one.
     pub fn process(&mut self, node: NodeId) -> &mut Process {
@@ -96,7 +104,8 @@ impl World {
 
     /// Includes frozen nodes, which a client cannot tell from others.
     pub fn up_nodes(&self) -> Vec<NodeId> {
-        self.nodes().filter(|node| self.machines[*node].process.is_some()).collect()
+        let is_up = |node: &NodeId| self.machines[*node].process.is_some();
+        self.nodes().filter(|node| is_up(node) && !self.shunned.contains(node)).collect()
     }
 
     pub fn status(&self, node: NodeId) -> Option<NodeStatus> {
@@ -147,9 +156,15 @@ impl World {
             }
         }
         self.observe_start(node, !matches!(condition, Condition::Intact | Condition::Unwitnessed));
-        let bounds = self.setup.bounds[usize::from(node.0) - 1];
-        let config =
-            Config { node, boot, map: self.map.clone(), bounds, planted: self.plan.planted };
+        let mut bounds = self.setup.bounds[usize::from(node.0) - 1];
+        bounds.replace_after = self.setup.churn.map_or(bounds.replace_after, |it| it.replace_after);
+        let config = Config {
+            node,
+            boot,
+            map: self.machines[node].charter.clone(),
+            bounds,
+            planted: self.plan.planted,
+        };
         let core = Node::new(config, recovered, self.clock(node));
         self.machines[node].process =
             Some(Process::new(core, store, bounds, self.machines.0.len()));
@@ -162,12 +177,15 @@ impl World {
     }
 
     fn open_store(&mut self, node: NodeId) -> Result<Opened, OpenError> {
-        let mut options = Options::new(Digest::of(b"simulated"), node, self.dice.any());
+        let mut options = store_options(node, self.dice.any());
         options.planted = self.plan.planted;
-        self.size_store(&mut options);
+        if self.plan.scenario != Scenario::Fleet {
+            self.size_store(&mut options);
+        }
         let disk = Arc::new(self.machines[node].disk.clone());
-        match self.machines[node].starts {
-            0 => Store::found(disk, &options, &self.map),
+        let Machine { starts, charter, .. } = &self.machines[node];
+        match (starts, charter.epoch) {
+            (0, 1) => Store::found(disk, &options, charter),
             _ => Store::open(disk, &options),
         }
     }

@@ -70,6 +70,8 @@ impl World {
     pub fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, envelope: &Envelope) {
         let (bytes, heard) = (wire::encode(envelope), self.process(from).heard.clone());
         assert!(bytes.len() <= wire::ENVELOPE_BYTES_MAX, "an envelope of {} bytes", bytes.len());
+        let sent = self.observer.sent.entry(from).or_default();
+        *sent = [sent[0] + 1, sent[1] + bytes.len() as u64];
         let (packet, weather) = (Packet { from, to, lane, bytes, heard }, self.setup.weather);
         if self.dice.percent(weather.loss_percent) {
             return self.lose(&packet);
@@ -154,10 +156,10 @@ impl World {
         held.into_iter().for_each(|packet| self.arrive(packet));
     }
 
-    fn record_cuts(&mut self) {
-        for node in self.nodes() {
+    pub fn record_cuts(&mut self) {
+        for node in self.all_machines() {
             let stopped = |peer| Lane::ALL.iter().all(|lane| self.network.stops(node, peer, *lane));
-            let mut peers = self.nodes().filter(|peer| *peer != node).peekable();
+            let mut peers = self.all_machines().filter(|peer| *peer != node).peekable();
             let cut = peers.peek().is_some() && peers.all(stopped);
             self.record_fault(node, FaultKind::Cut, cut);
         }

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use torpor_core::planted::Planted;
 use torpor_model::Invalid;
 
-/// Every pair of nodes talks on every tick, so the work of a run grows with the square of this.
+/// As in a real cluster.
 pub const NODES_MAX: u16 = 1000;
 
 macro_rules! scenarios {
@@ -59,6 +59,11 @@ scenarios! {
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
     ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
     CrowdedSchedules "crowded-schedules" 1 "One tenant has more slow firings than a shard holds, and another misses no tick",
+    Churn           "churn"             1 "Random faults, while nodes join, drain, leave and are replaced",
+    Resize          "resize"            3 "The cluster grows and all its founders leave, with no failed call",
+    Replace         "replace"           10 "A zone is cut off and nothing moves; then a machine dies and is replaced",
+    RootDown        "root-down"         15 "The root is lost in the middle of a move, and calls and deploys go on",
+    Fleet           "fleet"             10 "10 services per node squared; idle costs are counted, and then nodes join and drain",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",
 }
 

@@ -46,6 +46,8 @@ rare! {
     DamageFoundLate,
     /// Two nodes were without their disks at once.
     TwoDisksLost,
+    MemberRemoved,
+    RootMoved,
     /// A guest was told that its write may or may not have happened.
     WriteUnknown,
     DataOverQuota,

@@ -24,10 +24,20 @@ thread_local! {
 
 /// Runs one seed, and writes a line per event to `trace`.
 pub fn run(plan: &Plan, trace: Option<Box<dyn Write>>) -> io::Result<Report> {
+    run_weighing(plan, trace, None)
+}
+
+/// The same, where `heap_bytes` lets a scenario report how much memory a node holds.
+pub fn run_weighing(
+    plan: &Plan,
+    trace: Option<Box<dyn Write>>,
+    heap_bytes: Option<fn() -> usize>,
+) -> io::Result<Report> {
     plan.validate().map_err(|invalid| io::Error::new(io::ErrorKind::InvalidInput, invalid))?;
     let mut dice = Dice::new(plan.seed);
     let setup = scenarios::setup(plan, &mut dice);
     let mut world = World::new(*plan, setup, dice, trace.map(Trace::new));
+    world.heap_bytes = heap_bytes;
     trace!(world, "{} {:?}", plan.arguments().join(" "), world.setup);
     match catching(|| scenarios::play(&mut world)) {
         Ok(Ok(())) => {}
@@ -69,7 +79,7 @@ impl World {
     fn judge(&mut self) {
         // A run that was cut short leaves requests and faults open.
         let cut_short = !self.report.failures.is_empty();
-        for node in self.nodes() {
+        for node in self.all_machines() {
             self.record_fault(node, FaultKind::Slow, cut_short);
             self.disconnect_clients(node);
             for kind in [FaultKind::Down, FaultKind::Frozen, FaultKind::Cut, FaultKind::Slow] {

@@ -7,9 +7,13 @@ use std::time::Duration;
 
 use torpor_core::config::Bounds;
 
+use crate::churn::Churn;
 use crate::dice::{Dice, ms, secs, us};
 use crate::faults::{Fault, SPAN_MAX};
 use crate::scenarios::code::hasty;
+
+/// The seeds in which members come and go.
+const CHURN_PERCENT: u32 = 20;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -27,6 +31,7 @@ pub struct Setup {
     pub noises: u32,
     /// The chance that a call finds its code evicted from its host.
     pub evicted_percent: u32,
+    pub churn: Option<Churn>,
     pub faults: Vec<Fault>,
     /// The mean time from one fault to the next.
     pub fault_gap: Duration,
@@ -132,6 +137,7 @@ impl Setup {
             workload: Workload::STEADY,
             noises: 0,
             evicted_percent: 10,
+            churn: None,
             faults: Vec::new(),
             fault_gap: secs(1),
             fault_span_max: SPAN_MAX,
@@ -161,6 +167,7 @@ impl Setup {
             workload: Workload::draw(dice),
             noises: dice.weighted(&[(6, 0), (2, 1), (1, 2), (1, 5)]),
             evicted_percent: 10,
+            churn: dice.percent(CHURN_PERCENT).then(|| Churn::draw(dice)),
             faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),
             fault_gap,
             fault_span_max,

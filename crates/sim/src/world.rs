@@ -1,14 +1,14 @@
 //! The simulated world and its event loop. Time is true time, and moves only between events.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_check::history::Record;
-use torpor_core::map::{ClusterMap, GroupId, Hash, Member, NodeId};
+use torpor_core::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_model::{Instant, ServiceId};
 
 use crate::agenda::Agenda;
@@ -22,7 +22,7 @@ use crate::rare::{Rare, State};
 use crate::report::{Failure, Report};
 use crate::setup::Setup;
 use crate::trace::{Trace, trace};
-use crate::{Plan, guests};
+use crate::{Plan, churn, guests};
 
 /// More than this with no time passing to speak of is a livelock.
 const EVENTS_PER_MS_AND_NODE_MAX: u64 = 100_000;
@@ -44,7 +44,12 @@ pub type Script<T = ()> = Result<T, Failure>;
 pub struct World {
     pub plan: Plan,
     pub setup: Setup,
+    /// All that any node has had in force.
     pub map: Arc<ClusterMap>,
+    /// Members that the operator has asked to drain or remove.
+    pub dismissed: BTreeSet<NodeId>,
+    /// Members that clients no longer use.
+    pub shunned: BTreeSet<NodeId>,
     pub now: Instant,
     pub dice: Dice,
     pub trace: Option<Trace>,
@@ -57,6 +62,7 @@ pub struct World {
     pub history: Vec<Record>,
     pub reached: BTreeMap<State, u64>,
     pub report: Report,
+    pub heap_bytes: Option<fn() -> usize>,
     /// Set for the audit: no new fault comes, and clients begin nothing new.
     pub winding_down: bool,
     agenda: Agenda<Happening>,
@@ -71,26 +77,26 @@ pub fn failure(rule: &str, detail: impl fmt::Display) -> Failure {
 
 impl World {
     pub fn new(plan: Plan, setup: Setup, mut dice: Dice, trace: Option<Trace>) -> World {
-        let member = |number: usize| Member {
-            id: NodeId(number as u16),
-            name: format!("n{number}").parse().expect("it is a name"),
-            zone: format!("z{}", number % 3),
-            peer: String::new(),
-        };
         let count = setup.bounds.len();
-        let machines = (0..count).map(|_| Machine::new(&mut dice, setup.drifts)).collect();
+        let map = Arc::new(ClusterMap::found((1..=count).map(churn::member).collect()));
+        let machines = (0..count).map(|_| Machine::new(&mut dice, setup.drifts, map.clone()));
+        let (machines, mut observer) = (machines.collect(), Observer::default());
+        observer.lineage.add(&map);
         World {
-            map: Arc::new(ClusterMap::found((1..=count).map(member).collect())),
+            map,
+            dismissed: BTreeSet::new(),
+            shunned: BTreeSet::new(),
             now: Instant(0),
             machines: Machines(machines),
             network: Network::default(),
             components: guests::Components::new(setup.real_guests),
             clients: Clients::default(),
             faults: Faults::default(),
-            observer: Observer::default(),
+            observer,
             history: Vec::new(),
             reached: BTreeMap::new(),
             report: Report::default(),
+            heap_bytes: None,
             winding_down: false,
             agenda: Agenda::new(),
             ids: 0,
@@ -102,7 +108,14 @@ impl World {
         }
     }
 
+    /// The members.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let map = self.map.clone();
+        (0..map.members.len()).map(move |place| map.members[place].id)
+    }
+
+    /// Removed nodes too, which run on and must do no harm.
+    pub fn all_machines(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.machines.0.len() as u16).map(NodeId)
     }
 

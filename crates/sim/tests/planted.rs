@@ -15,6 +15,7 @@ fn assert_caught(bug: Bug) {
         Bug::NoUploadFence | Bug::CollectWhileBehind => Scenario::Collection,
         Bug::RewindRefires => Scenario::Schedules,
         Bug::NoOutpostWait => Scenario::HotFaults,
+        Bug::NoParentWait | Bug::ReleaseWithoutCode => Scenario::Churn,
         _ => Scenario::Random,
     };
     let caught = (0..SEEDS_MAX).find_map(|seed| {

@@ -235,7 +235,10 @@ impl Outpost {
     fn renew(&mut self, service: &ServiceId, io: &mut Io) {
         let (hash, group) = (Hash::of_service(service), shard_of(service, io));
         io.want(group);
-        if let Some(replica) = home(hash, self.unanswered, &io.holders(group)) {
+        // A move can make this node a replica, whose cache would keep a shared record in use.
+        let mut replicas = io.holders(group);
+        replicas.retain(|replica| *replica != io.config.node);
+        if let Some(replica) = home(hash, self.unanswered, &replicas) {
             let renew = SubleaseMessage::Renew { floor: self.floor(), known: self.newest() };
             io.send(replica, Message::Sublease(service.clone(), self.stay, renew));
             self.unanswered += 1;

@@ -32,6 +32,9 @@ pub(super) struct Reshape {
     writing: Option<(Arc<ClusterMap>, Vec<Handover>)>,
     /// Set while the store's map is older than the one in force.
     store_at: Option<Instant>,
+    /// Whether this boot has found its map to be as new as its peers'. Until then it may be ready in
+    /// all the groups that it knows of, and have lost its disk in others.
+    pub caught_up: bool,
 }
 
 impl Reshape {
@@ -52,6 +55,7 @@ impl Node {
 
     /// Returns whether that gave a replica more to do.
     pub(super) fn follow_map(&mut self) -> bool {
+        self.reshape.caught_up = self.reshape.caught_up || self.has_caught_up();
         let Some((map, followed)) = self.next_map() else { return false };
         let mut roused = false;
         for (id, group) in self.groups.iter_mut().filter(|(id, _)| !followed.contains(id)) {
@@ -64,6 +68,15 @@ impl Node {
             self.adopt(map);
         }
         roused
+    }
+
+    fn has_caught_up(&self) -> bool {
+        let (io, map) = (&self.io, &self.io.config.map);
+        let newest = io.peers.newest_map(io.now);
+        Arc::ptr_eq(map, io.gossip.known())
+            && map.seats.get(&io.config.node).is_some_and(|it| it.membership != Membership::Joining)
+            && self.replicas().all(|(_, group)| group.replica.is_ready())
+            && newest.map_or(self.replicas().count() > 0, |newest| newest <= io.gossip.version())
     }
 
     /// A member that the root does not count on yet makes itself heard.
@@ -86,8 +99,8 @@ impl Node {
         {
             write.handovers = closed().map(|(id, _)| self.handover(*id, &map, &followed)).collect();
             write.map = Some(map.clone());
-            self.reshape =
-                Reshape { writing: Some((map, write.handovers.clone())), store_at: None };
+            (self.reshape.writing, self.reshape.store_at) =
+                (Some((map, write.handovers.clone())), None);
         } else if self.reshape.store_at.take_if(|at| self.io.now >= *at).is_some() {
             write.map = Some(self.io.config.map.clone());
         }

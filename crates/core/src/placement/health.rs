@@ -63,11 +63,14 @@ impl Health {
                 _ => {}
             }
         }
-        let brakes = !overdue.is_empty() && self.too_many_are_silent(map);
-        if !std::mem::replace(&mut self.braking, brakes) && brakes {
+        let too_many = self.silent.len() > 1 && self.too_many_are_silent(map);
+        if !std::mem::replace(&mut self.braking, too_many) && too_many {
             io.note(Note::RepairBraked, None);
         }
-        if !brakes && !overdue.is_empty() {
+        // When the network heals, some answer before others, and the rest must not look dead then.
+        if too_many {
+            self.silent.values_mut().for_each(|(first, latest)| *first = *latest);
+        } else if !overdue.is_empty() {
             io.note(Note::MemberDead, None);
             judged.extend(overdue);
         }

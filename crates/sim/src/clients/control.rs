@@ -57,6 +57,14 @@ impl World {
         }
     }
 
+    /// A service that was in the catalog before the run began.
+    pub fn record_deployed(&mut self, service: ServiceId, change: &Change) {
+        let (action, result) = (self.action_of(change), ChangeResult::Acknowledged(Generation(1)));
+        let (key, start, end) = (None, self.now, self.now);
+        self.clients.services.push(service.clone());
+        self.history.push(history::Change { service, key, action, start, end, result }.into());
+    }
+
     fn record(&mut self, request: ControlRequest, start: Instant, result: &ControlResult) {
         use {ControlReply as Reply, ControlRequest as Request};
         let (end, code) = (self.now, result.as_ref().err().map(|problem| problem.code));
@@ -101,6 +109,7 @@ impl World {
             }
             (Request::Tenant(_), Ok(Reply::Stored { .. } | Reply::Tenant(_)))
             | (Request::CheckToken { .. }, Ok(Reply::Authorized))
+            | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::Node, Ok(Reply::Node(_)))
             | (Request::Cluster, Ok(Reply::Cluster(_)))
             | (_, Err(_)) => {}

@@ -156,7 +156,7 @@ impl World {
         let key = self.clients.keys.keys().next_back().cloned();
         let target = match (self.dice.number(0..=9), key) {
             (0..=4, _) => {
-                let forwards = self.map.replicas(GroupId::ROOT).len() < self.machines.0.len();
+                let forwards = self.map.root.replicas.len() < self.machines.0.len();
                 let (moment, after) =
                     (Moment::draw(&mut self.dice, forwards), self.dice.percent(50));
                 return self.faults.lay(Ambush { fault, span, moment, after, node: None });

@@ -30,6 +30,13 @@ impl World {
             let spoiled = !self.machines[**node].disk.contents().code.spoiled.is_empty();
             **node == victim || spoiled || self.faults.has_harmed(**node)
         };
+        // Any nodes may come to share a group, and the smallest that it can have.
+        if let Some(churn) = self.setup.churn {
+            let heirs = self.map.moves.iter().flat_map(|it| &it.heirs);
+            let sizes = self.map.all().chain(heirs).map(|shard| shard.replicas.len());
+            let harmed = self.nodes().filter(|node| harmed(&node)).count();
+            return harmed * 2 < sizes.fold(churn.members_min, usize::min);
+        }
         self.map.groups_of(victim).all(|group| {
             let replicas = self.map.replicas(group);
             replicas.iter().filter(harmed).count() * 2 <= replicas.len()
@@ -47,7 +54,9 @@ impl World {
             }
             return false;
         }
-        if !self.may_harm(node) || (fault == Fault::OldMachine && !self.faults.victims.is_empty()) {
+        if !self.may_harm(node)
+            || (fault == Fault::OldMachine && self.nodes().any(|it| self.faults.has_harmed(it)))
+        {
             return false;
         }
         if self.faults.victims.insert(node, self.machines[node].starts).is_none() {
@@ -138,6 +147,10 @@ impl World {
 
     fn watch(&mut self, node: NodeId) {
         self.after(WATCH, move |world| {
+            if world.map.member(node).is_none() {
+                world.faults.truce = false;
+                return;
+            }
             let restarted = world.machines[node].starts > world.faults.victims[&node];
             if !(restarted && world.is_ready(node) && world.process(node).store.is_scrubbed()) {
                 return world.watch(node);

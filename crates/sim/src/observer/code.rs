@@ -19,9 +19,23 @@ impl World {
 
     /// Whether an upload that was acknowledged may have been collected since.
     pub fn was_collected(&mut self, component: Digest, shard: GroupId) -> bool {
+        self.may_have_collected() && !self.recorded_code(shard).contains(&component)
+    }
+
+    fn may_have_collected(&self) -> bool {
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
         periods.any(|unused| u128::from(self.now.0) >= unused.as_nanos())
-            && !self.recorded_code(shard).contains(&component)
+    }
+
+    /// A heir starts with each acknowledged component on most of its replicas.
+    pub fn observe_heirs(&mut self) {
+        for heir in self.observer.lineage.add(&self.map) {
+            for (hash, component) in self.observer.uploads.clone() {
+                if self.map.shard_of(hash) == heir && !self.may_have_collected() {
+                    self.expect_copies(component, heir);
+                }
+            }
+        }
     }
 
     pub fn observe_collection(&mut self, node: NodeId, component: Digest) {
@@ -35,15 +49,16 @@ impl World {
         }
     }
 
+    pub(super) fn has_copies(&self, component: Digest, replicas: &[NodeId]) -> bool {
+        let has = |node: &&NodeId| {
+            self.observer.stored.get(&component).is_some_and(|it| it.contains(node))
+        };
+        replicas.iter().filter(has).count() * 2 > replicas.len()
+    }
+
     pub(super) fn expect_copies(&mut self, component: Digest, shard: GroupId) {
-        let stored = self.observer.stored.entry(component).or_default();
-        let replicas = self.map.replicas(shard);
-        let copies = replicas.iter().filter(|replica| stored.contains(replica)).count();
-        if copies * 2 <= replicas.len() {
-            self.fail(
-                "CodeNotDurable",
-                format_args!("{component:?} of {shard} has {copies} copies"),
-            );
+        if !self.has_copies(component, self.map.replicas(shard)) {
+            self.fail("CodeNotDurable", format_args!("too few of {shard} have {component:?}"));
         }
     }
 }

@@ -10,7 +10,7 @@ use torpor_check::history::Record;
 use torpor_core::config::LEASE;
 use torpor_core::disk::{Read, ReadResult};
 use torpor_core::event::Event;
-use torpor_core::map::{Hash, NodeId};
+use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::state::{Command, Found, Query};
 use torpor_core::wire::{GroupMessage, LeaderMessage, Message, Op};
 use torpor_model::activation::{Ending, Finished};
@@ -40,6 +40,10 @@ impl Heard {
     pub fn new(nodes: usize) -> Heard {
         Heard(vec![Instant(0); nodes])
     }
+
+    fn of(&self, node: NodeId) -> Instant {
+        self.0.get(node_index(node) as usize).copied().unwrap_or_default()
+    }
 }
 
 /// The nonce of the result that a message offers to a ledger.
@@ -55,8 +59,9 @@ fn offered(message: &Message) -> Option<u64> {
 impl World {
     /// The node takes a step, knowing what it was `told`.
     pub fn observe_hearing(&mut self, node: NodeId, told: Option<&Heard>) {
-        let now = self.now;
+        let (now, machines) = (self.now, self.machines.0.len());
         let Heard(heard) = Rc::make_mut(&mut self.process(node).heard);
+        heard.resize(machines, Instant(0));
         for (own, told) in heard.iter_mut().zip(told.into_iter().flat_map(|told| &told.0)) {
             *own = (*own).max(*told);
         }
@@ -66,10 +71,14 @@ impl World {
     /// The latest end of any lease on the service's shard that `holder` can know of.
     fn lease_bound(&self, holder: NodeId, service: &ServiceId) -> Instant {
         let heard = &self.machines[holder].process.as_ref().expect("the holder is up").heard;
-        let replicas = self.map.replicas(self.shard_of(service)).iter();
-        let mut times: Vec<_> = replicas.map(|node| heard.0[node_index(*node) as usize]).collect();
-        times.sort();
-        times[(times.len() - 1) / 2] + longest(LEASE)
+        let confirmed = |replicas: &[NodeId]| {
+            let mut times: Vec<_> = replicas.iter().map(|node| heard.of(*node)).collect();
+            times.sort();
+            times[(times.len() - 1) / 2]
+        };
+        // A lease that lingers is renewed by either half of a shard that was split.
+        let kin = self.observer.lineage.kin(Hash::of_service(service));
+        kin.map(confirmed).max().expect("some shard has it") + longest(LEASE)
     }
 
     /// Returns the run's place in the history.
@@ -85,7 +94,7 @@ impl World {
         }
         if let Record::Run(run) = &mut run
             && let Some(&entry) = self.observer.abandoning.get(&run.call)
-            && self.process(holder).heard.0[node_index(entry) as usize] + longest(LEASE) > self.now
+            && self.process(holder).heard.of(entry) + longest(LEASE) > self.now
         {
             run.unwarned = true;
         }
@@ -126,7 +135,19 @@ impl World {
 
     /// At an acknowledgment, no node that may answer for the service is behind it.
     pub fn observe_acknowledgment(&mut self, service: &ServiceId, generation: Generation) {
-        let group = self.shard_of(service);
+        let shards = self.observer.lineage.of(Hash::of_service(service));
+        for (group, replicas) in shards.map(|(it, all)| (it, all.to_vec())).collect::<Vec<_>>() {
+            self.expect_generation(service, generation, group, &replicas);
+        }
+    }
+
+    fn expect_generation(
+        &mut self,
+        service: &ServiceId,
+        generation: Generation,
+        group: GroupId,
+        replicas: &[NodeId],
+    ) {
         let query =
             Query::Generations { service: service.clone(), from: Generation(u64::MAX), limit: 1 };
         let read = Read::Query { group, query };
@@ -142,7 +163,11 @@ impl World {
                     if newest.iter().all(|it| it.record.generation < generation)
             )
         };
-        if let Some(node) = self.map.replicas(group).iter().find(is_behind) {
+        let behind: Vec<_> = replicas.iter().filter(is_behind).copied().collect();
+        // A node that is writing a handover has given its rows to the heirs, and reads none.
+        let moves = self.map.move_of(group).is_some() || self.map.group(group).is_none();
+        let mut has_rows = |node| self.state_of(node, group).is_some_and(|it| !it.rows.is_empty());
+        if let Some(node) = behind.into_iter().find(|node| !moves || has_rows(*node)) {
             let detail = format!("n{} holds a lease and lacks {generation} of {service}", node.0);
             self.fail("AcknowledgedEarly", detail);
         }
@@ -157,9 +182,11 @@ impl World {
         let run = &self.observer.runs[&nonce];
         let in_time = key.map_or(self.now <= run.good_until, |key| {
             // Nothing crosses the wire while the holder leads the ledger itself.
-            let ledger = self.map.shard_of(Hash::of_call(service, key));
-            let mut leaders = self.observer.leaders.range((ledger, 0)..=(ledger, u64::MAX));
-            let local = self.machines.0.len() == 1 || leaders.any(|(_, node)| *node == run.holder);
+            let ledgers = || self.observer.lineage.of(Hash::of_call(service, key));
+            let terms = |(ledger, _)| self.observer.leaders.range((ledger, 0)..=(ledger, u64::MAX));
+            let mut leaders = ledgers().flat_map(terms);
+            let local = ledgers().any(|(_, replicas)| replicas == [run.holder])
+                || leaders.any(|(_, node)| *node == run.holder);
             run.offered_in_time || (local && run.taken_in_time)
         });
         if !in_time {

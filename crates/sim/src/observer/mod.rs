@@ -2,13 +2,14 @@
 
 mod code;
 mod leases;
+mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_check::history::{self, FaultKind};
 use torpor_core::disk::{LogEntry, Write};
 use torpor_core::event::Effect;
-use torpor_core::map::{GroupId, NodeId};
+use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::note::Note;
 use torpor_core::repair::CodeEffect;
 use torpor_core::wire::Message;
@@ -41,9 +42,12 @@ pub struct Dispatch {
 #[derive(Default)]
 pub struct Observer {
     pub work: Work,
+    /// The envelopes and the bytes that each node has sent.
+    pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub dispatches: Vec<Dispatch>,
-    /// Every upload that was acknowledged, with its shard.
-    pub uploads: BTreeSet<(GroupId, Digest)>,
+    pub lineage: lineage::Lineage,
+    /// Every upload that was acknowledged, with its service's hash.
+    pub uploads: BTreeSet<(Hash, Digest)>,
     /// For each call: the entry that gave it up, until its holder is told.
     abandoning: BTreeMap<u64, NodeId>,
     /// The start of each fault that is still going on.
@@ -89,18 +93,22 @@ impl World {
     }
 
     pub fn observe_upload(&mut self, service: &ServiceId, component: Digest) {
-        let shard = self.shard_of(service);
-        if !self.was_collected(component, shard) {
+        let (hash, shard) = (Hash::of_service(service), self.shard_of(service));
+        // A shard that was handed over since may have recorded it.
+        let mut earlier = self.observer.lineage.of(hash).filter(|(it, _)| *it != shard);
+        let was_durable = earlier.any(|(_, replicas)| self.has_copies(component, replicas));
+        drop(earlier);
+        if !was_durable && !self.was_collected(component, shard) {
             self.expect_copies(component, shard);
         }
-        self.observer.uploads.insert((shard, component));
+        self.observer.uploads.insert((hash, component));
     }
 
     pub fn observe_start(&mut self, node: NodeId, lost_disk: bool) {
-        let uploads = self.observer.uploads.iter();
+        let uploads = self.observer.uploads.iter().map(|(at, it)| (self.map.shard_of(*at), *it));
         let own = uploads.filter(|(shard, _)| self.map.replicas(*shard).contains(&node));
         match lost_disk {
-            true => self.observer.owed.insert(node, own.copied().collect()),
+            true => self.observer.owed.insert(node, own.collect()),
             false => self.observer.owed.remove(&node),
         };
     }
@@ -113,7 +121,9 @@ impl World {
         for (_, nodes) in self.observer.stored.iter_mut().filter(|(it, _)| lacks(it)) {
             nodes.remove(&node);
         }
-        let is_owed = |(shard, it): &_| lacks(it) && !self.was_collected(*it, *shard);
+        let is_owed = |(shard, it): &_| {
+            lacks(it) && self.map.group(*shard).is_some() && !self.was_collected(*it, *shard)
+        };
         if let Some((_, component)) = owed.into_iter().find(is_owed) {
             self.fail("CodeNotDurable", format_args!("n{} is ready without {component:?}", node.0));
         }
@@ -132,6 +142,7 @@ impl World {
                 self.observe_write(node, write);
             }
             Effect::Run { activation, .. } => self.observe_order(node, activation),
+            Effect::Map(map) => self.observe_map(map),
             Effect::Read { .. } => work.reads += 1,
             Effect::FetchCode { .. } | Effect::Code(CodeEffect::Fetch { .. }) => work.fetches += 1,
             Effect::Note { note: Note::Elected, .. } => work.elections += 1,

@@ -2,10 +2,12 @@
 
 mod catalog;
 pub mod code;
+mod fleet;
 mod hot;
 mod load;
 mod outages;
 mod paused_holder;
+mod placement;
 mod schedules;
 mod slowness;
 
@@ -40,6 +42,11 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
         Scenario::Schedules => calm(&[3]),
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
+        Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
+        Scenario::Resize => placement::setup(calm(&[3, 5])),
+        Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
+        Scenario::RootDown => placement::setup(calm(&[15, 20])),
+        Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
@@ -51,9 +58,18 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
 }
 
 pub fn play(world: &mut World) -> Script {
+    if world.plan.scenario == Scenario::Fleet {
+        fleet::found(world);
+    }
     world.nodes().for_each(|node| world.start(node));
     match world.plan.scenario {
         Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),
+        Scenario::Churn => random(world),
+        // The audit would read every row of every replica, and call through every node in turn.
+        Scenario::Fleet => return fleet::play(world),
+        Scenario::Resize => placement::resize(world)?,
+        Scenario::Replace => placement::replace(world)?,
+        Scenario::RootDown => placement::root_down(world)?,
         Scenario::PausedHolder => paused_holder::play(world)?,
         Scenario::Schedules => schedules::play(world)?,
         Scenario::CrowdedSchedules => schedules::crowded(world)?,
@@ -98,6 +114,7 @@ fn random(world: &mut World) {
     }
     world.run_for(grace);
     world.start_faults(end);
+    world.start_churn(end);
     world.run_for(end - world.now);
 }
 

@@ -1,0 +1,140 @@
+//! A cluster that changes its members, where more is promised than right answers.
+
+use std::time::Duration;
+
+use torpor_core::config::LEASE;
+use torpor_core::map::{GroupId, NodeId};
+use torpor_model::Code;
+use torpor_model::api::Membership;
+
+use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use crate::churn::{self, Churn};
+use crate::dice::{Dice, ms, secs};
+use crate::machine::Lag;
+use crate::network::Barrier;
+use crate::observer::node_index;
+use crate::setup::Setup;
+use crate::world::{Script, World, failure};
+
+const FOR_GOOD: Duration = secs(3600);
+const REPLACE_AFTER: Duration = secs(4);
+/// By then, some node outside the root has heard what the root decided.
+const GOSSIP: Duration = ms(300);
+const JOINS: usize = 8;
+
+/// Random faults, always with an operator at work.
+pub fn always(setup: Setup, dice: &mut Dice) -> Setup {
+    Setup { churn: Some(Churn::draw(dice)), duration: setup.duration.max(secs(6)), ..setup }
+}
+
+pub fn setup(mut setup: Setup) -> Setup {
+    setup.bounds.iter_mut().for_each(|bounds| bounds.replace_after = REPLACE_AFTER);
+    (setup.workload.services, setup.workload.slow_percent) = (12, 5);
+    setup
+}
+
+/// Keeps clients busy until the audit.
+fn load(world: &mut World) -> Script {
+    prepare(world)?;
+    world.start_workload(world.now + FOR_GOOD);
+    world.run_for(secs(1));
+    Ok(())
+}
+
+pub fn change_members(world: &mut World, request: torpor_core::control::ControlRequest) -> Script {
+    let rejected = |problem| failure("NoProgress", format_args!("{request:?} got {problem}"));
+    world.ask(None, &request)?.map(drop).map_err(rejected)
+}
+
+/// The cluster grows, and then all its founders leave.
+pub fn resize(world: &mut World) -> Script {
+    load(world)?;
+    let (founders, start): (Vec<_>, _) = (world.nodes().collect(), world.now);
+    for number in founders.len() + 1..=founders.len() + JOINS {
+        change_members(world, churn::join(number))?;
+    }
+    world.wait_until_placed()?;
+    measure_ms(world, "to grow", world.now - start, secs(120))?;
+    founders.iter().try_for_each(|node| change_members(world, churn::drain(*node)))?;
+    world.wait_until_placed()?;
+    // A drained node is still an entry, until its operator takes it out of use.
+    world.shunned.extend(&founders);
+    world.run_for(secs(5));
+    founders.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
+    world.wait_until_placed()?;
+    world.run_for(LEASE);
+    measure(world, "members left", world.map.members.len() as u64, JOINS as u64)?;
+
+    let by_placement = [Code::RouteUnavailable, Code::LeaseLost, Code::OutcomeUnavailable];
+    forbid(world, "a call failed", |call| {
+        // A client that hurries can miss its deadline over any pause.
+        let hurried = u128::from(call.timeout_ms) < LEASE.as_millis();
+        let code = call.answer().and_then(|answer| answer.code);
+        !hurried && code.is_some_and(|code| by_placement.contains(&code))
+    })?;
+    measure(
+        world,
+        "calls that succeeded",
+        calls(world).filter(|it| succeeded(it)).count() as u64,
+        u64::MAX,
+    )
+}
+
+/// A zone is cut off for long, and nothing is copied. Then one machine dies, and is replaced.
+pub fn replace(world: &mut World) -> Script {
+    load(world)?;
+    let (zone, rest): (Vec<_>, Vec<_>) = world.nodes().partition(|node| node.0 % 3 == 0);
+    let (from, to) = (zone.into_iter().collect(), rest.into_iter().collect());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, REPLACE_AFTER * 4);
+    world.run_for(REPLACE_AFTER * 4 + LEASE);
+    measure(world, "epochs during the partition", world.map.epoch - 1, 0)?;
+
+    let (victim, start) = (world.dice.pick(&world.nodes().collect::<Vec<_>>()), world.now);
+    world.cut_power(victim, FOR_GOOD);
+    world.wait_for("the dead node's replicas to move", secs(60), |world| {
+        let is_dead = world.map.seats[&victim].membership == Membership::Dead;
+        (is_dead && !world.map.nodes_in_use().contains(&victim)).then_some(())
+    })?;
+    measure_ms(world, "until it is replaced", world.now - start, REPLACE_AFTER + secs(30))?;
+    change_members(world, churn::remove(victim))
+}
+
+/// The root loses its quorum while moves are under way. They end, and calls and deploys go on.
+pub fn root_down(world: &mut World) -> Script {
+    load(world)?;
+    let root = world.map.root.replicas.clone();
+    let apart = |world: &World, group: GroupId| {
+        !world.map.replicas(group).iter().any(|it| root.contains(it))
+    };
+    let shard = world.map.shards.iter().rev().find(|shard| apart(world, shard.group));
+    let (group, leaving) =
+        shard.map(|it| (it.group, it.replicas[0])).expect("the cluster is large");
+    // Its move cannot end before the root has gone.
+    let slow = Lag { by: secs(1), until: world.now + LEASE };
+    world.map.clone().replicas(group).iter().for_each(|it| world.machines[*it].disk_lag = slow);
+    change_members(world, churn::drain(leaving))?;
+    let planned =
+        world.wait_for("a move", LEASE, |world| world.map.open_moves().next().cloned())?;
+    world.run_for(GOSSIP);
+    root.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
+    let start = world.now + LEASE * 2;
+    if planned.nodes().all(|node| !root.contains(&node)) {
+        let done = |world: &mut World| world.map.group(planned.from).is_none().then_some(());
+        world.wait_for("the move to end", secs(20), done)?;
+    }
+    world.run_for(start - world.now);
+    let mut services = world.clients.services.clone();
+    services.retain(|service| apart(world, world.shard_of(service)));
+    for service in &services {
+        world.deploy(service, None)?;
+        world
+            .up_nodes()
+            .into_iter()
+            .try_for_each(|entry| world.call_until_success(entry, service))?;
+    }
+    let alive = |node| !root.iter().any(|it: &NodeId| node_index(*it) == node);
+    forbid(world, "a call failed for lack of the root", |call| {
+        let refused = call.answer().is_some_and(|it| it.code == Some(Code::RouteUnavailable));
+        call.start > start && alive(call.entry) && services.contains(&call.service) && refused
+    })
+}
