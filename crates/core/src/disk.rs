@@ -135,7 +135,26 @@ impl GroupWrite {
     }
 }
 
+/// A node has one write in flight on each, so that applying never waits for a sync, nor a sync for
+/// applying. Two that overlap never depend on each other, and may take effect in either order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Track {
+    /// Logs, votes, snapshots and the map.
+    #[default]
+    Log,
+    /// Applying and compacting what is in the log already.
+    Apply,
+}
+
+impl Track {
+    pub const ALL: [Track; 2] = [Track::Log, Track::Apply];
+}
+
 impl Write {
+    pub fn track(&self) -> Track {
+        if self.must_sync() || self.map.is_some() { Track::Log } else { Track::Apply }
+    }
+
     /// Whether the commit, and all before it, must be durable before it is reported.
     pub fn must_sync(&self) -> bool {
         self.groups.values().any(GroupWrite::must_sync) || !self.handovers.is_empty()
@@ -167,6 +186,9 @@ impl Write {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Written {
+    pub track: Track,
+    /// Higher for a write that took effect later.
+    pub order: u64,
     /// What [`state::apply`] returned for each entry of each group's `apply`, in order.
     pub applied: BTreeMap<GroupId, Vec<Applied>>,
     /// A component is wanted from the moment that a row names it ([`state::code_named_by`]), staged

@@ -104,7 +104,7 @@ pub enum Effect {
         envelope: Envelope,
     },
 
-    /// Gets `Event::Written`, and no other write is issued until then. If it fails, the node must
+    /// Gets `Event::Written`, and none other on its track is issued until then. If it fails, the node must
     /// stop: nobody knows what the disk holds.
     Write(Write),
     /// Gets `Event::Read`. It sees at least every write that was reported before it was issued.

@@ -1,18 +1,16 @@
 //! One group on this node: its replica, and its leader's work while that replica leads.
 
-use std::collections::BTreeMap;
-
 use torpor_model::Instant;
 
 use crate::call::Resolver;
 use crate::consensus::{Progress, Replica};
 use crate::disk::LogPosition;
+use crate::disk::Written;
 use crate::io::Io;
 use crate::leader::Leader;
 use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId, Verdict};
 use crate::note::Note;
-use crate::state::Applied;
 use crate::wire::{GroupMessage, HeirReport, LeaderMessage};
 
 pub(crate) struct Group {
@@ -118,13 +116,13 @@ impl Group {
     /// Takes what a write applied: first into the route cache, and only then into leases.
     pub fn written(
         &mut self,
-        results: &mut BTreeMap<GroupId, Vec<Applied>>,
+        written: &mut Written,
         resolver: &mut Resolver,
         leases: &mut RouteLeases,
         io: &mut Io,
     ) {
         let before = self.replica.applied();
-        let Progress { installed, applied } = self.replica.written(results, io);
+        let Progress { installed, applied } = self.replica.written(written, io);
         self.follow_role(io);
         if installed {
             resolver.state_replaced(self.id, io);

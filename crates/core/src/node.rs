@@ -1,6 +1,7 @@
 //! A node: every protocol in one place, and the routing between them. It decides nothing itself.
 
 mod reshape;
+mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,13 +10,14 @@ use torpor_model::api::{NodeStatus, ReplicaStatus};
 use torpor_model::host_call::FromGuest;
 
 use self::reshape::Reshape;
+use self::writes::Writes;
 use crate::accounts;
 use crate::asks::Asker;
 use crate::call::{CallId, Cells, Entry, HostCalls, Keyed, Resolver};
 use crate::config::{Config, TICK};
 use crate::consensus::Replica;
 use crate::control::{Control, ControlReply, ControlRequest};
-use crate::disk::{ReadId, ReadResult, Recovered, Write, Written};
+use crate::disk::{ReadId, ReadResult, Recovered};
 use crate::event::{Effect, Event};
 use crate::group::Group;
 use crate::io::{Io, Reader, Signal};
@@ -28,14 +30,10 @@ use crate::repair::Repair;
 use crate::state::Found;
 use crate::wire::{Advert, AskId, Envelope, Message};
 
-/// A disk that takes this long over one write is treated as stuck.
-const WRITE_TICKS_MAX: u32 = 50;
-
 pub struct Node {
     io: Io,
     next_tick: Instant,
-    /// For how many ticks the write in flight has run, if there is one.
-    write_ticks: Option<u32>,
+    writes: Writes,
     groups: BTreeMap<GroupId, Group>,
     leases: RouteLeases,
     entry: Entry,
@@ -57,7 +55,7 @@ impl Node {
         io.effects.push(Effect::Map(map.clone()));
         let mut node = Node {
             next_tick: now,
-            write_ticks: None,
+            writes: Writes::default(),
             groups: BTreeMap::new(),
             leases: RouteLeases::new(now),
             entry: Entry::default(),
@@ -155,7 +153,7 @@ impl Node {
             }
             self.settle();
         }
-        self.start_write();
+        self.start_writes();
         effects.append(&mut self.io.effects);
         self.io.peers.flush(now, effects);
     }
@@ -179,8 +177,7 @@ impl Node {
     }
 
     fn tick(&mut self) {
-        self.write_ticks = self.write_ticks.map(|ticks| ticks.saturating_add(1));
-        let stalled = self.write_ticks >= Some(WRITE_TICKS_MAX);
+        let stalled = self.writes.tick();
         self.tick_map();
         let io = &mut self.io;
         self.entry.tick(io);
@@ -339,31 +336,6 @@ impl Node {
             self.abandon(id);
             id.disown(&mut self.io);
         }
-    }
-
-    fn start_write(&mut self) {
-        if self.write_ticks.is_some() {
-            return;
-        }
-        let mut write = self.write_of_map();
-        let io = &mut self.io;
-        let start =
-            |(id, group): (&GroupId, &mut Group)| Some((*id, group.replica.start_write(io)?));
-        write.groups = self.groups.iter_mut().filter_map(start).collect();
-        write.obtained = std::mem::take(&mut self.repair.obtained);
-        if write != Write::default() {
-            self.write_ticks = Some(0);
-            io.effects.push(Effect::Write(write));
-        }
-    }
-
-    fn written(&mut self, mut written: Written) {
-        self.write_ticks.take().expect("a write was in flight");
-        self.repair.wanted_count = written.wanted_count;
-        for group in self.groups.values_mut() {
-            group.written(&mut written.applied, &mut self.resolver, &mut self.leases, &mut self.io);
-        }
-        self.map_written();
     }
 
     fn read(&mut self, id: ReadId, result: ReadResult) {

@@ -38,7 +38,8 @@ pub struct Process {
     pub inbox: VecDeque<Input>,
     /// Set while it is frozen.
     pub thaw_at: Option<Instant>,
-    pub writing: bool,
+    /// For each track.
+    pub writing: [bool; 2],
     /// When the last read of a snapshot is done, because those keep their order.
     pub snapshots_idle_at: Instant,
     outbox: VecDeque<Effect>,
@@ -57,7 +58,7 @@ impl Process {
             heard: Rc::new(Heard::new(nodes)),
             inbox: VecDeque::new(),
             thaw_at: None,
-            writing: false,
+            writing: [false; 2],
             snapshots_idle_at: Instant(0),
             outbox: VecDeque::new(),
             roused: false,

@@ -31,12 +31,13 @@ impl World {
     }
 
     pub fn write(&mut self, node: NodeId, write: Write) {
-        let overlaps = std::mem::replace(&mut self.process(node).writing, true);
-        assert!(!overlaps, "a node has one write at a time");
+        let track = write.track() as usize;
+        let overlaps = std::mem::replace(&mut self.process(node).writing[track], true);
+        assert!(!overlaps, "a node has one write at a time on each track");
         let [before, after] = [(); 2].map(|()| self.disk_delay(node, write.must_sync()));
         self.after_in(node, before, move |world| match world.process(node).store.write(&write) {
             Ok(written) => world.after_in(node, after, move |world| {
-                world.process(node).writing = false;
+                world.process(node).writing[track] = false;
                 if world.process(node).store.needs_upkeep() {
                     world.rouse_upkeep(node);
                 }

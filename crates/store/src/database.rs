@@ -43,13 +43,15 @@ pub(crate) struct Database {
 pub(crate) struct View {
     pub tables: Tables,
     pub applied: BTreeMap<GroupId, LogPosition>,
+    memory_bytes: usize,
 }
 
 impl View {
     /// Later changes to the state belong to the next.
     fn of(state: &mut State) -> Arc<View> {
         let applied = state.groups.iter().map(|(id, group)| (*id, group.record.applied)).collect();
-        let view = View { tables: state.live.tables.clone(), applied };
+        let (tables, memory_bytes) = (state.live.tables.clone(), state.live.memory_bytes);
+        let view = View { tables, applied, memory_bytes };
         state.live.tables.sequence.0 += 1;
         Arc::new(view)
     }
@@ -164,7 +166,7 @@ impl Database {
     pub fn freeze_at(&self, bytes: usize) -> Result<(), DiskError> {
         // Whoever holds the journal comes here after its commit, so nobody need wait for that.
         let Ok(mut journal) = self.journal.try_lock() else { return Ok(()) };
-        let taken = self.inspect(|state| state.live.memory_bytes).max(journal.bytes() as usize);
+        let taken = self.view().memory_bytes.max(journal.bytes() as usize);
         if taken >= bytes { self.freeze(&mut journal) } else { Ok(()) }
     }
 

@@ -71,7 +71,8 @@ struct Outcome {
 
 impl State {
     pub fn write(&mut self, write: &Write, disk: &dyn Disk) -> Result<Written, DiskError> {
-        let mut written = Written::default();
+        let (track, order) = (write.track(), self.live.tables.sequence.0);
+        let mut written = Written { track, order, ..Written::default() };
         for (&group, write) in &write.groups {
             let mut outcome = Outcome::default();
             for step in steps_of(write) {

@@ -2,8 +2,6 @@
 
 mod succession;
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use raft::eraftpb::{self, Entry, MessageType};
 use raft::{INVALID_ID, SnapshotStatus, StateRole};
@@ -14,7 +12,9 @@ use super::snapshot::{Offers, Pull};
 use super::writer::{Held, Writer};
 use super::{Raft, node_of, send};
 use crate::config::Bounds;
-use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Trust, Vote};
+use crate::disk::{
+    Chunk, GroupWrite, LogEntry, LogPosition, RecoveredGroup, Track, Trust, Vote, Written,
+};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
@@ -53,6 +53,8 @@ pub(crate) struct Replica {
     term_age: (u64, usize),
     /// The last term that was seen to have a leader.
     led_term: u64,
+    /// The last entry whose commit somebody waits for the followers to hear of.
+    announce_to: u64,
     /// It follows the log without a vote, because it is to be a replica of a heir.
     learns: bool,
     /// It has met the group's release among the committed entries.
@@ -111,6 +113,7 @@ impl Replica {
             stalled: false,
             term_age: (recovered.vote.term, 0),
             led_term: recovered.vote.term,
+            announce_to: 0,
             learns: rank.is_none(),
             released: false,
             closed: false,
@@ -306,7 +309,16 @@ impl Replica {
             entries: entries.into_iter().map(|data| Entry { data, ..Entry::default() }).collect(),
             ..Default::default()
         };
-        self.raft.raft.step(proposal).ok().map(|()| first)
+        self.raft.raft.step(proposal).ok()?;
+        self.announce_to = self.last().index;
+        Some(first)
+    }
+
+    /// Proposes entries whose commit the followers may hear of with the next append or heartbeat.
+    /// That saves a message to each of them, and its answer.
+    pub fn propose_quietly(&mut self, entries: Vec<Bytes>) -> Option<u64> {
+        let announce_to = self.announce_to;
+        self.propose(entries).inspect(|_| self.announce_to = announce_to)
     }
 
     /// Asks a quorum whether this replica still leads. `round` must never be used again.
@@ -317,6 +329,10 @@ impl Replica {
 
     /// Carries out what Raft has ready. Returns the latest round that a quorum confirmed.
     pub fn poll(&mut self, has_code: bool, io: &mut Io) -> Option<u64> {
+        let raft = &mut self.raft.raft;
+        let announced =
+            raft.raft_log.committed >= self.announce_to && raft.commit_to_current_term();
+        raft.skip_bcast_commit(announced);
         let mut confirmed = None;
         loop {
             if let Some(held) = self.writer.release() {
@@ -391,23 +407,21 @@ impl Replica {
         held.messages.into_iter().for_each(|message| send(self.group, message, io));
     }
 
-    pub fn start_write(&mut self, io: &Io) -> Option<GroupWrite> {
+    pub fn start_write(&mut self, track: Track, io: &Io) -> Option<GroupWrite> {
+        if track == Track::Log {
+            return self.writer.start_logging();
+        }
         let Bounds { log_entries, log_bytes, .. } = io.config.bounds;
         let (entries_max, bytes_max) = match self.offers.is_empty() {
             true => (log_entries, log_bytes),
             false => (log_entries * LOG_ENTRIES_STRETCH, log_bytes * LOG_BYTES_STRETCH),
         };
-        self.writer.next.compact =
-            self.raft.mut_store().compact(self.applied.index, entries_max, bytes_max);
-        self.writer.start()
+        let log = self.raft.mut_store();
+        self.writer.start_applying(|| log.compact(self.applied.index, entries_max, bytes_max))
     }
 
-    pub fn written(
-        &mut self,
-        results: &mut BTreeMap<GroupId, Vec<Applied>>,
-        io: &mut Io,
-    ) -> Progress {
-        let Some(write) = self.writer.finish() else { return Progress::default() };
+    pub fn written(&mut self, written: &mut Written, io: &mut Io) -> Progress {
+        let Some(write) = self.writer.finish(written.track) else { return Progress::default() };
         self.release(write.held, io);
         if write.staged
             && let Some(offer) = self.pull.as_mut().expect("it outlasts its writes").written(io)
@@ -422,7 +436,7 @@ impl Replica {
             self.applied = position;
             self.raft.advance_apply_to(position.index);
         }
-        let results = results.remove(&self.group).unwrap_or_default();
+        let results = written.applied.remove(&self.group).unwrap_or_default();
         assert_eq!(results.len(), write.apply.len(), "each applied entry has a result");
         let applied = write.apply.into_iter().zip(results).collect();
         Progress { installed: write.install.is_some(), applied }

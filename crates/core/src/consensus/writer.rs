@@ -1,11 +1,11 @@
 //! What a replica has yet to write, and the messages that must wait for it.
 //!
-//! While one write is on its way to the disk, the next grows. A message that vouches for an entry or
+//! While one write is on its way to the disk, the next on its track grows. A message that vouches for an entry or
 //! a vote leaves only once every write before it that needs a sync is done.
 
 use raft::eraftpb::Message;
 
-use crate::disk::{GroupWrite, LogEntry, LogPosition};
+use crate::disk::{GroupWrite, LogEntry, LogPosition, Track};
 
 /// Beyond it, messages are dropped, which Raft takes for loss.
 const HELD_MESSAGES_MAX: usize = 1024;
@@ -14,7 +14,8 @@ const HELD_MESSAGES_MAX: usize = 1024;
 pub(super) struct Writer {
     pub next: GroupWrite,
     held: Held,
-    in_flight: Option<InFlight>,
+    logging: Option<InFlight>,
+    applying: Option<InFlight>,
 }
 
 #[derive(Default)]
@@ -24,8 +25,9 @@ pub(super) struct Held {
     pub messages: Vec<Message>,
 }
 
+#[derive(Default)]
 pub(super) struct InFlight {
-    must_sync: bool,
+    first_appended: Option<u64>,
     whole: bool,
     pub held: Held,
     pub staged: bool,
@@ -46,25 +48,25 @@ impl Writer {
     pub fn install(&mut self, position: LogPosition) {
         self.next.append.clear();
         self.next.apply.clear();
-        (self.next.compact, self.next.install) = (None, Some(position));
+        self.next.install = Some(position);
     }
 
     pub fn is_installing(&self) -> bool {
         self.next.install.is_some()
-            || self.in_flight.as_ref().is_some_and(|write| write.install.is_some())
+            || self.logging.as_ref().is_some_and(|write| write.install.is_some())
     }
 
     /// Whether the disk has yet to learn that it is no longer lost.
     pub fn is_marking_whole(&self) -> bool {
-        self.next.whole || self.in_flight.as_ref().is_some_and(|write| write.whole)
+        self.next.whole || self.logging.as_ref().is_some_and(|write| write.whole)
     }
 
     pub fn is_idle(&self) -> bool {
-        self.next == GroupWrite::default() && self.in_flight.is_none()
+        self.next == GroupWrite::default() && self.logging.is_none() && self.applying.is_none()
     }
 
     pub fn is_synced(&self) -> bool {
-        !self.next.must_sync() && self.in_flight.as_ref().is_none_or(|write| !write.must_sync)
+        !self.next.must_sync() && self.logging.is_none()
     }
 
     pub fn hold(&mut self, ready: u64, messages: Vec<Message>) {
@@ -82,24 +84,56 @@ impl Writer {
         std::mem::take(&mut self.held)
     }
 
-    pub fn start(&mut self) -> Option<GroupWrite> {
-        assert!(self.in_flight.is_none(), "one write at a time");
-        if self.next == GroupWrite::default() {
+    pub fn start_logging(&mut self) -> Option<GroupWrite> {
+        assert!(self.logging.is_none(), "one write at a time");
+        // What is being applied belongs to the state that a snapshot replaces.
+        if !self.next.must_sync() || (self.next.install.is_some() && self.applying.is_some()) {
             return None;
         }
-        let write = std::mem::take(&mut self.next);
-        self.in_flight = Some(InFlight {
-            must_sync: write.must_sync(),
+        let mut write = std::mem::take(&mut self.next);
+        self.next.apply = std::mem::take(&mut write.apply);
+        self.logging = Some(InFlight {
+            first_appended: first_index(&write.append),
             whole: write.whole,
             held: std::mem::take(&mut self.held),
             staged: write.stage.is_some(),
             install: write.install,
-            apply: write.apply.iter().map(|entry| entry.position).collect(),
+            apply: Vec::new(),
         });
         Some(write)
     }
 
-    pub fn finish(&mut self) -> Option<InFlight> {
-        self.in_flight.take()
+    /// Takes the committed entries that the disk's log has already.
+    pub fn start_applying(
+        &mut self,
+        compact: impl FnOnce() -> Option<LogPosition>,
+    ) -> Option<GroupWrite> {
+        assert!(self.applying.is_none(), "one write at a time");
+        if self.is_installing() {
+            return None;
+        }
+        let in_flight = self.logging.as_ref().and_then(|write| write.first_appended);
+        let unwritten = in_flight.into_iter().chain(first_index(&self.next.append)).min();
+        let is_written = |entry: &LogEntry| unwritten.is_none_or(|it| entry.position.index < it);
+        let apply: Vec<_> =
+            self.next.apply.drain(..self.next.apply.partition_point(is_written)).collect();
+        let compact = compact();
+        if apply.is_empty() && compact.is_none() {
+            return None;
+        }
+        let positions = apply.iter().map(|entry| entry.position).collect();
+        self.applying = Some(InFlight { apply: positions, ..InFlight::default() });
+        Some(GroupWrite { apply, compact, ..GroupWrite::default() })
     }
+
+    pub fn finish(&mut self, track: Track) -> Option<InFlight> {
+        match track {
+            Track::Log => self.logging.take(),
+            Track::Apply => self.applying.take(),
+        }
+    }
+}
+
+fn first_index(entries: &[LogEntry]) -> Option<u64> {
+    entries.first().map(|entry| entry.position.index)
 }

@@ -53,6 +53,8 @@ pub(crate) struct Leader {
 
     /// Proposed together at the end of the step.
     unproposed: Vec<(Bytes, Purpose)>,
+    /// Whether any of them is more than a step of a call with a key, which only the leader answers.
+    concerns_followers: bool,
     /// By index, each with the time of its proposal.
     proposed: BTreeMap<u64, (Instant, Purpose)>,
     /// Chores in `unproposed` or `proposed`, so that each is done once at a time.
@@ -113,6 +115,7 @@ impl Leader {
             handover: None,
             parent_leases_end: if waits { known + stretch(LEASE) } else { Instant(0) },
             unproposed: Vec::new(),
+            concerns_followers: false,
             proposed: BTreeMap::new(),
             chores: BTreeSet::new(),
             unconfirmed: BTreeMap::new(),
@@ -193,6 +196,7 @@ impl Leader {
     }
 
     fn propose(&mut self, command: &Command, purpose: Purpose, io: &Io) {
+        self.concerns_followers |= !matches!(command, Command::Begin(_) | Command::Finish(_));
         self.unproposed.push((state::encode(self.clock.time(io.now), command), purpose));
     }
 
@@ -205,7 +209,11 @@ impl Leader {
         self.run_schedules(io);
         if !self.hand_over(replica, io) && !self.unproposed.is_empty() {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
-            match replica.propose(entries) {
+            let first = match std::mem::take(&mut self.concerns_followers) {
+                true => replica.propose(entries),
+                false => replica.propose_quietly(entries),
+            };
+            match first {
                 Some(first) => {
                     self.proposed
                         .extend((first..).zip(purposes.into_iter().map(|it| (io.now, it))));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 
 /// Rows forgotten by one entry, which bounds the time that applying it takes.
 const SWEEP_ROWS_MAX: usize = 8192;
@@ -62,11 +62,38 @@ impl GroupClock {
         until: GroupTime,
         account: Option<Key>,
     ) -> Result<(), DiskError> {
+        self.store_charged(rows, row, value, until, account, 0)
+    }
+
+    /// Like [`GroupClock::keep`], for a row that was kept until `before.0` with `before.1` as its value.
+    pub(super) fn keep_instead(
+        &mut self,
+        rows: &mut impl RowsMut,
+        row: Key,
+        before: (GroupTime, &[u8]),
+        value: &impl Serialize,
+        until: GroupTime,
+        account: Key,
+    ) -> Result<(), DiskError> {
+        rows.delete(&expiry_key(before.0, &row).0)?;
+        let refund = (row.0.len() + before.1.len()) as u64;
+        self.store_charged(rows, row, value, until, Some(account), refund)
+    }
+
+    fn store_charged(
+        &mut self,
+        rows: &mut impl RowsMut,
+        row: Key,
+        value: &impl Serialize,
+        until: GroupTime,
+        account: Option<Key>,
+        refund: u64,
+    ) -> Result<(), DiskError> {
         let value = rows::encode(value);
         let bytes = (row.0.len() + value.len()) as u64;
         rows.put(&row.0, &value)?;
         if let Some(account) = &account {
-            account.put(rows, &(usage(rows, account)? + bytes))?;
+            account.put(rows, &(usage(rows, account)? + bytes - refund))?;
         }
         self.due = Some(self.due.map_or(until, |due| due.min(until)));
         expiry_key(until, &row).put(rows, &Expiry { row, account, bytes })
@@ -76,7 +103,7 @@ impl GroupClock {
         let all = Key::new(Space::Expiry);
         let not_yet = all.clone().number(self.now.0 + 1);
         for expired in rows.scan(&all.0, &not_yet.0, SWEEP_ROWS_MAX)? {
-            forget_by(rows, &Key(expired.key.into()))?;
+            forget(rows, &expired)?;
         }
         let next = rows.scan(&all.0, &all.end().0, 1)?;
         let until = next.first().and_then(|row| row.key[1..].first_chunk());
@@ -85,19 +112,10 @@ impl GroupClock {
     }
 }
 
-/// Forgets a row that was kept until `until`.
-pub(super) fn forget(
-    rows: &mut impl RowsMut,
-    row: &Key,
-    until: GroupTime,
-) -> Result<(), DiskError> {
-    forget_by(rows, &expiry_key(until, row))
-}
-
-fn forget_by(rows: &mut impl RowsMut, key: &Key) -> Result<(), DiskError> {
-    let missing = || DiskError::Damaged("a kept row has no expiry".into());
-    let expiry: Expiry = key.get(rows)?.ok_or_else(missing)?;
-    rows.delete(&key.0)?;
+/// Forgets a row, given its expiry row.
+fn forget(rows: &mut impl RowsMut, expired: &Row) -> Result<(), DiskError> {
+    let expiry: Expiry = rows::decode(&expired.value)?;
+    rows.delete(&expired.key)?;
     rows.delete(&expiry.row.0)?;
     let Some(account) = expiry.account else { return Ok(()) };
     match usage(rows, &account)? - expiry.bytes {

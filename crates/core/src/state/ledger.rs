@@ -11,7 +11,7 @@ use torpor_model::{CallKey, Code, Digest, Generation, Outcome, Problem, ServiceI
 
 use super::Found;
 use super::expiry::{self, GroupClock, GroupTime};
-use super::rows::{DiskError, Key, RowsMut, Space};
+use super::rows::{self, DiskError, Key, RowsMut, Space};
 use crate::config::{Boot, LEASE};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
@@ -128,13 +128,14 @@ impl Finish {
         planted: Planted,
     ) -> Result<Found, DiskError> {
         let key = call_key(&self.service, &self.key);
-        let Some(mut record) = key.get::<CallRecord>(rows)? else { return Ok(Found::Nothing) };
+        let Some(claim) = rows.get(&key.0)? else { return Ok(Found::Nothing) };
+        let mut record: CallRecord = rows::decode(&claim)?;
         let open = record.recorded.is_none() || planted.has(Bug::FinishOverwrites);
         if open && record.token == self.token {
-            expiry::forget(rows, &key, record.kept_until)?;
+            let (before, account) = ((record.kept_until, &claim[..]), account(&self.service));
             record.recorded = Some(self.recorded);
             record.kept_until = clock.now + record.retention + RETENTION_EXTRA;
-            clock.keep(rows, key, &record, record.kept_until, Some(account(&self.service)))?;
+            clock.keep_instead(rows, key, before, &record, record.kept_until, account)?;
         }
         Ok(Found::Call(record))
     }

@@ -10,6 +10,10 @@ use torpor_model::{Digest, Name, Problem, ServiceId};
 
 use crate::map::Hash;
 
+/// Most keys and values are built in one allocation.
+const KEY_BYTES_USUAL: usize = 128;
+const VALUE_BYTES_USUAL: usize = 256;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     pub key: Bytes,
@@ -110,7 +114,7 @@ pub(super) struct Key(pub Vec<u8>);
 
 impl Key {
     pub fn new(space: Space) -> Key {
-        Key(vec![space as u8])
+        Key(Vec::with_capacity(KEY_BYTES_USUAL)).bytes(&[space as u8])
     }
 
     pub fn of_service(space: Space, id: &ServiceId) -> Key {
@@ -171,7 +175,7 @@ pub fn code_named_by(key: &[u8]) -> Option<Digest> {
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our types encode")
+    postcard::to_io(value, Vec::with_capacity(VALUE_BYTES_USUAL)).expect("our types encode")
 }
 
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {

@@ -1,4 +1,5 @@
-//! The threads that work on the store: one writer, some readers, one for snapshots and one for upkeep.
+//! The threads that work on the store: a writer for each track, some readers, one for snapshots and
+//! one for upkeep.
 //!
 //! The core bounds the reads that it has outstanding, so the queues here need no bound of their
 //! own. Any error ends the process, because nobody knows any more what the disk holds.
@@ -14,7 +15,7 @@ use std::thread::{self, Thread};
 use anyhow::Context;
 use torpor_cell::now;
 use torpor_core::config::Bounds;
-use torpor_core::disk::{Read, ReadId, Write};
+use torpor_core::disk::{Read, ReadId, Track, Write};
 use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::state::{DiskError, Query};
@@ -82,6 +83,7 @@ struct Progress {
 pub(crate) struct DiskThreads {
     pub store: Arc<Store>,
     writes: Queue,
+    applies: Queue,
     reads: Queue,
     /// One thread keeps pins and releases in order, and bulk out of the way of lookups.
     snapshots: Queue,
@@ -98,13 +100,15 @@ impl DiskThreads {
         Ok(DiskThreads {
             store: shared,
             writes: Queue::start("store-write", 1, &worker)?,
+            applies: Queue::start("store-apply", 1, &worker)?,
             reads: Queue::start("store-read", readers, &worker)?,
             snapshots: Queue::start("store-snapshot", 1, &worker)?,
         })
     }
 
     pub fn write(&self, write: Write) {
-        self.writes.submit(None, Job::Write(write));
+        let queue = if write.track() == Track::Log { &self.writes } else { &self.applies };
+        queue.submit(None, Job::Write(write));
     }
 
     pub fn read(&self, id: ReadId, read: Read) {
@@ -120,8 +124,12 @@ impl DiskThreads {
         self.snapshots.submit(None, Job::ReleaseSnapshot(group, reader));
     }
 
-    pub fn levels(&self, bounds: &Bounds) -> [Level; 2] {
-        [self.writes.level("store_writes", 1), self.reads.level("store_reads", bounds.calls)]
+    pub fn levels(&self, bounds: &Bounds) -> [Level; 3] {
+        [
+            self.writes.level("store_writes", 1),
+            self.applies.level("store_applies", 1),
+            self.reads.level("store_reads", bounds.calls),
+        ]
     }
 }
 

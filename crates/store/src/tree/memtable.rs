@@ -10,11 +10,28 @@ use bytes::Bytes;
 use super::{Entries, Entry, Keys, Sequence};
 
 /// The map's and the allocator's share of a change.
-const CHANGE_OVERHEAD_BYTES: usize = 128;
+const CHANGE_OVERHEAD_BYTES: usize = 160;
 /// A scan takes this many keys at most each time that it has the lock, and starts with few.
 const BATCH_KEYS_MAX: usize = 256;
 
-type Changes = BTreeMap<Box<[u8]>, History>;
+type Changes = BTreeMap<Key, History>;
+
+/// Ordered as its bytes are. The head decides most comparisons without following a pointer.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    head: [u64; 2],
+    bytes: Box<[u8]>,
+}
+
+impl From<&[u8]> for Key {
+    fn from(bytes: &[u8]) -> Key {
+        let mut head = [[0; 8]; 2];
+        let padded = head.as_flattened_mut();
+        let length = bytes.len().min(padded.len());
+        padded[..length].copy_from_slice(&bytes[..length]);
+        Key { head: head.map(u64::from_be_bytes), bytes: bytes.into() }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Memtable(RwLock<Changes>);
@@ -49,7 +66,7 @@ impl Memtable {
 
     /// None if the key was not changed here.
     pub fn get(&self, key: &[u8], as_of: Sequence) -> Option<Option<Bytes>> {
-        self.changes().get(key)?.value(as_of)
+        self.changes().get(&key.into())?.value(as_of)
     }
 
     /// Returns the memory that it took.
@@ -77,15 +94,19 @@ impl Memtable {
 
     pub fn entries(self: &Arc<Self>, keys: Keys, as_of: Sequence) -> Entries {
         let (memtable, mut batch_keys) = (self.clone(), 1);
-        let mut next = Some(Included(Box::<[u8]>::from(&*keys.start)));
+        let mut next = Some(Included(Key::from(&*keys.start)));
         let batches = std::iter::from_fn(move || {
             let (changes, start) = (memtable.changes(), next.take()?);
             batch_keys = (2 * batch_keys).min(BATCH_KEYS_MAX);
-            let found = changes.range((start, Unbounded)).take_while(|(key, _)| !keys.ends_by(key));
+            let found =
+                changes.range((start, Unbounded)).take_while(|(key, _)| !keys.ends_by(&key.bytes));
             let found: Vec<_> = found.take(batch_keys).collect();
             next = found.get(batch_keys - 1).map(|(key, _)| Excluded((*key).clone()));
             let entries = found.into_iter().filter_map(|(key, history)| {
-                Some(Ok(Entry { value: history.value(as_of)?, key: Bytes::copy_from_slice(key) }))
+                Some(Ok(Entry {
+                    value: history.value(as_of)?,
+                    key: Bytes::copy_from_slice(&key.bytes),
+                }))
             });
             Some(entries.collect::<Vec<_>>())
         });

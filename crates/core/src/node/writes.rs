@@ -1,0 +1,70 @@
+//! A node's writes: one at a time on each [`Track`], for all its groups together.
+
+use super::Node;
+use crate::disk::{Track, Write, Written};
+use crate::event::Effect;
+use crate::map::GroupId;
+
+/// A disk that takes this long over one write is treated as stuck.
+const WRITE_TICKS_MAX: u32 = 50;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    /// For how many ticks the write on each track has run, if there is one.
+    ticks: [Option<u32>; Track::ALL.len()],
+    /// The groups that the write in flight hands over. Nothing may be written to them after it.
+    ending: Vec<GroupId>,
+    /// The [`Written::order`] of the latest write that was heard of.
+    latest: u64,
+}
+
+impl Writes {
+    /// Returns whether the disk is stuck.
+    pub fn tick(&mut self) -> bool {
+        self.ticks.iter_mut().flatten().for_each(|ticks| *ticks = ticks.saturating_add(1));
+        self.ticks.iter().any(|ticks| *ticks >= Some(WRITE_TICKS_MAX))
+    }
+}
+
+impl Node {
+    pub(super) fn start_writes(&mut self) {
+        for track in Track::ALL {
+            if self.writes.ticks[track as usize].is_none() {
+                self.start_write(track);
+            }
+        }
+    }
+
+    fn start_write(&mut self, track: Track) {
+        let mut write = match track {
+            Track::Log => self.write_of_map(),
+            Track::Apply => {
+                Write { obtained: std::mem::take(&mut self.repair.obtained), ..Write::default() }
+            }
+        };
+        self.writes.ending.extend(write.handovers.iter().map(|handover| handover.parent));
+        let open = self.groups.iter_mut().filter(|(id, _)| !self.writes.ending.contains(id));
+        let started =
+            open.map(|(id, group)| Some((*id, group.replica.start_write(track, &self.io)?)));
+        write.groups = started.flatten().collect();
+        if write != Write::default() {
+            assert_eq!(write.track(), track, "a write shows its track");
+            self.writes.ticks[track as usize] = Some(0);
+            self.io.effects.push(Effect::Write(write));
+        }
+    }
+
+    pub(super) fn written(&mut self, mut written: Written) {
+        self.writes.ticks[written.track as usize].take().expect("a write was in flight");
+        if written.order >= self.writes.latest {
+            (self.writes.latest, self.repair.wanted_count) = (written.order, written.wanted_count);
+        }
+        for group in self.groups.values_mut() {
+            group.written(&mut written, &mut self.resolver, &mut self.leases, &mut self.io);
+        }
+        if written.track == Track::Log {
+            self.writes.ending.clear();
+            self.map_written();
+        }
+    }
+}
