@@ -1,17 +1,19 @@
-//! Times a compile, wakes and warm calls through one real cell host.
+//! Times wakes and warm calls through one real cell host.
 //!
 //! Usage: `cargo run --release -p torpor-cell --example hop -- COMPONENT.wasm [TARGET]`
 //!
-//! The hop is a call's round trip, less the time that the host reports for running it.
+//! The hop is a call's round trip, less the time that the host reports for running it. Wakes read
+//! from the page cache.
 
+mod support;
+
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::sync::mpsc;
-use torpor_cell::{
-    ChildCommand, Compiler, CompilerConfig, HostEvent, Hosts, HostsConfig, artifact_path, now,
-};
+use torpor_cell::{HostEvent, Hosts, HostsConfig, now};
 use torpor_model::activation::{
     Activation, ActivationId, ActivationLease, Ending, Finished, HostId,
 };
@@ -19,48 +21,37 @@ use torpor_model::call::Request;
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Digest, Generation, Instant, Limits, ServiceId};
 
-const CELLS: u32 = 64;
-const PHASE: Duration = Duration::from_secs(2);
-const WAKES: usize = 100;
-const EMPTY_CUSTOM_SECTION: &[u8] = &[0, 1, 0];
+use self::support::{child, copy, store};
+
+const CELLS: u32 = 256;
+const IN_FLIGHT: u32 = 32;
+const PHASE: Duration = Duration::from_secs(1);
+/// Fewer for a large component.
+const COPIES_MAX: usize = 1500;
+const COPIES_BYTES_MAX: usize = 256 << 20;
 
 fn main() -> Result<()> {
     let mut args = std::env::args().skip(1);
     match args.next().context("name a component")?.as_str() {
         "cell-host" => torpor_cell::cell_host_main(),
         "compiler" => torpor_cell::compiler_main(),
-        path => measure(std::fs::read(path)?, args.next().unwrap_or("/".into())),
+        path => {
+            let (component, code) = (std::fs::read(path)?, tempfile::tempdir()?);
+            let copies = COPIES_MAX.min(COPIES_BYTES_MAX / component.len().max(1)) as u32;
+            store(code.path(), component, &(0..copies).map(copy).collect::<Vec<_>>())?;
+            measure(code.path(), copies, args.next().unwrap_or("/".into()))
+        }
     }
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn measure(component: Vec<u8>, target: String) -> Result<()> {
-    let code = tempfile::tempdir()?;
-    let twin = [&component, EMPTY_CUSTOM_SECTION].concat();
-    let digests = [store(code.path(), component).await?, store(code.path(), twin).await?];
-
-    // The cache holds one component, so the twins evict each other and each call is a wake.
-    let mut config = HostsConfig::new(child("cell-host")?, 1, CELLS, code.path());
-    config.cache_bytes_max = 0;
-    let mut node = Node::start(config, activation(digests[0], target)?).await?;
-    node.wakes(digests).await?;
-    node.one_at_a_time().await?;
-    node.all_cells().await
-}
-
-async fn store(dir: &Path, component: Vec<u8>) -> Result<Digest> {
-    let compiler = Compiler::start(CompilerConfig::new(child("compiler")?, 1))?;
-    let (digest, start) = (Digest::of(&component), now());
-    let artifact = compiler.compile(component.into()).await?.artifact;
-    println!("compile: {:.1?}, {} KiB of native code", now() - start, artifact.len() >> 10);
-    let path = artifact_path(dir, digest);
-    std::fs::create_dir_all(path.parent().context("no folder")?)?;
-    std::fs::write(path, artifact)?;
-    Ok(digest)
-}
-
-fn child(role: &str) -> Result<ChildCommand> {
-    Ok(ChildCommand::new(std::env::current_exe()?, [role]))
+async fn measure(code: &Path, copies: u32, target: String) -> Result<()> {
+    let config = HostsConfig::new(child("cell-host")?, 1, CELLS, code);
+    let mut node = Node::start(config, activation(copy(0), target)?).await?;
+    node.in_turn("a storm", 0..copies, copies).await?;
+    node.in_turn("one component", 0..1, u32::MAX).await?;
+    node.in_turn("many in turn", 0..copies.div_ceil(15), u32::MAX).await?;
+    node.one_at_a_time().await
 }
 
 fn activation(component: Digest, target: String) -> Result<Activation> {
@@ -93,6 +84,7 @@ struct Node {
     hosts: Hosts,
     events: mpsc::Receiver<HostEvent>,
     call: Activation,
+    pid: u32,
 }
 
 impl Node {
@@ -100,8 +92,9 @@ impl Node {
         let (sender, mut events) = mpsc::channel(CELLS as usize);
         let hosts = Hosts::start(config, sender)?;
         let Some(HostEvent::Up(_, link)) = events.recv().await else { bail!("no host") };
+        let pid = link.pid();
         hosts.attach(link);
-        Ok(Node { hosts, events, call })
+        Ok(Node { hosts, events, call, pid })
     }
 
     fn send(&mut self) {
@@ -112,7 +105,7 @@ impl Node {
     async fn finished(&mut self) -> Result<Finished> {
         loop {
             match self.events.recv().await {
-                Some(HostEvent::Beat(_)) => {}
+                Some(HostEvent::Beat(_) | HostEvent::Guest(_)) => {}
                 Some(HostEvent::Finished(_, it)) if matches!(it.ending, Ending::Answered(_)) => {
                     return Ok(it);
                 }
@@ -121,21 +114,29 @@ impl Node {
         }
     }
 
-    async fn wakes(&mut self, digests: [Digest; 2]) -> Result<()> {
-        let (mut loads, mut runs) = (Vec::new(), Vec::new());
-        for digest in digests.into_iter().cycle().take(WAKES) {
-            self.call.component = digest;
-            self.send();
-            let finished = self.finished().await?;
-            loads.extend(finished.wake);
-            runs.push(finished.run);
+    fn cpu(&self) -> Result<Duration> {
+        let schedstat = std::fs::read_to_string(format!("/proc/{}/schedstat", self.pid))?;
+        Ok(Duration::from_nanos(schedstat.split(' ').next().unwrap_or_default().parse()?))
+    }
+
+    async fn in_turn(&mut self, name: &str, copies: Range<u32>, calls_max: u32) -> Result<()> {
+        let mut copies = copies.map(copy).collect::<Vec<_>>().into_iter().cycle();
+        let (end, cpu) = (now() + PHASE, self.cpu()?);
+        let (mut sent, mut done, mut wakes) = (0, 0, 0);
+        loop {
+            while sent < calls_max.min(done + IN_FLIGHT) && now() < end {
+                self.call.component = copies.next().context("there are no copies")?;
+                self.send();
+                sent += 1;
+            }
+            if done == sent {
+                let each = (self.cpu()? - cpu) / done;
+                println!("{name}: {done} calls, {wakes} wakes, {each:.1?} of the host's CPU each");
+                return Ok(());
+            }
+            wakes += u32::from(self.finished().await?.wake.is_some());
+            done += 1;
         }
-        println!(
-            "wake from the page cache: load {}; run {}",
-            percentiles(loads),
-            percentiles(runs)
-        );
-        Ok(())
     }
 
     async fn one_at_a_time(&mut self) -> Result<()> {
@@ -148,18 +149,6 @@ impl Node {
             runs.push(run);
         }
         println!("one at a time: run {}; hop {}", percentiles(runs), percentiles(hops));
-        Ok(())
-    }
-
-    async fn all_cells(&mut self) -> Result<()> {
-        (0..CELLS).for_each(|_| self.send());
-        let (mut calls, end) = (0, now() + PHASE);
-        while now() < end {
-            self.finished().await?;
-            self.send();
-            calls += 1;
-        }
-        println!("{CELLS} in flight: {} calls/s", calls / PHASE.as_secs());
         Ok(())
     }
 }

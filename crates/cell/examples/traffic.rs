@@ -7,6 +7,8 @@
 //! (a crawl in every fourth second). The last three call copies of the `.wasm` files in the folder,
 //! each under a digest of its own. Their native code is kept there for the next run.
 
+mod support;
+
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,20 +16,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use torpor_cell::{
-    CELLS_MAX, ChildCommand, Compiler, CompilerConfig, HostEvent, Hosts, HostsConfig,
-    artifact_path, now,
-};
+use torpor_cell::{CELLS_MAX, HostEvent, Hosts, HostsConfig, now};
 use torpor_model::activation::{Activation, ActivationId, ActivationLease, Ending, Finished};
 use torpor_model::call::Request;
 use torpor_model::{Code, Digest, Generation, Instant, Limits, ServiceId};
+
+use self::support::{child, copy, store};
 
 const PROBE: &[u8] = include_bytes!("../../../guests/probe.wasm");
 const COPIES: u32 = 12_000;
 /// Skewed calls go to this many of the copies, by Zipf's law. Crawls go round the others.
 const SKEWED: u32 = 3000;
-/// Where an artifact's header names its component.
-const DIGEST_FIELD: std::ops::Range<usize> = 20..52;
 /// Rates change this often, to between 40% and 160% of their mean.
 const GUST: Duration = Duration::from_millis(50);
 const TURN_WAIT: Duration = Duration::from_millis(100);
@@ -44,31 +43,6 @@ fn main() -> Result<()> {
         }
         _ => bail!("give a folder, a number of seconds and some streams"),
     }
-}
-
-fn child(role: &str) -> Result<ChildCommand> {
-    Ok(ChildCommand::new(std::env::current_exe()?, [role]))
-}
-
-/// Compiles the component, unless its code is there already under all the digests.
-#[tokio::main(flavor = "current_thread")]
-async fn store(folder: &Path, component: Vec<u8>, digests: &[Digest]) -> Result<()> {
-    if digests.iter().all(|digest| artifact_path(folder, *digest).exists()) {
-        return Ok(());
-    }
-    let compiler = Compiler::start(CompilerConfig::new(child("compiler")?, 1))?;
-    let mut artifact = compiler.compile(component.into()).await?.artifact.to_vec();
-    for digest in digests {
-        artifact[DIGEST_FIELD].copy_from_slice(&digest.0);
-        let path = artifact_path(folder, *digest);
-        std::fs::create_dir_all(path.parent().context("no folder")?)?;
-        std::fs::write(path, &artifact)?;
-    }
-    Ok(())
-}
-
-fn copy(index: u32) -> Digest {
-    Digest::of(&index.to_le_bytes())
 }
 
 fn store_copies(folder: &Path) -> Result<()> {

@@ -208,7 +208,7 @@ async fn call(
         Some(handler) => (Ok(handler), None),
         None => {
             let start = now();
-            (wake(&host, &activation, &mut unwanted).await, Some(now() - start))
+            (Box::pin(wake(&host, &activation, &mut unwanted)).await, Some(now() - start))
         }
     };
     let ending = match handler {

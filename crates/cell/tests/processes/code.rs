@@ -1,8 +1,9 @@
 //! Loading native code: damage is never run, and the cache keeps its bounds.
 
-use torpor_cell::{Compiler, artifact_path};
+use torpor_cell::Compiler;
 use torpor_model::activation::Ending;
 use torpor_model::{Code, Digest};
+use torpor_packs::{Reader, Wait};
 
 use crate::fixture::*;
 
@@ -53,7 +54,7 @@ async fn large_code_is_verified_to_its_end_and_loaded_once_for_calls_that_wake_i
     assert_eq!((bytes_written(node.pid) - before) / data.len(), 1);
 }
 
-/// A host writes a private copy of large code as it loads it.
+/// A host writes a private copy of a large image as it loads it.
 fn bytes_written(pid: u32) -> usize {
     let counts = std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap();
     counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
@@ -62,8 +63,7 @@ fn bytes_written(pid: u32) -> usize {
 #[tokio::test]
 async fn code_that_the_kernel_has_not_cached_is_read_from_the_disk() {
     let mut node = Node::start(&[PROBE]).await;
-    let file = std::fs::File::open(artifact_path(node.code_dir(), Digest::of(PROBE))).unwrap();
-    file.sync_all().unwrap();
+    let file = Reader::new(node.code_dir()).find(Digest::of(PROBE), Wait::Yes).unwrap().file;
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
     assert_eq!(text(node.call(get(PROBE, "/bytes/3")).await), "xxx");
 }

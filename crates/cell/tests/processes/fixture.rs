@@ -1,6 +1,7 @@
 //! One real cell host with its code folder, and the guests to run on it.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,9 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustix::process::{Pid, Signal};
 use tokio::sync::{Mutex, mpsc};
+use torpor_cell::artifact::fingerprint;
 use torpor_cell::{
-    ChildCommand, Compiled, Compiler, CompilerConfig, HostEvent, Hosts, HostsConfig, artifact_path,
-    now,
+    ChildCommand, Compiled, Compiler, CompilerConfig, HostEvent, Hosts, HostsConfig, now,
 };
 use torpor_model::activation::{
     Activation, ActivationId, ActivationLease, Ending, Finished, HostId,
@@ -19,6 +20,7 @@ use torpor_model::call::{Request, Response};
 use torpor_model::host_call::{FromGuest, HostFailure};
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Code, Digest, Generation, Limits, ServiceId, Span};
+use torpor_packs::{Codec, Draft, Options, Packs, Reader, Wait};
 
 pub const CHILD: &str = env!("CARGO_BIN_EXE_cell-test-child");
 pub const HOST: HostId = HostId(0);
@@ -170,10 +172,18 @@ impl Node {
     }
 }
 
-pub fn store(dir: &Path, component: &[u8], artifact: &[u8]) {
-    let path = artifact_path(dir, Digest::of(component));
-    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-    std::fs::write(path, artifact).unwrap();
+/// Takes the place of whatever was stored for the component, and overwrites that where it lies.
+pub fn store(dir: &Path, component: &[u8], run: &[u8]) {
+    let (name, reader) = (Digest::of(component), Reader::new(dir));
+    let packs = Packs::open(dir, Options::new(fingerprint())).unwrap();
+    if let Ok(old) = reader.find(name, Wait::Yes) {
+        let pack = std::fs::File::options().write(true).open(reader.pack_path(old.pack)).unwrap();
+        pack.write_all_at(&vec![0xcc; old.bytes], old.offset).unwrap();
+    }
+    let (engine, shared, shape, run_codec) = (Some(fingerprint()), false, None, Codec::Lz4);
+    let draft = Draft { name, engine, shared, shape, needs: &[], run, run_codec, rest: &[] };
+    packs.put(&[draft.seal()]).unwrap();
+    packs.checkpoint().unwrap();
 }
 
 #[track_caller]

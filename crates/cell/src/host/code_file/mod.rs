@@ -35,7 +35,6 @@ pub(super) struct Loader {
     pages: Arc<CodePages>,
     /// In the order of [`Profile::ALL`].
     engines: Arc<[Engine]>,
-    code_dir: PathBuf,
 }
 
 pub(super) struct Native {
@@ -47,11 +46,11 @@ pub(super) struct Native {
 impl Loader {
     /// `pages` must be the engines' code memory.
     pub fn new(code_dir: PathBuf, engines: Arc<[Engine]>, pages: Arc<CodePages>) -> Loader {
-        let reader = Reader::new(&code_dir);
+        let reader = Reader::new(code_dir);
         tokio::spawn(close_deleted(reader.clone()));
         let ring = Ring::start()
             .inspect_err(|error| tracing::debug!("threads read code, for io_uring gave: {error}"));
-        Loader { reader, ring: ring.ok(), pages, engines, code_dir }
+        Loader { reader, ring: ring.ok(), pages, engines }
     }
 
     /// What is stored for cell hosts under this name, not yet verified.
@@ -62,24 +61,11 @@ impl Loader {
                 spawn_blocking(move || reader.find(name, Wait::Yes)).await?
             }
             found => found,
-        };
-        if found.is_err() {
-            return self.read_file(name);
-        }
-        let found = found?;
+        }?;
         match self.read_small(&found).await {
             Some(run) => Ok(run),
             None => Ok(spawn_blocking(move || found.read(Wait::Yes)).await??),
         }
-    }
-
-    fn read_file(&self, name: Digest) -> Result<Run> {
-        let run = &std::fs::read(artifact::artifact_path(&self.code_dir, name))?;
-        let (engine, shared, shape, needs, rest) = (None, false, None, &[], &[]);
-        let run_codec = torpor_packs::Codec::Raw;
-        let draft =
-            torpor_packs::Draft { name, engine, shared, shape, needs, run, run_codec, rest };
-        Ok(Run::parse(name, draft.seal().bytes().slice(..torpor_packs::HEADER_BYTES + run.len()))?)
     }
 
     async fn read_small(&self, found: &Found) -> Option<Run> {

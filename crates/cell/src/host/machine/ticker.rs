@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use wasmtime::Engine;
 
-const TICK_US: libc::suseconds_t = 1000;
+const TICK_US: libc::suseconds_t = 500;
 
 static ENGINES: OnceLock<Vec<Engine>> = OnceLock::new();
 static GUEST_RUNNING: AtomicBool = AtomicBool::new(false);
@@ -31,7 +31,7 @@ pub(super) fn start(engines: Vec<Engine>) -> io::Result<()> {
     if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
-/// There is a tick at least every millisecond while `step` runs.
+/// There are ticks for as long as `step` runs.
 pub(super) fn during(step: &mut dyn FnMut()) {
     GUEST_RUNNING.store(true, SeqCst);
     set_timer();
