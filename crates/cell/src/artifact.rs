@@ -4,7 +4,6 @@
 //! finds damage, not forgery, so artifacts must come only from a compiler or an authenticated peer.
 
 use std::hash::{Hash, Hasher};
-use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use torpor_model::Digest;
@@ -33,18 +32,6 @@ pub enum Unusable {
     Damaged,
 }
 
-/// Where a code folder keeps the native code that this build can run.
-pub fn artifact_path(dir: &Path, digest: Digest) -> PathBuf {
-    let hex = digest.hex();
-    dir.join(format!("native/{:016x}/{}/{hex}", fingerprint(), &hex[..2]))
-}
-
-/// Where a code folder keeps a component as it was uploaded.
-pub fn component_path(dir: &Path, digest: Digest) -> PathBuf {
-    let hex = digest.hex();
-    dir.join(format!("components/{}/{hex}.wasm", &hex[..2]))
-}
-
 /// Equal between two builds exactly when each can run the other's artifacts.
 pub fn fingerprint() -> u64 {
     static FINGERPRINT: LazyLock<u64> = LazyLock::new(|| {
@@ -59,10 +46,25 @@ pub fn fingerprint() -> u64 {
 
 /// Checks that `bytes` are the whole, undamaged native code of `digest` for this engine.
 pub fn verify(bytes: &[u8], digest: Digest) -> Result<(), Unusable> {
-    let (header, code) = bytes.split_first_chunk().ok_or(Unusable::NotAnArtifact)?;
-    let mut verifier = Verifier::new(header, digest)?;
-    verifier.update(code)?;
-    verifier.finish()
+    let (header, code) =
+        bytes.split_first_chunk::<HEADER_BYTES>().ok_or(Unusable::NotAnArtifact)?;
+    let fields = &mut &header[..];
+    if take(fields) != MAGIC {
+        return Err(Unusable::NotAnArtifact);
+    }
+    let version = u32::from_le_bytes(take(fields));
+    if version != VERSION {
+        return Err(Unusable::Version(version));
+    }
+    if u64::from_le_bytes(take(fields)) != fingerprint() {
+        return Err(Unusable::OtherEngine);
+    }
+    if take(fields) != digest.0 {
+        return Err(Unusable::OtherComponent);
+    }
+    let intact = u64::from_le_bytes(take(fields)) == code.len() as u64
+        && u128::from_le_bytes(take(fields)) == xxh3_128(code);
+    if intact { Ok(()) } else { Err(Unusable::Damaged) }
 }
 
 pub(crate) fn seal(code: &[u8], digest: Digest) -> Vec<u8> {
@@ -76,50 +78,6 @@ pub(crate) fn seal(code: &[u8], digest: Digest) -> Vec<u8> {
         code,
     ]
     .concat()
-}
-
-/// Verifies an artifact piece by piece.
-pub(crate) struct Verifier {
-    bytes_left: u64,
-    checksum: u128,
-    hasher: Xxh3,
-}
-
-impl Verifier {
-    pub fn new(header: &[u8; HEADER_BYTES], digest: Digest) -> Result<Verifier, Unusable> {
-        let fields = &mut &header[..];
-        if take(fields) != MAGIC {
-            return Err(Unusable::NotAnArtifact);
-        }
-        let version = u32::from_le_bytes(take(fields));
-        if version != VERSION {
-            return Err(Unusable::Version(version));
-        }
-        if u64::from_le_bytes(take(fields)) != fingerprint() {
-            return Err(Unusable::OtherEngine);
-        }
-        if take(fields) != digest.0 {
-            return Err(Unusable::OtherComponent);
-        }
-        let bytes_left = u64::from_le_bytes(take(fields));
-        Ok(Verifier {
-            bytes_left,
-            checksum: u128::from_le_bytes(take(fields)),
-            hasher: Xxh3::new(),
-        })
-    }
-
-    pub fn update(&mut self, code: &[u8]) -> Result<(), Unusable> {
-        self.bytes_left =
-            self.bytes_left.checked_sub(code.len() as u64).ok_or(Unusable::Damaged)?;
-        self.hasher.update(code);
-        Ok(())
-    }
-
-    pub fn finish(self) -> Result<(), Unusable> {
-        let intact = self.bytes_left == 0 && self.hasher.digest128() == self.checksum;
-        if intact { Ok(()) } else { Err(Unusable::Damaged) }
-    }
 }
 
 fn take<const N: usize>(fields: &mut &[u8]) -> [u8; N] {

@@ -21,10 +21,10 @@ mod guest;
 mod heap;
 mod host;
 pub mod parts;
+mod slices;
 pub mod wall;
 mod wire;
 
-pub use artifact::{artifact_path, component_path};
 pub use baton::Baton;
 pub use child::ChildCommand;
 pub use clock::now;
@@ -33,4 +33,5 @@ pub use deterministic::DeterministicRunner;
 pub use engine::CELLS_MAX;
 pub use heap::Heap;
 pub use host::{BEAT_INTERVAL, Courier, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
+pub use slices::{Role, ask_for_slices};
 pub use wire::{BELLS_MAX, Ear};

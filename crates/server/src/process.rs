@@ -36,6 +36,7 @@ const LOG_VARIABLE: &str = "TORPOR_LOG";
 /// Runs a node until SIGTERM or SIGINT. It takes over the process's logging and its panic hook, and
 /// starts the current executable as `internal cell-host` and `internal compiler`.
 pub fn run(config: NodeConfig) -> anyhow::Result<()> {
+    torpor_cell::ask_for_slices(torpor_cell::Role::Front);
     start_logging()?;
     config.validate()?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;

@@ -9,7 +9,7 @@ use crate::engine::Profile;
 use crate::guest::Linker;
 use crate::wall;
 use crate::wire::Wire;
-use crate::{artifact, child, engine, parts};
+use crate::{Role, artifact, ask_for_slices, child, engine, parts};
 
 /// Far below the cell hosts, which get about nine tenths of a core that both want.
 const NICENESS: i32 = 15;
@@ -28,6 +28,7 @@ pub fn compiler_main() -> anyhow::Result<()> {
         eprintln!("the compiler {}", panic.to_string().escape_debug());
         std::process::abort();
     }));
+    ask_for_slices(Role::Compiler);
     child::run(serve)
 }
 

@@ -10,7 +10,7 @@ use tokio::time::MissedTickBehavior;
 use super::calls::Calls;
 use super::{BEAT_INTERVAL, Order, Report, Switchboard};
 use crate::wire::{Rings, Wire};
-use crate::{child, now, wall};
+use crate::{Role, ask_for_slices, child, now, wall};
 
 /// Turns follow each other for this long before answers are sent and new calls are read.
 const BATCH: Duration = Duration::from_micros(250);
@@ -29,6 +29,7 @@ pub(super) struct Settings {
 
 /// Serves the node that started this process, until it hangs up. Call it from `main`.
 pub fn cell_host_main() -> anyhow::Result<()> {
+    ask_for_slices(Role::CellHost);
     child::run(serve)
 }
 

@@ -15,6 +15,11 @@ const KILL_AFTER_TICKS: u32 = 50;
 /// A component stays on its own host, where it is loaded, until that is this much busier than
 /// another, and half as busy again. Among busy hosts, a small difference is not worth a wake.
 const SPILL_CELLS: u32 = 2;
+/// The same for one that is rarely called. It is not why its host is busy, and would have to be
+/// woken anywhere else. Hot ones move aside for it.
+const RARE_SPILL_CELLS: u32 = 8;
+/// A component is hot if it is still remembered, in this many places for each host.
+const RECENT_PER_HOST: usize = 64;
 
 pub(super) struct Hosts {
     hosts: Vec<Host>,
@@ -22,6 +27,8 @@ pub(super) struct Hosts {
     /// Every call asks for these two several times, so they are kept in step with `hosts`.
     any_responsive: bool,
     free_cells: usize,
+    /// Prefixes of digests. Each call overwrites the place that its own leads to.
+    recent: Vec<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -41,7 +48,14 @@ impl Hosts {
     pub fn new(bounds: &Bounds) -> Hosts {
         assert!(bounds.hosts > 0 && bounds.cells_per_host > 0, "a node has a cell");
         let hosts = vec![Host::default(); bounds.hosts.into()];
-        Hosts { hosts, cells_per_host: bounds.cells_per_host, any_responsive: false, free_cells: 0 }
+        let recent = vec![0; hosts.len() * RECENT_PER_HOST];
+        Hosts {
+            hosts,
+            cells_per_host: bounds.cells_per_host,
+            any_responsive: false,
+            free_cells: 0,
+            recent,
+        }
     }
 
     fn host(&mut self, id: HostId) -> &mut Host {
@@ -102,16 +116,20 @@ impl Hosts {
     }
 
     /// The host that should run `component`. There must be a free cell.
-    pub fn choose(&self, component: Digest) -> HostId {
+    pub fn choose(&mut self, component: Digest) -> HostId {
         let count = self.hosts.len();
         let own = (component.prefix() % count as u64) as usize;
+        let place = (component.prefix() % self.recent.len() as u64) as usize;
+        let is_hot =
+            std::mem::replace(&mut self.recent[place], component.prefix()) == component.prefix();
+        let toll = if is_hot { SPILL_CELLS } else { RARE_SPILL_CELLS };
         let has_room = |host: &Host| self.is_usable(host) && host.busy < self.cells_per_host;
-        if self.hosts[own].busy <= SPILL_CELLS && has_room(&self.hosts[own]) {
+        if self.hosts[own].busy <= toll && has_room(&self.hosts[own]) {
             return HostId(own as u16);
         }
         let cost = |index: &usize| match self.hosts[*index].busy {
             busy if *index == own => busy,
-            busy => busy + SPILL_CELLS + busy / 2,
+            busy => busy + toll + busy / 2,
         };
         let free = (own..count).chain(0..own).filter(|index| has_room(&self.hosts[*index]));
         HostId(free.min_by_key(cost).expect("a cell is free") as u16)

@@ -89,7 +89,7 @@ impl Machine {
         let connections = (spare - outbound_connections).min(CONNECTIONS_MAX);
         let control_connections = (connections / 4).min(4096);
         let code_cache_bytes_per_host =
-            (memory_bytes / 4 / usize::from(hosts)).clamp(64 * MIB, 256 * MIB);
+            (memory_bytes / 4 / usize::from(hosts)).clamp(64 * MIB, 1024 * MIB);
         // At the least, one tenant's share leaves room for another's largest body.
         let body_bytes = (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB);
         let taken_bytes = code_cache_bytes_per_host * usize::from(hosts) + body_bytes;
