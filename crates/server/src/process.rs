@@ -75,7 +75,7 @@ fn serve(
     let stopped = inside(&control, stop_signal)?;
 
     let secret_key = secret_key::load(&config.credentials)?;
-    let core_config = core_config(&credentials, sizing);
+    let core_config = core_config(&config, &credentials, sizing);
     let calls_queued_max = core_config.bounds.queue_calls;
     let Charter { cluster_id, operator_token, .. } = credentials.charter.clone();
     let metrics = Arc::new(Metrics::new());
@@ -155,12 +155,14 @@ fn serve(
     Ok(())
 }
 
-fn core_config(credentials: &Credentials, sizing: Sizing) -> Config {
+fn core_config(config: &NodeConfig, credentials: &Credentials, sizing: Sizing) -> Config {
+    let mut bounds = Bounds::new(sizing.hosts, sizing.cells_per_host);
+    bounds.replace_after = config.replace_after.map_or(bounds.replace_after, |span| span.0);
     Config {
         node: credentials.node,
         boot: Boot(u64::from_le_bytes(token::random())),
         map: credentials.charter.map.clone(),
-        bounds: Bounds::new(sizing.hosts, sizing.cells_per_host),
+        bounds,
         planted: Planted::default(),
     }
 }

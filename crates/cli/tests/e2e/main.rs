@@ -15,6 +15,7 @@ mod harness;
 mod key_value;
 mod keys;
 mod main_job;
+mod members;
 mod overload;
 mod processes;
 mod released;

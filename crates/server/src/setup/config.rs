@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use torpor_model::Name;
+use torpor_model::{Name, Span};
 
 use super::sizing::{hosts_for, machine_cores};
 use crate::durable::{folder_of, write_durably};
@@ -14,6 +14,8 @@ use crate::outbound::OutboundConfig;
 pub const DEFAULT_DOMAIN: &str = "localhost";
 
 const CORES_MAX: u16 = 1024;
+/// A restart, an election and a roll call fit in it.
+const REPLACE_AFTER_MIN: Span = Span(std::time::Duration::from_secs(15));
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +38,8 @@ pub struct NodeConfig {
     pub cores: Option<u16>,
     /// Without it, as many as suit the cores and the memory.
     pub cells: Option<u32>,
+    /// How long a member may be silent before it is replaced. That of the root's leader counts.
+    pub replace_after: Option<Span>,
     #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
     pub outbound: OutboundConfig,
     /// The address that this node dials for a member, in place of the one in the cluster map.
@@ -106,6 +110,8 @@ impl NodeConfig {
         let cores_fit = self.cores.is_none_or(|cores| (1..=CORES_MAX).contains(&cores));
         ensure!(cores_fit, "cores must be from 1 to {CORES_MAX}");
         ensure!(self.cells != Some(0), "cells must be at least 1");
+        let patient = self.replace_after.is_none_or(|span| span >= REPLACE_AFTER_MIN);
+        ensure!(patient, "replace_after must be at least {REPLACE_AFTER_MIN}");
         if let Some(cells) = self.cells {
             hosts_for(cells, self.cores.unwrap_or_else(machine_cores))?;
         }
@@ -153,6 +159,7 @@ mod tests {
             (format!("{FILE}core = 2"), "unknown field `core`"),
             (format!("{FILE}cores = 0"), "cores must be from 1"),
             (format!("{FILE}cores = 2\ncells = 1031"), "1031 cells do not divide"),
+            (format!("{FILE}replace_after = '1s'"), "replace_after must be at least 15s"),
             (format!("{FILE}domain = 'a..b'"), "the domain \"a..b\""),
             (format!("{FILE}[peers]\nn2 = 'host'"), "peers.n2 is \"host\""),
             (FILE.replace("/var/witness", "n1/witness"), "witness must lie outside"),

@@ -156,6 +156,7 @@ impl Founder {
             domain: domain.into(),
             cores,
             cells,
+            replace_after: None,
             outbound: Default::default(),
             peers: BTreeMap::new(),
         };

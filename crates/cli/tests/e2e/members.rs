@@ -1,0 +1,130 @@
+//! A cluster that grows and shrinks while it serves, and a hot service that spreads in it.
+
+use std::fs;
+
+use torpor_model::cluster_file::ClusterFile;
+
+use crate::harness::{Cluster, wait_until};
+
+/// The new member has a loopback address of its own, so the ports of the first founder are free.
+fn invite(cluster: &Cluster, name: &str, host: &str) -> String {
+    let (_, port) = cluster.file.nodes[0].calls.rsplit_once(':').unwrap();
+    let member = format!("{name}={host}:{port}");
+    cluster.cli(&["node", "invite", &member, "--listen", host, "--cores", "1"]).ok()
+}
+
+/// Returns the new member's place in the cluster file.
+fn join(cluster: &mut Cluster, name: &str, token: &str) -> usize {
+    fs::write(cluster.path("token"), token).unwrap();
+    cluster.cli(&["node", "join", "token"]).ok();
+    let file = fs::read(cluster.path(".torpor/cluster.json")).unwrap();
+    let mut node = serde_json::from_slice::<ClusterFile>(&file).unwrap().nodes.pop().unwrap();
+    let config = cluster.path(name).join("node.toml").display().to_string();
+    node.command =
+        [env!("CARGO_BIN_EXE_torpor"), "node", "run", "--config", &config].map(String::from).into();
+    node.data = cluster.path(name).join("data");
+    cluster.file.nodes.push(node);
+    cluster.restart(cluster.nodes().end - 1);
+    cluster.nodes().end - 1
+}
+
+fn groups_of(cluster: &Cluster, name: &str) -> Option<u64> {
+    let status = cluster.cli(&["cluster", "status", "--json"]).json();
+    let member = status["members"].as_array().unwrap().iter().find(|it| it["name"] == name)?;
+    member["groups"].as_u64()
+}
+
+#[test]
+fn a_new_member_takes_over_everything_from_the_founder() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy_hello("kept");
+    assert!(!cluster.call(0, "hello", "/").key("once").send().replayed());
+
+    // As it may come out of a mail on Windows.
+    let token = invite(&cluster, "heir", "127.0.0.2");
+    let wrapped = format!("\u{feff}{}\r\n{}\r\n", &token[..70], &token[70..]);
+    let heir = join(&mut cluster, "heir", &wrapped);
+    wait_until("the new member to get replicas", || groups_of(&cluster, "heir") > Some(0));
+    assert_eq!(cluster.cli(&["node", "drain", "n1"]).ok(), "n1 is drained\n");
+    cluster.assert_hello(0..2, 1, "kept");
+
+    assert_eq!(cluster.cli(&["node", "remove", "n1"]).ok(), "n1 is removed\n");
+    assert_eq!(groups_of(&cluster, "n1"), None);
+    cluster.kill(0);
+    cluster.kill(heir);
+    cluster.restart(heir);
+    cluster.wait_ready(heir);
+    assert!(cluster.call(heir, "hello", "/").key("once").send().replayed());
+    cluster.deploy_hello("later");
+    cluster.assert_hello(1..2, 2, "later");
+    cluster.cli(&["node", "invite", "n1=127.0.0.3"]).fails(4, "never used again");
+}
+
+#[test]
+fn a_member_that_stays_dead_is_replaced() {
+    let mut cluster = Cluster::start(10);
+    cluster.deploy_hello("kept");
+    cluster.down();
+    for node in cluster.nodes() {
+        let path = cluster.path(&format!(".torpor/n{}.toml", node + 1));
+        let text = format!("replace_after = '15s'\n{}", fs::read_to_string(&path).unwrap());
+        fs::write(path, text).unwrap();
+    }
+    cluster.up(&[]);
+    cluster.kill(9);
+    wait_until("the dead member to be replaced", || groups_of(&cluster, "n10") == Some(0));
+    let status = cluster.cli(&["cluster", "status", "--json"]).json();
+    let mut groups = status["groups"].as_array().unwrap().iter();
+    assert!(groups.all(|group| group["replicas"].as_array().unwrap().len() == 5), "{status}");
+    cluster.assert_hello(0..9, 1, "kept");
+}
+
+#[test]
+fn a_bad_invitation_or_token_is_told_its_fault() {
+    let cluster = Cluster::start(1);
+    cluster.cli(&["node", "invite", "n1=127.0.0.2"]).fails(4, "n1 is a member already");
+    cluster.cli(&["node", "invite", "a=127.0.0.2", "--secrets", "."]).fails(1, "founded.json");
+    cluster.cli(&["cluster", "init", "m=127.0.0.9"]).ok();
+    let foreign = ["node", "invite", "a=127.0.0.2", "--secrets", "cluster/operator.secrets"];
+    cluster.cli(&foreign).fails(4, "of another cluster");
+    cluster.cli(&["node", "drain", "absent"]).fails(1, "no member absent");
+    cluster.cli(&["node", "remove", "n1"]).fails(4, "no other active member");
+
+    let token = invite(&cluster, "a", "127.0.0.2");
+    for (text, cause) in [(&token[..token.len() / 2], "cut short"), ("torpor_123", "starts with")] {
+        fs::write(cluster.path("token"), text).unwrap();
+        cluster.cli(&["node", "join", "token"]).fails(1, cause);
+    }
+    assert!(!cluster.path("a").exists());
+    fs::write(cluster.path("token"), &token).unwrap();
+    cluster.cli(&["node", "join", "token", "--out", "cluster"]).fails(1, "not empty");
+}
+
+#[test]
+fn a_hot_service_runs_at_an_entry_with_no_replica_and_leaves_again() {
+    let cluster = Cluster::start(10);
+    cluster.deploy_hello("old");
+    let spread = |node: usize| {
+        let metrics =
+            String::from_utf8(cluster.control(node, "/metrics").send().body.into()).unwrap();
+        metrics.contains("{table=\"hot_services\"} 1")
+    };
+    // The first five nodes and the last five have no shard in common.
+    let burst = |node| {
+        std::thread::scope(|scope| {
+            (0..32).for_each(|_| _ = scope.spawn(|| cluster.call(node, "hello", "/").once()));
+        })
+    };
+    let outpost = crate::harness::wait_for("the service to spread", || {
+        [0, 9].into_iter().find(|node| {
+            burst(*node);
+            spread(*node)
+        })
+    });
+    for (generation, greeting) in [(2, "new"), (3, "newer")] {
+        burst(outpost);
+        cluster.deploy_hello(greeting);
+        cluster.assert_hello(outpost..outpost + 1, generation, greeting);
+    }
+    wait_until("the service to shrink back", || !spread(outpost));
+}
