@@ -33,6 +33,8 @@ use crate::wire::{Advert, AskId, Envelope, Message};
 pub struct Node {
     io: Io,
     next_tick: Instant,
+    /// Something but a plain call has happened since the groups were polled, as most often nothing has.
+    stirred: bool,
     writes: Writes,
     groups: BTreeMap<GroupId, Group>,
     leases: RouteLeases,
@@ -55,6 +57,7 @@ impl Node {
         io.effects.push(Effect::Map(map.clone()));
         let mut node = Node {
             next_tick: now,
+            stirred: true,
             writes: Writes::default(),
             groups: BTreeMap::new(),
             leases: RouteLeases::new(now),
@@ -81,6 +84,13 @@ impl Node {
         if !self.io.planted(Bug::CachedNow) {
             self.set_time(now);
         }
+        self.stirred |= !match &event {
+            Event::Call { .. } | Event::Finished(..) => true,
+            Event::Envelope { envelope, .. } => {
+                envelope.messages.first().is_some_and(Message::is_of_plain_call)
+            }
+            _ => false,
+        };
         let (io, leases) = (&mut self.io, &self.leases);
         match event {
             Event::Call { id, call, arrived } => {
@@ -133,7 +143,9 @@ impl Node {
             // Ticks that were missed are not made up for: a frozen node has observed nothing.
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
             self.tick();
+            self.stirred = true;
         }
+        self.stirred |= self.leaders_due() <= now;
         loop {
             let (io, leases) = (&mut self.io, &self.leases);
             self.cells.poll(leases, io);
@@ -143,6 +155,10 @@ impl Node {
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
             self.logs.poll(io);
+            if !self.stirred && io.signals.is_empty() {
+                break;
+            }
+            self.stirred = true;
             self.groups.values_mut().for_each(|group| group.poll(self.repair.wanted_count, io));
             let closed_some = self.follow_map();
             if self.io.peers.advertise(self.advert(), now) {
@@ -153,7 +169,9 @@ impl Node {
             }
             self.settle();
         }
-        self.start_writes();
+        if std::mem::take(&mut self.stirred) {
+            self.start_writes();
+        }
         effects.append(&mut self.io.effects);
         self.io.peers.flush(now, effects);
     }
@@ -166,9 +184,12 @@ impl Node {
             self.logs.next_due(),
             self.control.next_due(),
         ];
-        let leaders =
-            self.groups.values().filter_map(|group| Some(group.leader.as_ref()?.next_due()));
-        calls.into_iter().chain(others).chain(leaders).fold(self.next_tick, Instant::min)
+        calls.into_iter().chain(others).fold(self.next_tick.min(self.leaders_due()), Instant::min)
+    }
+
+    fn leaders_due(&self) -> Instant {
+        let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
+        leaders.map(|leader| leader.next_due()).fold(Instant::NEVER, Instant::min)
     }
 
     fn set_time(&mut self, now: Instant) {
@@ -203,6 +224,10 @@ impl Node {
     /// Hands each signal to its protocol, until none is left.
     fn settle(&mut self) {
         while let Some(signal) = self.io.signals.pop_front() {
+            self.stirred |= match &signal {
+                Signal::Loopback(message) => !message.is_of_plain_call(),
+                other => !matches!(other, Signal::Admit(_)),
+            };
             let (io, leases) = (&mut self.io, &self.leases);
             match signal {
                 Signal::Loopback(message) => self.receive(self.io.config.node, message),
@@ -239,6 +264,7 @@ impl Node {
 
     fn open(&mut self, from: NodeId, envelope: Envelope) {
         let received = self.io.peers.receive(from, envelope, self.io.now);
+        self.stirred |= received.restarted;
         if received.restarted {
             self.io.note(Note::PeerRestarted, None);
             self.groups.values_mut().for_each(|group| group.forget(from));
@@ -298,7 +324,7 @@ impl Node {
                 let stay = Stay { node: from, boot, number };
                 receive_sublease(service, stay, message, &mut self.leases, &mut self.resolver, io);
             }
-            Message::Abandon { id } => self.abandon(call_id(id)),
+            Message::Abandon { id, .. } => self.abandon(call_id(id)),
             Message::Disown { id } => self.entry.lose(id, io),
             Message::Logs(message) => self.logs.receive(from, message, io),
             Message::PullMap => io.serve_map(from),

@@ -79,6 +79,7 @@ struct Session {
     advert: Advert,
     advert_sequence: u64,
     calls: Arrivals,
+    bodies: Arrivals,
 }
 
 /// Which envelopes of one lane have come.
@@ -129,9 +130,13 @@ impl Session {
     fn receive(&mut self, envelope: Envelope, received: &mut Received) {
         let Envelope { sequence, messages, .. } = envelope;
         // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
-        let of_calls = messages.first().is_some_and(|message| message.lane() == Lane::Calls);
-        let overtaken = of_calls && sequence < self.calls.highest;
-        if of_calls && !self.calls.is_first(sequence) {
+        let arrivals = match messages.first().map(Message::lane) {
+            Some(Lane::Calls) => Some(&mut self.calls),
+            Some(Lane::Bodies) => Some(&mut self.bodies),
+            _ => None,
+        };
+        let overtaken = arrivals.as_ref().is_some_and(|lane| sequence < lane.highest);
+        if arrivals.is_some_and(|lane| !lane.is_first(sequence)) {
             return;
         }
         for message in messages {
@@ -467,6 +472,7 @@ impl Peer {
             advert: Advert::default(),
             advert_sequence: 0,
             calls: Arrivals::default(),
+            bodies: Arrivals::default(),
         });
     }
 

@@ -37,6 +37,8 @@ use crate::wire::Load;
 const REPAIRS_MAX: u8 = 2;
 /// A line stands once its first call has waited this part of the longest wait.
 const STANDING_PARTS: u32 = 4;
+/// Copying a body to its host is no waiting. Into memory never used before, it can be this slow.
+const BODY_PASSAGE_PER_KIB: Duration = Duration::from_micros(30);
 
 pub(crate) struct Cells {
     /// The node lacks code that it cannot store, so calls should go to other replicas.
@@ -193,7 +195,9 @@ impl Cells {
             return refuse(job, problem, io);
         }
         let (generation, host) = (job.record.generation, self.hosts.choose(job.component));
-        let turn_by = job.held.deadline.refuse_by().min(entered + io.config.bounds.queue_wait);
+        let passage = BODY_PASSAGE_PER_KIB * (job.held.call.request.body.len() >> 10) as u32;
+        let wait = io.config.bounds.queue_wait + passage;
+        let turn_by = job.held.deadline.refuse_by().min(entered + wait);
         let run = Activation {
             lease: ActivationLease { id: activation, generation, turn_by, start_by, deadline },
             service: job.held.call.service.clone(),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::host_calls::is_nested;
@@ -16,7 +16,7 @@ use crate::io::{Io, Signal};
 use crate::map::{Hash, NodeId};
 use crate::schedule::is_firing;
 use crate::shares::OfTenant;
-use crate::wire::Message;
+use crate::wire::{Lane, Message};
 
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
 const DEADLINE_GRACE: Duration = Duration::from_millis(20);
@@ -37,6 +37,7 @@ pub(super) struct Dispatched {
     pub client: Client,
     pub service: ServiceId,
     pub holder: NodeId,
+    pub lane: Lane,
     /// The service's `timeout`, by the best word so far.
     timeout: Option<Duration>,
     /// The wait before the next question. None once the holder enforces what the entry knows.
@@ -50,12 +51,13 @@ impl OfTenant for Dispatched {
 }
 
 impl Dispatched {
-    pub fn new(client: Client, service: ServiceId, holder: NodeId, io: &Io) -> Dispatched {
+    pub fn new(client: Client, call: &Call, holder: NodeId, io: &Io) -> Dispatched {
         let informed = holder == io.config.node || is_firing(client.id);
         Dispatched {
             client,
-            service,
+            service: call.service.clone(),
             holder,
+            lane: Lane::for_body(&call.request.body),
             timeout: None,
             pause: (!informed).then_some(ASK_AFTER),
         }
@@ -103,7 +105,7 @@ impl Dispatched {
     }
 
     pub fn abandon(self, problem: Problem, io: &mut Io) {
-        io.send(self.holder, Message::Abandon { id: self.client.id });
+        io.send(self.holder, Message::Abandon { id: self.client.id, lane: self.lane });
         self.capped().reply(Reply::unrecorded(problem, self.client.keyed), Instant::NEVER, io);
     }
 }

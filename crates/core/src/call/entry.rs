@@ -121,7 +121,7 @@ impl Entry {
 
     fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
         let (id, deadline) = (client.id, client.deadline);
-        let dispatched = Dispatched::new(client, call.service.clone(), holder, io);
+        let dispatched = Dispatched::new(client, &call, holder, io);
         let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
         let accept_by = io.peers.translate(holder, accept_by, io.now);
         let waited = io.now - deadline.arrived;
@@ -223,7 +223,7 @@ impl Entry {
     pub fn hung_up(&mut self, id: RequestId, io: &mut Io) {
         self.unplaced.remove(id);
         if let Some(dispatched) = self.take(id) {
-            io.send(dispatched.holder, Message::Abandon { id });
+            io.send(dispatched.holder, Message::Abandon { id, lane: dispatched.lane });
         }
     }
 

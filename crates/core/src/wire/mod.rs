@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Digest, Generation, GenerationRecord, Instant, ServiceId, limits};
+use torpor_model::{Digest, Generation, GenerationRecord, Instant, Outcome, ServiceId, limits};
 
 pub use self::raft::RaftMessage;
 pub(crate) use self::raft::conf_state;
@@ -36,10 +36,19 @@ pub enum Lane {
     Calls,
     /// Log entries, requests to leaders, and snapshots.
     Log,
+    /// Calls and results with large bodies, which would hold up the small ones of other tenants.
+    Bodies,
 }
 
+/// The largest body in `Lane::Calls`. Sending it takes a few times as long as sending none.
+pub const SMALL_BODY_BYTES_MAX: usize = 16 << 10;
+
 impl Lane {
-    pub const ALL: [Lane; 3] = [Lane::Control, Lane::Calls, Lane::Log];
+    pub const ALL: [Lane; 4] = [Lane::Control, Lane::Calls, Lane::Log, Lane::Bodies];
+
+    pub(crate) fn for_body(body: &Bytes) -> Lane {
+        if body.len() > SMALL_BODY_BYTES_MAX { Lane::Bodies } else { Lane::Calls }
+    }
 }
 
 /// A reading of one boot's clock.
@@ -85,8 +94,10 @@ pub enum Message {
         reply: Reply,
         valid_until: Instant,
     },
+    /// Takes the `lane` of its dispatch, so that it cannot overtake that unnoticed.
     Abandon {
         id: RequestId,
+        lane: Lane,
     },
     /// The holder took its entry for gone, and dropped the call.
     Disown {
@@ -270,15 +281,24 @@ impl GroupMessage {
 }
 
 impl Message {
+    /// Whether it concerns no group. Nor do the other messages of its envelope, which share its lane.
+    pub(crate) fn is_of_plain_call(&self) -> bool {
+        matches!(self, Message::Dispatch { .. } | Message::Result { .. })
+    }
+
     pub(crate) fn lane(&self) -> Lane {
         use GroupMessage::{Chunk, Lead, Raft};
         match self {
-            Message::Dispatch { .. }
-            | Message::Result { .. }
-            | Message::Return { .. }
+            Message::Dispatch { call, .. } | Message::Return { call, .. } => {
+                Lane::for_body(&call.request.body)
+            }
+            Message::Result {
+                reply: Reply { outcome: Outcome::Success(response), .. }, ..
+            } => Lane::for_body(&response.body),
+            Message::Abandon { lane, .. } => *lane,
+            Message::Result { .. }
             | Message::AskTimeout { .. }
             | Message::Timeout { .. }
-            | Message::Abandon { .. }
             | Message::Disown { .. } => Lane::Calls,
             Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
             Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,

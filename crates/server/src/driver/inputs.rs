@@ -164,7 +164,7 @@ impl Inputs {
         answer.await.expect("the core outlives the edge")
     }
 
-    pub fn levels(&self) -> [Level; 9] {
+    pub fn levels(&self) -> [Level; 10] {
         let desks = || self.turns.desks.iter();
         [
             Level::sum(desks().map(|desk| desk.seats.level("open_calls"))),
@@ -176,6 +176,7 @@ impl Inputs {
             level("core_peer_control", &self.lane(Lane::Control).sender),
             level("core_peer_calls", &self.lane(Lane::Calls).sender),
             level("core_peer_log", &self.lane(Lane::Log).sender),
+            level("core_peer_bodies", &self.lane(Lane::Bodies).sender),
         ]
     }
 

@@ -31,10 +31,11 @@ pub(super) enum Channel {
 }
 
 /// Sorted. A channel is sent as its place here.
-pub(super) const CHANNELS: [Channel; 5] = [
+pub(super) const CHANNELS: [Channel; 6] = [
     Channel::Lane(Lane::Control),
     Channel::Lane(Lane::Calls),
     Channel::Lane(Lane::Log),
+    Channel::Lane(Lane::Bodies),
     Channel::CodeFromDialer,
     Channel::CodeToDialer,
 ];

@@ -184,6 +184,7 @@ impl Links {
                 Lane::Control => "peer_control_bytes",
                 Lane::Calls => "peer_calls_bytes",
                 Lane::Log => "peer_log_bytes",
+                Lane::Bodies => "peer_bodies_bytes",
             };
             let backlogs = peers.values().map(|it| it.peer.outboxes[lane as usize].backlog());
             let (bytes, since) = backlogs.max().unwrap_or_default();
@@ -293,7 +294,7 @@ impl Links {
             let runtime = match lane {
                 Lane::Control => self.heartbeats.clone(),
                 Lane::Calls => self.workers.runtime(id.0 as usize).clone(),
-                Lane::Log => Handle::current(),
+                Lane::Log | Lane::Bodies => Handle::current(),
             };
             let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
             lanes.spawn_on(

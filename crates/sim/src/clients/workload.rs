@@ -2,6 +2,7 @@
 
 use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
+use torpor_core::wire::SMALL_BODY_BYTES_MAX;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
 use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits};
@@ -12,6 +13,9 @@ use crate::dice::{ms, secs, us};
 use crate::guests::VERSION_VARIABLE;
 use crate::rare::Rare;
 use crate::world::World;
+
+/// One in this many calls takes the lane for large bodies.
+const LARGE_BODY_EVERY: u64 = 8;
 
 /// How often a client sends one call or change again.
 const RETRIES_MAX: u32 = 3;
@@ -68,7 +72,10 @@ impl World {
             (self.dice.scale(ms(5), secs(10)), self.dice.percent(workload.keyed_percent));
         let hasty = workload.slow_percent > 0 && self.dice.percent(50);
         let timeout = if hasty { Some(any) } else { self.dice.pick(&[None, Some(secs(5))]) };
-        let body = self.next_id().to_string().into();
+        let number = self.next_id();
+        let is_large = !keyed && number.is_multiple_of(LARGE_BODY_EVERY);
+        let padding = " ".repeat(if is_large { SMALL_BODY_BYTES_MAX } else { 0 });
+        let body = format!("{number}{padding}").into();
         if keyed
             && self.dice.percent(25)
             && let Some(earlier) = self.keyed_call()

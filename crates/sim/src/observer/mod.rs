@@ -70,7 +70,7 @@ pub fn node_index(node: NodeId) -> history::Node {
 impl Observer {
     /// A message has reached its node, which may be too frozen to read it.
     pub fn arrived(&mut self, message: &Message) {
-        if let Message::Abandon { id } = message {
+        if let Message::Abandon { id, .. } = message {
             self.abandoning.remove(&id.0);
         }
     }
@@ -164,7 +164,7 @@ impl World {
                 self.observer.dispatches.push(Dispatch { call, holder: to, sent: self.now });
                 self.reach(Rare::Forwarded);
             }
-            Message::Abandon { id } => _ = self.observer.abandoning.insert(id.0, from),
+            Message::Abandon { id, .. } => _ = self.observer.abandoning.insert(id.0, from),
             Message::Advert(advert) => {
                 for &(group, term) in &advert.leads {
                     let first = *self.observer.leaders.entry((group, term)).or_insert(from);
