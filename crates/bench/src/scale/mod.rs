@@ -17,6 +17,7 @@ use crate::cluster::Cluster;
 use crate::control::Control;
 use crate::replay;
 
+const LIVE_MEMORY: &str = "MiB of memory, no restart";
 const FIRST_STEP: u32 = 1000;
 /// Times are compared with those at this size.
 const BASE_STEP: u32 = 10_000;
@@ -83,9 +84,11 @@ async fn grow(options: &Options, steps: &mut Vec<Step>) -> Result<()> {
     for services in sizes {
         let before = steps.last().map_or(0, |step| step.services);
         let mut imports = catalog.import(control(), before..services, options.parallel).await?;
-        imports.push(("MiB of memory just after", footprint::memory_mib(&cluster)?));
-        let times = times::measure(&mut cluster, &entries, control(), &catalog, services).await?;
+        imports.push((LIVE_MEMORY, footprint::memory_mib(&cluster)?));
+        let mut times = times::restarts(&mut cluster, control()).await?;
+        // Before any call, so that every service is dormant.
         let footprint = footprint::measure(&cluster, control()).await?;
+        times.extend(times::requests(&entries, control(), &catalog, services).await?);
         let step = Step { services, imports, footprint, times };
         eprintln!("{services} services: {:.1?}", [&step.imports, &step.footprint, &step.times]);
         steps.push(step);
@@ -114,12 +117,14 @@ fn report(steps: &[Step]) -> Result<()> {
     let mut target = |met, text| writeln!(out, "{} {text}", if met { "met   " } else { "MISSED" });
     let rate = value(last, catalog::TEMPLATE_RATE);
     target(rate >= IMPORTS_PER_S_MIN, format!("{rate:.0} imports a second"))?;
-    if last.services > first.services {
-        let grown = value(last, footprint::MEMORY) - value(first, footprint::MEMORY);
+    for name in
+        [footprint::MEMORY, LIVE_MEMORY].into_iter().filter(|_| last.services > first.services)
+    {
+        let grown = value(last, name) - value(first, name);
         let slope = grown * f64::from(1 << 20) / f64::from(last.services - first.services);
         target(
             slope <= MEMORY_BYTES_PER_SERVICE_MAX,
-            format!("{slope:.1} bytes of memory a service"),
+            format!("{slope:.1} bytes a service in \"{name}\""),
         )?;
     }
     if let Some(base) =

@@ -43,17 +43,21 @@ impl Waits {
     }
 }
 
-pub async fn measure(
-    cluster: &mut Cluster,
+pub async fn restarts(cluster: &mut Cluster, control: Arc<Control>) -> Result<Vec<Row>> {
+    Ok(vec![
+        ("ms restart, one node", restart(cluster, 1, &control).await?),
+        ("ms restart, all", restart(cluster, cluster.nodes.len(), &control).await?),
+    ])
+}
+
+/// No service has been called since every node started with a cold page cache.
+pub async fn requests(
     entries: &Entries,
     control: Arc<Control>,
     catalog: &Catalog,
     services: u32,
 ) -> Result<Vec<Row>> {
-    let mut rows = vec![
-        ("ms restart, one node", restart(cluster, 1, &control).await?),
-        ("ms restart, all", restart(cluster, cluster.nodes.len(), &control).await?),
-    ];
+    let mut rows = Vec::new();
     let pools = entries.nodes.iter().map(|node| Pool::new(node.calls, Protocol::Http1)).collect();
     let client = Client { control, pools, catalog };
     let spread = |own_code, count: usize| {
