@@ -15,6 +15,7 @@ use torpor_model::api::{Acknowledgment, ChangeBody};
 use torpor_model::{
     CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Schedule, ServiceId,
 };
+use xxhash_rust::xxh64::xxh64;
 
 use crate::control::{Ask, Attempt, Control};
 use crate::plan::{Plan, Service, Step};
@@ -45,6 +46,8 @@ pub struct Log {
 }
 
 pub struct Changer {
+    /// About one service in this many has code of its own. The others need no compile.
+    pub own_code_every: u32,
     control: Arc<Control>,
     log: Mutex<Log>,
     serial: AtomicU64,
@@ -54,7 +57,7 @@ pub struct Changer {
 impl Changer {
     pub fn new(control: Arc<Control>) -> Changer {
         let slots = Semaphore::new(4 * PARALLEL_MAX);
-        Changer { control, log: Mutex::default(), serial: 0.into(), slots }
+        Changer { own_code_every: 1, control, log: Mutex::default(), serial: 0.into(), slots }
     }
 
     pub fn log(&self) -> MutexGuard<'_, Log> {
@@ -77,7 +80,8 @@ impl Changer {
             false if used => self.delete(id).await,
             false => Ok(()),
         };
-        let mut prepared = stream::iter(&plan.services).map(prepare).buffer_unordered(PARALLEL_MAX);
+        let parallel = PARALLEL_MAX * self.own_code_every.min(4) as usize;
+        let mut prepared = stream::iter(&plan.services).map(prepare).buffer_unordered(parallel);
         let (mut count, mut reported) = (0, clock::now());
         while prepared.try_next().await?.is_some() {
             count += 1;
@@ -97,7 +101,7 @@ impl Changer {
             return Ok(false);
         }
         let GenerationRecord { generation, release, .. } = found.json()?;
-        let (digest, _) = synthesize(id, service.kind, 1, service.size_kb).await?;
+        let (digest, _) = self.synthesize(id, service.kind, 1, service.size_kb).await?;
         if release.and_then(|release| release.stable.component("/")) != Some(digest) {
             return Ok(false);
         }
@@ -118,7 +122,7 @@ impl Changer {
         size_kb: u32,
         schedule: &Schedule,
     ) -> Result<()> {
-        let (digest, _) = synthesize(id, kind, 1, size_kb).await?;
+        let (digest, _) = self.synthesize(id, kind, 1, size_kb).await?;
         let (component, schedules) = (Some(digest), Some(vec![schedule.clone()]));
         let body = ChangeBody { component, schedules, ..ChangeBody::default() };
         self.change(id, Action::Deploy { version: 1 }, &body).await.map(drop)
@@ -164,7 +168,7 @@ impl Changer {
         version: u64,
         size_kb: u32,
     ) -> Result<Generation> {
-        let (digest, bytes) = synthesize(id, service.kind, version, size_kb).await?;
+        let (digest, bytes) = self.synthesize(id, service.kind, version, size_kb).await?;
         self.log().versions.insert(digest, version);
         let upload = Ask {
             content_type: "application/wasm",
@@ -223,18 +227,22 @@ impl Changer {
         let (service, key, start, end) = (id.clone(), ask.key.clone(), attempt.start, attempt.end);
         self.log().records.push(Change { service, key, action, start, end, result }.into());
     }
-}
 
-async fn synthesize(
-    id: &ServiceId,
-    kind: Kind,
-    version: u64,
-    size_kb: u32,
-) -> Result<(Digest, Vec<u8>)> {
-    let id = id.clone();
-    let make = move || {
-        let bytes = component::synthesize(&id, kind, version, size_kb);
-        (Digest::of(&bytes), bytes)
-    };
-    Ok(tokio::task::spawn_blocking(make).await?)
+    async fn synthesize(
+        &self,
+        id: &ServiceId,
+        kind: Kind,
+        version: u64,
+        size_kb: u32,
+    ) -> Result<(Digest, Vec<u8>)> {
+        let own_code =
+            xxh64(id.to_string().as_bytes(), 0).is_multiple_of(self.own_code_every.into());
+        let (id, make) =
+            (id.clone(), if own_code { component::synthesize } else { component::copy });
+        let make = move || {
+            let bytes = make(&id, kind, version, size_kb);
+            (Digest::of(&bytes), bytes)
+        };
+        Ok(tokio::task::spawn_blocking(make).await?)
+    }
 }

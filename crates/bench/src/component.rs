@@ -5,7 +5,8 @@
 //! one path down it, chosen by the body, so all of it is reachable and a call stays short.
 //! The same identity and size always give the same bytes.
 
-use std::sync::LazyLock;
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock, Mutex};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -72,6 +73,16 @@ impl Copies {
         bytes[self.identity_at..][..identity.len()].copy_from_slice(identity.as_bytes());
         bytes
     }
+}
+
+/// Like [`synthesize`], but with the code of all others of about its size, which it may exceed by half.
+pub fn copy(service: &ServiceId, kind: Kind, version: u64, size_kb: u32) -> Vec<u8> {
+    static BY_SIZE: Mutex<BTreeMap<u32, Arc<Copies>>> = Mutex::new(BTreeMap::new());
+    let size_kb = size_kb.next_multiple_of((size_kb.next_power_of_two() / 4).max(1));
+    let new = || Arc::new(Copies::new(size_kb));
+    let copies =
+        BY_SIZE.lock().expect("no holder panics").entry(size_kb).or_insert_with(new).clone();
+    copies.make(service, kind, version)
 }
 
 pub fn synthesize(service: &ServiceId, kind: Kind, version: u64, size_kb: u32) -> Vec<u8> {

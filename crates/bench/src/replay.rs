@@ -84,6 +84,9 @@ pub struct Options {
     /// What the network and a busy machine may add to an answer before it is judged late
     #[arg(long, value_name = "MS", default_value_t = 100)]
     allowance_ms: u32,
+    /// Give only about one service in this many code of its own, which makes a large set-up quick
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    own_code_every: u32,
     /// Threads that send calls [default: one per 8,000 calls a second]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     senders: Option<u8>,
@@ -245,7 +248,8 @@ async fn observe(
     let (mut cluster, described) = options.open(described, plan).await?;
     let (entries, borrowed) = (described.entries()?, options.cluster.is_some());
     let control = Arc::new(Control::new(entries.clone(), described.token));
-    let (changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
+    let (mut changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
+    changer.own_code_every = options.own_code_every;
     let restarted = !cluster.nodes.is_empty();
     let (domain, protocol) = (options.domain.clone(), Protocol::Http1);
     let dialect = Dialect { domain, protocol, salts_keys: borrowed, shares_clock: restarted };

@@ -6,6 +6,7 @@ mod catalog;
 mod footprint;
 mod times;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -75,12 +76,8 @@ async fn grow(options: &Options, steps: &mut Vec<Step>) -> Result<()> {
     let entries = described.entries()?;
     let control = || Arc::new(Control::new(entries.clone(), described.token.clone()));
     let catalog = Arc::new(Catalog::new(options));
-    let mut sizes = vec![FIRST_STEP, BASE_STEP, options.services / 10, options.services];
-    sizes.retain(|size| {
-        [FIRST_STEP, BASE_STEP, options.services].contains(size) || *size > BASE_STEP
-    });
-    sizes.retain(|size| *size <= options.services);
-    sizes.dedup();
+    let steps_to = [FIRST_STEP, BASE_STEP, BASE_STEP.max(options.services / 10), options.services];
+    let sizes = BTreeSet::from(steps_to.map(|size| size.min(options.services)));
     for services in sizes {
         let before = steps.last().map_or(0, |step| step.services);
         let mut imports = catalog.import(control(), before..services, options.parallel).await?;
