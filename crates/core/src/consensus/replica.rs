@@ -174,6 +174,9 @@ impl Replica {
 
         let term = self.term();
         self.pull.take_if(|pull| !pull.tick(term, io));
+        if self.pull.is_none() && self.raft.snap().is_none() {
+            self.writer.drop_staged();
+        }
         for follower in self.offers.tick(self.group, io) {
             self.raft.report_snapshot(follower.0.into(), SnapshotStatus::Failure);
         }
@@ -276,7 +279,8 @@ impl Replica {
                 }
             }
             MessageType::MsgSnapshot if self.needs_rows(&message) => {
-                if self.pull.is_none() && !self.writer.is_installing() {
+                if self.pull.is_none() && !self.writer.is_installing() && !self.writer.is_staging()
+                {
                     self.pull = Some(Pull::start(self.group, message, io));
                 }
                 return;
@@ -424,7 +428,7 @@ impl Replica {
         let Some(write) = self.writer.finish(written.track) else { return Progress::default() };
         self.release(write.held, io);
         if write.staged
-            && let Some(offer) = self.pull.as_mut().expect("it outlasts its writes").written(io)
+            && let Some(offer) = self.pull.as_mut().and_then(|pull| pull.written(io))
         {
             self.pull = None;
             self.raft.step(offer).expect("a replica of this group sent it");

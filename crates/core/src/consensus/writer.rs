@@ -5,7 +5,7 @@
 
 use raft::eraftpb::Message;
 
-use crate::disk::{GroupWrite, LogEntry, LogPosition, Track};
+use crate::disk::{GroupWrite, LogEntry, LogPosition, Stage, Track};
 
 /// Beyond it, messages are dropped, which Raft takes for loss.
 const HELD_MESSAGES_MAX: usize = 1024;
@@ -13,6 +13,8 @@ const HELD_MESSAGES_MAX: usize = 1024;
 #[derive(Default)]
 pub(super) struct Writer {
     pub next: GroupWrite,
+    /// Rows were staged, and have not been installed.
+    has_staged: bool,
     held: Held,
     logging: Option<InFlight>,
     applying: Option<InFlight>,
@@ -49,6 +51,17 @@ impl Writer {
         self.next.append.clear();
         self.next.apply.clear();
         self.next.install = Some(position);
+    }
+
+    /// The rows of a snapshot that was given up would take room, and keep their code from collection.
+    pub fn drop_staged(&mut self) {
+        if self.has_staged && !self.is_staging() && !self.is_installing() {
+            self.next.stage = Some(Stage { first: true, rows: Vec::new() });
+        }
+    }
+
+    pub fn is_staging(&self) -> bool {
+        self.next.stage.is_some() || self.logging.as_ref().is_some_and(|write| write.staged)
     }
 
     pub fn is_installing(&self) -> bool {
@@ -92,6 +105,8 @@ impl Writer {
         }
         let mut write = std::mem::take(&mut self.next);
         self.next.apply = std::mem::take(&mut write.apply);
+        let left = write.stage.as_ref().map(|stage| !stage.first || !stage.rows.is_empty());
+        self.has_staged = left.unwrap_or(self.has_staged) && write.install.is_none();
         self.logging = Some(InFlight {
             first_appended: first_index(&write.append),
             whole: write.whole,
