@@ -143,9 +143,9 @@ impl Repair {
 
     pub fn page(&mut self, wanted: Vec<(Digest, GroupId)>, io: &mut Io) {
         self.reading = false;
-        // A disk that is full is only tried, so that the node does not pull all its code in vain.
-        self.cursor = wanted.get(PAGE_COMPONENTS - 1).filter(|_| !self.full).map(|it| it.0);
+        // A disk that is full is only tried, once a tick, so that the node does not pull all its code in vain.
         let count = if self.full { 1 } else { PAGE_COMPONENTS };
+        self.cursor = wanted.get(count - 1).map(|(component, _)| *component);
         self.enqueue(wanted.into_iter().take(count).collect(), io);
     }
 
@@ -166,7 +166,7 @@ impl Repair {
             let sources = sources(components[0], group, io);
             self.try_batch(Batch { components, sources }, io);
         }
-        if self.queue.is_empty() && self.cursor.is_some() {
+        if self.queue.is_empty() && self.cursor.is_some() && !self.full {
             self.read_page(io);
         }
     }

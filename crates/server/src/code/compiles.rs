@@ -15,6 +15,8 @@ use crate::shares::{Shares, Tenant};
 
 /// Components with a language's runtime in them are far larger, and take seconds to compile.
 const SMALL_COMPONENT_BYTES_MAX: usize = 1 << 20;
+/// Each may take gigabytes of memory.
+const LARGE_COMPILES_MAX: usize = 16;
 /// Native code that is not yet stored on its replicas.
 const ARTIFACT_BYTES_MAX: usize = 1 << 30;
 /// For a compiler, and again for room for its output.
@@ -33,7 +35,7 @@ impl Compiles {
         Compiles {
             compiler,
             all: Shares::new(processes),
-            large: Shares::new(processes - 1),
+            large: Shares::new(LARGE_COMPILES_MAX.min(processes - 1)),
             artifacts: Shares::new(ARTIFACT_BYTES_MAX),
         }
     }

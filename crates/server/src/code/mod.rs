@@ -166,6 +166,9 @@ impl CodeService {
     }
 
     async fn store(&self, records: Vec<Record>) -> Result<(), PutError> {
+        if records.is_empty() {
+            return Ok(());
+        }
         let files = self.files.clone();
         let stored = self.pool.run(move || files.put(&records)).await;
         if matches!(stored, Ok(()) | Err(PutError::Disk(_))) {
