@@ -59,10 +59,10 @@ build_javascript_and_go() (
       npx componentize-js "bundled/$app.js" -w wit -o "$large/$app$copy.wasm"
     done
   done
-  GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$large/go.wasm"
+  GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$tools/go.wasm"
   prepare_wasm_tools
   local adapter=node_modules/@bytecodealliance/jco/lib/wasi_snapshot_preview1.reactor.wasm
-  "$tools/bin/wasm-tools" component embed wit "$large/go.wasm" -o "$large/go.wasm"
+  "$tools/bin/wasm-tools" component embed wit "$tools/go.wasm" -o "$large/go.wasm"
   "$tools/bin/wasm-tools" component new "$large/go.wasm" --adapt $adapter -o "$large/go.wasm"
 )
 

@@ -4,11 +4,13 @@
 //! The differences stay compressed, in chunks that expand within the CPU's cache. So writing them
 //! into a fresh instance needs no copy of the image, and can be interrupted.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::blocks::{BLOCK_BYTES, Blocks};
-use crate::{BaseMemory, Damaged, Split, Stored};
+use crate::{BaseMemory, Damaged, Split, decode_front, encode};
 
 const BLOCKS_PER_CHUNK: usize = 1024;
 const STEP_BYTES: usize = size_of::<u32>();
@@ -22,9 +24,17 @@ pub struct Image {
     pub patch: Patch,
 }
 
-impl Stored for Image {}
-
 impl Image {
+    pub fn encode(&self) -> Vec<u8> {
+        [&encode(self), &self.patch.compressed[..]].concat()
+    }
+
+    /// The patch stays in `bytes`, which saves a wake from copying it.
+    pub fn decode(bytes: Bytes) -> Result<Image, Damaged> {
+        let (image, rest): (Image, _) = decode_front(&bytes)?;
+        Ok(Image { patch: Patch { compressed: bytes.slice_ref(rest), ..image.patch }, ..image })
+    }
+
     /// The base must fit the upload's memory.
     pub fn new(split: &Split, base: &BaseMemory) -> Image {
         assert!(base.pages <= split.pages);
@@ -45,28 +55,32 @@ pub struct Patch {
     chunks: Vec<Chunk>,
     /// The address after its last block.
     end: usize,
+    /// Each chunk has all its steps, then all its blocks.
+    #[serde(skip)]
+    compressed: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Chunk {
     blocks: u16,
-    /// All the steps, then all the blocks.
-    compressed: Bytes,
+    place: Range<usize>,
 }
 
 impl Patch {
     fn new(changes: &Blocks) -> Patch {
         let (end, changes) = (changes.end(), changes.iter().collect::<Vec<_>>());
+        let mut compressed = Vec::new();
         let chunks = changes.chunks(BLOCKS_PER_CHUNK).map(|blocks| {
             let (mut plain, mut last) = (Vec::with_capacity(blocks.len() * ENTRY_BYTES), 0);
             for (number, _) in blocks {
                 plain.extend((number - std::mem::replace(&mut last, *number)).to_le_bytes());
             }
             blocks.iter().for_each(|(_, block)| plain.extend_from_slice(*block));
-            let compressed = lz4::block::compress(&plain, None, false).expect("a chunk is small");
-            Chunk { blocks: blocks.len() as u16, compressed: compressed.into() }
+            let start = compressed.len();
+            compressed.extend(lz4::block::compress(&plain, None, false).expect("a chunk is small"));
+            Chunk { blocks: blocks.len() as u16, place: start..compressed.len() }
         });
-        Patch { chunks: chunks.collect(), end }
+        Patch { chunks: chunks.collect(), end, compressed: compressed.into() }
     }
 
     pub fn chunks(&self) -> usize {
@@ -84,7 +98,8 @@ impl Patch {
         memory: &mut [u8],
         scratch: &mut Vec<u8>,
     ) -> Result<(), Damaged> {
-        let Chunk { blocks, compressed } = self.chunks.get(chunk).ok_or(Damaged)?;
+        let Chunk { blocks, place } = self.chunks.get(chunk).ok_or(Damaged)?;
+        let compressed = self.compressed.get(place.clone()).ok_or(Damaged)?;
         let count = usize::from(*blocks);
         scratch.resize(count * ENTRY_BYTES, 0);
         let filled =

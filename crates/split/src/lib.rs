@@ -70,12 +70,20 @@ pub struct Damaged;
 /// The stored form: a format version, then the fields in order.
 pub trait Stored: serde::Serialize + serde::de::DeserializeOwned {
     fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT]).expect("a vector has room")
+        encode(self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damaged> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT]).ok_or(Damaged)?).map_err(|_| Damaged)
+        Ok(decode_front(bytes)?.0)
     }
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("a vector has room")
+}
+
+fn decode_front<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Damaged> {
+    postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT]).ok_or(Damaged)?).map_err(|_| Damaged)
 }
 
 const FORMAT: u8 = 1;

@@ -231,7 +231,7 @@ impl CodeCache {
         let run = self.loader.read(name).await?;
         if let Some(needs) = Needs::of(run.header()) {
             let bytes = self.entry_bytes_min.max(run.plain_bytes() as u64);
-            let service = Service::new(needs, Image::decode(&run.expand()?)?);
+            let service = Service::new(needs, Image::decode(run.expand()?)?);
             return Ok((Loaded::Service(Arc::new(service)), bytes));
         }
         let is_engine = run.header().shared;

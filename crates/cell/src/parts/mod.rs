@@ -94,6 +94,6 @@ pub fn original(name: Digest, read: impl Fn(Digest) -> Option<Record>) -> anyhow
 }
 
 fn rebuild(service: &Record, skeleton: &[u8], base: &Base) -> anyhow::Result<Bytes> {
-    let memory = Image::decode(&service.run()?)?.expand(&base.memory)?;
+    let memory = Image::decode(service.run()?)?.expand(&base.memory)?;
     Ok(Recipe::decode(&service.rest()?)?.follow(skeleton, &memory, &base.notes)?.into())
 }

@@ -135,6 +135,25 @@ async fn rust_on_wasi_0_3() {
 }
 
 #[tokio::test]
+async fn collection_keeps_what_is_shared_until_its_last_user_goes() {
+    let (mut split, mut needs) = (Splitting::start().await, Vec::new());
+    let uploads = [b'a', b'b', b'c', b'd'].map(|letter| marked(PROBE, "slept", letter));
+    for (tenant, upload) in ["a", "b", "c", "d"].into_iter().zip(&uploads) {
+        needs.extend(split.upload(tenant, upload).await);
+    }
+    let (private, Needs { engine, base }) = (needs[0].base, needs[2]);
+    let kept_for = |users: &[Vec<u8>]| {
+        let mut marks = split.packs.begin_collection().unwrap();
+        users.iter().for_each(|upload| marks.add(Digest::of(upload)));
+        split.packs.collect(marks).unwrap();
+        [engine, base, private].map(|name| split.packs.has(name))
+    };
+    assert_eq!(kept_for(&uploads[3..]), [true, true, false]);
+    assert_eq!(text(split.node.call(get(&uploads[3], "/sleep/1")).await), "slepd");
+    assert_eq!(kept_for(&[]), [false; 3]);
+}
+
+#[tokio::test]
 async fn a_composed_component_stays_whole() {
     let composed = include_bytes!("../../../../guests/composed.wasm");
     let (mut split, uploads) =

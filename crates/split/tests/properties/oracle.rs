@@ -33,7 +33,7 @@ pub fn check(upload: &[u8], earlier: &[u8]) -> Result<Vec<u8>, Whole> {
 fn read_back(split: &Split, base: &Base) -> Vec<u8> {
     let memory = BaseMemory::decode(&base.memory.encode()).unwrap();
     let notes = BaseNotes::decode(&base.notes.encode()).unwrap();
-    let image = Image::decode(&Image::new(split, &base.memory).encode()).unwrap();
+    let image = Image::decode(Image::new(split, &base.memory).encode().into()).unwrap();
     let recipe = Recipe::decode(&Recipe::new(split, &base.notes).encode()).unwrap();
     recipe.follow(&split.skeleton, &image.expand(&memory).unwrap(), &notes).unwrap()
 }
