@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -36,6 +36,7 @@ pub(super) struct Line {
     trace_id: Option<TraceId>,
     variables: BTreeMap<String, String>,
     secrets: Secrets,
+    hung_up: AtomicBool,
     next_number: AtomicU32,
     /// Made by the first host call, so that other calls do not pay for it.
     at_once: OnceLock<Arc<Semaphore>>,
@@ -66,6 +67,7 @@ impl Line {
             trace_id: activation.request.header(header::TRACEPARENT).and_then(TraceId::of),
             variables: std::mem::take(&mut activation.variables),
             secrets: std::mem::take(&mut activation.secrets),
+            hung_up: AtomicBool::new(false),
             next_number: AtomicU32::new(0),
             at_once: OnceLock::new(),
             console: Mutex::default(),
@@ -85,10 +87,12 @@ impl Line {
 
     /// A denial also goes to the log, because the guest's error has no room for its reason.
     pub async fn call(&self, call: HostCall) -> HostResult {
-        let no_node = || Err(HostFailure::Denied("this guest runs without a node".into()));
-        let Some(switchboard) = self.machine.switchboard() else { return no_node() };
+        let no_node = || Err(HostFailure::Denied("this guest has no line to a node".into()));
+        let switchboard =
+            self.machine.switchboard().filter(|_| !self.hung_up.load(Ordering::Relaxed));
+        let Some(switchboard) = switchboard else { return no_node() };
         let at_once = self.at_once.get_or_init(|| Semaphore::new(HOST_CALLS_AT_ONCE_MAX).into());
-        let permit = at_once.clone().acquire_owned().await.expect("it is never closed");
+        let Ok(permit) = at_once.clone().acquire_owned().await else { return no_node() };
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let id = HostCallId { activation: self.activation, number };
         let result = switchboard.call(id, call, permit).await.unwrap_or_else(no_node);
@@ -151,7 +155,10 @@ impl Drop for OpenLine {
         let line = &self.0;
         line.console().close(&line.secrets);
         line.send_lines();
-        if let (Some(_), Some(switchboard)) = (line.at_once.get(), line.machine.switchboard()) {
+        line.hung_up.store(true, Ordering::Relaxed);
+        if let (Some(at_once), Some(switchboard)) = (line.at_once.get(), line.machine.switchboard())
+        {
+            at_once.close();
             switchboard.hang_up(line.activation);
         }
     }

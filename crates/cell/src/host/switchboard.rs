@@ -24,7 +24,7 @@ impl Switchboard {
         (Switchboard { to_node, waiting: Mutex::default() }, from_guests)
     }
 
-    /// None once the activation has ended.
+    /// None once the activation has ended, which closes the permit's semaphore.
     pub async fn call(
         &self,
         id: HostCallId,
@@ -32,6 +32,9 @@ impl Switchboard {
         permit: OwnedSemaphorePermit,
     ) -> Option<HostResult> {
         let room = self.to_node.reserve().await.ok()?;
+        if permit.semaphore().is_closed() {
+            return None;
+        }
         let (answer, answered) = oneshot::channel();
         self.waiting().insert(id, (answer, permit));
         room.send(FromGuest::Call(id, call));
