@@ -4,6 +4,7 @@
 //! without one once its sleep is over, so guests also end with host calls in flight.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
@@ -22,8 +23,6 @@ use crate::world::{Then, World};
 pub struct HostCalls(BTreeMap<(NodeId, HostCallId), Open>);
 
 struct Open {
-    /// Tells it from a host call of the same name in a later boot.
-    serial: u64,
     service: ServiceId,
     /// Whether a lease can have been good when the core took the call.
     leased: Option<bool>,
@@ -33,7 +32,8 @@ struct Open {
 }
 
 impl World {
-    /// `then` gets None if the guest's sleep ends first. `number` counts the guest's host calls.
+    /// `then` gets None if the guest's sleep ends first, and nothing if its node does.
+    /// `number` counts the guest's host calls.
     pub fn host_call(
         &mut self,
         node: NodeId,
@@ -42,22 +42,20 @@ impl World {
         then: Then<Option<HostResult>>,
     ) {
         let id = HostCallId { activation: activation.lease.id, number };
-        let (serial, service) = (self.next_id(), activation.service.clone());
-        self.give_up_host_call(node, id, |_| true);
-        let open = Open { serial, service, leased: None, sent: false, then: Some(then) };
+        let service = activation.service.clone();
+        let open = Open { service, leased: None, sent: false, then: Some(then) };
         self.clients.host_calls.0.insert((node, id), open);
         self.tell(node, Event::Guest(FromGuest::Call(id, call)));
-        self.after(guests::sleep_of(&activation.request), move |world| {
-            world.give_up_host_call(node, id, |open| open.serial == serial);
+        self.after_in(node, guests::sleep_of(&activation.request), move |world| {
+            let open = world.clients.host_calls.0.remove(&(node, id));
+            open.and_then(|open| open.then).into_iter().for_each(|then| then(world, None));
         });
     }
 
-    fn give_up_host_call(&mut self, node: NodeId, id: HostCallId, is_it: impl Fn(&Open) -> bool) {
-        let found =
-            self.clients.host_calls.0.extract_if((node, id)..=(node, id), |_, it| is_it(it)).next();
-        if let Some(then) = found.and_then(|(_, open)| open.then) {
-            then(self, None);
-        }
+    /// The node's next boot will use the same IDs again.
+    pub fn disconnect_guests(&mut self, node: NodeId) {
+        self.clients.host_calls.0.retain(|(on, _), _| *on != node);
+        self.disconnect_data_use(node);
     }
 
     /// `lease_bound` gives the latest end of any lease on a service.
@@ -72,7 +70,7 @@ impl World {
         self.clients.host_calls.0.entry((node, id)).and_modify(|open| open.leased = leased);
     }
 
-    pub fn answer_guest(&mut self, node: NodeId, _: HostId, id: HostCallId, result: HostResult) {
+    pub fn answer_guest(&mut self, node: NodeId, host: HostId, id: HostCallId, result: HostResult) {
         let Some(result) = self.answer_data_use(node, id, result) else { return };
         let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) else { return };
         let Some(then) = open.then.take() else {
@@ -82,6 +80,10 @@ impl World {
             self.fail("ActedWithoutLease", format_args!("n{} answered {result:?}", node.0));
         }
         then(self, Some(result));
+        if self.host(node, host).takes_orders() {
+            let cell = (node, host, id.activation);
+            self.on_host(node, host, Duration::ZERO, move |world| world.want_turn(cell));
+        }
     }
 
     /// The server echoes the body, sooner or later, or it is down.

@@ -145,6 +145,12 @@ impl World {
         None
     }
 
+    /// Its operations may still take effect, so they stay open, under an ID that nothing answers.
+    pub fn disconnect_data_use(&mut self, node: NodeId) {
+        let guests = self.clients.data.open.values_mut().map(|operation| &mut operation.guest);
+        guests.filter(|guest| guest.node == node).for_each(|guest| guest.id.number = u32::MAX);
+    }
+
     /// Records the operations whose guests ended before their answers came.
     pub fn close_data_use(&mut self) {
         for operation in std::mem::take(&mut self.clients.data.open).into_values() {

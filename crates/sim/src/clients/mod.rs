@@ -102,6 +102,7 @@ impl World {
     pub fn disconnect_clients(&mut self, node: NodeId) {
         self.disconnect_calls(node);
         self.disconnect_requests(node);
+        self.disconnect_guests(node);
     }
 
     fn count_ending(&mut self, ending: String) {

@@ -37,6 +37,7 @@ pub enum Moment {
     Receives(Topic),
     TakesCall,
     Runs,
+    GuestAsks,
     GuestEnded,
     Replies,
     Acknowledges,
@@ -99,6 +100,7 @@ impl Moment {
                 Topic::of(envelope).map_or(Moment::Other, Moment::Receives)
             }
             Event::Call { .. } => Moment::TakesCall,
+            Event::Guest(_) => Moment::GuestAsks,
             Event::Finished(..) => Moment::GuestEnded,
             Event::Written(_) => Moment::Wrote,
             Event::CodePushed { .. } => Moment::CodePushed,
@@ -116,6 +118,7 @@ impl Moment {
         let own = [
             TakesCall,
             Runs,
+            GuestAsks,
             GuestEnded,
             Replies,
             Acknowledges,

@@ -5,6 +5,7 @@ pub mod code;
 mod fleet;
 mod hot;
 mod load;
+mod nested;
 mod outages;
 mod paused_holder;
 mod placement;
@@ -29,7 +30,9 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
             let nodes = plan.nodes.or_else(|| Some(dice.pick(&[1, 3, 5])));
             Setup { real_guests: true, noises: 0, duration: secs(5), ..Setup::draw(dice, nodes) }
         }
-        Scenario::Overload | Scenario::NoisyTenants => load::setup(calm(&[1, 3])),
+        Scenario::Overload | Scenario::NoisyTenants | Scenario::NestedCalls => {
+            load::setup(calm(&[1, 3]))
+        }
         Scenario::Spill => hot::without(load::setup(calm(&[3, 3, 5, 10, 10]))),
         Scenario::HotService => load::setup(calm(&[15, 20, 30])),
         Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
@@ -77,6 +80,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::CatalogGrowth => catalog::growth(world)?,
         Scenario::Overload => load::overload(world)?,
         Scenario::NoisyTenants => load::noisy_tenants(world)?,
+        Scenario::NestedCalls => nested::play(world)?,
         Scenario::Spill => load::spill(world)?,
         Scenario::Collection => code::collection(world)?,
         Scenario::NoRoomForCode => code::no_room(world)?,

@@ -34,6 +34,7 @@ impl Origin {
     pub fn start(scheme: &str) -> Origin {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
         let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+        #[allow(deprecated, reason = "the provider is chosen by a feature")]
         let tls = rustls::ServerConfig::builder().with_no_client_auth();
         let tls = tls.with_single_cert(vec![identity.cert.der().clone()], key).unwrap();
         let tls = (scheme == "https").then(|| Arc::new(tls));
