@@ -85,6 +85,7 @@ fn serve(
     let hosts = Hosts::start(hosts_config(sizing, &files)?, host_events)?;
     let read_ahead = ReadAhead::start(files.dir())?;
     let code = Arc::new(CodeService::new(credentials.node, files, compiles, control.handle())?);
+    control.spawn(code.clone().watch(inputs.clone()));
     let links = inside(&peers, || {
         let (inputs, code, heartbeats) =
             (inputs.clone(), code.clone(), heartbeats.handle().clone());

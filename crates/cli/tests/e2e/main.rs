@@ -8,6 +8,7 @@ mod calls;
 mod capabilities;
 mod changes;
 mod client;
+mod code;
 mod disks;
 mod founding;
 mod guests;

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use torpor_model::{Name, Span};
 
+use super::collection::CollectionConfig;
 use super::sizing::{hosts_for, machine_cores};
 use crate::durable::{folder_of, write_durably};
 use crate::outbound::OutboundConfig;
@@ -42,6 +43,8 @@ pub struct NodeConfig {
     pub replace_after: Option<Span>,
     #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
     pub outbound: OutboundConfig,
+    #[serde(default, skip_serializing_if = "CollectionConfig::is_default")]
+    pub collection: CollectionConfig,
     /// The address that this node dials for a member, in place of the one in the cluster map.
     #[serde(default)]
     pub peers: BTreeMap<Name, String>,
@@ -95,6 +98,7 @@ impl NodeConfig {
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
+        self.collection.resolve()?;
         check_address("peer_listen", &self.peer_listen)?;
         check_address("calls_listen", &self.calls_listen)?;
         check_address("control_listen", &self.control_listen)?;

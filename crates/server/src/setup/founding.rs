@@ -156,6 +156,7 @@ impl Founder {
             domain: domain.into(),
             cores,
             cells,
+            collection: Default::default(),
             replace_after: None,
             outbound: Default::default(),
             peers: BTreeMap::new(),

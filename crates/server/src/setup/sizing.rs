@@ -101,7 +101,7 @@ impl Machine {
             code_cache_bytes_per_host,
             guest_bytes_per_host: guest_bytes / usize::from(hosts),
             // One more is kept for small components.
-            compilers: cores.min(16) + 1,
+            compilers: cores.min(64) + 1,
             call_threads: cores.div_ceil(2).min(16),
             link_threads: cores.div_ceil(4).min(4),
             store_readers: cores.clamp(2, 4),

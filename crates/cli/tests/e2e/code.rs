@@ -1,0 +1,67 @@
+//! Code is read back exactly, only by its service, and is collected once nothing names it.
+
+use std::fs;
+
+use torpor_model::Digest;
+use torpor_packs::{Reader, Wait};
+
+use crate::harness::{Cluster, HELLO, HELLO_P3, PROBE, repo, wait_until};
+
+fn component(path: &str) -> (Digest, Vec<u8>) {
+    let bytes = fs::read(repo(path)).unwrap();
+    (Digest::of(&bytes), bytes)
+}
+
+fn copies(cluster: &Cluster, digest: Digest) -> usize {
+    let find = |node| Reader::new(cluster.data(node).join("code")).find(digest, Wait::Yes);
+    cluster.nodes().filter(|node| find(*node).is_ok()).count()
+}
+
+#[test]
+fn a_component_is_read_back_exactly_and_only_through_its_own_service() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("kept");
+    cluster.deploy("other", HELLO_P3, "");
+    let (digest, bytes) = component(HELLO);
+    cluster.kill(2);
+    fs::remove_dir_all(cluster.data(2).join("code")).unwrap();
+    cluster.restart(2);
+    cluster.wait_ready(2);
+    for node in cluster.nodes() {
+        let read =
+            |service| cluster.control(node, &format!("S/{service}/components/{digest}")).send();
+        let own = read("hello");
+        assert_eq!((own.status, own.header("content-type")), (200, Some("application/wasm")));
+        assert_eq!(own.body, bytes);
+        read("other").problem(422, "component_not_found");
+    }
+    wait_until("the lost code to be fetched", || copies(&cluster, component(HELLO_P3).0) == 3);
+}
+
+#[test]
+fn code_that_nothing_names_is_collected_and_the_rest_stays() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("old");
+    cluster.deploy("gone", PROBE, "");
+    assert_eq!(cluster.change(&["delete", "gone"]), 2);
+    let (unused, bytes) = component(HELLO_P3);
+    let path = format!("S/hello/components/{unused}");
+    assert!(cluster.control(0, &path).post(bytes).method("PUT").send().status < 300);
+    assert_eq!(cluster.deploy_hello("new"), 2);
+
+    for node in &cluster.file.nodes {
+        let file = node.command.last().unwrap();
+        let hasty =
+            "[collection]\npause = '1s'\nwait = '1s'\nkeep_unused = '1s'\nkeep_deleted = '1s'";
+        fs::write(file, format!("{}\n{hasty}", fs::read_to_string(file).unwrap())).unwrap();
+    }
+    cluster.power_cut();
+    wait_until("unused code to go", || {
+        [unused, component(PROBE).0].iter().all(|digest| copies(&cluster, *digest) == 0)
+    });
+    cluster.control(1, &path).send().problem(422, "component_not_found");
+    cluster.cli(&["rollback", "gone", "--to", "1"]).fails(1, "no generation 1");
+    assert_eq!(cluster.change(&["rollback", "hello"]), 3);
+    cluster.assert_hello(0..3, 3, "old");
+    assert_eq!(copies(&cluster, component(HELLO).0), 3);
+}
