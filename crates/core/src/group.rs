@@ -143,14 +143,8 @@ impl Group {
             match (&mut self.leader, self.elected) {
                 (Some(leader), _) => leader.applied(position, applied, io),
                 (None, Some((term, at))) if term == position.term => {
-                    self.leader = Some(Leader::establish(
-                        self.id,
-                        position,
-                        applied.clock,
-                        at,
-                        self.started,
-                        io,
-                    ));
+                    self.leader =
+                        Some(Leader::establish(self.id, position, applied, at, self.started, io));
                 }
                 (None, _) => {}
             }

@@ -31,7 +31,7 @@ use crate::placement::Planner;
 use crate::planted::Bug;
 use crate::schedule::{Scheduler, Step};
 use crate::state::placement::PlacementCommand;
-use crate::state::{self, Applied, Command, GroupClock, Query};
+use crate::state::{self, Applied, Command, Query};
 use crate::wire::{GroupMessage, LeaderMessage, Message};
 
 pub(crate) struct Leader {
@@ -92,7 +92,7 @@ impl Leader {
     pub fn establish(
         group: GroupId,
         position: LogPosition,
-        clock: GroupClock,
+        first: Applied,
         elected: Instant,
         known: Instant,
         io: &Io,
@@ -104,11 +104,11 @@ impl Leader {
         Leader {
             group,
             term: position.term,
-            clock: LeaderClock::new(clock, io.now),
+            clock: LeaderClock::new(first.clock, io.now),
             route_index: position.index,
             grantor: Grantor::new(presumed, elected),
             claims: Claims::new(io.now),
-            demands: Demands::default(),
+            demands: Demands::new(first.limited),
             requests: Requests::default(),
             scheduler: Scheduler::new(group),
             planner: group.is_root().then(Planner::default),
