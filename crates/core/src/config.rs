@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use torpor_model::secret::SecretKey;
 
 use crate::map::{ClusterMap, NodeId};
 use crate::planted::Planted;
@@ -52,6 +53,8 @@ pub struct Config {
     pub map: Arc<ClusterMap>,
     pub bounds: Bounds,
     pub planted: Planted,
+    /// Without it, calls to revisions with secrets are refused.
+    pub secret_key: Option<SecretKey>,
 }
 
 /// The size of everything that could otherwise grow. Nodes of one cluster may differ in these.

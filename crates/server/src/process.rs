@@ -12,6 +12,7 @@ use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Hosts, HostsConfig};
 use torpor_core::config::{Boot, Bounds, Config};
 use torpor_core::planted::Planted;
 use torpor_model::limits::COMPONENT_BYTES_MAX;
+use torpor_model::secret::SecretKey;
 use torpor_store::{Condition, Opened};
 use tracing::level_filters::LevelFilter;
 
@@ -75,7 +76,7 @@ fn serve(
     let stopped = inside(&control, stop_signal)?;
 
     let secret_key = secret_key::load(&config.credentials)?;
-    let core_config = core_config(&config, &credentials, sizing);
+    let core_config = core_config(&config, &credentials, sizing, secret_key.clone());
     let calls_queued_max = core_config.bounds.queue_calls;
     let Charter { cluster_id, operator_token, .. } = credentials.charter.clone();
     let metrics = Arc::new(Metrics::new());
@@ -156,7 +157,12 @@ fn serve(
     Ok(())
 }
 
-fn core_config(config: &NodeConfig, credentials: &Credentials, sizing: Sizing) -> Config {
+fn core_config(
+    config: &NodeConfig,
+    credentials: &Credentials,
+    sizing: Sizing,
+    secret_key: Option<SecretKey>,
+) -> Config {
     let mut bounds = Bounds::new(sizing.hosts, sizing.cells_per_host);
     bounds.replace_after = config.replace_after.map_or(bounds.replace_after, |span| span.0);
     Config {
@@ -165,6 +171,7 @@ fn core_config(config: &NodeConfig, credentials: &Credentials, sizing: Sizing) -
         map: credentials.charter.map.clone(),
         bounds,
         planted: Planted::default(),
+        secret_key,
     }
 }
 

@@ -26,7 +26,7 @@ use crate::world::World;
 pub const CALL_HEADER: &str = "x-call";
 const RUN_HEADER: &str = "x-run";
 
-/// The variable in which a revision repeats the version of its component.
+/// The variable, and the secret, in which a revision repeats the version of its component.
 pub const VERSION_VARIABLE: &str = "version";
 
 const REAL: [&[u8]; 3] = [
@@ -106,7 +106,8 @@ impl World {
             let reply = serde_json::to_vec(&reply).expect("our types encode");
             response.headers.push((RUN_HEADER.into(), reply.into()));
         }
-        if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string()) {
+        let settings = [&activation.variables, &activation.secrets.0];
+        if settings.iter().any(|it| it.get(VERSION_VARIABLE) != Some(&version.to_string())) {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
         }
         self.start_data_use(node, activation);

@@ -164,6 +164,7 @@ impl World {
             map: self.machines[node].charter.clone(),
             bounds,
             planted: self.plan.planted,
+            secret_key: Some(crate::clients::SECRET_KEY),
         };
         let core = Node::new(config, recovered, self.clock(node));
         self.machines[node].process =

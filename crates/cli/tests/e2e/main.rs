@@ -21,6 +21,8 @@ mod overload;
 mod processes;
 mod released;
 mod schedules;
+mod secrets;
 mod simulator;
 mod stickiness;
 mod tenants;
+mod tls;

@@ -185,7 +185,7 @@ impl Cells {
         if io.now >= start_by {
             return refuse(job, too_late(), io);
         }
-        let key = None;
+        let key = io.config.secret_key.as_ref();
         let secrets = match job.revision().secrets.open(key, &job.held.call.service) {
             Ok(secrets) => secrets,
             Err(problem) => return refuse(job, problem, io),

@@ -22,6 +22,7 @@ use torpor_model::{CallKey, Digest, Generation, ServiceId};
 pub use self::calls::CallDraft;
 pub use self::control::ControlResult;
 pub use self::noise::Stream;
+pub use self::tenants::SECRET_KEY;
 use crate::world::World;
 
 /// From an answer to whatever its client does next, which so comes strictly after it.

@@ -7,7 +7,7 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
 use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits};
 
-use super::CallDraft;
+use super::{CallDraft, SECRET_KEY};
 use crate::Scenario;
 use crate::dice::{ms, secs, us};
 use crate::guests::VERSION_VARIABLE;
@@ -145,6 +145,8 @@ impl World {
         revision.limits.cpu = Span(ms(20));
         revision.limits.memory = torpor_model::Size(8 << 20);
         let version = self.components.version(component).to_string();
+        let sealed = SECRET_KEY.seal(service, VERSION_VARIABLE, &version).expect("it is plain");
+        revision.secrets.0.insert(VERSION_VARIABLE.into(), sealed);
         revision.variables.insert(VERSION_VARIABLE.into(), version);
         revision.capabilities.key_value_stores.push(super::data::STORE.into());
         self.draft_schedules(&mut revision);
@@ -159,6 +161,11 @@ impl World {
         let change = match self.dice.number(0..=9) {
             _ if known == Generation(0) => return self.upload_and_deploy(service, 100),
             _ if self.dice.percent(self.setup.workload.delete_percent) => Change::Delete,
+            _ if self.dice.percent(10) => {
+                let value =
+                    SECRET_KEY.seal(&service, "other", "").ok().filter(|_| self.dice.percent(70));
+                Change::Secret { name: "other".into(), value }
+            }
             0..=3 => return self.upload_and_deploy(service, 100),
             4..=5 => return self.upload_and_deploy(service, 50),
             6..=7 => Change::Rollout { percent: self.dice.pick(&[0, 10, 90, 100]) },

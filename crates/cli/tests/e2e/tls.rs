@@ -1,0 +1,90 @@
+//! TLS on both listeners, with the members' certificates and with an operator's.
+
+use std::fs;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http_body_util::Empty;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+
+use crate::harness::{Cluster, run, wait_until};
+
+const HOST: &str = "hello.default.localhost";
+
+/// Makes a certificate for `name`, installs it as `file`, and returns it.
+fn install(cluster: &Cluster, file: &str, name: &str) -> rcgen::Certificate {
+    let made = rcgen::generate_simple_self_signed([name.into()]).unwrap();
+    let folder = cluster.path(".torpor/n1.credentials/certificates");
+    fs::create_dir_all(&folder).unwrap();
+    let pem = format!("\u{feff}{}{}", made.cert.pem(), made.signing_key.serialize_pem());
+    fs::write(folder.join(file), pem.replace('\n', "\r\n")).unwrap();
+    made.cert
+}
+
+/// Calls `hello` over HTTP/2, as chosen by ALPN, and trusts only `certificate`.
+#[tokio::main(flavor = "current_thread")]
+async fn call(cluster: &Cluster, certificate: &rcgen::Certificate) -> anyhow::Result<u16> {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.der().clone())?;
+    #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
+    let config = ClientConfig::builder_with_provider(crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+    let mut config = config.with_no_client_auth();
+    config.alpn_protocols = vec!["http/1.1".into(), "h2".into()];
+    let socket = tokio::net::TcpStream::connect(&cluster.file.nodes[0].calls).await?;
+    let stream = TlsConnector::from(Arc::new(config)).connect(HOST.try_into()?, socket).await?;
+    assert_eq!(stream.get_ref().1.alpn_protocol(), Some(&b"h2"[..]));
+    let handshake =
+        hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(stream));
+    let (mut sender, connection) = handshake.await?;
+    tokio::spawn(connection);
+    let request = http::Request::get(format!("https://{HOST}/")).body(Empty::<Bytes>::new())?;
+    Ok(sender.send_request(request).await?.status().into())
+}
+
+#[test]
+fn the_command_verifies_a_node_by_its_clusters_authority_or_by_the_one_that_it_is_given() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    let server = format!("https://{}", cluster.file.nodes[0].control);
+    assert_eq!(cluster.cli(&["call", "hello", "--server", &server]).ok(), "hi\n");
+    let token = cluster.cli(&["tenant", "token"]).ok();
+    let list = |authority: &str| {
+        let mut command = cluster.command(&["list", "--server", &server]);
+        run(command.env("TORPOR_TOKEN", &token).env("TORPOR_CA", authority))
+    };
+    assert!(list(".torpor/ca.pem").ok().contains("hello"));
+    list("missing.pem").fails(3, "missing.pem");
+
+    for (name, fits) in [("127.0.0.1", true), ("other.localhost", false)] {
+        fs::write(cluster.path("own.pem"), install(&cluster, "default.pem", name).pem()).unwrap();
+        wait_until("the certificate to be in use", || {
+            let ran = list("own.pem");
+            if fits { ran.code == Some(0) } else { ran.stderr.contains("not valid for name") }
+        });
+        list(".torpor/ca.pem").fails(3, "TLS failed");
+        cluster.cli(&["list", "--server", &server]).ok();
+    }
+}
+
+#[test]
+fn a_tenants_certificate_is_rotated_with_no_restart_and_a_broken_one_changes_nothing() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    let works = |certificate| call(&cluster, certificate).is_ok_and(|status| status == 200);
+    let first = install(&cluster, "default.localhost.pem", "*.default.localhost");
+    wait_until("the first certificate", || works(&first));
+    let second = install(&cluster, "default.localhost.pem", "*.default.localhost");
+    wait_until("the second certificate", || works(&second));
+    assert!(!works(&first));
+
+    let file = cluster.path(".torpor/n1.credentials/certificates/default.localhost.pem");
+    fs::write(file, first.pem()).unwrap();
+    wait_until("a warning", || {
+        call(&cluster, &second).unwrap();
+        fs::read_to_string(cluster.path(".torpor/n1.log")).unwrap().contains("the private key")
+    });
+    cluster.assert_hello(0..1, 1, "hi");
+}
