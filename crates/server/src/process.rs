@@ -165,6 +165,7 @@ fn core_config(
 ) -> Config {
     let mut bounds = Bounds::new(sizing.hosts, sizing.cells_per_host);
     bounds.replace_after = config.replace_after.map_or(bounds.replace_after, |span| span.0);
+    bounds.collection = config.collection.resolve().expect("the file was validated");
     Config {
         node: credentials.node,
         boot: Boot(u64::from_le_bytes(token::random())),
