@@ -1,0 +1,44 @@
+# Quotas, audit and usage for a tenant that lies in every shard
+
+## The problem
+
+A tenant's services hash over all shards, and its calls run on any node. A quota is a sum over them. The call path may
+not wait for it, an import of millions of services may not pay for it, and released clusters already have services that
+no counter has seen.
+
+## Services and storage
+
+| Option | |
+|---|---|
+| Reserve in the tenant's shard before each change, and settle after it | Exact, but three commits for every deploy, and a crash between them leaks a reservation. Needs a migration. Not built. |
+| Ship each change to the tenant's shard from an outbox | No wait, but the third of three quick deploys passes a quota of two. Not built. |
+| Count all shards for each deploy | No state, but racing deploys all see the same count. Not built. |
+| **An estimate that only rises, and a census when it leaves no room** | Built. A tenant with no quota costs one read. The census repairs every drift, and finds the released services. |
+
+Measured one after another on three nodes (`torpor-bench tenancy`, first run, medians): a change that skips the quotas
+1.8 ms, a deploy with no quota 2.2 ms, under quotas 3.9 ms, and refused after a census of 200 services 4.0 ms.
+
+Storage counts the code of current generations only. Counting every upload would be nearer to the disk's truth, but a
+tenant cannot free its history, so each redeploy would eat its quota for the next hundred generations.
+
+## Concurrent calls
+
+Each node asks the tenant's leader for a share, in the background. Dividing the quota evenly needs no messages, but with
+400 nodes a quota of 100 is then meaningless.
+
+At first a node asked about any tenant that it saw running at a tick, and the leader answered from its disk. The
+simulator's wake storm allows one read per wake, and failed with 2,018 reads for 2,004 wakes. That was small with a few
+tenants, but a storm over 40,000 would pay it thousands of times a second. Now a tenant must be seen at two ticks in a
+row, or have several calls at once, and a new leader lists the tenants that have quotas, and answers for all others from
+memory.
+
+## Audit
+
+An entry in the tenant's shard would be a second commit, which can be lost. So it lies in the service's shard, is written
+by the change itself, and is dropped with its generation. Reading asks every shard, as listing services does. The key
+starts with the tenant, to make a page one range, and ends in the service's hash, to make it splittable.
+
+## Usage
+
+A row per call would put a replicated write behind every wake. Nodes sum in memory and report a tenant at a time. A report
+whose fate is unknown is dropped, because billing twice is worse than not billing.
