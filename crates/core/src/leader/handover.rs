@@ -14,6 +14,7 @@ use torpor_model::Instant;
 use torpor_model::api::Membership;
 
 use super::{Chore, Leader};
+use crate::config::TICK;
 use crate::consensus::Replica;
 use crate::io::Io;
 use crate::map::{GroupId, Move, NodeId, Shard};
@@ -98,7 +99,8 @@ impl Leader {
             absent_ticks: 0,
             marks: [applied; 2],
             pause: PAUSE_FIRST,
-            phase: Phase::Copying { until: io.now },
+            // Otherwise one handover after another could hold up acknowledgments for as long as they last.
+            phase: Phase::Copying { until: self.parent_leases_end + TICK },
         });
         handover.ticks += 1;
         if handover.ticks.is_multiple_of(CLOSE_TICKS) {
