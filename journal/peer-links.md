@@ -46,3 +46,7 @@ because handshakes timed out and were begun again.
 
 A pair is quiet when it shares no group and has had no work for 30 s. With that, and a ping every 2 s on the lanes for
 calls and logs, the same cluster used 0.9 cores, side by side. Most of what is left is Raft and lease traffic.
+
+Slow beats between all pairs still grow with the cluster: 2,000 envelopes a second for each of 1,000 nodes. So only 16
+*neighbours* of a node beat while they are quiet, at distances that double, and all other quiet pairs are silent. The map
+spreads over those beats. An entry keeps a holder awake for as long as it has a call there. The connections stay open.

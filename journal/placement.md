@@ -35,6 +35,24 @@ We tested zones only at 30 nodes, and missed that a ring of seven puts one zone 
 42 and so on, one zone of three holds a quorum of some shards. No order of seven helps, so those sizes now end in two
 rings of six, and the test covers every size up to 200.
 
+## Keeping the sets few as members change
+
+Laying out the rings anew after each change would move most shards for one new node. Replacing each dead replica with the
+least loaded node would drift toward the random row of the table. So the root keeps the members in *pools*: five that may
+hold a shard together, and sometimes a few spares. A shard lies within one pool, and moves to another only when that lowers
+the sum of squared loads by a margin. The limits per zone and per machine are nested, so a greedy choice is always best.
+
+`cargo test -p torpor-core placement -- --nocapture` runs the planner alone:
+
+| Case | Result |
+|---|---|
+| From 5 nodes to 100, one at a time | 1,578 replicas copied, and 20 distinct sets at the end. The fullest node held at most 140% of an even share on the way, and 100% at the end. None was first in more than two shards. |
+| 60 nodes, 60,000 services, a tenth of them one tenant's | The fullest disk has 107% of an even share, and the busiest home 111%. |
+
+Our first brake only counted the silent members when one was overdue. The simulator showed it letting go just as a
+partition healed: the first nodes to answer took the count under the limit, and the rest were declared dead. Time under
+the brake now does not count as silence.
+
 ## Who runs a call
 
 | Option | Hops | Copies of warm code |
@@ -53,6 +71,10 @@ nothing to agree on.
 
 ## The root
 
-The root group holds the members and the shard map, as the first entry of its log. Each node also has
-the founding map beside its credentials, outside its data folder. So a node with an empty disk knows
-its groups without the root, and calls and deploys never touch the root at all.
+The root group holds the members and plans the moves; [handover.md](handover.md) has the protocol. Each node caches the map
+in its store, and has the one that it began with beside its credentials. So a node with an empty disk learns its groups from
+any peer, and calls and deploys never touch the root at all. Such a node first called itself ready by its old map, in which
+it had no groups yet, and so invited the loss of the next disk. It now waits until its map is as new as its peers'.
+
+The root's leader probes 20 members a second in turn, whatever their number. Having nodes report their neighbours would
+notice a death sooner at 1,000 nodes than the 50 s of one round, but a node is replaced only after five minutes anyway.

@@ -402,6 +402,7 @@ impl Node {
     fn is_ready(&self, now: Instant) -> bool {
         let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
+            && self.reshape.caught_up
             && !self.repair.is_stuck()
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
     }

@@ -160,7 +160,9 @@ impl World {
         for node in self.all_machines() {
             let stopped = |peer| Lane::ALL.iter().all(|lane| self.network.stops(node, peer, *lane));
             let mut peers = self.all_machines().filter(|peer| *peer != node).peekable();
-            let cut = peers.peek().is_some() && peers.all(stopped);
+            // The only replica of a shard is its quorum, whoever has joined since.
+            let is_quorum = self.map.shards.iter().any(|shard| shard.replicas == [node]);
+            let cut = peers.peek().is_some() && peers.all(stopped) && !is_quorum;
             self.record_fault(node, FaultKind::Cut, cut);
         }
     }

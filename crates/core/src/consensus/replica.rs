@@ -163,6 +163,7 @@ impl Replica {
             self.led_term = self.term();
         }
         self.track_learners(io);
+        self.yield_to_first(io);
         if self.leads() || self.counts_toward_election() {
             self.raft.tick();
         } else {

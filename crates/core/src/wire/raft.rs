@@ -41,6 +41,7 @@ kinds! {
     MsgHeartbeat,
     MsgHeartbeatResponse,
     MsgSnapshot,
+    MsgTimeoutNow,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use torpor_core::config::LEASE;
-use torpor_core::map::{GroupId, NodeId};
+use torpor_core::control::ControlRequest;
+use torpor_core::map::{GroupId, NodeId, Shard};
 use torpor_model::Code;
 use torpor_model::api::Membership;
 
@@ -41,7 +42,7 @@ fn load(world: &mut World) -> Script {
     Ok(())
 }
 
-pub fn change_members(world: &mut World, request: torpor_core::control::ControlRequest) -> Script {
+pub fn change_members(world: &mut World, request: ControlRequest) -> Script {
     let rejected = |problem| failure("NoProgress", format_args!("{request:?} got {problem}"));
     world.ask(None, &request)?.map(drop).map_err(rejected)
 }
@@ -88,6 +89,11 @@ pub fn replace(world: &mut World) -> Script {
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, REPLACE_AFTER * 4);
     world.run_for(REPLACE_AFTER * 4 + LEASE);
     measure(world, "epochs during the partition", world.map.epoch - 1, 0)?;
+
+    world.wait_for("each shard's first replica to lead again", secs(70), |world| {
+        let is_back = |it: &Shard| world.leader_of(it.group) == Some(it.replicas[0]);
+        world.map.shards.iter().all(is_back).then_some(())
+    })?;
 
     let (victim, start) = (world.dice.pick(&world.nodes().collect::<Vec<_>>()), world.now);
     world.cut_power(victim, FOR_GOOD);

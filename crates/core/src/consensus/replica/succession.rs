@@ -1,4 +1,4 @@
-//! A replica's part in a handover: learners, the release, and the start of a heir.
+//! A replica's part in a handover: learners, the release, and the start and leader of a heir.
 //!
 //! The release is committed like any entry, but neither it nor any later one is ever applied. So no
 //! state, snapshot or leader exists beyond it, and all who hold its base hold the very same rows.
@@ -19,6 +19,9 @@ use crate::wire::{GroupMessage, Message, Present};
 
 /// For how long a heir's other replicas leave the election to the first.
 const FIRST_HEIR_TICKS: usize = 2;
+
+/// How often a leader that stood in for its group's first replica offers to step aside.
+const YIELD_TICKS: usize = 600;
 
 impl Replica {
     pub fn is_learner(&self) -> bool {
@@ -52,12 +55,25 @@ impl Replica {
         }
     }
 
+    /// The map spreads first replicas evenly, so leaders are even once each group is back with its own.
+    pub(super) fn yield_to_first(&mut self, io: &Io) {
+        let first = io.config.map.replicas(self.group)[0];
+        let is_ready = io.peers.advert(first, io.now).is_some_and(|advert| advert.ready);
+        let is_due = (self.term_age.1 + 1).is_multiple_of(YIELD_TICKS);
+        if is_due && is_ready && self.leads() && first != io.config.node {
+            self.raft.transfer_leader(first.0.into());
+        }
+    }
+
     /// Returns whether Raft may see the message. A learner can be dropped and started afresh within
     /// one boot, so what its leader believes it to have is only a hint.
     pub(super) fn screen(&mut self, message: &mut eraftpb::Message, io: &Io) -> bool {
         let log = &self.raft.raft.raft_log;
         if self.learns && message.msg_type == MessageType::MsgHeartbeat {
             message.commit *= u64::from(log.match_term(message.commit, message.term));
+        }
+        if message.msg_type == MessageType::MsgTimeoutNow {
+            return self.is_ready() && !self.stalled;
         }
         let from = node_of(message.from);
         if io.config.map.replicas(self.group).contains(&from) {
