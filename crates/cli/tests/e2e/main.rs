@@ -22,6 +22,7 @@ mod processes;
 mod released;
 mod schedules;
 mod secrets;
+mod sharing;
 mod simulator;
 mod stickiness;
 mod tenants;
