@@ -3,6 +3,7 @@
 mod logs;
 mod outbound;
 mod services;
+mod shortener;
 mod wall;
 
 use crate::harness::{Ask, Cluster};
