@@ -15,6 +15,7 @@ use crate::config::CONTROL_TIMEOUT;
 use crate::io::Io;
 use crate::map::Hash;
 use crate::state::{Command, Found, TenantAction, TenantCommand};
+use crate::timed::Table;
 use crate::wire::{Guard, Op};
 
 /// One report a tick goes out this soon, which keeps a small cluster's figures fresh.
@@ -29,7 +30,7 @@ const SERVICES_MAX: usize = 1 << 18;
 
 #[derive(Default)]
 pub(super) struct Meter {
-    tabs: BTreeMap<Name, Tab>,
+    tabs: Table<Name, Tab>,
     /// Each key of `tabs` once, with when its tab was opened.
     oldest_first: VecDeque<(Instant, Name)>,
     services: usize,
@@ -72,7 +73,7 @@ impl Meter {
 
     /// Takes as much of a tab as fits one report. The rest stays first in line.
     fn take(&mut self, opened: Instant, tenant: &Name) -> Tab {
-        let mut tab = self.tabs.remove(tenant).expect("each key has its tab");
+        let mut tab = self.tabs.swap_remove(tenant).expect("each key has its tab");
         if let Some(first_left) = tab.services.keys().nth(REPORT_SERVICES_MAX).cloned() {
             let services = tab.services.split_off(&first_left);
             self.tabs.insert(tenant.clone(), Tab { services, grown_bytes: 0 });

@@ -4,7 +4,7 @@
 //! at two ticks in a row, that have several calls here, or that write data. So a lone short call
 //! costs nothing.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use super::key_value::Write;
 use crate::io::{Io, Signal};
 use crate::map::Hash;
 use crate::state::{Found, Query, TenantQuery};
+use crate::timed::Table;
 use crate::wire::Op;
 
 /// How often a node asks while the tenant has a quota on calls, and how often while it has none.
@@ -51,7 +52,7 @@ impl Standing {
 
 #[derive(Default)]
 pub(super) struct Standings {
-    known: BTreeMap<Name, Known>,
+    known: Table<Name, Known>,
     /// Each key of `known` once, with when it is next looked at for idleness.
     oldest_first: VecDeque<(Instant, Name)>,
     asking: usize,
@@ -70,6 +71,11 @@ struct Known {
 }
 
 impl Known {
+    fn needs_refresh(&self, now: Instant) -> bool {
+        let every = if self.standing.calls_max.is_some() { SHARE_REFRESH } else { QUOTA_REFRESH };
+        self.asking.is_none() && !self.is_younger(every, now)
+    }
+
     fn is_younger(&self, age: Duration, now: Instant) -> bool {
         self.learned.is_some_and(|learned| now - learned < age)
     }
@@ -88,7 +94,7 @@ impl Standings {
             let known = &self.known[&tenant];
             match known.asking.is_some() || known.is_younger(KEPT_FOR, now) {
                 true => self.oldest_first.push_back((now + KEPT_FOR, tenant)),
-                false => _ = self.known.remove(&tenant),
+                false => _ = self.known.swap_remove(&tenant),
             }
         }
     }
@@ -100,16 +106,16 @@ pub(crate) fn refusal(tenant: &Name, calls: usize, io: &mut Io) -> Option<Proble
     if calls == 0 {
         return None;
     }
-    let known = io.accounts.standings.known.get_mut(tenant);
-    let Some(known) = known else {
-        if calls >= BURST_CALLS {
-            observe(tenant, calls + 1, io);
-        }
-        return None;
-    };
-    known.calls_peak = known.calls_peak.max(calls + 1);
-    let share = known.standing.calls_max.filter(|share| calls as u64 >= *share)?;
-    observe(tenant, calls + 1, io);
+    let (mut share, mut is_stale) = (None, true);
+    if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
+        known.calls_peak = known.calls_peak.max(calls + 1);
+        share = known.standing.calls_max.filter(|share| calls as u64 >= *share);
+        is_stale = known.needs_refresh(io.now);
+    }
+    if is_stale && (share.is_some() || calls >= BURST_CALLS) {
+        observe(tenant, calls + 1, io);
+    }
+    let share = share?;
     Some(Code::QuotaExceeded.because(format_args!(
         "{tenant} is at its quota of concurrent calls, of which this node's share is {share}"
     )))
@@ -139,8 +145,7 @@ fn observe(tenant: &Name, calls: usize, io: &mut Io) {
 
 fn refresh(tenant: &Name, io: &mut Io) {
     let known = io.accounts.standings.entry(tenant, io.now);
-    let every = if known.standing.calls_max.is_some() { SHARE_REFRESH } else { QUOTA_REFRESH };
-    if known.asking.is_some() || known.is_younger(every, io.now) {
+    if !known.needs_refresh(io.now) {
         return;
     }
     known.asking = Some(Vec::new());
