@@ -135,3 +135,20 @@ fn a_released_log_and_released_components_rebuild_a_node() {
     cluster.up(&[]);
     assert_all(&cluster);
 }
+
+#[test]
+fn a_released_cluster_gets_secrets_and_quotas_and_its_tokens_can_be_revoked() {
+    let mut cluster = unpack();
+    cluster.up(&[]);
+    crate::secrets::set_secret(&cluster, &["hello", "greeting"], "sealed").ok();
+    cluster.assert_hello(0..3, 5, "sealed");
+
+    cluster.cli(&["tenant", "quota", "acme", "--services", "1"]).ok();
+    let component = repo(crate::harness::HELLO);
+    cluster.cli(&["deploy", &component, "--tenant", "acme"]).fails(3, "quota of 1 services");
+
+    let tokens = cluster.cli(&["tenant", "tokens", "acme", "--json"]).json();
+    cluster.cli(&["tenant", "revoke", "acme", tokens[0]["id"].as_str().unwrap()]).ok();
+    let as_acme = cluster.anonymous(1, "/v1/tenants/acme/services");
+    as_acme.token(recorded(&cluster, "acme.token").trim()).send().problem(401, "unauthorized");
+}

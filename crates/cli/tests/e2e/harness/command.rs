@@ -15,7 +15,8 @@ pub struct Ran {
 pub fn torpor(dir: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_torpor"));
     command.args(arguments).current_dir(dir).stdin(Stdio::null());
-    for setting in ["TORPOR_SERVER", "TORPOR_CLUSTER", "TORPOR_TENANT", "TORPOR_TOKEN"] {
+    for setting in ["TORPOR_SERVER", "TORPOR_CLUSTER", "TORPOR_TENANT", "TORPOR_TOKEN", "TORPOR_CA"]
+    {
         command.env_remove(setting);
     }
     command
