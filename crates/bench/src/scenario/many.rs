@@ -6,7 +6,8 @@ use super::traffic::{Phase, Stream};
 use super::{Setting, Summary, capacity, storm};
 
 const FIRST_CALLS_PER_S: u32 = 40_000;
-/// Each service is called once before the search, at this rate, so that all are active.
+/// Before the search, each service is called this often for each node, so that all are active.
+const ROUNDS_PER_NODE: u32 = 2;
 const WAKES_PER_S: u32 = 15_000;
 const SHARE_MIN: f64 = 0.5;
 
@@ -14,7 +15,8 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     let services = setting.options.services;
     let (mut stage, fleet, _) = storm::stage(setting, services).await?;
     let rate = setting.scaled(WAKES_PER_S).min(WAKES_PER_S);
-    let waking = Stream::new(&fleet, rate, 0.0..f64::from(services) / f64::from(rate));
+    let calls = f64::from(services) * f64::from(ROUNDS_PER_NODE * u32::from(setting.options.nodes));
+    let waking = Stream::new(&fleet, rate, 0.0..calls / f64::from(rate));
     stage.play("waking", &Phase { streams: vec![waking], ..Phase::default() }, summary).await?;
 
     let first = setting.scaled(FIRST_CALLS_PER_S).min(FIRST_CALLS_PER_S);

@@ -117,15 +117,26 @@ impl Drop for Memory {
         let mut slot = self.slot.take().expect("only the drop takes it");
         let kept_before = slot.kept_pages;
         slot.clear();
-        let mut shelf = lock(&self.shelf);
-        shelf.spare_pages += kept_before;
-        if shelf.idle.len() < shelf.idle_max {
-            if slot.kept_pages > shelf.spare_pages {
-                slot.trim();
-            }
-            shelf.spare_pages -= slot.kept_pages;
-            shelf.idle.push(slot);
+        // The lock is never held over a system call, since large memories are freed on another thread.
+        if !lock(&self.shelf).exchange(kept_before, slot.kept_pages) {
+            slot.trim();
         }
+        let mut shelf = lock(&self.shelf);
+        if shelf.idle.len() < shelf.idle_max {
+            shelf.idle.push(slot);
+        } else {
+            shelf.spare_pages += slot.kept_pages;
+            drop(shelf);
+        }
+    }
+}
+
+impl Shelf {
+    /// Takes back what a slot kept, and says whether it may keep what it wants now.
+    fn exchange(&mut self, kept_pages: usize, wanted_pages: usize) -> bool {
+        self.spare_pages += kept_pages;
+        let left = self.spare_pages.checked_sub(wanted_pages);
+        left.inspect(|left| self.spare_pages = *left).is_some()
     }
 }
 
@@ -162,6 +173,10 @@ impl Slot {
         let stale = faults.is_none() || std::mem::replace(&mut self.faults, faults) != faults;
         if stale {
             self.survey(pages);
+        }
+        // A guest that filled it all is no guide to what the next will need.
+        if self.kept_pages == self.kept.len() {
+            return self.trim();
         }
         let mut page = 0;
         while page < pages {
