@@ -32,8 +32,6 @@ pub use compiler::{Compiled, Compiler, CompilerConfig, Source, compiler_main};
 pub use deterministic::DeterministicRunner;
 pub use engine::CELLS_MAX;
 pub use heap::Heap;
-pub use host::{
-    BEAT_INTERVAL, Courier, HostEvent, Hosts, HostsConfig, Link, cell_host_main, run_in_process,
-};
+pub use host::{BEAT_INTERVAL, Courier, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
 pub use slices::{Role, ask_for_slices};
 pub use wire::{BELLS_MAX, Ear};

@@ -11,7 +11,6 @@ mod code_file;
 mod code_pages;
 mod courier;
 mod images;
-mod in_process;
 mod machine;
 mod process;
 mod switchboard;
@@ -27,7 +26,6 @@ use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 
 pub use self::courier::Courier;
-pub use self::in_process::run_in_process;
 use self::process::Settings;
 pub use self::process::cell_host_main;
 pub(crate) use self::switchboard::Switchboard;

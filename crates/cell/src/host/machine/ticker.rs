@@ -18,8 +18,7 @@ static TIMER_SET: AtomicBool = AtomicBool::new(false);
 
 /// Once in a process.
 pub(super) fn start(engines: Vec<Engine>) -> io::Result<()> {
-    // Hosts that are threads get ticks only for the first of them, which short calls do not need.
-    let _ = ENGINES.set(engines);
+    assert!(ENGINES.set(engines).is_ok());
     // SAFETY: zeros are a valid `sigaction` and `sigset_t`, and `tick` is safe in a signal handler.
     let failed = unsafe {
         let (mut action, mut alarm): (libc::sigaction, libc::sigset_t) = std::mem::zeroed();
