@@ -1,41 +1,66 @@
 # The store: trusting a disk only as far as it can be checked
 
-A replica that forgets a vote or an entry without knowing it can break every promise. So the store has two jobs: commit
-all of a node's groups at once, and say on opening whether the disk may have forgotten anything. It runs on redb 5,
-whose storage backend lets the simulator run the same code.
+A replica that forgets a vote or an entry without knowing it can break every promise. So the store must say on opening
+whether the disk may have forgotten anything, and must never believe a damaged byte. It must also open within 3 s with
+2 million services, and take 100,000 ledger entries a second on every replica. The simulator runs the same code.
 
-## Damage while running
+## Why redb went
 
-redb verifies its page checksums only when it opens a file. Three ways to catch later damage:
+The first store was redb 5 (commit e904c40). It missed both figures, for reasons that no setting changes:
 
-| Option | Catches | Misses |
+- redb verifies its page checksums only while it opens a file. Later it follows a damaged page to a wrong or missing
+  row, or copies it under a fresh checksum. We caught that with a hash of each page in memory, but those hashes came
+  from reading every page on opening: 0.68 to 1.2 s for 100,000 services, and growing with the file.
+- Keys start with a hash, so each row of a commit lands in its own leaf, and costs a page. Appending and applying 500
+  entries took 20 to 24 ms.
+- With one phase, redb takes damage to the last commit for a crash and undoes it. Two phases and the witness made three
+  syncs in a row.
+
+| Option | For | Against |
 |---|---|---|
-| A checksum on each value and its key | A changed value, also one changed in memory | A changed key, count or pointer, which makes a row look absent. redb also copies a damaged page under a fresh checksum. |
-| A checksum beside each page on disk | Any changed page | Not built: it breaks page alignment, and needs its own story for torn writes. |
-| A hash of each page, kept in memory | Any page that differs from what was written, or from what redb verified on opening | A change in memory |
+| redb with quick repair, and the page hashes in a file beside it | Opens at once | The hashes need their own story for crashes. Does nothing for writes. |
+| redb behind a write-ahead log, applied in large batches | One sync per commit | Once the ledger outgrows the cache, a batch of random keys still reads and writes a page per row: 200 MB/s per node at 50,000 calls a second, by arithmetic. Does nothing for opening. |
+| `fjall` or `raft-engine` | Kept by others | They open files and start threads themselves, so they cannot be simulated |
+| Our own journal and sorted runs | Both figures follow from the layout | About 2,000 lines that must never be wrong |
 
-The store uses the first and the third. With the first alone, the test that flips bits under a running store fails.
-The hashes take 8 bytes per 4 KiB page, which is under 3 bytes per service.
+The first three were weighed by argument, and only the last was built. What made it bearable was the old store's tests,
+which fail every single call to the disk in turn and tear what was not synced. They needed few changes.
 
-Opening also checks every value of every group's rows. Otherwise a value spoilt in memory would pass redb's check and
-stop the node again after each restart. What that scan costs was lost in the noise: 0.88 s to open without it, and
-0.68 to 1.2 s with it.
+## The layout
 
-A damaged database is given up, so only known damage may count as damage. redb reports a bad header as an I/O error,
-so the error's type cannot decide. The store wraps each error of the real file on its way into redb and unwraps it on
-the way out. A test fails every single call in turn, with the very error kind that redb uses for headers.
+**The Raft log is the write-ahead log.** A durable commit appends one record with the new entries, and with how far each
+group has applied. Applying changes only memory, and a recovery applies the same entries again. Journaling the rows
+instead would have written each outcome twice.
 
-## One phase or two
+**Whatever points at bytes holds their checksum**: the root that of the manifest, which holds those of the runs'
+directories, and so on down to each 4 KiB block. A lost, stale or misplaced write is then as visible as a flipped bit,
+whenever the bytes are first read. Opening reads the votes, the logs and the directories, so no vote rests on unchecked
+bytes, and no row. The journal's frames are chained by their checksums. Damage there looks like a torn end, but leaves
+the database behind its witness.
 
-With one phase, redb takes damage to the last commit for a crash and undoes it, and the test that flips bits in a real
-file fails. Two phases cost one more sync, which did not show here: 0.67 ms for a durable append with one phase, and
-0.51 to 0.90 ms with two. The witness adds a third sync. On a disk with slow syncs, all three will show.
+**Damage found later** stops the node, after a note in the file that makes the next start set it aside. A slow scrub
+looks for it while the peers can still help. Only a failed checksum counts: a row that passes its checksum and cannot be
+decoded would be the same on every replica, and setting all of them aside would turn a bug into a loss.
+
+**One tree for each group and space.** The ledger's churn never rewrites the catalog, a lookup meets only runs of its
+own kind, and installing a snapshot or moving a shard renames trees.
+
+**Filters hold key prefixes.** A route is the first row of a scan, because its key ends in the generation. A filter of
+whole keys could not answer for it, and every run would cost a read.
+
+**The index of expiry times is a queue**, which is the worst case for such a tree: each sweep would pass over all the
+deletions of earlier sweeps. Each tree remembers a key before which it has no row.
+
+**One file.** An operator's copy, and the simulator's, then cannot mix a journal of one age with runs of another. The
+journal is written with `RWF_DSYNC`, which waits for its own pages and not for a merge's.
+
+Given up: the old store put a checksum on each value in memory, too. A bit that flips in a memtable now reaches the disk
+unnoticed. A store with a larger ledger than its 32 MiB of filters cover reads filters again for each new key.
 
 ## Whose file is it
 
-redb writes to every file that it opens, and would call a newer redb format corrupt. An identity stored in a table
-would therefore change another node's file before refusing it, and could set a newer one aside. So the format, cluster
-and node are in a checksummed label on the file's first page, and redb sees only what follows.
+The format, cluster and node are in a checksummed label on the file's first page. Nothing is written before both the
+database and the witness are known to be this node's, and a newer format is told from damage.
 
 ## The witness
 
@@ -64,43 +89,27 @@ The simulator missed both cases because its faults were written around the same 
 
 Not detected: a witness that is put back together with the data.
 
+The witness is the second of two syncs in a row, and we found no safe way to drop it:
+
+| Option | Why not |
+|---|---|
+| Sync it beside the journal | A power cut can then leave it one ahead. That cannot be told from a disk that was put back by one reported commit. |
+| Write it without a sync | A power cut loses its last seconds, and a copy from those seconds would be trusted |
+
 ## Closing
 
-redb commits once more when it is dropped, also to a file that has just failed. The store cuts it off from the file
-first, so every start is a recovery and there is only one path to test. Applied entries that were not yet durable are
-applied again from the log.
+A store is never closed. Dropping it writes nothing, so every start is a recovery and there is one path to test.
 
-## What the tests missed at first
+## What we got wrong
 
-All tests passed on their first run, so seven safeguards were removed one at a time. Three removals went unnoticed:
-
-- **One witness slot in place of two.** The test disk tore writes into 32-byte pieces, and a label's count and checksum
-  share such a piece. It now tears into 16.
-- **No scan of values on opening.** It now has its own test.
-- **No request to redb to check on opening.** redb checks anyway after an unclean stop, which every stop is. The request
-  stays, so that the check does not rest on that.
+- *The file can shrink when its end is free.* Its end hardly ever is: some small run written after the large one stays
+  there. Free stretches are now punched out when writes pause, so the file keeps its length and gives back its blocks.
+- *`O_DSYNC` is `O_DSYNC`.* In rustix's Linux backend that flag has the value of `O_SYNC`.
+- Of the first store's tests, all passed on their first run, so seven safeguards were removed one at a time. One
+  witness slot in place of two went unnoticed, because the test disk tore writes into 32-byte pieces, and a label's
+  count and checksum share such a piece. It now tears into 16.
 
 Failed syncs and a full disk are tested on the in-memory disk only. That opening drops what Linux cached after a failed
 sync has no test on a real device.
 
-## Figures
-
-`cargo run --release -p torpor-store --example measure -- <empty folder>`, with 100,000 services in one group and a
-32 MiB cache. Four runs on ext4 on a virtual disk, on 32 cores shared with builds (load 18 to 37). Each time includes
-building its commands.
-
-| | p50 | p99 |
-|---|---|---|
-| Durable append of one upload and deploy (three syncs) | 0.51 to 0.90 ms | 0.83 to 1.3 ms |
-| Non-durable apply of the same | 68 to 95 µs | 120 to 177 µs |
-| Durable append and apply of 250 of them | 20 to 24 ms | 28 to 57 ms |
-| Read of a route, spread over the services | 3.0 to 3.3 µs | 10 to 16 µs |
-| Read of the same route again | 1.6 to 1.7 µs | 1.8 to 3.1 µs |
-| Open, from a cold page cache | 0.68 to 1.2 s | |
-
-The file takes 1,426 bytes per service, with each deploy's receipt still in it.
-
-Opening reads every page in use, so it grows with the data, and leaves the file in the kernel's page cache. The reads
-above therefore never wait for the disk, and neither does the first route lookup after a restart.
-
-On tmpfs with 250 services, which is close to what a simulated disk costs, opening takes 0.37 ms and a commit 35 to 41 µs.
+[docs/performance.md](../docs/performance.md#the-store) has the figures.

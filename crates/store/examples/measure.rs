@@ -1,10 +1,15 @@
-//! Times commits, reads and opening on a real disk: `measure <empty folder> [services]`.
+//! Times a store of some size on a real disk: `measure <empty folder> [services]`.
+//!
+//! Each opening follows a crash, as far as the store can tell, and starts from a cold page cache.
 
 use std::error::Error;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use rustix::fs::{Advice, fadvise};
 use torpor_core::disk::{GroupWrite, LogEntry, LogPosition, Read, ReadResult, Write};
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::state::{ChangeCommand, Command, Found, GroupTime, Query, Receipt};
@@ -15,48 +20,92 @@ use torpor_store::{Options, RealDisk, Store};
 
 const GROUP: GroupId = GroupId(1);
 const SERVICES: u64 = 100_000;
+const SERVICES_PER_TENANT: u64 = 50;
 const BATCH_SERVICES: u64 = 250;
-const SAMPLES: u64 = 2000;
+const SAMPLES: u64 = 1000;
+const OPENINGS: u64 = 3;
 
-type Outcome<T = ()> = Result<T, Box<dyn Error>>;
+type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
 
 fn main() -> Outcome {
     let mut arguments = std::env::args().skip(1);
     let folder = PathBuf::from(arguments.next().ok_or("name an empty folder")?);
     let services = arguments.next().map_or(Ok(SERVICES), |count| count.parse())?;
-    let open = || -> Outcome<Store> {
+    let options = Options::new(Digest::of(b"measure"), NodeId(1), 0);
+    let open_with = |verify_bytes| -> Outcome<Store> {
         let disk = RealDisk::new(&folder.join("data"), &folder.join("witness"), |_| true)?;
-        Ok(Store::open(Arc::new(disk), &Options::new(Digest::of(b"measure"), NodeId(1), 0))?.store)
+        Ok(Store::open(Arc::new(disk), &Options { verify_bytes, ..options })?.store)
     };
+    let open = || open_with(options.verify_bytes);
 
-    let store = open()?;
-    let batches = services / BATCH_SERVICES;
-    time("durable commit of a batch", 0..batches, |batch| {
-        let log = deploys(batch * BATCH_SERVICES..(batch + 1) * BATCH_SERVICES);
-        let compact = log.last().map(|entry| entry.position);
-        commit(
-            &store,
-            GroupWrite { append: log.clone(), apply: log, compact, ..Default::default() },
-        )
-    })?;
-    let services = batches * BATCH_SERVICES;
-    println!("{} bytes per service", folder.join("data/store").metadata()?.len() / services);
+    let (store, start) = (open()?, Instant::now());
+    let services = import(&store, services / BATCH_SERVICES)?;
+    println!("import: {:.0} services a second", services as f64 / start.elapsed().as_secs_f64());
     drop(store);
-    time("open from a cold page cache", 0..3, |_| open().map(drop))?;
+    time("open in mid-import", 0..OPENINGS, |_| open().map(drop))?;
 
     let store = open()?;
-    time("read a route", 0..10 * SAMPLES, |sample| read(&store, sample * 7919 % services))?;
-    time("read it again", 0..10 * SAMPLES, |_| read(&store, 0))?;
-    time("durable append of one deploy", services..services + SAMPLES, |number| {
-        commit(&store, GroupWrite { append: deploys(number..number + 1), ..Default::default() })
+    store.rest()?;
+    while store.upkeep()? {}
+    store.rest()?;
+    let disk_bytes = 512 * folder.join("data/store").metadata()?.blocks();
+    println!("{} bytes of disk per service", disk_bytes / services);
+    drop(store);
+    time("open after a pause in writing", 0..OPENINGS, |_| open().map(drop))?;
+
+    let (store, start) = (open_with(0)?, Instant::now());
+    let any = |sample: u64| Digest::of(&sample.to_be_bytes()).prefix() % services;
+    while store.upkeep()? {}
+    println!("load the summaries: {:.1?}", start.elapsed());
+    let file = std::fs::File::open(folder.join("data/store"))?;
+    let evict = || Ok(fadvise(&file, 0, None, Advice::DontNeed)?);
+    time_after("read a cold route", 0..SAMPLES, evict, |sample| read(&store, any(sample)))?;
+    time("read it again", 0..SAMPLES, |_| read(&store, 0))?;
+    time_after("list a tenant, cold", 0..SAMPLES, evict, |sample| list(&store, any(sample)))?;
+    time("append a deploy durably", services..services + SAMPLES, |number| {
+        let append = deploys(number..number + 1, |it| any(it + SAMPLES));
+        commit(&store, GroupWrite { append, ..Default::default() })
     })?;
-    time("non-durable apply of it", services..services + SAMPLES, |number| {
-        commit(&store, GroupWrite { apply: deploys(number..number + 1), ..Default::default() })
+    time_after("apply it, cold", services..services + SAMPLES, evict, |number| {
+        let apply = deploys(number..number + 1, |it| any(it + SAMPLES));
+        commit(&store, GroupWrite { apply, ..Default::default() })
     })
 }
 
+/// Returns the number of services.
+fn import(store: &Store, batches: u64) -> Outcome<u64> {
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let upkeep = scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                store.upkeep()?;
+                std::thread::sleep(Duration::from_micros(50));
+            }
+            Outcome::Ok(())
+        });
+        let imported = time("append and apply a batch durably", 0..batches, |batch| {
+            let log = deploys(batch * BATCH_SERVICES..(batch + 1) * BATCH_SERVICES, |it| it);
+            let (append, compact) = (log.clone(), log.last().map(|entry| entry.position));
+            commit(store, GroupWrite { append, apply: log, compact, ..Default::default() })
+        });
+        done.store(true, Ordering::Relaxed);
+        imported.and(upkeep.join().expect("upkeep does not panic"))
+    })?;
+    Ok(batches * BATCH_SERVICES)
+}
+
 fn time(what: &str, samples: std::ops::Range<u64>, run: impl Fn(u64) -> Outcome) -> Outcome {
+    time_after(what, samples, || Ok(()), run)
+}
+
+fn time_after(
+    what: &str,
+    samples: std::ops::Range<u64>,
+    prepare: impl Fn() -> Outcome,
+    run: impl Fn(u64) -> Outcome,
+) -> Outcome {
     let sample = |number| {
+        prepare()?;
         let start = Instant::now();
         run(number).map(|()| start.elapsed())
     };
@@ -73,29 +122,43 @@ fn commit(store: &Store, write: GroupWrite) -> Outcome {
 }
 
 fn read(store: &Store, number: u64) -> Outcome {
-    let query = Query::Generations { service: service(number), from: Generation(1), limit: 1 };
+    let query =
+        Query::Generations { service: service(number), from: Generation(u64::MAX), limit: 1 };
     match store.read(&Read::Query { group: GROUP, query })? {
         ReadResult::Query(Found::Generations(found)) if found.len() == 1 => Ok(()),
         other => Err(format!("service {number} has {other:?}").into()),
     }
 }
 
+fn list(store: &Store, number: u64) -> Outcome {
+    let query = Query::Services { tenant: service(number).tenant, after: None, limit: 100 };
+    match store.read(&Read::Query { group: GROUP, query })? {
+        ReadResult::Query(Found::Services(found)) if found.len() as u64 == SERVICES_PER_TENANT => {
+            Ok(())
+        }
+        other => Err(format!("the tenant of service {number} has {other:?}").into()),
+    }
+}
+
 fn service(number: u64) -> ServiceId {
     let name = |text: String| text.parse().expect("the name is plain");
     ServiceId {
-        tenant: name(format!("tenant-{}", number / 50)),
+        tenant: name(format!("tenant-{}", number / SERVICES_PER_TENANT)),
         service: name(format!("service-{number}")),
     }
 }
 
-/// An upload and a deploy for each service.
-fn deploys(numbers: std::ops::Range<u64>) -> Vec<LogEntry> {
+/// An upload and a deploy for each number.
+fn deploys(numbers: std::ops::Range<u64>, to: impl Fn(u64) -> u64) -> Vec<LogEntry> {
     let commands = |number: u64| {
-        let (service, component) = (service(number), Digest::of(&number.to_be_bytes()));
+        let (service, component) = (service(to(number)), Digest::of(&number.to_be_bytes()));
         let change = Command::Change(ChangeCommand {
             service: service.clone(),
             change: Change::Deploy { revision: Revision::of(component), percent: 100 },
-            receipt: Receipt { name: component, retention: Duration::from_secs(600) },
+            receipt: Receipt {
+                name: Digest::of(&component.0),
+                retention: Duration::from_secs(600),
+            },
             if_generation: None,
             unix_ms: 1 << 40,
             history_generations: 100,
