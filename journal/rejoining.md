@@ -48,5 +48,5 @@ rolled back, witness included, while every peer that knows better stays away for
 
 ## The price
 
-The witness is a third sync in each durable commit; [store.md](store.md) has the figures. A group that
+The witness is a second sync in each durable commit; [store.md](store.md) says why. A group that
 loses a quorum of its disks refuses for ever, because nothing can say what the survivors missed.

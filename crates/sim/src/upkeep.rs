@@ -21,7 +21,7 @@ impl World {
             self.dice.pick(&[8 << 10, 32 << 10, 256 << 10]) << (6 * u8::from(large));
         options.cache_bytes =
             self.dice.pick(&[1 << 10, options.cache_bytes]) << (6 * u8::from(large));
-        options.verify_bytes = self.dice.pick(&[0, options.verify_bytes]);
+        options.verify_bytes = self.dice.pick(&[0, 0, 0, options.verify_bytes]);
     }
 
     /// Starts the work, unless it is under way.

@@ -55,13 +55,14 @@ impl Space {
         true
     }
 
-    /// All that is free below `size`, once a quarter of that has been released since the last time.
+    /// All that is free below `size`, small gaps first, if a quarter of `size` was released since
+    /// the last time.
     pub fn take_gaps(&mut self, size: u64) -> Vec<Span> {
         if self.released_bytes < size / 4 {
             return Vec::new();
         }
         self.released_bytes = 0;
-        let gaps = self.gaps.iter().map(|(&offset, &bytes)| Span { offset, bytes });
+        let gaps = self.by_size.iter().map(|&(bytes, offset)| Span { offset, bytes });
         gaps.chain([Span { offset: self.end, bytes: size - self.end }]).collect()
     }
 

@@ -126,12 +126,12 @@ impl Store {
         self.guarded(|| Ok(self.database.upkeep()? || lock(&self.scrub).warm()?))
     }
 
-    /// Tells the store that writes have paused, so that it frees memory and room on the disk, and
-    /// shortens a restart.
+    /// For when upkeep has had no work for a while. Frees memory and room on the disk, and shortens
+    /// a restart.
     pub fn rest(&self) -> Result<(), DiskError> {
-        let bytes = self.database.memory_bytes / RESTING_DIVISOR;
+        let bytes = self.database.memory_bytes;
         self.database.volume.discard_gaps(bytes as u64)?;
-        self.guarded(|| self.database.freeze_at(bytes))
+        self.guarded(|| self.database.freeze_at(bytes / RESTING_DIVISOR))
     }
 
     /// Checks about `bytes` more of the file for damage.

@@ -153,12 +153,17 @@ impl Volume {
         Ok(Extent { volume: self.clone(), span })
     }
 
-    /// Gives the file system the free gaps of `bytes_min` or more, if much has been freed.
-    pub fn discard_gaps(&self, bytes_min: u64) -> Result<(), DiskError> {
+    /// Gives the file system what is free beyond `kept_bytes`, if much has been freed. The small
+    /// gaps are kept: they are used first, and writing over blocks is quicker than getting new ones.
+    pub fn discard_gaps(&self, mut kept_bytes: u64) -> Result<(), DiskError> {
         self.check_running()?;
         let (space, size) = &mut *lock(&self.space);
-        for gap in space.take_gaps(*size).into_iter().filter(|gap| gap.bytes >= bytes_min) {
-            self.file.discard(gap.offset, gap.bytes);
+        for gap in space.take_gaps(*size) {
+            let kept = gap.bytes.min(kept_bytes / PAGE_BYTES * PAGE_BYTES);
+            kept_bytes -= kept;
+            if kept < gap.bytes {
+                self.file.discard(gap.offset + kept, gap.bytes - kept);
+            }
         }
         Ok(())
     }

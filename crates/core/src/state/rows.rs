@@ -12,7 +12,7 @@ use crate::map::Hash;
 
 /// Most keys and values are built in one allocation.
 const KEY_BYTES_USUAL: usize = 128;
-const VALUE_BYTES_USUAL: usize = 256;
+const VALUE_BYTES_USUAL: usize = 640;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
@@ -110,7 +110,12 @@ spaces! {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Key(pub Vec<u8>);
+pub(super) struct Key(#[serde(serialize_with = "in_one_piece")] pub Vec<u8>);
+
+/// The same bytes that serde would write one at a time.
+fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
 
 impl Key {
     pub fn new(space: Space) -> Key {

@@ -167,6 +167,42 @@ fn readers_see_whole_commits_while_one_thread_writes() {
 }
 
 #[test]
+fn applying_beside_appending_and_upkeep_loses_nothing() {
+    let (disk, _) = FaultyDisk::founded();
+    let store = &Store::open(disk.shared(), &cramped()).unwrap().store;
+    let step = |first| {
+        let [append, apply] = [(); 2].map(|()| entries(1, first..first + 3));
+        let compact = Some(LogPosition { term: 1, index: first - 1 });
+        let none = GroupWrite::default;
+        [GroupWrite { append, ..none() }, GroupWrite { apply, compact, ..none() }]
+            .map(|write| to(UNKNOWN, write))
+    };
+    let steps: Vec<_> = (1..600).step_by(3).map(step).collect();
+    std::thread::scope(|scope| {
+        let (appended, to_apply) = std::sync::mpsc::sync_channel(1);
+        let applier =
+            scope.spawn(|| to_apply.into_iter().for_each(|it| _ = store.write(it).unwrap()));
+        scope.spawn(move || {
+            while !applier.is_finished() {
+                settle(store).and_then(|()| store.rest()).unwrap();
+                std::thread::yield_now();
+            }
+        });
+        for [append, apply] in &steps {
+            store.write(append).unwrap();
+            let crashed = disk.fork();
+            crashed.power_cycle(Unsynced::Lost);
+            let log = &crashed.reopen().recovered.groups[&UNKNOWN].log;
+            assert!(log.ends_with(&append.groups[&UNKNOWN].append));
+            appended.send(apply).unwrap();
+        }
+    });
+    store.write(&vote(9)).unwrap();
+    let right = expected(&[steps.concat(), vec![vote(9)]].concat()).pop().unwrap();
+    assert_eq!(content(&disk.fork().reopen()), right);
+}
+
+#[test]
 fn the_same_calls_make_the_same_writes_and_dropping_makes_none() {
     // A thread has its own keys for randomly ordered maps, as a process has.
     let run = || {
