@@ -35,8 +35,9 @@ impl Tally {
         self.held.get(tenant).copied().unwrap_or(0)
     }
 
-    pub fn holds_average_or_more(&self, tenant: &Name) -> bool {
-        self.held(tenant) * self.held.len() >= self.total
+    /// Half of the average or more. If all below the average could add, equals would raise it for ever.
+    pub fn holds_much(&self, tenant: &Name) -> bool {
+        2 * self.held(tenant) * self.held.len() >= self.total
     }
 
     pub fn has_room(&self, tenant: &Name, bound: usize) -> bool {
@@ -89,6 +90,10 @@ impl<K, V> Deref for Shared<K, V> {
 impl<K: Copy + Ord + Hash, V: OfTenant> Shared<K, V> {
     pub fn has_room(&self, tenant: &Name, bound: usize) -> bool {
         self.tally.has_room(tenant, bound)
+    }
+
+    pub fn holds_much(&self, tenant: &Name) -> bool {
+        self.tally.holds_much(tenant)
     }
 
     pub fn insert(&mut self, key: K, due: Instant, value: V) {

@@ -159,7 +159,7 @@ impl Cells {
             return refuse(job, problem, io);
         }
         let (id, ticket) = (job.held.id, (io.now, io.number()));
-        let due = job.held.deadline.refuse_by().min(io.now + io.config.bounds.queue_wait);
+        let due = job.waits_until(io.now, io.config.bounds.queue_wait);
         self.queue.join(job.held.tenant(), ticket, id);
         self.jobs.insert(id, due, Admitted { job, stage: Stage::Queued { ticket }, repairs });
     }
@@ -197,7 +197,7 @@ impl Cells {
         let (generation, host) = (job.record.generation, self.hosts.choose(job.component));
         let passage = BODY_PASSAGE_PER_KIB * (job.held.call.request.body.len() >> 10) as u32;
         let wait = io.config.bounds.queue_wait + passage;
-        let turn_by = job.held.deadline.refuse_by().min(entered + wait);
+        let turn_by = job.waits_until(entered, wait);
         let run = Activation {
             lease: ActivationLease { id: activation, generation, turn_by, start_by, deadline },
             service: job.held.call.service.clone(),

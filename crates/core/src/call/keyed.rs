@@ -8,11 +8,13 @@ use std::time::Duration;
 use torpor_model::call::{Reply, Standing};
 use torpor_model::{CallKey, Code, Digest, Instant, Name, OutcomeKind, Problem, ServiceId};
 
+use super::backlog::{Backlog, Place};
 use super::{CallId, Cells, Conclusion, Deadline, Held, Job, rejection};
 use crate::asks::Asker;
 use crate::config::LEASE;
 use crate::io::{Io, Signal};
 use crate::map::{GroupId, Hash, NodeId};
+use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
 use crate::state::{Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token};
@@ -31,6 +33,7 @@ const RECALL_WAIT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Keyed {
     calls: Shared<CallId, KeyedCall>,
+    backlog: Backlog,
 }
 
 struct KeyedCall {
@@ -45,6 +48,8 @@ struct KeyedCall {
     awaited: bool,
     stage: Stage,
     ask: Option<AskId>,
+    /// While it is claiming.
+    place: Option<Place>,
 }
 
 enum Stage {
@@ -93,11 +98,19 @@ impl Keyed {
             awaited: true,
             stage: Stage::Watching,
             ask: None,
+            place: None,
         })
     }
 
     pub fn claim(&mut self, mut job: Job, cells: &mut Cells, io: &mut Io) {
         let Some(mut call) = self.open(&job.held, io) else { return };
+        let ledger = io.config.map.shard_of(call.ledger);
+        if self.backlog.is_behind(ledger, io.config.map.replicas(ledger).len(), io.now)
+            && self.calls.holds_much(call.tenant())
+        {
+            io.note(Note::LedgerBusy, ledger);
+            return call.give_up(Code::Overloaded.because("the key's ledger is behind"), io);
+        }
         let refusal = cells.refusal(&job, io);
         if let Some(problem) = refusal.clone().filter(|_| io.planted(Bug::LocalFinalRefusal)) {
             let reply = Reply::unrecorded(problem, true);
@@ -116,6 +129,7 @@ impl Keyed {
         };
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
         call.stage = Stage::Claiming(Box::new(job));
+        call.place = Some(self.backlog.join(ledger, io.now));
         call.ask(Op::Command(Command::Begin(begin), Guard::None), call.deadline.at(), io);
         self.wait(call);
     }
@@ -162,6 +176,9 @@ impl Keyed {
     pub fn answered(&mut self, id: CallId, found: Found, io: &mut Io) {
         let mut call = self.calls.remove(id).expect("an ask is cancelled with its call");
         call.ask = None;
+        if let Some(place) = call.place.take() {
+            self.backlog.answered(place, io.now);
+        }
         match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
             // Its own record expired, and another request has the key now. This one did run.
             (Found::Call(record), Stage::Recording { .. }) if record.token != call.token => {
@@ -234,6 +251,9 @@ impl Keyed {
 
     pub fn poll(&mut self, io: &mut Io) {
         while let Some((_, mut call)) = self.calls.pop_due(io.now) {
+            if let Some(place) = call.place.take() {
+                self.backlog.leave(place);
+            }
             let unavailable =
                 || Code::OutcomeUnavailable.because("the key's ledger did not answer");
             match &call.stage {

@@ -7,6 +7,7 @@
 //! The entry is the node with the client's socket, and the holder is the node that runs the guest.
 //! They are often the same node, and then the same messages pass between them without a wire.
 
+mod backlog;
 mod callers;
 mod cells;
 mod dispatched;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use torpor_model::call::{Call, Reply};
 use torpor_model::{Code, Digest, Executed, GenerationRecord, Instant, Name, Problem, Revision};
 
+pub(crate) use self::backlog::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::cells::Cells;
 pub(crate) use self::entry::Entry;
 pub(crate) use self::host_calls::HostCalls;
@@ -117,6 +119,13 @@ impl Job {
 
     fn is_keyed(&self) -> bool {
         self.held.call.key.is_some()
+    }
+
+    /// When a wait that began at `entered` is over. Claiming a key uses up to half of it.
+    fn waits_until(&self, entered: Instant, wait: Duration) -> Instant {
+        let claiming = (entered - self.held.deadline.arrived).min(wait / 2);
+        let left = if self.is_keyed() { wait - claiming } else { wait };
+        self.held.deadline.refuse_by().min(entered + left)
     }
 
     /// Nobody waits for this keyed call. It may still start at once, because its client is likely to

@@ -1,11 +1,11 @@
 //! How a leader takes asks from other nodes, and when it may answer them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
 use super::{Confirmable, Leader, Purpose};
+use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
 use crate::io::Io;
 use crate::map::NodeId;
@@ -15,11 +15,6 @@ use crate::schedule::WallTime;
 use crate::shares::{OfTenant, Shared, Tally, may_take};
 use crate::state::{CallRecord, CodeCommand, Command, Finish, Found, Query, TenantQuery, Token};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
-
-/// The ledger is behind when a commit takes this long with this many calls waiting. Either alone may
-/// be only a slow disk, or a burst that one commit will take.
-const BEHIND_WAIT: Duration = Duration::from_millis(20);
-const BEHIND_CALLS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Requester {
@@ -176,7 +171,7 @@ impl Leader {
             }
             Op::Command(Command::Begin(begin), _)
                 if self.is_behind(io.now)
-                    && self.requests.calls.holds_average_or_more(&begin.service.tenant) =>
+                    && self.requests.calls.holds_much(&begin.service.tenant) =>
             {
                 io.note(Note::LedgerBusy, self.group);
                 false
