@@ -161,8 +161,8 @@ async fn create(
 }
 
 fn describe(TenantStatus { quotas, holdings, usage, .. }: &TenantStatus) -> String {
-    let (count, size): (fn(u64) -> String, fn(u64) -> String) =
-        (|count| count.to_string(), |bytes| Size(bytes).to_string());
+    let count: fn(u64) -> String = |count| count.to_string();
+    let size: fn(u64) -> String = |bytes| Size(bytes).to_string();
     let rows = [
         (Quota::Services, count, Some(holdings.services), None),
         (Quota::StorageBytes, size, Some(holdings.storage_bytes), None),

@@ -16,6 +16,7 @@ use super::{TenantReply, TenantRequest};
 
 /// Each variant names the [`ControlReply`] that it gets when it succeeds.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a request is kept only while it is in flight")]
 pub enum ControlRequest {
     /// `Stored`. The driver has checked the digest and compiled the component, and holds its code
     /// for `Effect::PushCode` until the reply.

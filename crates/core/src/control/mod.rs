@@ -110,7 +110,7 @@ impl Control {
                 let op = Op::Command(Command::Change(command), Guard::None);
                 self.ask(id, request, vec![(shard, op)], expires, io);
             }
-            Ok(Ending::Reply(answer)) => reply(id, Ok(answer), io),
+            Ok(Ending::Reply(answer)) => reply(id, Ok(*answer), io),
             Ok(Ending::Recounted) => unreachable!("no client asks for that"),
             Err(problem) => reply(id, Err(problem), io),
         }

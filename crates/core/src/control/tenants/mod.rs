@@ -56,7 +56,7 @@ enum Heard {
 }
 
 pub(super) enum Ending {
-    Reply(ControlReply),
+    Reply(Box<ControlReply>),
     /// The tenant's quotas allow this change.
     Admitted(Box<(ControlRequest, ChangeCommand)>),
     Recounted,

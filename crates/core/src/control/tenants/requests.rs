@@ -94,7 +94,7 @@ impl Serving {
     pub fn hear(&mut self, heard: Heard) -> Step {
         let reply = match (&self.request, heard) {
             (_, Heard::Found(Found::Stored { created })) => {
-                return Step::End(Ok(Ending::Reply(ControlReply::Stored { created })));
+                return Step::End(Ok(Ending::Reply(ControlReply::Stored { created }.into())));
             }
             (TenantRequest::Status { tenant }, Heard::Gathered(services)) => {
                 let more = services.count_into(tenant, &mut self.counted);
@@ -122,7 +122,7 @@ impl Serving {
             }
             (request, _) => unreachable!("that does not answer {request:?}"),
         };
-        Step::End(Ok(Ending::Reply(ControlReply::Tenant(reply))))
+        Step::End(Ok(Ending::Reply(ControlReply::Tenant(reply).into())))
     }
 }
 
