@@ -29,7 +29,6 @@ impl World {
     /// Keeps clients busy until `end`. What they have begun by then, they finish.
     pub fn start_workload(&mut self, end: Instant) {
         let workload = self.setup.workload;
-        self.clients.errands.granted_percent = self.dice.pick(&[0, 50, 90]);
         self.plan_noise(end);
         self.recur(workload.call_gap, end, World::make_calls);
         self.recur(workload.change_gap, end, World::make_change);

@@ -111,6 +111,7 @@ fn random(world: &mut World) {
     world.name_services(world.setup.workload.services);
     let grace = world.dice.weighted(&[(1, Duration::ZERO), (6, ms(1500))]);
     let end = world.now + grace + world.setup.duration;
+    world.clients.errands.granted_percent = world.dice.pick(&[0, 50, 90]);
     world.start_workload(end);
     for _ in 0..world.setup.workload.services {
         let delay = world.dice.between(ms(300), secs(1));
