@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 
@@ -110,17 +110,16 @@ impl Line {
         self.console().remark(&text.to_string(), &self.secrets);
     }
 
-    /// Runs `guest`, and sends what it printed after each of its turns.
-    pub async fn logging<T>(&self, guest: impl Future<Output = T>) -> T {
-        let mut guest = pin!(guest);
-        poll_fn(|context| {
+    /// Runs `guest`, and sends what it printed after each of its turns. It is borrowed because it is
+    /// large: an owned one would be copied, and take its room twice in every call.
+    pub fn logging<F: Future>(&self, mut guest: Pin<&mut F>) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
             let progress = guest.as_mut().poll(context);
             if progress.is_pending() {
                 self.send_lines();
             }
             progress
         })
-        .await
     }
 
     fn send_lines(&self) {

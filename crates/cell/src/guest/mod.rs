@@ -16,7 +16,7 @@ mod meter;
 mod outgoing;
 mod state;
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -94,7 +94,7 @@ pub(crate) async fn run(
             Err(error) => Ending::Failed(failure(error, store.data())),
         }
     };
-    let metered = meter::run(&*machine, guest, limits.cpu, lease.deadline);
+    let metered = pin!(meter::run(&*machine, guest, limits.cpu, lease.deadline));
     let ending = line.0.logging(metered).await.unwrap_or_else(Ending::Failed);
     if let Ending::Failed(problem) = &ending {
         line.0.remark(problem);
