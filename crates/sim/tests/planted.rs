@@ -13,6 +13,7 @@ fn assert_caught(bug: Bug) {
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
         Bug::NoUploadFence | Bug::CollectWhileBehind => Scenario::Collection,
+        Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,
         Bug::NoOutpostWait => Scenario::HotFaults,
         Bug::NoParentWait | Bug::ReleaseWithoutCode => Scenario::Churn,
