@@ -23,7 +23,7 @@ use torpor_store::Store;
 use super::placement::change_members;
 use super::{calls, forbid, measure, measure_ms, succeeded};
 use crate::churn;
-use crate::clients::CallDraft;
+use crate::clients::{CallDraft, SECRET_KEY};
 use crate::dice::{ms, secs};
 use crate::disk::Disk;
 use crate::machine::store_options;
@@ -77,7 +77,7 @@ fn snapshot(numbers: &[u64], (upload, change): &(ControlRequest, Change)) -> Gro
     let deploy = |number: &u64| {
         let command = ChangeCommand {
             service: service(*number),
-            change: change.clone(),
+            change: resealed(change.clone(), &service(*number)),
             receipt: Receipt { name: Digest([0; 32]), retention: Duration::ZERO },
             if_generation: None,
             unix_ms: 0,
@@ -100,6 +100,15 @@ fn snapshot(numbers: &[u64], (upload, change): &(ControlRequest, Change)) -> Gro
         install: Some(position),
         ..Default::default()
     }
+}
+
+/// A sealed secret opens only in its own service. Each here repeats a variable.
+fn resealed(mut change: Change, service: &ServiceId) -> Change {
+    let Change::Deploy { revision, .. } = &mut change else { unreachable!("it is one") };
+    for (name, sealed) in &mut revision.secrets.0 {
+        *sealed = SECRET_KEY.seal(service, name, &revision.variables[name]).expect("it is plain");
+    }
+    change
 }
 
 fn found_pool(
