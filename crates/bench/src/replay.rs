@@ -87,6 +87,9 @@ pub struct Options {
     /// Give only about one service in this many code of its own, which makes a large set-up quick
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     own_code_every: u32,
+    /// How calls are sent. HTTP/1.1 takes a descriptor for each call in flight
+    #[arg(long, default_value = "http1")]
+    protocol: Protocol,
     /// Threads that send calls [default: one per 8,000 calls a second]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     senders: Option<u8>,
@@ -251,7 +254,7 @@ async fn observe(
     let (mut changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
     changer.own_code_every = options.own_code_every;
     let restarted = !cluster.nodes.is_empty();
-    let (domain, protocol) = (options.domain.clone(), Protocol::Http1);
+    let (domain, protocol) = (options.domain.clone(), options.protocol);
     let dialect = Dialect { domain, protocol, salts_keys: borrowed, shares_clock: restarted };
     // Among outside faults there may never be a time when every node is well.
     let settle = async || if options.outside_faults { Ok(()) } else { control.settle().await };

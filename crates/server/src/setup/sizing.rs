@@ -102,7 +102,8 @@ impl Machine {
             guest_bytes_per_host: guest_bytes / usize::from(hosts),
             // One more is kept for small components.
             compilers: cores.min(64) + 1,
-            call_threads: cores.div_ceil(2).min(16),
+            // Calls need half as many. Refusing a flood of short ones needs the rest.
+            call_threads: (cores - cores / 4).min(24),
             link_threads: cores.div_ceil(4).min(4),
             store_readers: cores.clamp(2, 4),
             call_connections: connections - control_connections,
