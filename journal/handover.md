@@ -63,3 +63,13 @@ carries one number that grows with every merge. A node pulls at most one map per
 - A firing that is running at a handover is recorded as lost, as at any change of leader. The leader waits up to 3 s for a
   moment without one.
 - Shards never merge. A cluster that shrinks from 100 nodes to 20 keeps its 100 shards.
+
+## What we got wrong
+
+- **One handover after another starved acknowledgments.** Each heir waits a lease, and in a growing cluster was handed over again
+  before that. On real processes, deploys took up to 6.5 s. A heir now outwaits its parent before it pauses.
+- **A node was removed the moment that it held nothing**, while a guest could still run on it. The root now waits until the
+  node says that none does, or falls silent.
+- **Two planted bugs hid from the random faults.** Releasing without code was caught in 1 seed of 150, and not waiting for the
+  parent's leases in none. Each now has a script: `resize` catches the first in 4 of 12 seeds, and `left-behind` the second in
+  18 of 18.

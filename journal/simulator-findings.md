@@ -28,6 +28,17 @@ Five more came from the first sweeps of 40,000 and 100,000 seeds:
 | A schedule never fired again after clocks jumped ahead and back. 6 of 100,000. | A slow schedule was still behind, but its place in the index had been put after the cursor, in the false future. The rewind moved only schedules that were ahead. | The rewind places every schedule anew. |
 | A keyed call started 2.1 s after its entry had given it up. 1 of 100,000. | The word to abandon it overtook its dispatch, and so found nothing to abandon. | A dispatch that was overtaken is refused. |
 
+Three came with changes of members:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A wiped node was ready without its code. 4 of 500 seeds of `churn`. | It went by the map that it had joined with, in which it held nothing. | A node is ready only once its map is as new as its peers'. |
+| Members were declared dead as a partition healed. 2 of 6 seeds of `replace`. | The first to answer released the brake for the rest. | Time under the brake is not counted as silence. |
+| An outpost never closed. 1 of 500. | Its node had become a replica, and leased to itself a record that its own cache kept in use. | An outpost asks only other nodes. |
+
+Two checks were wrong for a cluster that changes. A node that is cut off may still hold a lease if it is a shard's only
+replica, and a node that is writing a handover has a lease but no rows under the old group's name.
+
 ## Bugs that a review found first
 
 Four were found by reading, before the simulator ran. Its faults then gained slow lanes and steadily slow

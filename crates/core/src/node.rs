@@ -416,6 +416,7 @@ impl Node {
             serves: self.groups.keys().copied().filter(serves).collect(),
             ready: self.is_ready(now),
             map: self.io.gossip.version(),
+            lingers: self.leases.lingers(),
             load: self.cells.load(),
         }
     }

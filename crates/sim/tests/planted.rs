@@ -16,7 +16,8 @@ fn assert_caught(bug: Bug) {
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,
         Bug::NoOutpostWait => Scenario::HotFaults,
-        Bug::NoParentWait | Bug::ReleaseWithoutCode => Scenario::Churn,
+        Bug::NoParentWait => Scenario::LeftBehind,
+        Bug::ReleaseWithoutCode => Scenario::Resize,
         _ => Scenario::Random,
     };
     let caught = (0..SEEDS_MAX).find_map(|seed| {

@@ -362,7 +362,9 @@ impl Replica {
         self.settling.take_if(|(floor, ticks)| applied >= *floor && (has_code || *ticks == 0));
         if done.is_some_and(|rejoin| rejoin.trust() < Trust::Whole) {
             self.writer.next.whole = true;
-            io.note(Note::Rebuilt, self.group);
+            if !self.learns {
+                io.note(Note::Rebuilt, self.group);
+            }
         }
         confirmed
     }

@@ -168,7 +168,8 @@ fn generations(
 
 /// The members and groups of `map`, as this node sees them.
 pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
-    let name = |node| map.member(node).expect("a replica is a member").name.clone();
+    // A group's log can tell of a new member before the root's word has come.
+    let name = |node| map.member(node).map(|member| member.name.clone());
     let mut groups = BTreeMap::<NodeId, u32>::new();
     let replicas = map.all().flat_map(|shard| shard.replicas.iter().copied());
     let learners = map.open_moves().flat_map(|it| map.learners(it.from));
@@ -183,8 +184,8 @@ pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
     let group = |group: GroupId| GroupStatus {
         group: group.0,
         root: group.is_root(),
-        leader: io.leader(group).map(|(leader, _)| name(leader)),
-        replicas: map.replicas(group).iter().copied().map(name).collect(),
+        leader: io.leader(group).and_then(|(leader, _)| name(leader)),
+        replicas: map.replicas(group).iter().copied().filter_map(name).collect(),
     };
     ControlReply::Cluster(ClusterStatus {
         map_epoch: map.epoch,

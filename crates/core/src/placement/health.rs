@@ -77,6 +77,24 @@ impl Health {
         judged
     }
 
+    /// The leaving members that hold nothing, and run no call that shutting them out would fail.
+    pub fn done_leaving(&self, map: &ClusterMap, io: &mut Io) -> Vec<NodeId> {
+        let leaving = map.seats.iter().filter(|(_, seat)| seat.membership == Membership::Leaving);
+        let mut leaving: Vec<_> = leaving.map(|(node, _)| *node).collect();
+        if !leaving.is_empty() {
+            let in_use = map.nodes_in_use();
+            leaving.retain(|node| !in_use.contains(node));
+        }
+        leaving.retain(|node| {
+            io.peers.greet(*node, io.now);
+            match io.peers.advert(*node, io.now) {
+                Some(advert) => advert.serves.is_empty() && !advert.lingers,
+                None => self.silent.contains_key(node),
+            }
+        });
+        leaving
+    }
+
     fn silence(&self, node: NodeId) -> Duration {
         self.silent.get(&node).map_or(Duration::ZERO, |(first, latest)| *latest - *first)
     }

@@ -18,8 +18,6 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use torpor_model::api::Membership;
-
 pub(crate) use self::gossip::Gossip;
 use self::health::Health;
 use self::spread::Spread;
@@ -44,13 +42,16 @@ impl Planner {
         let known = io.gossip.known().clone();
         let judged = self.health.judge(&known, io);
         let inputs = (io.gossip.version(), self.health.silent());
-        if judged.is_empty() && self.settled.as_ref() == Some(&inputs) {
+        let left = self.health.done_leaving(&known, io);
+        if judged.is_empty() && left.is_empty() && self.settled.as_ref() == Some(&inputs) {
             return None;
         }
         let mut next = ClusterMap::clone(&known);
         for (node, membership) in judged {
             next.seats.get_mut(&node).expect("it is a member").membership = membership;
         }
+        next.removed.extend(next.members.extract_if(.., |member| left.contains(&member.id)));
+        next.seats.retain(|node, _| !left.contains(node));
         plan(&mut next, &inputs.1);
         if next == *known {
             self.settled = Some(inputs);
@@ -63,11 +64,6 @@ impl Planner {
 
 fn plan(map: &mut ClusterMap, silent: &BTreeSet<NodeId>) {
     map.moves = map.open_moves().cloned().collect();
-    let in_use = map.nodes_in_use();
-    let gone = |node| map.seats[&node].membership == Membership::Leaving && !in_use.contains(&node);
-    let removed: Vec<_> = map.members.extract_if(.., |member| gone(member.id)).collect();
-    removed.iter().for_each(|member| _ = map.seats.remove(&member.id));
-    map.removed.extend(removed);
     if let Some(spread) = Spread::of(map) {
         let pools = pools::regroup(map, &spread);
         moves::plan(map, &spread, &pools, silent);

@@ -1,5 +1,7 @@
 use std::collections::BTreeMap;
 
+use torpor_model::api::Membership;
+
 use super::*;
 use crate::call::home;
 use crate::map::{FoundingMap, Hash, Member, Seat, Verdict, map_of};
@@ -50,9 +52,10 @@ fn distinct_sets(map: &ClusterMap) -> usize {
 
 /// The largest share of any member, in percent of an even one.
 fn peak_percent(map: &ClusterMap, shares: impl Iterator<Item = (NodeId, u64)>) -> u64 {
+    let active = map.seats.values().filter(|it| it.membership == Membership::Active).count();
     let mut totals = BTreeMap::<NodeId, u64>::new();
     shares.for_each(|(node, share)| *totals.entry(node).or_default() += share);
-    totals.values().max().unwrap() * 100 * map.members.len() as u64 / totals.values().sum::<u64>()
+    totals.values().max().unwrap() * 100 * active as u64 / totals.values().sum::<u64>()
 }
 
 fn peak_data_percent(map: &ClusterMap) -> u64 {
@@ -89,7 +92,7 @@ fn a_cluster_stays_spread_and_even_as_it_grows_node_by_node_and_shrinks() {
 
     (1..=80).for_each(|node| set(&mut map, node, Membership::Leaving));
     run(&mut map);
-    assert_eq!((map.members.len(), most_together(&map, |it| &it.zone)), (20, 2));
+    assert_eq!((map.nodes_in_use().len(), most_together(&map, |it| &it.zone)), (20, 2));
     assert!(peak_data_percent(&map) <= 125);
 }
 

@@ -215,6 +215,8 @@ pub struct Advert {
     pub serves: Vec<GroupId>,
     pub ready: bool,
     pub map: MapVersion,
+    /// Calls may still run here for shards that it has handed over.
+    pub lingers: bool,
     pub load: Load,
 }
 

@@ -46,7 +46,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Schedules => calm(&[3]),
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
         Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
-        Scenario::Resize => placement::setup(calm(&[3, 5])),
+        Scenario::Resize | Scenario::LeftBehind => placement::setup(calm(&[3, 5])),
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown => placement::setup(calm(&[15, 20])),
         Scenario::Fleet => calm(&[25, 30]),
@@ -71,6 +71,7 @@ pub fn play(world: &mut World) -> Script {
         // The audit would read every row of every replica, and call through every node in turn.
         Scenario::Fleet => return fleet::play(world),
         Scenario::Resize => placement::resize(world)?,
+        Scenario::LeftBehind => placement::left_behind(world)?,
         Scenario::Replace => placement::replace(world)?,
         Scenario::RootDown => placement::root_down(world)?,
         Scenario::PausedHolder => paused_holder::play(world)?,

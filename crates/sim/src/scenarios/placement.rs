@@ -5,8 +5,8 @@ use std::time::Duration;
 use torpor_core::config::LEASE;
 use torpor_core::control::ControlRequest;
 use torpor_core::map::{GroupId, NodeId, Shard};
-use torpor_model::Code;
 use torpor_model::api::Membership;
+use torpor_model::{Code, ServiceId};
 
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
 use crate::churn::{self, Churn};
@@ -49,6 +49,10 @@ pub fn change_members(world: &mut World, request: ControlRequest) -> Script {
 
 /// The cluster grows, and then all its founders leave.
 pub fn resize(world: &mut World) -> Script {
+    // Learners then always lack the latest code.
+    if world.dice.percent(50) {
+        (world.setup.code_time, world.setup.workload.change_gap) = (ms(100), ms(60));
+    }
     load(world)?;
     let (founders, start): (Vec<_>, _) = (world.nodes().collect(), world.now);
     for number in founders.len() + 1..=founders.len() + JOINS {
@@ -60,7 +64,10 @@ pub fn resize(world: &mut World) -> Script {
     world.wait_until_placed()?;
     // A drained node is still an entry, until its operator takes it out of use.
     world.shunned.extend(&founders);
-    world.run_for(secs(5));
+    world.wait_for("its clients to be done", world.setup.workload.timeout + LEASE, |world| {
+        let gauges = founders.iter().flat_map(|node| world.process(*node).node.gauges());
+        gauges.filter(|(name, _)| *name == "entry_calls").all(|(_, calls)| calls == 0).then_some(())
+    })?;
     founders.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
     world.wait_until_placed()?;
     world.run_for(LEASE);
@@ -103,6 +110,23 @@ pub fn replace(world: &mut World) -> Script {
     })?;
     measure_ms(world, "until it is replaced", world.now - start, REPLACE_AFTER + secs(30))?;
     change_members(world, churn::remove(victim))
+}
+
+/// A replica that hears nothing of a handover keeps its lease on the parent for a while.
+pub fn left_behind(world: &mut World) -> Script {
+    load(world)?;
+    let (earlier, mut rest): (_, Vec<_>) = (world.map.clone(), world.nodes().collect());
+    let root_leader = world.leader_of(earlier.root.group);
+    let victim = rest.remove(usize::from(root_leader == Some(rest[0])));
+    let (from, to) = ([victim].into(), rest.into_iter().collect());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, LEASE * 4);
+    let entry = root_leader.expect("the nodes are ready");
+    world.ask(Some(entry), &churn::drain(victim))?.map_err(|it| failure("Scenario", it))?;
+    let service = world.wait_for("a shard to move", LEASE * 4, |world| {
+        let moved = |service: &&ServiceId| earlier.group(world.shard_of(service)).is_none();
+        world.clients.services.iter().find(moved).cloned()
+    })?;
+    world.deploy(&service, Some(entry))
 }
 
 /// The root loses its quorum while moves are under way. They end, and calls and deploys go on.
