@@ -30,12 +30,16 @@ A round begins with the node keeping whatever is pushed, fetched or named from t
 | The barrier refuses older uploads (chosen) | `Collect` says for how long its sender has been keeping code, and `Record` says how old its pushes are. Both are compared in group time, which never gains. So any wait is safe, and the simulator uses 0.6 s. |
 
 The node sweeps once it has applied its own `Collect` in each of its groups, as learner too. The planted bugs
-`NoUploadFence` and `CollectWhileBehind` each remove one half of this.
+`NoUploadFence` and `CollectWhileBehind` each remove one half of this. Random faults caught the first within 100 seeds,
+and did not catch the second in several hundred. It needs a bare quorum of copies and a disk that is seconds behind, so it has a
+scenario of its own.
 
 ## What had to be added
 
 - Entries of version 0.1 must have the same effect on a replica that applies them after the upgrade. So nothing is noted
   until a group has applied one of the new entries, and older rows are then noted a page at a time.
+- The scenario's last check, that only named code is left, failed 5 seeds of 600. The rows of a snapshot that was given up
+  stayed staged until the next restart, and kept their code. A replica now drops them.
 - A replica could want code for ever, if its row was deleted and every peer had collected it. A failed fetch now has the
   store look whether the row is still there.
 

@@ -1,0 +1,65 @@
+# Storing code
+
+## The problem
+
+Each component was two files on each replica, each with a sync of its own and one of its folder. Opening a store looked
+at every one. 20,000 deploys took 134 s, and 50,000 small services took 17 GB on each replica. A storm of wakes was bound
+by the bytes that it read.
+
+## Files against packs, and raw against compressed
+
+`cargo run --release -p torpor-packs --example measure SAMPLES SCRATCH` stores 4,000 copies of 60 of the load tool's
+artifacts, and reads them back in a scattered order, from 8 threads on 8 cores. The disk was **shared with builds**.
+These are three runs.
+
+| Layout | KB each | Writes a second | Cold reads a second | Cached reads a second |
+|---|---|---|---|---|
+| A file each | 299 | 1,975; 2,393; 2,083 | 6,323; 4,895; 5,170 | 42,484; 37,735; 33,176 |
+| Packs, raw | 301 | 1,068; 978; 1,484 | 8,803; 7,805; 5,218 | 37,093; 35,298; 29,915 |
+| Packs, LZ4 (HC, level 6) | 107 | 2,092; 2,093; 2,041 | 14,256; 12,378; 12,240 | 68,363; 62,987; 52,235 |
+| Packs, zstd (level 3) | 98 | 2,306; 2,075; 2,017 | 15,232; 3,110; 9,756 | 29,065; 23,613; 25,839 |
+| Zstd with another artifact as dictionary | 23 | | | 45 to 74 µs to expand |
+
+The files were the layout of `e904c40`. The three codecs are all still in `crates/packs`.
+
+- **Packs with LZ4 were chosen** for what a host runs. Zstd takes a tenth less room, but is read at under half the
+  rate from the cache, and a storm has no CPU to spare. Uploaded bytes are rarely read, so they
+  get zstd.
+- We expected packs to win at writing, and with 8 writers they do not: the kernel merges the syncs of separate files too,
+  while packs have one writer. What they do save is the second file, the inodes, the work at start, and a page for each
+  record of 500 bytes. The gain in writing comes from batches, which 8 threads cannot fill.
+- A dictionary looks best by far, but that is the load tool's doing: its components have their template's code in
+  common. It would also tie one tenant's record to another's code. Code that really is the same is shared whole instead.
+
+## The index
+
+| Option | Verdict |
+|---|---|
+| The place in the service's row | Not built. Rows are replicated and places are not, and compaction would have to reach into every route cache. |
+| Sorted runs, as in the store | Not built. A cell host must see a record the moment that it is durable, with no lock and no memory of its own. |
+| A hash table in a file, changed in place (chosen) | One page for each lookup, from any process. A slot is written after its record is synced, and has its own check, so a crash or a race costs only a replay or a second look. |
+
+A cold page of the index would be a second read for each wake. At 32 bytes a slot the whole index is about 130 MB for
+2 million records, so a node reads it into the page cache in the background.
+
+Two things follow from tenants choosing the bytes. Names are hashed with a secret seed, or a tenant could fill one bucket
+and make the table double without end. And a pack is never searched for the next header after damage, because a component
+can contain what looks like a record of native code.
+
+## How many replicas keep native code
+
+All of them, and the other way was not built. Native code is about 100 KB for a small component, and making it
+takes over 200 ms of a core: 32 cores compiled 135 a second. A replica without native code
+would have to fetch or compile it on a call's path, exactly when the replicas that have it are down. Two copies of five
+would save at most three fifths of such a service's disk, and nothing for services that share an engine, which are most.
+
+## Importing
+
+We planned an endpoint for batches, and did not need it. Pushes to one node share a request and a sync by themselves, and the
+log batches its entries. With 512 ordinary uploads and deploys in flight, three nodes took 8,200 services a second. The
+next limit is each node's one control thread, at 88% of a core, while half of the machine was idle.
+
+## A wrong measurement
+
+The first run showed 4,300 bytes of memory for each dormant service. It measured after the wakes, and a larger catalog had
+more services with their own code to wake, so it measured the cache of loaded code. It now measures before any call.
