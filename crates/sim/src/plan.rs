@@ -46,6 +46,7 @@ scenarios! {
     HotFaults       "hot-faults"        10 "Random faults, in a cluster where every call makes its service hot",
     FrozenTimeout   "frozen-timeout"    10 "A holder freezes, and its entry still keeps to the service's timeout",
     Collection      "collection"        1 "Random faults while code is collected, and then only named code is left",
+    SlowCollector   "slow-collector"    3 "A replica collects code while its disk is seconds behind the log",
     NoRoomForCode   "no-room-for-code"  3 "One disk takes no more code, and calls go to the other replicas",
     RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",

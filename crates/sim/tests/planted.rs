@@ -12,7 +12,8 @@ fn assert_caught(bug: Bug) {
     // The random scenario catches these too, and takes longer.
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
-        Bug::NoUploadFence | Bug::CollectWhileBehind => Scenario::Collection,
+        Bug::NoUploadFence => Scenario::Collection,
+        Bug::CollectWhileBehind => Scenario::SlowCollector,
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,
         Bug::NoOutpostWait => Scenario::HotFaults,

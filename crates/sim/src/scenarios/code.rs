@@ -10,7 +10,8 @@ use torpor_model::api::Change;
 use super::{forbid, measure, prepare, random, succeeded};
 use crate::audit::RECOVERY;
 use crate::clients::CallDraft;
-use crate::dice::{Dice, ms, secs};
+use crate::dice::{Dice, ms, secs, us};
+use crate::machine::Lag;
 use crate::setup::Setup;
 use crate::world::{Script, World};
 
@@ -86,6 +87,27 @@ pub fn no_room(world: &mut World) -> Script {
     }
     world.wait_for("the answers", RECOVERY, |world| world.clients.are_idle().then_some(()))?;
     forbid(world, "a call went to the node without room", |call| !succeeded(call))?;
+    world.machines[full].disk.contents().code.no_room = false;
+    world.wait_until_ready()
+}
+
+pub fn slow_setup(mut setup: Setup) -> Setup {
+    let quick = Collection { pause: ms(200), wait: ms(600), ..Collection::default() };
+    setup.bounds.iter_mut().for_each(|bounds| bounds.collection = quick);
+    setup
+}
+
+/// An upload counts on a replica whose disk then takes seconds to write the entry that names it.
+pub fn slow_collector(world: &mut World) -> Script {
+    let (services, full, slow) = (prepare(world)?, NodeId(1), NodeId(2));
+    world.machines[full].disk.contents().code.no_room = true;
+    for service in &services {
+        let (upload, _) = world.draft_deploy(service, 100);
+        world.control(full, upload, Box::new(|_, _| {}));
+        world.run_for(us(500));
+        world.machines[slow].disk_lag = Lag { by: secs(4), until: world.now + secs(4) };
+        world.run_for(secs(12));
+    }
     world.machines[full].disk.contents().code.no_room = false;
     world.wait_until_ready()
 }
