@@ -1,0 +1,57 @@
+# Making calls with a key fast
+
+A call with a key is two commits, and each of five replicas applies both. 50,000 calls a second are therefore 100,000
+entries a second on every node. The release reached 5,829 calls a second on six cores, with a median of 33 ms under mixed
+traffic.
+
+Unless stated, the figures are single runs of `torpor-bench scenario keyed --nodes 5 --services 20000`, with nodes and
+senders on eight cores, and the disk shared with builds. They show a direction, and no more.
+
+## The store
+
+A B-tree wrote a page for each row. [store.md](store.md) tells how a journal and sorted runs replaced it. After that
+alone, a key added 5.2 and 5.6 ms to a call in two runs, while one commit took 1.7 and 1.9 ms.
+
+## Three commits' time for two
+
+A node had one write in flight, holding both new entries and entries to apply. So an entry waited for the write ahead of
+it, for its own, for the next, and then for the write that applied it, which also synced somebody else's entries.
+
+Applying needs no disk, so it now has a track and a thread of its own. The two tracks may finish in either order, which
+takes three rules: an entry is applied only once its append has returned, a snapshot is installed only while nothing of
+its group is being applied, and a count of wanted code is believed only from the write that took effect last.
+
+Raft also told every follower of every commit in a message of its own, which each answered. Only the leader answers for
+the ledger, so for its entries that news now waits for the next append or heartbeat. Route changes are still announced
+at once, because their acknowledgment waits for the followers.
+
+| | Added by a key | p50 at 5,000/s | p50 at 10,000/s | Good at 15,000/s |
+|---|---|---|---|---|
+| One track | 5.2, 5.6 ms | 18, 21 ms | 28, 52 ms | 98.9% |
+| Two tracks, quiet commits, and mimalloc | 3.8 ms | 11 ms | 21 ms | 99.9% |
+
+The allocator changed in the same step, so the three gains cannot be told apart.
+
+## Overload
+
+The leader refused claims once its commits took 20 ms with 256 calls waiting, but only those of tenants that held the
+average or more. We took that for a bound, and it is none: among equal tenants some are always below the average, and
+each claim of theirs raises it. The line is now half of the average.
+
+The leader also cannot see the queues on the way to it, and a refusal from there has already cost a message each way. So
+each holder applies the same rule to its own claims. It counts only slow *answers*: a ledger that is silent is electing
+or moving, and refusing then would fail calls that a short wait saves.
+
+A call with a key used to wait its whole 100 ms for a cell, between its two commits. Its claim now counts toward that.
+
+| `torpor-bench scenario overload`, three nodes on six cores | Refusals' p99, 1 ms guest | Server's own queue p99, trivial guest |
+|---|---|---|
+| The release | 317 ms | |
+| New store and two tracks | 183 ms | 387 ms |
+| With the three changes above | 132 ms | 244 ms |
+
+## What is left
+
+- A commit is two syncs in a row, the journal's and the witness's.
+- One thread applies for all of a node's groups, at about 15 µs per call. A lock for each group would let several.
+- A call writes its record and a row in the index of expiry times, twice. The stored format fixes that.
