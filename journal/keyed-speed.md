@@ -42,6 +42,9 @@ The leader also cannot see the queues on the way to it, and a refusal from there
 each holder applies the same rule to its own claims. It counts only slow *answers*: a ledger that is silent is electing
 or moving, and refusing then would fail calls that a short wait saves.
 
+With a rule that really binds, 20 ms was too short. At 10,000 calls a second, with over a quarter of the CPU idle, stalls of the
+shared disk got 1.4% of the calls refused. It is now 50 ms. The table below was measured with 20.
+
 A call with a key used to wait its whole 100 ms for a cell, between its two commits. Its claim now counts toward that.
 
 | `torpor-bench scenario overload`, three nodes on six cores | Refusals' p99, 1 ms guest | Server's own queue p99, trivial guest |

@@ -1,12 +1,13 @@
 //! A node that comes back with the wrong disk catches up before it answers or votes.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use torpor_model::Digest;
 use torpor_packs::{Reader, Wait};
 
-use crate::harness::{Cluster, HELLO, HELLO_P3, files_under, repo, wait_until};
+use crate::harness::{Cluster, HELLO, HELLO_P3, PROBE, files_under, process, repo, wait_until};
 
 /// Lets `spoil` at the last node's disk, which it is given with a copy from before a rollout.
 fn recovers_from(spoil: impl FnOnce(&Path, Vec<(PathBuf, Vec<u8>)>)) {
@@ -44,7 +45,7 @@ fn empty(dir: &Path) {
 fn damage(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     bytes.iter_mut().skip(100).step_by(512).for_each(|byte| *byte ^= 1);
-    fs::write(path, bytes).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all(&bytes).unwrap();
 }
 
 #[test]
@@ -61,6 +62,32 @@ fn an_old_disk() {
             fs::write(path, bytes).unwrap();
         }
     });
+}
+
+#[test]
+fn damage_under_a_running_node_stops_it_once_and_gives_no_wrong_answer() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("right");
+    cluster.deploy("probe", PROBE, "");
+    // More than a store keeps in memory, so that the route of `hello` is on the disk alone.
+    for key in 0..40 {
+        cluster.call(2, "probe", "/bytes/1000000").key(&key.to_string()).send().text();
+    }
+    cluster.kill(2);
+    cluster.restart(2);
+    cluster.wait_ready(2);
+    damage(&cluster.data(2).join("store"));
+
+    wait_until("the node to stop", || {
+        if let Ok(answer) = cluster.call(2, "hello", "/").once() {
+            assert!(answer.status == 503 || answer.text().trim() == "right", "{answer:?}");
+        }
+        !process::is_alive(cluster.pid(2))
+    });
+    cluster.restart(2);
+    cluster.wait_ready(2);
+    assert!(cluster.data(2).join("store.damaged").exists());
+    cluster.assert_hello(0..3, 1, "right");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::map::GroupId;
 
 /// A ledger is behind when a claim takes this long with this many calls waiting for it. Either alone
 /// may be only a slow disk, or a burst that one commit will take.
-pub(crate) const BEHIND_WAIT: Duration = Duration::from_millis(20);
+pub(crate) const BEHIND_WAIT: Duration = Duration::from_millis(50);
 pub(crate) const BEHIND_CALLS: usize = 256;
 /// After this long, an answer says nothing about the ledger any more.
 const ANSWER_MEMORY: Duration = Duration::from_millis(100);
