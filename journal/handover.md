@@ -55,7 +55,8 @@ stale map can only lead to a group that no longer answers.
 
 The root decides members and plans, ordered by epoch. Groups decide releases, and those need no order, because for each hash
 the higher ID is the later group. So any two maps merge, and a handover that has begun ends with the root down. Each heartbeat
-carries one number that grows with every merge. A node pulls at most one map per tick, and serves at most 16.
+carries one number that grows with every merge. A node pulls one map per tick, and four more for shards that do not answer,
+and serves at most 16.
 
 ## The price
 
@@ -70,6 +71,9 @@ carries one number that grows with every merge. A node pulls at most one map per
   before that. On real processes, deploys took up to 6.5 s. A heir now outwaits its parent before it pauses.
 - **A node was removed the moment that it held nothing**, while a guest could still run on it. The root now waits until the
   node says that none does, or falls silent.
+- **Pulling from whoever is ahead was too slow for a call.** During many moves, an entry pulled five maps in half a second from
+  peers that lacked the one split that it needed, and refused the call: 1 seed of `fleet` in 70. An entry that finds no holder
+  now pulls from that shard's own replicas.
 - **Two planted bugs hid from the random faults.** Releasing without code was caught in 1 seed of 150, and not waiting for the
   parent's leases in none. Each now has a script: `resize` catches the first in 4 of 12 seeds, and `left-behind` the second in
   18 of 18.

@@ -197,7 +197,7 @@ impl Io {
 
     fn send_ask(&mut self, id: AskId) {
         let group = self.asks.group(id);
-        let Some((leader, term)) = self.leader(group) else { return self.want(group) };
+        let Some((leader, term)) = self.leader(group) else { return self.chase(group) };
         if let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now) {
             self.send_to_leader(leader, group, LeaderMessage::Ask(Box::new(ask)));
         }

@@ -158,7 +158,12 @@ impl Entry {
         };
         let own = (leased_here && cells.can_run()).then(|| cells.load());
         // A node whose cell hosts all seem stuck offers nothing, but is still better than nobody.
-        choose_holder(service, group, own, look, lot, io).or(leased_here.then_some(node))
+        let holder =
+            choose_holder(service, group, own, look, lot, io).or(leased_here.then_some(node));
+        if holder.is_none() {
+            io.chase(group);
+        }
+        holder
     }
 
     fn take(&mut self, id: RequestId) -> Option<Dispatched> {

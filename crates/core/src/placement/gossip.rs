@@ -1,6 +1,7 @@
 //! How the map spreads. Every heartbeat carries its sender's version, and a node that hears of a
 //! higher one pulls that map and merges it. The root is only the first to have its own decisions.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::io::Io;
@@ -10,18 +11,23 @@ use crate::wire::Message;
 /// Maps that a node sends per tick. A peer beyond it pulls again, from whoever is ahead by then.
 const PULLS_SERVED_MAX: u32 = 16;
 
+/// Groups whose heirs a node looks for per tick.
+const CHASED_MAX: usize = 4;
+
 pub(crate) struct Gossip {
     /// Ahead of the map in force for as long as this node's store has yet to follow it.
     known: Arc<ClusterMap>,
     version: MapVersion,
     /// Since the last tick.
     pulled: bool,
+    chased: BTreeSet<GroupId>,
     served: u32,
 }
 
 impl Gossip {
     pub fn new(known: Arc<ClusterMap>) -> Gossip {
-        Gossip { version: known.version(), known, pulled: false, served: 0 }
+        let (version, chased) = (known.version(), BTreeSet::new());
+        Gossip { version, known, pulled: false, chased, served: 0 }
     }
 
     pub fn known(&self) -> &Arc<ClusterMap> {
@@ -34,6 +40,7 @@ impl Gossip {
 
     pub fn tick(&mut self) {
         (self.pulled, self.served) = (false, 0);
+        self.chased.clear();
     }
 
     pub fn learn(&mut self, map: &ClusterMap) {
@@ -58,6 +65,25 @@ impl Io {
         let theirs = self.peers.advert(peer, self.now).map(|advert| advert.map);
         if theirs > Some(self.gossip.version) && !std::mem::replace(&mut self.gossip.pulled, true) {
             self.peers.send(peer, Message::PullMap);
+        }
+    }
+
+    /// Nobody answers for `group`, which may have been handed over. Its own replicas know that first,
+    /// even while their maps are behind in other things, so it pulls from one that differs at all.
+    pub fn chase(&mut self, group: GroupId) {
+        self.want(group);
+        let differs = |node: &NodeId| {
+            let advert = self.peers.advert(*node, self.now).filter(|_| *node != self.config.node);
+            advert.is_some_and(|it| it.map != self.gossip.version && !it.serves.contains(&group))
+        };
+        let sources: Vec<_> =
+            self.config.map.replicas(group).iter().copied().filter(differs).collect();
+        if !sources.is_empty()
+            && self.gossip.chased.len() < CHASED_MAX
+            && self.gossip.chased.insert(group)
+        {
+            let turn = self.lot() as usize % sources.len();
+            self.peers.send(sources[turn], Message::PullMap);
         }
     }
 

@@ -8,7 +8,7 @@ use crate::settings::Settings;
 
 pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     let status: ClusterStatus = settings.client()?.get("/v1/cluster".into()).await?;
-    let heads = ["NODE", "ZONE", "PEER", "STATE", "MEMBERSHIP", "GROUPS"];
+    let heads = ["NODE", "ZONE", "PEER", "MEMBERSHIP", "GROUPS", "STATE"];
     let members = output::table(heads, status.members.iter().map(member));
     let groups = output::table(["GROUP", "LEADER", "REPLICAS"], status.groups.iter().map(group));
     let moves = match status.moves {
@@ -26,7 +26,7 @@ fn member(member: &MemberStatus) -> [String; 6] {
         (true, true) => "ready",
     };
     let membership = format!("{membership:?}").to_lowercase();
-    [name.to_string(), zone.clone(), peer.clone(), state.into(), membership, groups.to_string()]
+    [name.to_string(), zone.clone(), peer.clone(), membership, groups.to_string(), state.into()]
 }
 
 fn group(GroupStatus { group, root, leader, replicas }: &GroupStatus) -> [String; 3] {
