@@ -82,7 +82,7 @@ build_python() (
 
 build_large() {
   local builds=() large=$tools/large
-  # No two snapshots are alike: a second build is about as far from the first as another app is.
+  # No two snapshots are alike, so each guest is built twice.
   local copies=("" -again)
   mkdir -p "$large"
   for build in build_javascript_examples build_javascript_and_go build_python; do
