@@ -65,3 +65,26 @@ fn code_that_nothing_names_is_collected_and_the_rest_stays() {
     cluster.assert_hello(0..3, 3, "old");
     assert_eq!(copies(&cluster, component(HELLO).0), 3);
 }
+
+#[test]
+fn a_node_that_cannot_store_code_leaves_calls_to_the_others_until_it_can() {
+    let cluster = Cluster::start(3);
+    cluster.deploy_hello("old");
+    wait_until("code to reach every replica", || copies(&cluster, component(HELLO).0) == 3);
+    let packs = cluster.data(2).join("code/packs");
+    let aside = cluster.path("packs");
+    fs::rename(&packs, &aside).unwrap();
+    fs::write(&packs, "in the way").unwrap();
+    fs::remove_dir_all(aside).unwrap();
+
+    assert_eq!(cluster.deploy("hello", HELLO_P3, "variables.greeting = 'new'"), 2);
+    wait_until("the node to stand aside", || {
+        cluster.anonymous(2, "/readyz").once().is_ok_and(|answer| answer.status == 503)
+    });
+    cluster.assert_hello(0..3, 2, "new");
+    assert_eq!(copies(&cluster, component(HELLO_P3).0), 2);
+
+    fs::remove_file(packs).unwrap();
+    cluster.wait_ready(2);
+    wait_until("the node to have the code", || copies(&cluster, component(HELLO_P3).0) == 3);
+}

@@ -48,5 +48,10 @@ fn step(files: &CodeFiles, scrub_due: &mut Instant) -> io::Result<()> {
             *scrub_due = Instant::now() + SCRUB_PAUSE;
         }
     }
+    // The folder was deleted under the running node.
+    if !files.is_complete() {
+        files.damaged.store(true, Ordering::Relaxed);
+        files.set_complete();
+    }
     files.checkpoint()
 }
