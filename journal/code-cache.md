@@ -25,7 +25,7 @@ Two hits cost nothing here, and also resist a storm that calls each service twic
 it must be deterministic and must hold code that is larger than its probation queue. The cache is not divided between tenants: one
 that calls each of many services three times can still push out another's.
 
-## The cost of a wake
+## The cost of a wake, with a file for each component
 
 Host CPU for each wake in a steady crawl, each against the second row in the same run:
 
@@ -47,16 +47,58 @@ Host CPU for each wake in a steady crawl, each against the second row in the sam
 | Verifying, linking, the call itself and the event loop | 37% |
 
 `malloc` and `free` were 17% of an earlier profile, so we expected more of mimalloc. The time probably goes to cache misses, as a full
-cache frees its coldest memory. Copy-on-write is a setting of the whole engine, and interpreters need it, so turning it off for small code
-would take a second engine and pool in each host.
+cache frees its coldest memory. Small code has since got an engine without copy-on-write: see [guest memories](guest-memories.md).
 
-Code over 512 KiB still goes to a private in-memory file, a piece in each turn, and Wasmtime maps its images from there. Either way, the
-bytes that run are the bytes that were verified.
+## The disk
 
-## Cold disks
+A throwaway program read 3,000 random extents from a cold 1 GB file. Reads a second with 32 threads, and CPU for each:
 
-A host opens and reads with `RESOLVE_CACHED` and `RWF_NOWAIT`, so cached code needs no other thread. Whatever would block goes to one of
-four readers. A tenant has at most eight loads under way, and a call that gets no place among them by `turn_by` is refused.
+| Extent | Through the page cache | `O_DIRECT` |
+|---|---|---|
+| 16 KB | 51,000; 47 µs | 58,100; 28 µs |
+| 32 KB | 37,500; 60 µs | 48,800; 33 µs |
+| 80 KB | 21,500; 140 µs | 29,300; 38 µs |
+| 200 KB | 12,200; 334 µs | 13,500; 62 µs |
 
-With the files dropped from the page cache, a crawl of 600 a second took 3.3 ms at p50 and 113 ms at p99, and a modest tenant beside it had a p99
-of 2.1 ms. That run was before short calls got their head start (see [host scheduling](host-scheduling.md)).
+**So 50,000 wakes a second need at most about 16 KB each on this disk.** Of 272 KB of native code, LZ4 at its best left 88 KB and
+expanded them in 43 µs. `zstd -9` left 76 KB and took 224 µs. We chose LZ4.
+
+| Not chosen | Why |
+|---|---|
+| `O_DIRECT` | A third more reads, which still misses the target. The page cache is what lets hosts share one read, what schedules read ahead into, and the second level of the cache |
+| Compressing against another component's native code | It left 4 KB, but only because the load tool's components are one template with 3 KB of their own. We had no corpus of real ones to judge it by |
+| Polling with `RWF_NOWAIT` | It does start the read on this kernel, but an idle host would have to spin or wake every 100 µs |
+
+A host reads through an `io_uring` that is restricted to reading, so a small wake never leaves its thread. Containers often forbid
+that, and then four reader threads do it, as they do for all code over 2 MiB.
+
+## Fresh pages
+
+A cold node's cache is growing, so its wakes pay for fresh memory. The kernel had half of such a wake's CPU. Filling 208 KB took:
+
+| Pages | p50 | p99 |
+|---|---|---|
+| Small, populated in one call (chosen) | 85, 104 µs | 422, 620 µs |
+| Huge | 18, 23 µs | 5,749, 7,349 µs |
+
+On this virtual machine a huge fault can take 6 ms. We had ruled huge pages out for code, and then got them anyway: mimalloc asks for
+them, and the heap grows with each wake. One node, 1,400 wakes in a second, a third of one and two, one run each:
+
+| Heap | p99 overhead of the good calls |
+|---|---|
+| With huge pages | 10.0, 41.5, 8.7 ms |
+| Without (chosen) | 3.5, 4.9, 2.6 ms |
+
+A host also takes its pages while the disk is at work, and grows its cache by at most 500 entries a second after a burst. The rest of a
+storm takes the pages of code that has had only one call. We did not measure these two apart.
+
+A wake in a storm still costs a host 360 to 385 µs, against 607 to 881 before in alternate runs, which did not include expanding.
+In a profile from before mimalloc, LZ4 has a tenth, the
+kernel three tenths, and much of the rest is building and freeing Wasmtime's tables of types. Sharing those between components would need
+each split into a shell and a module, as [interpreters](../docs/shared-code.md) are.
+
+## Once for a node
+
+The page cache makes it one read for a node. A component has one host, and moves to others only when that host is busy. One that is
+rarely called now needs a difference of 8 cells, not 2, because its move is a wasted wake. A burst of calls to one cold service is still
+expanded by each host that gets some. Holding them on one host would save 0.5 ms of idle CPU, and refuse heavy calls while other hosts idled.

@@ -85,3 +85,35 @@ evicted to refill it. A single request for more than is free is still denied.
 
 The count is of sizes, not of touched pages, so a small Rust guest counts about 1 MiB. Stacks, WASI resources and pages kept
 resident in idle cells are outside it, each with a cap of its own.
+
+## Beside memory hogs
+
+On a cluster, up to 2% of modest tenants' calls failed beside guests that each filled 128 MiB. We suspected the memory budget, and were
+wrong: the calls were refused after waiting 100 ms for a turn. `strace` showed single `madvise` calls of 10 to 69 ms, as a hog's pages went
+back to the kernel. That cannot be sliced, and hogs that start together end together. An instance over 16 MiB that has lived for 4 ms is now
+freed on another thread. Up to 16 wait there, outside the budget. No modest call has failed beside hogs since, in five runs.
+
+## Ticks
+
+A thread used to advance the epoch. It had to win a core from the guest that it was to stop, and had to be woken for most calls on a quiet
+host. A timer's signal does it now. A tick every 500 µs took 5% of a host that was full of short calls, so ticks come every 2 ms until some
+step has run for 400 µs.
+
+## The kernel's slices
+
+With every core busy, each hop of a call waits for another thread's slice of about 3 ms. Since Linux 6.12 a thread can ask for shorter
+ones. One node on eight cores of a shared machine, one run each, as the modest tenants' p99 in milliseconds (and that of `queue`):
+
+| Front, hosts | Spinners | Hogs | Flood |
+|---|---|---|---|
+| The default | 3.9 | 22.4 (17.4) | 29.9 (14.7) |
+| 0.2 ms, 0.5 ms | 9.6 | 13.6 (7.7) | 19.2 (6.7), and 7 of 5,000 refused |
+| 0.1 ms, 1.5 ms and nice 3 | 7.1 | 10.4 (7.0) | 20.5 (5.5) |
+
+We chose 0.15 and 0.6 ms, and no niceness, so that refusing never outranks answering. The spinners' column got worse here and better on an
+idle machine (4.6 to 3.1 ms, with other changes), so it is probably noise.
+
+## Cold calls
+
+A call that has begun stands 2 ms further forward. In a storm some load has always just ended, so warm calls would keep being
+overtaken. That is reasoning, and was not measured alone. A cold call now has its head start only within its tenant, and a host has 8 loads under way, not 32.

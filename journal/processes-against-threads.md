@@ -23,6 +23,22 @@ processes with one each. Thousands of calls a second, as medians of three runs o
 With one hot component the two are close. With many, which is Torpor's job, eight threads are slower than one, and
 processes are 13 times faster. We chose processes. They also confine a crash to its own calls, and hold no keys.
 
+## Again, with nothing mapped for a call
+
+Small components now run on [memories that keep their pages](guest-memories.md), and code goes into pages that are used again. That
+removes most of the case against threads, so we measured again: real hosts, each with its own engines, memories and code pages, in
+one process or in eight. The `threads` example is in commit `e77796c`. Thousands of calls a second on eight cores, three runs, with
+the load tool's component (load average 70 to 95 on the other cores):
+
+| Work | 8 threads | 8 processes |
+|---|---|---|
+| Always the same | 290, 303, 274 | 314, 285, 296 |
+| 100 in turn | 124, 123, 120 | 117, 132, 128 |
+| Every call a wake | 7.3, 7.9, 7.6 | 15.1, 18.4, 17.9 |
+
+Warm calls are now a tie. Wakes are still more than twice as fast in processes; each changes the protection of its code twice, and takes fresh pages. Threads
+would save the hop, but could have no seccomp filter, and interpreters still map their images. Processes stay.
+
 ## The price: a hop
 
 A node talks to each host over a Unix socket pair, in batches. These come from

@@ -1,7 +1,7 @@
 # Storms, overload and noise on real processes
 
-[Performance](../docs/performance.md) has the machine, the commands and the figures of `af8cdd5`. This is how
-they came about. There were two rounds of measurement, on two machines of one kind, with many changes between
+[Performance](../docs/performance.md) has the machine and the commands. The last section is about the figures
+there. Before it, there were two rounds of measurement, on two machines of one kind, with many changes between
 them. So no gain below can be given to one change alone.
 
 ## Against the baseline
@@ -59,7 +59,7 @@ waking ones, and nothing prefers code that is loaded.
 |---|---|---|
 | Late answers to a flood of trivial calls | Clients saw refusals after 2,068 ms at p99, and `Server-Timing` showed a queue of 812 ms | Requests wait unread in HTTP/2 connections, where no deadline runs yet. Refusing a trivial call saves too little to catch up |
 | Slow keyed refusals | A median of 149 ms | A refusal is recorded before it is sent |
-| Failures beside hogs | 2% in all three runs | Cause not found |
+| Failures beside hogs | 2% in all three runs | Found later: see [host scheduling](host-scheduling.md) |
 | Calls in flight | At 100,000 a second the nodes used 58 s of CPU for a phase of 2 s | The machine is full at about 70,000 calls a second |
 
 Nothing was tried against these after they were measured.
@@ -70,3 +70,24 @@ Nothing was tried against these after they were measured.
 - Nodes confined to a few cores for overload, so that the senders can offer three times their capacity.
 - A `cpu` guest that counts only the time in which it runs. It used to spin until a time of day, so calls that
   shared a core overlapped their work. The baseline's tool has the old guest, which does less under contention.
+
+## The third round
+
+Between `af8cdd5` and `d09232e`, code went into compressed packs, the front was rewritten, and hosts got
+[other memories](guest-memories.md), [another way to load](code-cache.md) and [shorter turns](host-scheduling.md). One run each,
+on two machines of one kind.
+
+| | `af8cdd5` | `d09232e` |
+|---|---|---|
+| Storm in 1 s: wakes, and warm calls, that succeed | 28.8%, 24.6% | 61.4%, 99.9% |
+| Storm in 2 s | 52.5%, 33.3% | 100%, 100% |
+| Disk for three replicas | 50 GB | 18 GB |
+| Modest tenants' p99 beside spinners, hogs, flood, crawler | 9.1, ∞, 43, 4.5 ms | 3.1, 18.0, 18.6, 2.9 ms |
+| Their success beside all | 50.6% | 93.7% |
+
+The storm is now at two limits at once. The disk gives 21,000 to 26,000 reads a second of this size. And a wake costs about 1 ms of CPU in
+all processes (51 s for 50,000 at a gentle rate), so 30,000 a second fill the machine, and warm calls wait for a core.
+
+We expected a warm call to cost a host its 20 µs. At 5,000 calls a second on eight hosts it cost about 170, under `perf`: a host that sleeps between calls
+comes back to cold caches, we think. So latency at 70% of capacity is that of a machine with no idle core, since the CPU for each call falls only as
+batches grow. We take that for the main reason why the wake target at peak is missed.

@@ -30,6 +30,9 @@ const PHASE: Duration = Duration::from_secs(1);
 const COPIES_MAX: usize = 1500;
 const COPIES_BYTES_MAX: usize = 256 << 20;
 
+#[global_allocator]
+static HEAP: torpor_cell::Heap = torpor_cell::Heap;
+
 fn main() -> Result<()> {
     let mut args = std::env::args().skip(1);
     match args.next().context("name a component")?.as_str() {

@@ -17,6 +17,9 @@ const CREDIT: Duration = Duration::from_millis(2);
 /// Valid while the member has calls.
 pub(crate) type Seat = usize;
 
+/// Of two that have used the same, as newcomers have, the one with the earlier ticket goes first.
+type Place = (Duration, u64);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Want {
     Nothing,
@@ -38,7 +41,8 @@ impl Want {
 pub(crate) struct Fair<T> {
     seats: BTreeMap<Name, Seat>,
     members: Slab<Member<T>>,
-    line: BTreeSet<(Duration, Seat)>,
+    line: BTreeSet<(Place, Seat)>,
+    tickets: u64,
     floor: Duration,
     /// Members without calls are remembered until there are this many, or twice the busy ones.
     remembered: usize,
@@ -48,7 +52,7 @@ pub(crate) struct Fair<T> {
 struct Member<T> {
     used: Duration,
     /// Where it stands in the line, if it does.
-    place: Option<Duration>,
+    place: Option<Place>,
     /// It was lifted to the floor, and has had no turn since.
     lifted: bool,
     served: bool,
@@ -59,7 +63,7 @@ struct Member<T> {
 impl<T: Default> Fair<T> {
     pub fn new(remembered: usize) -> Fair<T> {
         let (seats, members, line) = Default::default();
-        Fair { seats, members, line, floor: CREDIT, remembered, forget_at: remembered }
+        Fair { seats, members, line, tickets: 0, floor: CREDIT, remembered, forget_at: remembered }
     }
 
     /// Counts one more call for `name`, until [`Fair::leave`].
@@ -102,7 +106,7 @@ impl<T: Default> Fair<T> {
 
     /// Whose turn it is.
     pub fn pick(&mut self) -> Option<Seat> {
-        let &(place, seat) = self.line.first()?;
+        let &((place, _), seat) = self.line.first()?;
         self.floor = self.floor.max(place.saturating_sub(CREDIT));
         Some(seat)
     }
@@ -118,9 +122,10 @@ impl<T: Default> Fair<T> {
             Want::Turn => Some(member.used),
             Want::ToFinish => Some(member.used - CREDIT),
         };
-        let old = std::mem::replace(&mut member.place, place);
-        if old != place {
-            if let Some(old) = old {
+        if member.place.map(|(old, _)| old) != place {
+            self.tickets += 1;
+            let place = place.map(|place| (place, self.tickets));
+            if let Some(old) = std::mem::replace(&mut member.place, place) {
                 self.line.remove(&(old, seat));
             }
             self.line.extend(place.map(|place| (place, seat)));

@@ -109,7 +109,7 @@ impl Turns {
     }
 
     /// Say so in a call's first turn if its code is not loaded. It then gets no head start over
-    /// other tenants: in a storm some load has always just ended, and warm calls would never go.
+    /// other tenants: in a storm some load has always just ended, and would overtake warm calls.
     pub fn mark_cold(&mut self, id: ActivationId) {
         let call = self.calls.get_mut(&id).expect("it has a turn");
         assert!(call.lane.is_none());

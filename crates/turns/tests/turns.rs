@@ -193,3 +193,24 @@ fn quick_calls_pass_their_own_services_spinners() {
     assert_eq!((quick.done.len(), spinners.late), (500, 40));
     assert!(p99(&quick.done) <= 3 * SLICE);
 }
+
+#[test]
+fn loads_that_end_do_not_overtake_another_tenants_warm_call() {
+    let (mut turns, now, never) = (Turns::default(), Instant(0), Instant::NEVER);
+    let arrive = |turns: &mut Turns, id| {
+        let (tenant, service) = (format!("t{id}").parse().unwrap(), "s".parse().unwrap());
+        let (id, generation) = (ActivationId(id), Generation(1));
+        let lease =
+            ActivationLease { id, generation, turn_by: never, start_by: never, deadline: never };
+        turns.arrive(now, &ServiceId { tenant, service }, &lease);
+    };
+    (0..8).for_each(|id| arrive(&mut turns, id));
+    for id in (0..8).map(ActivationId) {
+        assert_eq!(turns.decide(now), Some(Decision::Run(id)));
+        turns.mark_cold(id);
+        turns.ran(now, id, QUICK);
+    }
+    arrive(&mut turns, 8);
+    (0..8).for_each(|id| turns.wake(now, ActivationId(id)));
+    assert_eq!(turns.decide(now), Some(Decision::Run(ActivationId(8))));
+}

@@ -158,10 +158,40 @@ async fn short_calls_pass_busy_ones_and_cancelling_frees_every_cell() {
 
 #[tokio::test]
 async fn a_full_pool_has_room_for_the_largest_shape() {
+    // So many segments send a component to the engine that maps images.
+    fill_every_cell(&format!("(core module {})", r#"(data "")"#.repeat(300))).await;
+    fill_every_cell("").await;
+}
+
+#[tokio::test]
+async fn a_memory_keeps_neither_the_bytes_nor_the_size_of_the_last_guests() {
+    let starting_with = |code: &str| {
+        component_with(&format!(
+            "(core module $m (memory 1) (func $start (local $at i32) {code}) (start $start))
+             (core instance (instantiate $m))"
+        ))
+    };
+    let grow = "(drop (memory.grow (i32.const 3)))";
+    let writer = starting_with(&format!(
+        "{grow} (memory.fill (i32.const 0) (i32.const 7) (i32.const 0x40000)) unreachable"
+    ));
+    // It reads until it finds something, or runs off the end.
+    let search = "(loop (if (i64.ne (i64.load (local.get $at)) (i64.const 0)) (then unreachable))
+                    (local.set $at (i32.add (local.get $at) (i32.const 8))) (br 0))";
+    let reader = starting_with(&format!("{grow} {search}"));
+    let trespasser = starting_with("(drop (i32.load8_u (i32.const 0x10000))) unreachable");
+    let mut node = Node::start(&[&writer, &reader, &trespasser]).await;
+    for next in [&reader, &trespasser].repeat(4) {
+        assert_failed(node.call(get(&writer, "/")).await, Code::GuestTrapped, "unreachable");
+        assert_failed(node.call(get(next, "/")).await, Code::GuestTrapped, "out of bounds");
+    }
+}
+
+async fn fill_every_cell(items: &str) {
     let cells = torpor_cell::CELLS_MAX;
     // The last instance to start holds every slot, and spins until it is cancelled.
     let largest = component_with(&format!(
-        "(core module $table (table 131072 funcref)) {}
+        "{items} (core module $table (table 131072 funcref)) {}
          (core module $empty) {}
          (core module $m (memory 1) (memory 1) (memory 1) (memory 1)
            (func $start (loop br 0)) (start $start))

@@ -72,7 +72,9 @@ impl Machine for RealMachine {
         let start = now();
         STOPWATCH.with_borrow_mut(|watch| watch.start(start));
         ticker::during(step);
-        STOPWATCH.with_borrow_mut(|watch| watch.stop(start, now()))
+        let cost = STOPWATCH.with_borrow_mut(|watch| watch.stop(start, now()));
+        ticker::note_step(cost);
+        cost
     }
 
     fn free_large(&self, store: Store<State>) {

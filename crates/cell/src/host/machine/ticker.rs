@@ -5,16 +5,23 @@
 
 use std::io;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 use wasmtime::Engine;
 
-const TICK_US: libc::suseconds_t = 500;
+/// A tick costs tens of microseconds on a virtual machine, so there are few while all calls are short.
+const CALM_TICK_US: libc::suseconds_t = 2000;
+const BRISK_TICK_US: libc::suseconds_t = 500;
+/// A step that takes this long makes the next so many ticks brisk.
+const LONG_STEP: Duration = Duration::from_micros(400);
+const BRISK_TICKS: u32 = 16;
 
 static ENGINES: OnceLock<Vec<Engine>> = OnceLock::new();
 static GUEST_RUNNING: AtomicBool = AtomicBool::new(false);
 static TIMER_SET: AtomicBool = AtomicBool::new(false);
+static BRISK_TICKS_LEFT: AtomicU32 = AtomicU32::new(0);
 
 /// Once in a process.
 pub(super) fn start(engines: Vec<Engine>) -> io::Result<()> {
@@ -39,6 +46,12 @@ pub(super) fn during(step: &mut dyn FnMut()) {
     GUEST_RUNNING.store(false, SeqCst);
 }
 
+pub(super) fn note_step(cost: Duration) {
+    if cost >= LONG_STEP {
+        BRISK_TICKS_LEFT.store(BRISK_TICKS, SeqCst);
+    }
+}
+
 extern "C" fn tick(_signal: libc::c_int) {
     ENGINES.get().into_iter().flatten().for_each(Engine::increment_epoch);
     TIMER_SET.store(false, SeqCst);
@@ -49,8 +62,10 @@ extern "C" fn tick(_signal: libc::c_int) {
 
 fn set_timer() {
     if !TIMER_SET.swap(true, SeqCst) {
+        let brisk = BRISK_TICKS_LEFT.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1));
+        let tick_us = if brisk.is_ok() { BRISK_TICK_US } else { CALM_TICK_US };
         let after = |tv_usec| libc::timeval { tv_sec: 0, tv_usec };
-        let once = libc::itimerval { it_interval: after(0), it_value: after(TICK_US) };
+        let once = libc::itimerval { it_interval: after(0), it_value: after(tick_us) };
         // SAFETY: it is a bare system call, which only reads `once`.
         if unsafe { libc::setitimer(libc::ITIMER_REAL, &once, std::ptr::null_mut()) } != 0 {
             std::process::abort();
