@@ -207,7 +207,8 @@ pub struct Applied {
 
 /// The data of a log entry.
 pub(crate) fn encode(time: GroupTime, command: &Command) -> Bytes {
-    rows::encode(&(time, command)).into()
+    // A log keeps thousands of these, so none may keep spare room.
+    Bytes::copy_from_slice(&rows::encode(&(time, command)))
 }
 
 /// Applies one committed entry. `planted` is the default outside tests of the simulator.
