@@ -109,6 +109,9 @@ A store is never closed. Dropping it writes nothing, so every start is a recover
   witness slot in place of two went unnoticed, because the test disk tore writes into 32-byte pieces, and a label's
   count and checksum share such a piece. It now tears into 16.
 
+Ten safeguards of this store were removed in the same way, among them three syncs, the second root and the keeping of
+deletions. The store's own tests caught all ten.
+
 Failed syncs and a full disk are tested on the in-memory disk only. That opening drops what Linux cached after a failed
 sync has no test on a real device.
 
