@@ -10,7 +10,6 @@ mod code_cache;
 mod code_file;
 mod code_pages;
 mod courier;
-mod direct;
 mod images;
 mod machine;
 mod process;

@@ -34,25 +34,16 @@ pub fn cell_host_main() -> anyhow::Result<()> {
 }
 
 async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
-    let is_direct = std::path::Path::new("/tmp/torpor-direct").exists();
-    if !is_direct {
-        wall::confine_files(Some(settings.code_dir.as_ref()))?;
-    }
+    wall::confine_files(Some(settings.code_dir.as_ref()))?;
     let mut wire = Rings::open(wire)?;
     let (switchboard, mut from_guests) = Switchboard::new();
     let switchboard = Arc::new(switchboard);
     let mut calls = Calls::new(&settings, switchboard.clone())?;
-    // The experiment needs sockets.
-    if !is_direct {
-        wall::confine_system_calls()?;
-    }
+    wall::confine_system_calls()?;
     wire.say_ready().await?;
     let mut beats = tokio::time::interval(BEAT_INTERVAL);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut busy = false;
-    let (direct, mut direct_calls) = tokio::sync::mpsc::channel(1024);
-    let (mut direct, mut clients) = (Some(direct), std::collections::BTreeMap::new());
-    let mut direct_ids = (1 << 62..).map(torpor_model::activation::ActivationId);
     loop {
         let may_run = wire.unsent_bytes() < UNSENT_BYTES_MAX;
         tokio::select! {
@@ -60,34 +51,16 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
             _ = beats.tick() => wire.queue(&Report::Beat),
             order = wire.next() => {
                 match order? {
-                    Order::Run(activation) => {
-                        if let Some(port) = super::direct::port(&activation)
-                            && let Some(direct) = direct.take()
-                        {
-                            tokio::spawn(super::direct::listen(port, (*activation).clone(), direct));
-                        }
-                        calls.arrive(activation);
-                    }
+                    Order::Run(activation) => calls.arrive(activation),
                     Order::Cancel(id) => calls.cancel(id),
                     Order::Answer(id, result) => switchboard.answer(id, *result),
                 }
                 busy = true;
             }
-            Some((mut activation, client)) = direct_calls.recv() => {
-                activation.lease.id = direct_ids.next().expect("there is no end to them");
-                clients.insert(activation.lease.id, client);
-                calls.arrive(activation);
-                busy = true;
-            }
             Some(message) = from_guests.recv(), if may_run => wire.queue(&Report::Guest(message)),
             () = pause(&calls, busy, may_run) => {
                 busy = calls.give_turns(now() + BATCH, may_run);
-                for finished in calls.finished() {
-                    match clients.remove(&finished.id) {
-                        Some(client) => _ = client.send(finished.ending),
-                        None => wire.queue(&Report::Finished(finished)),
-                    }
-                }
+                calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));
                 wire.send_now();
                 if busy {
                     // Tokio looks at sockets and timers only when its tasks have yielded.
