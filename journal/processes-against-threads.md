@@ -53,7 +53,7 @@ A node talks to each host over a Unix socket pair, in batches. These come from
 
 The hop is a lone call's round trip less its run, and wakes four sleeping threads in turn. Under load the batches hide
 it: 46,000 calls a second through the socket, against 53,000 with none. Shared-memory rings would still have to wake a
-sleeping host, so we did not build them.
+sleeping host, so we did not build them then. [The call path](call-path.md) says why we did later.
 
 A load reads the file from the page cache, checksums it and copies it into private memory. Mapping the file would be
 cheaper, above all for the 30 MB interpreters, but then damage on disk could change running code.
