@@ -63,6 +63,10 @@ and serves at most 16.
 - A handover pauses writes for a few commits, and changes to that shard are then acknowledged up to 2 s late.
 - A firing that is running at a handover is recorded as lost, as at any change of leader. The leader waits up to 3 s for a
   moment without one.
+- A move renames its rows, but a split copies them, after the release. For a large shard that
+  outlasts a lease, and calls are refused meanwhile. We have not measured from which size. Heirs could share their parent's
+  sorted runs and drop foreign rows when they merge them, but the indexes that are not ordered by hash would need a filter on
+  each read until then.
 - Shards never merge. A cluster that shrinks from 100 nodes to 20 keeps its 100 shards.
 
 ## What we got wrong
@@ -74,6 +78,8 @@ and serves at most 16.
 - **Pulling from whoever is ahead was too slow for a call.** During many moves, an entry pulled five maps in half a second from
   peers that lacked the one split that it needed, and refused the call: 1 seed of `fleet` in 70. An entry that finds no holder
   now pulls from that shard's own replicas.
+- **A node with an old disk and no groups in its old map was ready after 14 ms**, on the empty advert of a peer that it had just
+  met: 1 seed of `churn` in 1,500. Such a node now listens for a second first.
 - **Two planted bugs hid from the random faults.** Releasing without code was caught in 1 seed of 150, and not waiting for the
   parent's leases in none. Each now has a script: `resize` catches the first in 4 of 12 seeds, and `left-behind` the second in
   18 of 18.

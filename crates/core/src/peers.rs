@@ -404,7 +404,9 @@ impl Peers {
 
     /// The newest map of any peer that is present.
     pub fn newest_map(&self, now: Instant) -> Option<MapVersion> {
-        self.in_touch.iter().filter_map(|node| Some(self.advert(*node, now)?.map)).max()
+        let maps = self.in_touch.iter().filter_map(|node| Some(self.advert(*node, now)?.map));
+        // A peer is present a moment before its first advert counts.
+        maps.max().filter(|newest| *newest > MapVersion::default())
     }
 
     /// The node's load, if it takes the calls of `group` just now.

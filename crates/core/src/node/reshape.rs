@@ -25,6 +25,8 @@ use crate::state::Found;
 
 /// A map that changes none of this node's groups is stored at most this often.
 const STORE_EVERY: Duration = Duration::from_secs(1);
+/// A node with no group to rejoin has heard from each live neighbour by then.
+const HEARD_TICKS: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Reshape {
@@ -35,6 +37,7 @@ pub(super) struct Reshape {
     /// Whether this boot has found its map to be as new as its peers'. Until then it may be ready in
     /// all the groups that it knows of, and have lost its disk in others.
     pub caught_up: bool,
+    ticks: u64,
 }
 
 impl Reshape {
@@ -72,17 +75,19 @@ impl Node {
 
     fn has_caught_up(&self) -> bool {
         let (io, map) = (&self.io, &self.io.config.map);
-        let newest = io.peers.newest_map(io.now);
+        let (newest, holds_some) = (io.peers.newest_map(io.now), self.replicas().count() > 0);
         Arc::ptr_eq(map, io.gossip.known())
             && map.seats.get(&io.config.node).is_some_and(|it| it.membership != Membership::Joining)
             && self.replicas().all(|(_, group)| group.replica.is_ready())
-            && newest.map_or(self.replicas().count() > 0, |newest| newest <= io.gossip.version())
+            && newest.map_or(holds_some, |newest| newest <= io.gossip.version())
+            && (holds_some || self.reshape.ticks >= HEARD_TICKS)
     }
 
     /// A member that the root does not count on yet makes itself heard.
     pub(super) fn tick_map(&mut self) {
         let io = &mut self.io;
         io.gossip.tick();
+        self.reshape.ticks += 1;
         let seat = io.config.map.seats.get(&io.config.node);
         if seat.is_some_and(|it| matches!(it.membership, Membership::Joining | Membership::Dead)) {
             io.want(io.config.map.root.group);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_check::history::Call;
 use torpor_core::config::LEASE;
 use torpor_core::control::ControlRequest;
 use torpor_core::map::{GroupId, NodeId, Shard};
@@ -47,6 +48,11 @@ pub fn change_members(world: &mut World, request: ControlRequest) -> Script {
     world.ask(None, &request)?.map(drop).map_err(rejected)
 }
 
+/// Such a client can miss its deadline over any pause or greeting.
+fn hurries(call: &Call) -> bool {
+    u128::from(call.timeout_ms) < LEASE.as_millis()
+}
+
 /// The cluster grows, and then all its founders leave.
 pub fn resize(world: &mut World) -> Script {
     // Learners then always lack the latest code.
@@ -75,10 +81,8 @@ pub fn resize(world: &mut World) -> Script {
 
     let by_placement = [Code::RouteUnavailable, Code::LeaseLost, Code::OutcomeUnavailable];
     forbid(world, "a call failed", |call| {
-        // A client that hurries can miss its deadline over any pause.
-        let hurried = u128::from(call.timeout_ms) < LEASE.as_millis();
         let code = call.answer().and_then(|answer| answer.code);
-        !hurried && code.is_some_and(|code| by_placement.contains(&code))
+        !hurries(call) && code.is_some_and(|code| by_placement.contains(&code))
     })?;
     measure(
         world,
@@ -165,6 +169,10 @@ pub fn root_down(world: &mut World) -> Script {
     let alive = |node| !root.iter().any(|it: &NodeId| node_index(*it) == node);
     forbid(world, "a call failed for lack of the root", |call| {
         let refused = call.answer().is_some_and(|it| it.code == Some(Code::RouteUnavailable));
-        call.start > start && alive(call.entry) && services.contains(&call.service) && refused
+        call.start > start
+            && !hurries(call)
+            && alive(call.entry)
+            && services.contains(&call.service)
+            && refused
     })
 }
