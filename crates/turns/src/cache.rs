@@ -78,6 +78,16 @@ impl<T> Cache<T> {
         if returned { &mut self.proven } else { &mut self.probation }.push(digest, weight);
     }
 
+    /// It looks through the whole cache, so it is for rare occasions.
+    pub fn remove(&mut self, digest: Digest) {
+        self.entries.remove(&digest);
+        for queue in [&mut self.probation, &mut self.proven] {
+            if let Some(index) = queue.items.iter().position(|(other, _)| *other == digest) {
+                queue.weight -= queue.items.remove(index).expect("just found").1;
+            }
+        }
+    }
+
     /// Evicts code that has had only one call, if plenty has, although there may be room for it.
     pub fn shed(&mut self) -> bool {
         let judged = self.probation.items.len().saturating_sub(SHED_KEEPS).min(SHED_LOOKS_MAX);
@@ -153,6 +163,14 @@ mod tests {
         let shed = (0..100).filter(|_| cache.shed()).count();
         assert_eq!(shed, 70 - SHED_KEEPS);
         assert_eq!([0..20, 58..90, 20..58].map(|keys| misses(&mut cache, keys)), [0, 0, shed]);
+    }
+
+    #[test]
+    fn removed_code_is_missed_and_leaves_its_room() {
+        let mut cache = Cache::new(1000);
+        assert_eq!(misses(&mut cache, 0..100), 100);
+        cache.remove(Digest::of(&7_u32.to_le_bytes()));
+        assert_eq!([(); 2].map(|()| misses(&mut cache, 0..100)), [1, 0]);
     }
 
     #[test]

@@ -196,9 +196,13 @@ impl CodeCache {
             Loaded::Service(service) => service,
             Loaded::Stem(_) | Loaded::Engine(_) => return None,
         };
-        match self.once(service.needs.base, Box::pin(self.read_stem(service.needs))).await? {
-            Loaded::Stem(stem) => Some(service.on(&stem)),
-            _ => None,
+        match self.once(service.needs.base, Box::pin(self.read_stem(service.needs))).await {
+            Some(Loaded::Stem(stem)) => Some(service.on(&stem)),
+            _ => {
+                // A repair may store the service on another base, so its record must be read again.
+                self.entries().loaded.remove(digest);
+                None
+            }
         }
     }
 
