@@ -136,23 +136,29 @@ impl GroupWrite {
 }
 
 /// A node has one write in flight on each, so that applying never waits for a sync, nor a sync for
-/// applying. Two that overlap never depend on each other, and may take effect in either order.
+/// applying. Those that overlap never depend on each other, and may take effect in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Track {
-    /// Logs, votes, snapshots and the map.
+    /// Logs, votes and snapshots.
     #[default]
     Log,
     /// Applying and compacting what is in the log already.
     Apply,
+    /// The map, with its handovers. A split copies a shard, which no other group should wait for.
+    Map,
 }
 
 impl Track {
-    pub const ALL: [Track; 2] = [Track::Log, Track::Apply];
+    pub const ALL: [Track; 3] = [Track::Map, Track::Log, Track::Apply];
 }
 
 impl Write {
     pub fn track(&self) -> Track {
-        if self.must_sync() || self.map.is_some() { Track::Log } else { Track::Apply }
+        match (&self.map, self.must_sync()) {
+            (Some(_), _) => Track::Map,
+            (None, true) => Track::Log,
+            (None, false) => Track::Apply,
+        }
     }
 
     /// Whether the commit, and all before it, must be durable before it is reported.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use torpor_core::Node;
 use torpor_core::config::Bounds;
+use torpor_core::disk::Track;
 use torpor_core::event::{Effect, Event};
 use torpor_core::map::NodeId;
 use torpor_model::Instant;
@@ -39,7 +40,7 @@ pub struct Process {
     /// Set while it is frozen.
     pub thaw_at: Option<Instant>,
     /// For each track.
-    pub writing: [bool; 2],
+    pub writing: [bool; Track::ALL.len()],
     /// When the last read of a snapshot is done, because those keep their order.
     pub snapshots_idle_at: Instant,
     outbox: VecDeque<Effect>,
@@ -58,7 +59,7 @@ impl Process {
             heard: Rc::new(Heard::new(nodes)),
             inbox: VecDeque::new(),
             thaw_at: None,
-            writing: [false; 2],
+            writing: Default::default(),
             snapshots_idle_at: Instant(0),
             outbox: VecDeque::new(),
             roused: false,

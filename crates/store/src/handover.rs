@@ -4,7 +4,7 @@
 //! copied beforehand, into its staged table and through checkpoints, so that neither memory nor a
 //! recovery grows with the shard. The commit then only renames.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use crate::state::State;
 use crate::table::{Name, Reader};
 
 /// Copied under one hold of the state's lock.
-const BATCH_ROWS: usize = 1024;
+const BATCH_BYTES: usize = 128 << 10;
 
 /// A [`Handover`] as the journal has it.
 #[derive(Serialize, Deserialize)]
@@ -75,6 +75,7 @@ pub(crate) struct Loader<'a> {
     database: &'a Database,
     name: Name,
     batch: RefCell<BTreeMap<Bytes, Option<Bytes>>>,
+    batch_bytes: Cell<usize>,
 }
 
 impl Loader<'_> {
@@ -82,17 +83,19 @@ impl Loader<'_> {
     pub fn new(database: &Database, name: Name) -> Result<Loader<'_>, DiskError> {
         database.change(|state| {
             state.live.delete(name);
-            Ok(Loader { database, name, batch: RefCell::default() })
+            Ok(Loader { database, name, batch: RefCell::default(), batch_bytes: Cell::new(0) })
         })
     }
 
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
         let batch = self.batch.get_mut();
         batch.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
-        if batch.len() >= BATCH_ROWS { self.flush() } else { Ok(()) }
+        *self.batch_bytes.get_mut() += key.len() + value.map_or(0, <[u8]>::len);
+        if self.batch_bytes.get() >= BATCH_BYTES { self.flush() } else { Ok(()) }
     }
 
     pub fn flush(&self) -> Result<(), DiskError> {
+        self.batch_bytes.set(0);
         self.database.change(|state| {
             for (key, value) in self.batch.take() {
                 state.live.set(self.name, &key, value.as_deref());

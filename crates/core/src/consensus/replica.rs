@@ -415,8 +415,10 @@ impl Replica {
     }
 
     pub fn start_write(&mut self, track: Track, io: &Io) -> Option<GroupWrite> {
-        if track == Track::Log {
-            return self.writer.start_logging();
+        match track {
+            Track::Map => return None,
+            Track::Log => return self.writer.start_logging(),
+            Track::Apply => {}
         }
         let Bounds { log_entries, log_bytes, .. } = io.config.bounds;
         let (entries_max, bytes_max) = match self.offers.is_empty() {

@@ -145,6 +145,7 @@ impl Writer {
         match track {
             Track::Log => self.logging.take(),
             Track::Apply => self.applying.take(),
+            Track::Map => None,
         }
     }
 }

@@ -19,10 +19,12 @@ pub(super) struct Writes {
 }
 
 impl Writes {
-    /// Returns whether the disk is stuck.
+    /// Returns whether the disk is stuck. A split may rightly take longer.
     pub fn tick(&mut self) -> bool {
         self.ticks.iter_mut().flatten().for_each(|ticks| *ticks = ticks.saturating_add(1));
-        self.ticks.iter().any(|ticks| *ticks >= Some(WRITE_TICKS_MAX))
+        [Track::Log, Track::Apply]
+            .iter()
+            .any(|it| self.ticks[*it as usize] >= Some(WRITE_TICKS_MAX))
     }
 }
 
@@ -37,7 +39,8 @@ impl Node {
 
     fn start_write(&mut self, track: Track) {
         let mut write = match track {
-            Track::Log => self.write_of_map(),
+            Track::Map => self.write_of_map(),
+            Track::Log => Write::default(),
             Track::Apply => {
                 Write { obtained: std::mem::take(&mut self.repair.obtained), ..Write::default() }
             }
@@ -62,7 +65,7 @@ impl Node {
         for group in self.groups.values_mut() {
             group.written(&mut written, &mut self.resolver, &mut self.leases, &mut self.io);
         }
-        if written.track == Track::Log {
+        if written.track == Track::Map {
             self.writes.ending.clear();
             self.map_written();
         }

@@ -9,8 +9,8 @@ use super::schedules::Due;
 use super::{Command, Query, expiry};
 use crate::map::Hash;
 
-/// Rows that are read at a time.
-const PAGE_ROWS: usize = 1024;
+/// Rows that are read at a time. Each may have a mebibyte.
+const PAGE_ROWS: usize = 32;
 
 impl Command {
     /// None for one that is about a whole group.

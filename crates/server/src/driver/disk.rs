@@ -84,6 +84,7 @@ pub(crate) struct DiskThreads {
     pub store: Arc<Store>,
     writes: Queue,
     applies: Queue,
+    maps: Queue,
     reads: Queue,
     /// One thread keeps pins and releases in order, and bulk out of the way of lookups.
     snapshots: Queue,
@@ -101,13 +102,18 @@ impl DiskThreads {
             store: shared,
             writes: Queue::start("store-write", 1, &worker)?,
             applies: Queue::start("store-apply", 1, &worker)?,
+            maps: Queue::start("store-map", 1, &worker)?,
             reads: Queue::start("store-read", readers, &worker)?,
             snapshots: Queue::start("store-snapshot", 1, &worker)?,
         })
     }
 
     pub fn write(&self, write: Write) {
-        let queue = if write.track() == Track::Log { &self.writes } else { &self.applies };
+        let queue = match write.track() {
+            Track::Log => &self.writes,
+            Track::Apply => &self.applies,
+            Track::Map => &self.maps,
+        };
         queue.submit(None, Job::Write(write));
     }
 
