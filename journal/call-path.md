@@ -101,5 +101,5 @@ Five nodes with the load tool on the same 32 cores, HTTP/2, 2,000 services of mi
 | 200,000, one node killed after 3 s | 30.8% | 87 ms |
 
 The machine was full, so these say nothing about tails, and the checkers allow for the tool's lateness. Calls that
-sleep are dear too: at 30,000 a second the nodes used 600 µs of CPU for each. At such rates no batch forms, and each
-call wakes a call thread twice and a host twice.
+sleep are dear too: at 30,000 a second the nodes used 600 µs of CPU for each. We guessed wakeups, but in a profile
+(*shared*) the cell hosts took 4.5 times the CPU of the call threads, mostly in Wasmtime and its allocations.
