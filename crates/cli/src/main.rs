@@ -1,9 +1,12 @@
 //! The `torpor` command. Each verb has a file in `verbs`; this one only chooses among them.
 
+mod builds;
 mod client;
+mod context;
 mod exit;
 mod local;
 mod manifest;
+mod oci;
 mod output;
 mod package;
 mod settings;
@@ -11,7 +14,7 @@ mod verbs;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::settings::Settings;
 
@@ -32,7 +35,15 @@ struct Arguments {
 enum Verb {
     /// Run a local cluster, each node its own process, until interrupted
     Up(verbs::up::Arguments),
-    /// Deploy a manifest or a bare component as a new generation
+    /// Start a project in Rust, JavaScript or Python
+    New(verbs::new::Arguments),
+    /// Run the manifest's build commands
+    Build(verbs::Project),
+    /// Check a manifest and its components as a deploy would, with no cluster
+    Check(verbs::check::Arguments),
+    /// Build a service and run it on a local node of its own, until interrupted
+    Dev(verbs::dev::Arguments),
+    /// Deploy a manifest, a bare component or one from a registry as a new generation
     Deploy(verbs::deploy::Arguments),
     /// Set the canary's share of the calls
     Rollout(verbs::rollout::Arguments),
@@ -69,6 +80,11 @@ enum Verb {
     /// Simulate clusters under faults, and check every promise
     #[command(subcommand)]
     Sim(verbs::sim::Verb),
+    /// Save a cluster's address, a tenant and its token under a name
+    #[command(subcommand)]
+    Context(verbs::context::Verb),
+    /// Print a script that completes commands and flags in a shell
+    Completions(verbs::completions::Arguments),
     /// The child processes of a node
     #[command(subcommand, hide = true)]
     Internal(verbs::internal::Verb),
@@ -76,12 +92,16 @@ enum Verb {
 
 fn main() -> ExitCode {
     let Arguments { verb, settings } = Arguments::parse();
-    exit::report(run(verb, &settings))
+    exit::report(settings.resolve().and_then(|settings| run(verb, &settings)))
 }
 
 fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     match verb {
         Verb::Up(arguments) => block_on(verbs::up::run(arguments, settings)),
+        Verb::New(arguments) => verbs::new::run(arguments, settings),
+        Verb::Build(project) => block_on(verbs::build::run(project, settings)),
+        Verb::Check(arguments) => block_on(verbs::check::run(arguments, settings)),
+        Verb::Dev(arguments) => block_on(verbs::dev::run(arguments, settings)),
         Verb::Deploy(arguments) => block_on(verbs::deploy::run(arguments, settings)),
         Verb::Rollout(arguments) => block_on(verbs::rollout::run(arguments, settings)),
         Verb::Rollback(arguments) => block_on(verbs::rollback::run(arguments, settings)),
@@ -96,6 +116,8 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Secret(verb) => block_on(verbs::secret::run(verb, settings)),
         Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),
         Verb::Cluster(verb) => block_on(verbs::cluster::run(verb, settings)),
+        Verb::Context(verb) => block_on(verbs::context::run(verb, settings)),
+        Verb::Completions(shell) => verbs::completions::run(shell, Arguments::command(), settings),
         // These make their own runtimes, or must have none.
         Verb::Node(verb) => verbs::node::run(verb, settings),
         Verb::Sim(verb) => verbs::sim::run(verb, settings),

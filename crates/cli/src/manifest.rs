@@ -9,6 +9,7 @@ use serde::Deserialize;
 use toml::Spanned;
 use torpor_model::{Capabilities, Limits, Name, Schedule};
 
+use crate::builds::Build;
 use crate::exit::Exit;
 use crate::package::read_at_most;
 
@@ -20,6 +21,8 @@ pub struct Manifest {
     pub name: Name,
     /// Path prefixes and their components' files.
     pub routes: Vec<(String, PathBuf)>,
+    /// The top-level one, and then those of the routes.
+    pub builds: Vec<Build>,
     pub limits: Limits,
     pub variables: BTreeMap<String, String>,
     pub capabilities: Capabilities,
@@ -32,6 +35,7 @@ pub struct Manifest {
 struct Written {
     name: Name,
     source: Option<Spanned<PathBuf>>,
+    build: Option<Build>,
     #[serde(default)]
     routes: Vec<WrittenRoute>,
     #[serde(default)]
@@ -52,6 +56,7 @@ struct WrittenRoute {
     #[serde(alias = "prefix")]
     route: String,
     source: PathBuf,
+    build: Option<Build>,
 }
 
 /// The manifest that `-f` gave, or else the working directory's. `otherwise` is the alternative.
@@ -65,10 +70,14 @@ pub fn given_or_here(given: Option<PathBuf>, otherwise: &str) -> anyhow::Result<
     }
 }
 
+pub fn file_of(path: PathBuf) -> PathBuf {
+    if path.is_dir() { path.join(FILE_NAME) } else { path }
+}
+
 impl Manifest {
     /// Reads a manifest, or a folder's.
     pub fn read(path: &Path) -> anyhow::Result<Manifest> {
-        let path = if path.is_dir() { &path.join(FILE_NAME) } else { path };
+        let path = &file_of(path.into());
         let bytes = read_at_most(path, BYTES_MAX, "a manifest")?;
         let folder = path.parent().unwrap_or(Path::new(""));
         Manifest::parse(&bytes, folder).with_context(|| path.display().to_string())
@@ -83,13 +92,16 @@ impl Manifest {
         let Written {
             name,
             source,
-            routes,
+            build,
+            mut routes,
             limits,
             variables,
             capabilities,
             schedules,
             sticky_header,
         } = written;
+        let builds = build.into_iter().chain(routes.iter_mut().filter_map(|it| it.build.take()));
+        let builds = builds.map(|build| build.within(folder)).collect();
         let routes = match (source, routes.is_empty()) {
             (Some(source), true) => vec![("/".into(), folder.join(source.into_inner()))],
             (None, false) => routes.into_iter().map(|route| route.resolve(folder)).collect(),
@@ -98,7 +110,16 @@ impl Manifest {
                 return Err(locate(text, Some(source.span()), "give this or [[routes]], not both"));
             }
         };
-        Ok(Manifest { name, routes, limits, variables, capabilities, schedules, sticky_header })
+        Ok(Manifest {
+            name,
+            routes,
+            builds,
+            limits,
+            variables,
+            capabilities,
+            schedules,
+            sticky_header,
+        })
     }
 }
 
@@ -217,6 +238,8 @@ mod tests {
             ("\"hello\"", "\"my_app\"", "line 1: the name \"my_app\" may hold only"),
             ("[limits]", "[[routes]]\nroute='/'\nsource='a'\n[limits]", "line 2: give this or"),
             ("source = \"hello.wasm\"", "", "give the component as `source"),
+            ("[limits]", "[build]\ncommand = 1\n[limits]", "line 4: give a command, or a list"),
+            ("[limits]", "build = {command='a', watch=['**a']}\n[limits]", "line 3: \"**a\" is no"),
             ("name = \"hello\"", "", "missing field `name`"),
         ] {
             let error = parse(HELLO.replacen(from, to, 1)).unwrap_err();

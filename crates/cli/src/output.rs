@@ -4,7 +4,7 @@
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use serde::Serialize;
@@ -21,6 +21,20 @@ pub fn reader_left() -> bool {
 pub fn progress(message: impl Display) {
     // There is nowhere left to report that stderr failed.
     let _ = io::stderr().write_all(format!("{}\n", printable(&message.to_string())).as_bytes());
+}
+
+/// Awaits `work`. While that takes long, it says what `stage` the work has reached, ever more rarely.
+pub async fn waiting<T>(stage: impl Fn() -> String, work: impl Future<Output = T>) -> T {
+    const PAUSE_MIN: Duration = Duration::from_secs(2);
+    const PAUSE_MAX: Duration = Duration::from_secs(15);
+    let (start, mut work) = (Instant::now(), std::pin::pin!(work));
+    loop {
+        let pause = (start.elapsed() / 2).clamp(PAUSE_MIN, PAUSE_MAX);
+        match tokio::time::timeout(pause, &mut work).await {
+            Ok(done) => return done,
+            Err(_) => progress(format_args!("  {} s: {}", start.elapsed().as_secs(), stage())),
+        }
+    }
 }
 
 /// Prints `value` under `--json`, and otherwise `text`.

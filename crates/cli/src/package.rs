@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -12,14 +12,16 @@ use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::{Digest, Generation, Name, Route, ServiceId, Size};
 
 use crate::client::Client;
-use crate::exit::Exit;
+use crate::exit::{Exit, Stop};
 use crate::manifest::Manifest;
+use crate::oci::Reference;
 use crate::output;
 
 pub struct Package {
     pub name: Name,
     pub change: ChangeBody,
-    components: BTreeMap<Digest, (PathBuf, Bytes)>,
+    /// Each with the file or the reference that it came from.
+    pub components: BTreeMap<Digest, (String, Bytes)>,
 }
 
 impl Package {
@@ -28,12 +30,18 @@ impl Package {
         if path.is_dir() || path.extension().is_some_and(|it| it.eq_ignore_ascii_case("toml")) {
             return Package::of_manifest(path, name);
         }
-        let stem = || path.file_stem().unwrap_or_default().to_string_lossy().parse();
-        let name = name.map_or_else(stem, Ok).map_err(|invalid| {
-            Exit::Usage.because(format_args!("{invalid}: choose the service's name with --name"))
-        })?;
+        let name = name_or(name, &path.file_stem().unwrap_or_default().to_string_lossy())?;
         let mut package = Package::named(name);
-        package.change.component = Some(package.add_component(path.into())?);
+        package.change.component = Some(package.add_file(path)?);
+        Ok(package)
+    }
+
+    pub async fn pull(reference: &Reference, name: Option<Name>) -> anyhow::Result<Package> {
+        let mut package = Package::named(name_or(name, reference.last_segment())?);
+        output::progress(format_args!("Pulling {reference}"));
+        let (resolved, code) =
+            reference.pull().await.with_context(|| format!("cannot pull {reference}"))?;
+        package.change.component = Some(package.add(resolved.to_string(), code));
         Ok(package)
     }
 
@@ -42,7 +50,9 @@ impl Package {
         let mut package = Package::named(name.unwrap_or(manifest.name));
         let mut routes = Vec::new();
         for (prefix, source) in manifest.routes {
-            routes.push(Route { prefix, component: package.add_component(source)? });
+            let unbuilt = !manifest.builds.is_empty() && !source.exists();
+            ensure!(!unbuilt, "{} does not exist: run `torpor build`", source.display());
+            routes.push(Route { prefix, component: package.add_file(&source)? });
         }
         package.change = ChangeBody {
             routes: Some(routes),
@@ -61,11 +71,15 @@ impl Package {
         Package { name, change: ChangeBody::default(), components: BTreeMap::new() }
     }
 
-    fn add_component(&mut self, path: PathBuf) -> anyhow::Result<Digest> {
-        let code = read_at_most(&path, COMPONENT_BYTES_MAX, "a component")?;
+    fn add_file(&mut self, path: &Path) -> anyhow::Result<Digest> {
+        let code = read_at_most(path, COMPONENT_BYTES_MAX, "a component")?;
+        Ok(self.add(path.display().to_string(), code.into()))
+    }
+
+    fn add(&mut self, origin: String, code: Bytes) -> Digest {
         let digest = Digest::of(&code);
-        self.components.insert(digest, (path, code.into()));
-        Ok(digest)
+        self.components.insert(digest, (origin, code));
+        digest
     }
 
     /// The cluster checks the same, but only after the uploads.
@@ -83,13 +97,19 @@ impl Package {
         if_generation: Option<Generation>,
     ) -> anyhow::Result<Generation> {
         for (digest, (path, code)) in &self.components {
-            let path = path.display();
             output::progress(format_args!("Uploading {path} ({} KiB)", code.len().div_ceil(1024)));
             let uploaded = client.upload(service, *digest, code.clone()).await;
             uploaded.with_context(|| format!("cannot upload {path}"))?;
         }
         client.change(service, Some(&self.change), if_generation).await
     }
+}
+
+/// The name that was given, or else the one that a file, a folder or a repository has.
+pub fn name_or(given: Option<Name>, found: &str) -> Result<Name, Stop> {
+    given.map_or_else(|| found.parse(), Ok).map_err(|invalid| {
+        Exit::Usage.because(format_args!("{invalid}: choose the service's name with --name"))
+    })
 }
 
 /// Reads a file that holds `what`.

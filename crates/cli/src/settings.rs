@@ -12,11 +12,12 @@ use torpor_model::{Name, ServiceId};
 use torpor_tls::Authority;
 
 use crate::client::{Address, Client};
+use crate::context::Context as Saved;
 use crate::exit::Exit;
 use crate::manifest::{self, Manifest};
 
 /// Not a flag, because other users of a machine can read a process's arguments.
-const TOKEN_VARIABLE: &str = "TORPOR_TOKEN";
+pub const TOKEN_VARIABLE: &str = "TORPOR_TOKEN";
 
 #[derive(Args)]
 #[command(next_help_heading = "Shared settings (the token comes from TORPOR_TOKEN)")]
@@ -24,30 +25,61 @@ pub struct Settings {
     /// A node's control address, or several with commas [default: the cluster file's]
     #[arg(long, global = true, env = "TORPOR_SERVER", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',')]
-    server: Vec<Address>,
+    pub server: Vec<Address>,
     /// The cluster file, or its folder [default: the nearest .torpor/cluster.json]
     #[arg(long, global = true, env = "TORPOR_CLUSTER", value_name = "FILE")]
     cluster: Option<PathBuf>,
     /// The authority that vouches for nodes over TLS [default: ca.pem beside the cluster file, or
     /// with no such file the system's]
     #[arg(long, global = true, env = "TORPOR_CA", value_name = "PEM FILE")]
-    ca: Option<PathBuf>,
-    /// The tenant whose services are meant
-    #[arg(long, global = true, env = "TORPOR_TENANT", default_value = "default")]
+    pub ca: Option<PathBuf>,
+    /// A saved context, in place of the settings above and the token
+    #[arg(long, global = true, env = "TORPOR_CONTEXT", value_name = "NAME")]
+    context: Option<Name>,
+    #[arg(skip)]
+    saved: Option<Saved>,
+    /// The tenant whose services are meant [default: the context's, or "default"]
+    #[arg(id = "tenant", long, global = true, env = "TORPOR_TENANT")]
+    tenant_given: Option<Name>,
+    #[arg(skip = "default".parse::<Name>().expect("it is letters"))]
     pub tenant: Name,
     /// Print the result as one line of JSON
     #[arg(long, global = true)]
     pub json: bool,
 }
 
+pub fn token() -> anyhow::Result<Option<String>> {
+    let token = std::env::var_os(TOKEN_VARIABLE);
+    let token = token.map(|token| token.to_string_lossy().trim().to_owned());
+    // A script that failed to get its tenant's token must not carry on with the operator's.
+    if token.as_deref() == Some("") {
+        anyhow::bail!(Exit::Usage.because(format_args!("{TOKEN_VARIABLE} is set, but empty")));
+    }
+    Ok(token)
+}
+
 impl Settings {
-    pub fn client(&self) -> anyhow::Result<Client> {
-        let token = std::env::var_os(TOKEN_VARIABLE);
-        let token = token.map(|token| token.to_string_lossy().trim().to_owned());
-        // A script that failed to get its tenant's token must not carry on with the operator's.
-        if token.as_deref() == Some("") {
-            anyhow::bail!(Exit::Usage.because(format_args!("{TOKEN_VARIABLE} is set, but empty")));
+    /// Reads the context, and settles the tenant.
+    pub fn resolve(mut self) -> anyhow::Result<Settings> {
+        if let Some(name) = &self.context {
+            if !self.server.is_empty() || self.cluster.is_some() || self.ca.is_some() {
+                anyhow::bail!(Exit::Usage.because(format_args!(
+                    "give the context {name}, or --server, --cluster and --ca, not both \
+                     (TORPOR_ variables count as flags)"
+                )));
+            }
+            self.saved = Some(Saved::load(name)?);
         }
+        let saved = self.saved.as_ref().map(|saved| saved.tenant.clone());
+        self.tenant = self.tenant_given.take().or(saved).unwrap_or(self.tenant);
+        Ok(self)
+    }
+
+    pub fn client(&self) -> anyhow::Result<Client> {
+        if let Some(saved) = &self.saved {
+            return saved.client();
+        }
+        let token = token()?;
         let client = |servers: &[Address], token, usual: Authority| {
             let authority = self.ca.clone().map_or(usual, Authority::File);
             Client::new(servers.iter().map(|it| it.clone().trusting(&authority)).collect(), token)
@@ -59,7 +91,7 @@ impl Settings {
             if self.server.is_empty() {
                 anyhow::bail!(Exit::Usage.because(format_args!(
                     "there is no {DEFAULT_DIR}/{FILE_NAME} in this folder or above it: \
-                     start a cluster with `torpor up`, or give --server or --cluster"
+                     start a cluster with `torpor up`, or give --server, --cluster or --context"
                 )));
             }
             return client(&self.server, None, Authority::System);
@@ -78,6 +110,7 @@ impl Settings {
 
     pub fn cluster_path(&self) -> anyhow::Result<Option<PathBuf>> {
         match &self.cluster {
+            None if self.saved.is_some() => Ok(None),
             Some(folder) if folder.is_dir() => Ok(Some(folder.join(FILE_NAME))),
             Some(file) => Ok(Some(file.clone())),
             None => nearest_cluster_file(),

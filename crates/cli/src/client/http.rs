@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::uri::Authority;
 use http::{Request, Response};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Limited};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -19,6 +19,7 @@ use torpor_model::Invalid;
 use torpor_model::cluster_file::ClusterFile;
 use torpor_tls::{Authority as Issuer, Dialer, Stream, is_loopback};
 
+use super::meter::Meter;
 use crate::exit::{Exit, Stop};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +46,12 @@ impl PartialEq for Address {
 impl Address {
     pub fn controls(file: &ClusterFile) -> Result<Vec<Address>, Invalid> {
         file.nodes.iter().map(|node| node.control.parse()).collect()
+    }
+
+    /// With its scheme, if it was given one.
+    pub fn as_written(&self) -> String {
+        let scheme = self.https.map_or("", |https| if https { "https://" } else { "http://" });
+        format!("{scheme}{self}")
     }
 
     pub fn with_port(&self, port: u16) -> Address {
@@ -133,7 +140,9 @@ async fn send(stream: Box<dyn Stream>, request: Request<Bytes>) -> anyhow::Resul
     // Dropping the set closes the connection, also when the deadline cancels this exchange.
     let mut driver = tokio::task::JoinSet::new();
     driver.spawn(connection);
-    let (head, body) = sender.send_request(request.map(Full::new)).await?.into_parts();
+    let meter = request.extensions().get::<Meter>().cloned().unwrap_or_default();
+    let (head, body) =
+        sender.send_request(request.map(|body| meter.body(body))).await?.into_parts();
     let body = Limited::new(body, ANSWER_BYTES_MAX).collect().await;
     Ok(Response::from_parts(head, body.map_err(anyhow::Error::from_boxed)?.to_bytes()))
 }

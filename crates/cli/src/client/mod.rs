@@ -5,6 +5,7 @@
 
 mod http;
 mod members;
+mod meter;
 mod tenants;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use torpor_model::call::header::IDEMPOTENCY_KEY;
 use torpor_model::{Code, Digest, Generation, Name, Problem, ServiceId};
 
 pub use self::http::{Address, exchange};
+use self::meter::Meter;
 use crate::exit::{Exit, Stop};
 use crate::output;
 
@@ -43,6 +45,7 @@ struct Ask {
     path: String,
     headers: HeaderMap,
     body: Bytes,
+    meter: Meter,
     wait: Duration,
     /// What to tell the user if it stays unknown whether this took effect. None if that is harmless.
     doubt: Option<String>,
@@ -50,8 +53,8 @@ struct Ask {
 
 impl Ask {
     fn new(method: Method, path: String) -> Ask {
-        let (headers, body) = Default::default();
-        Ask { method, path, headers, body, wait: REQUEST_TIMEOUT, doubt: None }
+        let (headers, body, meter) = Default::default();
+        Ask { method, path, headers, body, meter, wait: REQUEST_TIMEOUT, doubt: None }
     }
 
     fn with_body(mut self, content_type: &'static str, body: impl Into<Bytes>) -> Ask {
@@ -99,7 +102,13 @@ impl Client {
     /// An upload that no generation names changes no service, so its fate is never in doubt.
     pub async fn upload(&self, id: &ServiceId, digest: Digest, code: Bytes) -> anyhow::Result<()> {
         let ask = Ask::new(Method::PUT, format!("{}/components/{digest}", service_path(id)));
-        self.send(Ask { wait: UPLOAD_TIMEOUT, ..ask.with_body("application/wasm", code) }).await?;
+        let (meter, bytes) = (ask.meter.clone(), code.len());
+        let stage = || match meter.bytes() {
+            sent if sent < bytes => format!("{}% sent", sent * 100 / bytes),
+            _ => "sent; the cluster compiles and stores it".into(),
+        };
+        let ask = Ask { wait: UPLOAD_TIMEOUT, ..ask.with_body("application/wasm", code) };
+        output::waiting(stage, self.send(ask)).await?;
         Ok(())
     }
 
@@ -202,7 +211,8 @@ impl Client {
 
     async fn attempt(&self, ask: &Ask) -> Result<Response<Bytes>, Stop> {
         let server = self.pick().await?;
-        let request = Request::builder().method(&ask.method).uri(&ask.path);
+        let request =
+            Request::builder().method(&ask.method).uri(&ask.path).extension(ask.meter.clone());
         let mut request = request.body(ask.body.clone()).expect("names and escapes are valid");
         *request.headers_mut() = ask.headers.clone();
         request.headers_mut().extend(self.authorization.clone().map(|it| (AUTHORIZATION, it)));

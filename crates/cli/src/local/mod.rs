@@ -11,7 +11,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use torpor_model::cluster_file::FILE_NAME;
+use torpor_model::ServiceId;
+use torpor_model::cluster_file::{ClusterFile, FILE_NAME};
 use torpor_server::{Cluster, DEFAULT_DOMAIN, Founder, Founding, IpNet, NodeConfig};
 
 use self::ports::Claim;
@@ -37,6 +38,13 @@ pub struct Shape {
     allow_network: Vec<IpNet>,
     #[command(flatten)]
     sizing: Sizing,
+}
+
+impl Shape {
+    pub fn single(port: u16, allow_network: Vec<IpNet>) -> Shape {
+        let sizing = Sizing { cores: None, cells: None };
+        Shape { nodes: Some(1), port: Some(port), allow_network, sizing }
+    }
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -85,6 +93,18 @@ impl Folder {
         }
         Ok(Folder { dir, token: cluster.token, nodes, _lock: lock, _ports: ports })
     }
+
+    /// Writes the cluster file, which tells other commands that the cluster is ready.
+    pub fn announce(&self, file: &ClusterFile) -> anyhow::Result<PathBuf> {
+        let path = self.dir.join(FILE_NAME);
+        torpor_server::write_durably(&path, &serde_json::to_vec_pretty(file)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    pub fn host_of(&self, id: &ServiceId) -> String {
+        format!("{}.{}.{}", id.service, id.tenant, self.nodes[0].config.domain)
+    }
 }
 
 impl fmt::Display for Folder {
@@ -100,7 +120,10 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     match lock.try_lock() {
         Ok(()) => Ok(lock),
         Err(TryLockError::WouldBlock) => {
-            bail!("{} is in use by another `torpor up`: stop it, or give --data", dir.display())
+            bail!(
+                "{} is in use by another `torpor up` or `dev`: stop it, or give --data",
+                dir.display()
+            )
         }
         Err(TryLockError::Error(error)) => Err(error).with_context(context),
     }
@@ -147,7 +170,7 @@ fn found(dir: &Path, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
 fn reopen(dir: &Path, cluster: Cluster, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
     let nodes = load(&cluster)?;
     let conflict = |what: String| {
-        let advice = "leave the flag out to reopen it, or give another folder with --data";
+        let advice = "reopen it with a plain `torpor up`, or give another folder with --data";
         Exit::Usage.because(format_args!("the cluster in {} {what}: {advice}", dir.display()))
     };
     if let Some(asked) = shape.nodes.filter(|asked| usize::from(*asked) != nodes.len()) {

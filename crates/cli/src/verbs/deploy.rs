@@ -1,22 +1,23 @@
 //! `torpor deploy`. Exit 0 is the acknowledgment: every later call runs the new generation.
 
-use std::path::PathBuf;
-
 use torpor_model::Name;
 use torpor_model::activation::Secrets;
 
-use super::{Guard, acknowledge};
-use crate::manifest;
+use super::{Guard, Project, acknowledge};
+use crate::exit::Exit;
+use crate::manifest::Manifest;
 use crate::package::Package;
 use crate::settings::Settings;
+use crate::{builds, oci};
 
 #[derive(clap::Args)]
+#[command(after_help = "PATH may also be oci://HOST/REPOSITORY[:TAG][@sha256:HEX].")]
 pub struct Arguments {
-    /// A component, a manifest, or a manifest's folder [default: torpor.toml]
-    path: Option<PathBuf>,
-    /// The manifest, whatever its file is called
-    #[arg(short = 'f', long = "file", value_name = "MANIFEST", conflicts_with = "path")]
-    manifest: Option<PathBuf>,
+    #[command(flatten)]
+    project: Project,
+    /// Run the manifest's build commands first
+    #[arg(long)]
+    build: bool,
     /// The service [default: the manifest's name, or the component's file name]
     #[arg(long, value_name = "SERVICE")]
     name: Option<Name>,
@@ -31,10 +32,17 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    let Arguments { path, manifest, name, canary, secrets, guard } = arguments;
-    let mut package = match path {
-        Some(path) => Package::read(&path, name)?,
-        None => Package::of_manifest(&manifest::given_or_here(manifest, "name a .wasm")?, name)?,
+    let Arguments { project, build, name, canary, secrets, guard } = arguments;
+    if build {
+        builds::run(&Manifest::read(&project.manifest()?)?.builds).await?;
+    }
+    let path = project.path.as_deref().and_then(|path| path.to_str());
+    let mut package = match path.filter(|path| path.starts_with(oci::SCHEME)) {
+        Some(text) => {
+            let reference = text.parse().map_err(|invalid| Exit::Usage.because(invalid))?;
+            Package::pull(&reference, name).await?
+        }
+        None => project.package(name)?,
     };
     package.change.canary = canary;
     if !secrets.is_empty() {

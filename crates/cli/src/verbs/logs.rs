@@ -6,7 +6,7 @@ use torpor_model::Name;
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::logs::{LogLine, LogPage};
 
-use crate::client::service_path;
+use crate::client::{Client, service_path};
 use crate::output;
 use crate::settings::{Service, Settings};
 
@@ -28,11 +28,26 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let (client, path) = (settings.client()?, service_path(&arguments.service.id(settings)?));
-    let mut page: LogPage = client.get(format!("{path}/logs?limit={}", arguments.lines)).await?;
+    let page: LogPage = client.get(format!("{path}/logs?limit={}", arguments.lines)).await?;
     if page.items.is_empty() {
         // A mistyped name should not look like a quiet service.
         client.get::<serde::de::IgnoredAny>(path.clone()).await?;
     }
+    print(&client, &path, page, arguments.follow, settings).await
+}
+
+/// Prints all that a node which has just started will log, for a service that may not exist yet.
+pub async fn follow(client: &Client, path: String, settings: &Settings) -> anyhow::Result<()> {
+    print(client, &path, client.get(format!("{path}/logs")).await?, true, settings).await
+}
+
+async fn print(
+    client: &Client,
+    path: &str,
+    mut page: LogPage,
+    follow: bool,
+    settings: &Settings,
+) -> anyhow::Result<()> {
     let mut silent: Vec<Name> = Vec::new();
     loop {
         for node in page.silent.iter().filter(|node| !silent.contains(node)) {
@@ -41,7 +56,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         for line in &page.items {
             output::result(settings, line, describe(line))?;
         }
-        if !arguments.follow || output::reader_left() {
+        if !follow || output::reader_left() {
             return Ok(());
         }
         if page.items.is_empty() {

@@ -1,13 +1,19 @@
 //! One file per verb.
 
+pub mod build;
 pub mod call;
+pub mod check;
 pub mod cluster;
+pub mod completions;
+pub mod context;
 pub mod delete;
 pub mod deploy;
+pub mod dev;
 pub mod history;
 pub mod internal;
 pub mod list;
 pub mod logs;
+pub mod new;
 pub mod node;
 pub mod outcome;
 pub mod rollback;
@@ -19,10 +25,38 @@ pub mod status;
 pub mod tenant;
 pub mod up;
 
-use torpor_model::{Generation, ServiceId};
+use std::path::PathBuf;
 
-use crate::output;
+use torpor_model::{Generation, Name, ServiceId};
+
+use crate::package::Package;
 use crate::settings::Settings;
+use crate::{manifest, output};
+
+/// The ways to name what is built, checked or deployed.
+#[derive(clap::Args)]
+pub struct Project {
+    /// A manifest or its folder; for `check` and `deploy`, also a component [default: torpor.toml]
+    path: Option<PathBuf>,
+    /// The manifest, whatever its file is called
+    #[arg(short = 'f', long = "file", value_name = "MANIFEST", conflicts_with = "path")]
+    manifest: Option<PathBuf>,
+}
+
+impl Project {
+    fn manifest(&self) -> anyhow::Result<PathBuf> {
+        let given = self.path.clone().or(self.manifest.clone());
+        manifest::given_or_here(given, "start a project with `torpor new`").map(manifest::file_of)
+    }
+
+    fn package(self, name: Option<Name>) -> anyhow::Result<Package> {
+        let otherwise = "name a .wasm, start a project with `torpor new`";
+        match self.path {
+            Some(path) => Package::read(&path, name),
+            None => Package::of_manifest(&manifest::given_or_here(self.manifest, otherwise)?, name),
+        }
+    }
+}
 
 /// The flag of every verb that changes a service.
 #[derive(clap::Args)]

@@ -50,7 +50,9 @@ pub struct Secret {
 
 pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     match verb {
-        Verb::Set(secret) => change(secret, || read_value().map(Some), "has", settings).await,
+        Verb::Set(secret) => {
+            change(secret, || read_value("Value: ").map(Some), "has", settings).await
+        }
         Verb::Delete(secret) => change(secret, || Ok(None), "no longer has", settings).await,
         Verb::List(service) => {
             let path = service_path(&service.id(settings)?);
@@ -88,9 +90,9 @@ fn check_name(name: &str) -> anyhow::Result<()> {
 }
 
 /// Drops what editors and `echo` add: a byte order mark, and one line ending.
-fn read_value() -> anyhow::Result<String> {
+pub fn read_value(prompt: &str) -> anyhow::Result<String> {
     let text = match std::io::stdin().is_terminal() {
-        true => rpassword::prompt_password("Value: ")?,
+        true => rpassword::prompt_password(prompt)?,
         false => String::from_utf8(take_at_most(std::io::stdin(), SECRETS_BYTES_MAX, "a secret")?)
             .ok()
             .context("a secret must be UTF-8 text: encode other bytes, for example in Base64")?,

@@ -1,11 +1,11 @@
 //! `torpor up`. It starts the nodes once and stops them at the end. It never restarts one, so that
 //! a fault that somebody caused stays until they undo it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
-use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR, FILE_NAME};
+use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR};
 use torpor_model::{Code, Generation, Span};
 
 use crate::client::{Address, Client, service_path};
@@ -14,6 +14,8 @@ use crate::local::{Folder, Shape, readiness};
 use crate::package::Package;
 use crate::settings::Settings;
 use crate::{exit, output};
+
+pub const WAIT_DEFAULT: &str = "2m";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,52 +28,67 @@ pub struct Arguments {
     #[arg(long, value_name = "PATH")]
     deploy: Vec<PathBuf>,
     /// How long the nodes may take to become ready
-    #[arg(long, value_name = "DURATION", default_value = "2m")]
+    #[arg(long, value_name = "DURATION", default_value = WAIT_DEFAULT)]
     wait: Span,
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let packages = arguments.deploy.iter().map(|path| Package::read(path, None));
     let packages = packages.collect::<anyhow::Result<Vec<_>>>()?;
+    let folder = Folder::open(&arguments.data, &arguments.shape)?;
+    let serve = async |folder: &Folder, file: &ClusterFile| {
+        // The file comes after the deploys, so that whoever waits for it also finds the services.
+        let examples = deploy(folder, file, packages, settings).await?;
+        report(&folder.announce(file)?, file, &examples, settings)
+    };
+    host(&folder, arguments.wait, serve).await
+}
+
+/// Starts the nodes, calls `serve` once they are ready, and stops them at a signal or an error.
+pub async fn host(
+    folder: &Folder,
+    wait: Span,
+    serve: impl AsyncFnOnce(&Folder, &ClusterFile) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-
-    let folder = Folder::open(&arguments.data, &arguments.shape)?;
     output::progress(format_args!("Starting {folder}"));
-    let mut nodes = Nodes::start(&folder)?;
+    let mut nodes = Nodes::start(folder)?;
+    let file = ClusterFile { token: folder.token.clone(), nodes: nodes.entries() };
+    let work = async {
+        tokio::select! {
+            biased;
+            death = nodes.next_death() => anyhow::bail!("{death:#}"),
+            ready = readiness::wait(&file, wait) => {
+                ready.with_context(|| format!("see the logs in {}", folder.dir.display()))?;
+            }
+        }
+        tokio::try_join!(serve(folder, &file), report_deaths(&mut nodes)).map(drop)
+    };
     let result = tokio::select! {
         // Ctrl-C also reaches the nodes, whose ends are then no news.
         biased;
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-        result = serve(&folder, &mut nodes, packages, arguments.wait, settings) => result,
+        result = work => result,
     };
     nodes.stop().await;
     result
 }
 
-/// Returns only with an error.
-async fn serve(
-    folder: &Folder,
-    nodes: &mut Nodes,
-    packages: Vec<Package>,
-    wait: Span,
+/// Never returns.
+async fn report_deaths(nodes: &mut Nodes) -> anyhow::Result<()> {
+    loop {
+        output::progress(nodes.next_death().await);
+    }
+}
+
+fn report(
+    path: &Path,
+    file: &ClusterFile,
+    examples: &str,
     settings: &Settings,
 ) -> anyhow::Result<()> {
-    let file = ClusterFile { token: folder.token.clone(), nodes: nodes.entries() };
-    tokio::select! {
-        biased;
-        death = nodes.next_death() => anyhow::bail!("{death:#}"),
-        ready = readiness::wait(&file, wait) => {
-            ready.with_context(|| format!("see the logs in {}", folder.dir.display()))?;
-        }
-    }
-    // The file comes after the deploys, so that whoever waits for it also finds the services.
-    let examples = deploy(folder, &file, packages, settings).await?;
-    let path = folder.dir.join(FILE_NAME);
-    torpor_server::write_durably(&path, &serde_json::to_vec_pretty(&file)?)
-        .with_context(|| format!("cannot write {}", path.display()))?;
-
     let rows = file.nodes.iter().map(|node| {
         [node.name.clone(), node.calls.clone(), node.control.clone(), node.pid.to_string()]
     });
@@ -79,9 +96,7 @@ async fn serve(
     let value = serde_json::json!({"cluster": path, "nodes": file.nodes});
     output::result(settings, &value, format_args!("{table}\n{examples}"))?;
     output::progress("The cluster is ready. Ctrl-C stops it.");
-    loop {
-        output::progress(nodes.next_death().await);
-    }
+    Ok(())
 }
 
 /// Returns a command for each service that calls it.
@@ -102,7 +117,7 @@ async fn deploy(
             }
             Err(error) => return Err(error),
         }
-        let host = format!("{}.{}.{}", id.service, id.tenant, folder.nodes[0].config.domain);
+        let host = folder.host_of(&id);
         examples += &format!("curl -H 'Host: {host}' http://{}/\n", file.nodes[0].calls);
     }
     Ok(examples)

@@ -3,12 +3,14 @@
 //! One test program for all subjects, so that they share one limit on the nodes that run at once.
 
 mod access;
+mod authoring;
 mod bad_input;
 mod calls;
 mod capabilities;
 mod changes;
 mod client;
 mod code;
+mod contexts;
 mod disks;
 mod founding;
 mod guests;
@@ -19,6 +21,7 @@ mod main_job;
 mod members;
 mod overload;
 mod processes;
+mod registry;
 mod released;
 mod schedules;
 mod secrets;

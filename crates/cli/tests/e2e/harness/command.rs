@@ -15,8 +15,15 @@ pub struct Ran {
 pub fn torpor(dir: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_torpor"));
     command.args(arguments).current_dir(dir).stdin(Stdio::null());
-    for setting in ["TORPOR_SERVER", "TORPOR_CLUSTER", "TORPOR_TENANT", "TORPOR_TOKEN", "TORPOR_CA"]
-    {
+    for setting in [
+        "TORPOR_SERVER",
+        "TORPOR_CLUSTER",
+        "TORPOR_TENANT",
+        "TORPOR_TOKEN",
+        "TORPOR_CA",
+        "TORPOR_CONTEXT",
+        "TORPOR_REGISTRY_LOGIN",
+    ] {
         command.env_remove(setting);
     }
     command

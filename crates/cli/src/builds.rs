@@ -1,0 +1,98 @@
+//! A manifest's `[build]` tables, with Spin's keys. Torpor knows no toolchain: it runs the commands.
+//!
+//! They run only when the user asks for a build, never as a side effect of reading a manifest.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, ensure};
+use glob::MatchOptions;
+use serde::{Deserialize, Deserializer};
+
+use crate::oci::LOGIN_VARIABLE;
+use crate::output;
+use crate::settings::TOKEN_VARIABLE;
+
+/// The shell's exit code for a program that it cannot find.
+const NOT_FOUND: i32 = 127;
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Build {
+    #[serde(rename = "command", deserialize_with = "one_or_more")]
+    pub commands: Vec<String>,
+    #[serde(default)]
+    workdir: PathBuf,
+    #[serde(default)]
+    watch: Vec<Pattern>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+struct Pattern(glob::Pattern);
+
+impl TryFrom<String> for Pattern {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Pattern, String> {
+        let invalid = |error: glob::PatternError| format!("{text:?} is no pattern: {}", error.msg);
+        text.parse().map(Pattern).map_err(invalid)
+    }
+}
+
+fn one_or_more<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "give a command, or a list of commands")]
+    enum Commands {
+        One(String),
+        More(Vec<String>),
+    }
+    Ok(match Commands::deserialize(input)? {
+        Commands::One(command) => vec![command],
+        Commands::More(commands) => commands,
+    })
+}
+
+impl Build {
+    pub fn within(self, folder: &Path) -> Build {
+        // A manifest in the working directory has an empty folder, which no process can enter.
+        Build { workdir: Path::new(".").join(folder).join(self.workdir), ..self }
+    }
+
+    /// The files that `watch` names now. A wildcard matches no hidden file.
+    pub fn watched(&self) -> impl Iterator<Item = PathBuf> {
+        let folder = PathBuf::from(glob::Pattern::escape(&self.workdir.to_string_lossy()));
+        let options = MatchOptions { require_literal_leading_dot: true, ..MatchOptions::new() };
+        let matches = move |Pattern(pattern): &Pattern| {
+            glob::glob_with(&folder.join(pattern.as_str()).to_string_lossy(), options)
+        };
+        self.watch.iter().flat_map(matches).flatten().flatten()
+    }
+
+    async fn run(&self) -> anyhow::Result<()> {
+        ensure!(self.workdir.is_dir(), "the workdir {} is no folder", self.workdir.display());
+        for command in &self.commands {
+            output::progress(format_args!("Running {command}"));
+            let mut shell = tokio::process::Command::new("sh");
+            shell.args(["-c", command]).current_dir(&self.workdir).kill_on_drop(true);
+            // Stdout is for the result, and a dependency's build script has no use for tokens.
+            shell.stdin(Stdio::null()).stdout(std::io::stderr());
+            shell.env_remove(TOKEN_VARIABLE).env_remove(LOGIN_VARIABLE);
+            let status = shell.status().await.context("cannot start sh")?;
+            let advice = match status.code() {
+                Some(NOT_FOUND) => "install the program that it lacks",
+                _ => "its output above says why",
+            };
+            ensure!(status.success(), "the build failed at `{command}` ({status}): {advice}");
+        }
+        Ok(())
+    }
+}
+
+/// Runs them in order, and stops at the first command that fails.
+pub async fn run(builds: &[Build]) -> anyhow::Result<()> {
+    for build in builds {
+        build.run().await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! Saved contexts, and `--json`.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, HELLO, admitted, repo, run};
+
+#[test]
+fn a_context_stands_for_a_server_a_tenant_and_a_token() {
+    let (cluster, home) = (Cluster::start(1), Cluster::unfounded(0));
+    let token = cluster.cli(&["tenant", "token", "acme"]).ok();
+    let command = |arguments: &[&str]| {
+        let mut command = home.command(arguments);
+        command.env("XDG_CONFIG_HOME", home.path("config"));
+        command
+    };
+    let cli = |arguments: &[&str]| run(&mut command(arguments));
+    let server = &cluster.file.nodes[0].control;
+    let save = |tenant| {
+        fs::write(home.path("token"), &token).unwrap();
+        let mut save =
+            command(&["context", "save", "prod", "--server", server, "--tenant", tenant]);
+        run(save.arg("--json").stdin(fs::File::open(home.path("token")).unwrap()))
+    };
+    save("other").fails(1, "nothing was saved");
+    assert_eq!(cli(&["context", "list", "--json"]).json(), json!([]));
+    let file = fs::metadata(save("acme").json()["file"].as_str().unwrap()).unwrap();
+    assert_eq!(file.mode() & 0o777, 0o600);
+    let listed = json!([{"context": "prod", "tenant": "acme", "servers": [server], "ca": null}]);
+    assert_eq!(cli(&["context", "list", "--json"]).json(), listed);
+
+    cli(&["list"]).fails(2, "--context");
+    assert_eq!(
+        cli(&["deploy", &repo(HELLO), "--context", "prod", "--json"]).json()["tenant"],
+        "acme"
+    );
+    let call = admitted(|| run(command(&["call", "hello"]).env("TORPOR_CONTEXT", "prod")));
+    assert_eq!(call.ok(), "Hello from Torpor!\n");
+    run(command(&["list", "--context", "prod"]).env("TORPOR_TOKEN", "another cluster's")).ok();
+    cli(&["list", "--context", "prod", "--tenant", "other"]).fails(1, "for the tenant acme");
+    cli(&["list", "--context", "prod", "--server", server]).fails(2, "not both");
+
+    cli(&["context", "delete", "prod"]).ok();
+    cli(&["list", "--context", "prod"]).fails(2, "there is no context prod");
+}
+
+#[test]
+fn json_is_one_line_and_all_that_stdout_gets() {
+    let cluster = Cluster::start(1);
+    cluster.manifest("hello", HELLO, "");
+    fs::write(cluster.path("value"), "x").unwrap();
+    let verbs = "build; check; new fresh; completions bash; deploy; deploy --canary 10; rollout 100; \
+        rollback; list; status; history; schedules; call --key k; outcome k; secret set A; \
+        secret list; secret delete A; tenant create acme; tenant list; tenant show acme; \
+        tenant token acme; tenant tokens acme; tenant usage acme; tenant audit acme; \
+        cluster status; cluster init n1=127.0.0.1; sim run --seed 1; sim sweep --seeds 0..1; delete";
+    for verb in verbs.split("; ") {
+        let mut command = cluster.command(&verb.split(' ').collect::<Vec<_>>());
+        let value = fs::File::open(cluster.path("value")).unwrap();
+        let stdout = run(command.arg("--json").stdin(value)).stdout;
+        let parsed = serde_json::from_str::<Value>(&stdout);
+        assert!(parsed.is_ok_and(|it| it.is_object() || it.is_array()), "{verb}: {stdout}");
+        assert_eq!(stdout.lines().count(), 1, "{verb}: {stdout}");
+    }
+}

@@ -1,0 +1,93 @@
+//! Deploys from an OCI registry, which is a mock on loopback.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use serde_json::json;
+use torpor_model::Digest;
+
+use crate::harness::{Cluster, HELLO, repo, run};
+
+/// A status with any further header lines, and a body.
+type Reply = (String, Vec<u8>);
+
+/// Starts a server, which is told its own address, the target and the `Authorization`.
+fn serve(answer: impl Fn(&str, &str, Option<&str>) -> Reply + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let own = address.clone();
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let authorization = head.iter().find_map(|it| it.strip_prefix("authorization: "));
+            let (status, body) = answer(&own, head[0].split(' ').nth(1).unwrap(), authorization);
+            let head = format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len());
+            socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+        }
+    });
+    address
+}
+
+fn manifest(media_type: &str, digest: Digest, size: usize) -> Vec<u8> {
+    let layer = json!({"mediaType": media_type, "digest": digest, "size": size});
+    json!({"schemaVersion": 2, "layers": [layer]}).to_string().into()
+}
+
+/// Returns its address, and the digest of the manifest of `team/hello:v1`. It wants a token, and
+/// redirects to a store that takes none. Every digest names that manifest, and that component.
+fn registry() -> (String, Digest) {
+    let code = fs::read(repo(HELLO)).unwrap();
+    let (digest, size) = (Digest::of(&code), code.len());
+    let good = manifest("application/wasm", digest, size);
+    let resolved = Digest::of(&good);
+    let ok = |body: Vec<u8>| ("200 OK".to_string(), body);
+    let bare = |status: &str| (status.to_string(), Vec::new());
+    let store = serve(move |_, _, authorization| match authorization {
+        None => ok(code.clone()),
+        Some(_) => bare("400 Bad Request"),
+    });
+    let registry = serve(move |own, target, authorization| {
+        if target == "/token?service=mock&scope=repository%3Ateam%2Fhello%3Apull" {
+            let known = authorization == Some("Basic bWU6cHc=");
+            return if known { ok(br#"{"token":"t"}"#.into()) } else { bare("401 No") };
+        }
+        if authorization != Some("Bearer t") {
+            let challenge = format!("Bearer realm=\"http://{own}/token\",service=\"mock\"");
+            return bare(&format!("401 No\r\nwww-authenticate: {challenge}"));
+        }
+        match target.strip_prefix("/v2/team/hello/").and_then(|it| it.split_once('/')).unwrap() {
+            ("blobs", _) => bare(&format!("307 Moved\r\nlocation: http://{store}/blob?signed")),
+            (_, "image") => ok(manifest("application/vnd.oci.image.layer.v1.tar", digest, size)),
+            (_, "huge") => ok(manifest("application/wasm", digest, 1 << 30)),
+            (_, "forged") => ok(manifest("application/wasm", Digest::of(b"other"), size)),
+            (_, name) if name == "v1" || name.starts_with("sha256:") => ok(good.clone()),
+            _ => bare("404 Not Found"),
+        }
+    });
+    (registry, resolved)
+}
+
+#[test]
+fn a_reference_is_resolved_to_a_digest_and_checked_against_it() {
+    let (cluster, (registry, resolved)) = (Cluster::start(1), registry());
+    let deploy = |version: &str, login: &str| {
+        let reference = format!("oci://{registry}/team/hello{version}");
+        run(cluster.command(&["deploy", &reference]).env("TORPOR_REGISTRY_LOGIN", login))
+    };
+    deploy(":v1", "me:wrong").fails(1, "set TORPOR_REGISTRY_LOGIN");
+    deploy("", "me:pw").fails(1, "hello:latest: the registry answered 404");
+    deploy(":image", "me:pw").fails(1, "it has 0 WebAssembly layers");
+    deploy(":huge", "me:pw").fails(1, "at most 128MiB");
+    deploy(":forged", "me:pw").fails(1, "does not match its digest");
+    deploy(&format!("@{}", Digest::of(b"other")), "me:pw").fails(1, "another manifest");
+    deploy("/../x", "me:pw").fails(2, "oci://HOST/REPOSITORY");
+    assert_eq!(cluster.cli(&["list", "--json"]).json(), json!([]));
+
+    let by_tag = deploy(":v1", "me:pw");
+    assert!(by_tag.stderr.contains(&format!("/team/hello@{resolved}")), "{by_tag:?}");
+    by_tag.ok();
+    deploy(&format!("@{resolved}"), "me:pw").ok();
+    cluster.assert_hello(0..1, 2, "Hello from Torpor!");
+}
