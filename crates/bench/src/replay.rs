@@ -40,6 +40,9 @@ const SENDERS_MAX: usize = 32;
 /// For changes, faults and relays.
 const CONTROL_THREADS: usize = 4;
 
+/// Ends with how it went, and with the nodes that it added.
+type Resizing = JoinHandle<(Result<()>, Resizer)>;
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("target").required(true))]
 pub struct Options {
@@ -207,7 +210,7 @@ impl Options {
         cluster: &Cluster,
         entries: &Entries,
         over: Arc<AtomicBool>,
-    ) -> Result<Option<JoinHandle<(Result<()>, Resizer)>>> {
+    ) -> Result<Option<Resizing>> {
         if self.resize.is_empty() {
             return Ok(None);
         }

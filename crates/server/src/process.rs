@@ -41,11 +41,6 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     start_logging()?;
     config.validate()?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;
-    for name in config.peers.keys() {
-        credentials.charter.member_named(name).context("cannot use the table [peers]")?;
-    }
-    let peer_sockets = links::sockets_max(credentials.charter.map.members.len());
-    let sizing = Machine::measure()?.size(config.cores, config.cells, peer_sockets)?;
     let files = Arc::new(CodeFiles::new(&config.data));
     let opened = disk::open_store(&config, &credentials.charter, credentials.node, files.clone())?;
     // Not earlier: the store survives panics that come from opening a damaged file.
@@ -54,6 +49,16 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         Condition::Intact => tracing::info!("{}", opened.condition),
         _ => tracing::warn!("{}", opened.condition),
     }
+    let map = opened.recovered.map.as_ref().unwrap_or(&credentials.charter.map);
+    // No error: the member may have joined while this node was down, or before its disk was lost.
+    let is_known = |name: &torpor_model::Name| {
+        map.members.iter().chain(&map.removed).any(|it| it.name == *name)
+    };
+    for name in config.peers.keys().filter(|name| !is_known(name)) {
+        tracing::warn!("[peers] names {name}, which is no member as far as this node knows");
+    }
+    let peer_sockets = links::sockets_max(map.members.len());
+    let sizing = Machine::measure()?.size(config.cores, config.cells, peer_sockets)?;
     serve(config, credentials, sizing, opened, files)
 }
 

@@ -32,6 +32,9 @@ fn every_operation_works_through_every_node_and_survives_a_power_cut() {
         assert_eq!(guest(&cluster, turn % 3, "a", &format!("kv default {command}")), expected);
     }
     assert!(guest(&cluster, 0, "a", "kv default increment k 1").contains("decimal text"));
+    let large = "v".repeat(400_000);
+    assert_eq!(guest(&cluster, 0, "a", &format!("kv default set x\n{large}")), "done");
+    assert!(guest(&cluster, 1, "a", "kv default get x") == large);
 
     cluster.power_cut();
     cluster.deploy("a", CAPABLE, STORES);

@@ -25,6 +25,8 @@ const ASK_FOR: Duration = Duration::from_secs(5);
 const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
 /// What an operation weighs apart from its keys and values.
 const OPERATION_BYTES_MIN: usize = 1 << 10;
+/// A read first takes room for this much. One whose answer is larger takes room for that, and asks again.
+const ANSWER_BYTES_USUAL: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct InFlight {
@@ -36,14 +38,22 @@ pub(super) struct Operation {
     id: HostCallId,
     tenant: Name,
     bytes: usize,
-    is_write: bool,
+    expires: Instant,
+    kind: Kind,
+}
+
+enum Kind {
+    /// Kept so that it can be asked again, with room for a larger answer.
+    Read(Box<Access>),
+    Write {
+        quota_is_known: bool,
+    },
 }
 
 pub(super) struct Write {
     operation: Operation,
     access: Access,
     lease_ends: Instant,
-    expires: Instant,
 }
 
 /// `lease_ends` is when the activation's route lease ends unless it is renewed.
@@ -54,29 +64,25 @@ pub(crate) fn begin(
     deadline: Instant,
     io: &mut Io,
 ) {
-    let (tenant, in_flight) = (access.service.tenant.clone(), &mut io.accounts.in_flight);
-    let held = in_flight.bytes_by_tenant.get(&tenant).copied().unwrap_or(0);
-    if !may_take(held, IN_FLIGHT_BYTES_MAX.saturating_sub(in_flight.bytes)) {
-        let problem = Code::Overloaded.because("too many key-value operations are under way");
-        return io.signal(Signal::Answer(id, Err(problem.into())));
-    }
-    let bytes = OPERATION_BYTES_MIN + wire::size_of(&access);
-    in_flight.bytes_by_tenant.insert(tenant.clone(), held + bytes);
-    in_flight.bytes += bytes;
-    let is_read = matches!(
-        access.call.op,
-        KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. }
-    );
-    let operation = Operation { id, tenant, bytes, is_write: !is_read };
     let (lease_ends, expires) = match io.planted(Bug::UnfencedWrite) {
         false => (lease_ends, deadline.min(io.now + ASK_FOR)),
         true => (Instant::NEVER, io.now + ASK_FOR),
     };
-    if is_read {
-        let (hash, op) = (access.hash(), Op::Query(Query::KeyValue(access)));
-        return super::ask(hash, op, Purpose::Operation(operation), expires, io);
+    if let KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. } = access.call.op {
+        return read(id, access, ANSWER_BYTES_USUAL, expires, io);
     }
-    standing::send_under_quota(Write { operation, access, lease_ends, expires }, io);
+    let kind = Kind::Write { quota_is_known: false };
+    if let Some(operation) = Operation::admit(id, &access, 0, expires, kind, io) {
+        standing::send_under_quota(Write { operation, access, lease_ends }, io);
+    }
+}
+
+fn read(id: HostCallId, access: Access, bytes_max: usize, expires: Instant, io: &mut Io) {
+    let kind = Kind::Read(Box::new(access.clone()));
+    if let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) {
+        let (hash, op) = (access.hash(), Op::Query(Query::KeyValue { access, bytes_max }));
+        super::ask(hash, op, Purpose::Operation(operation), expires, io);
+    }
 }
 
 impl Write {
@@ -84,9 +90,10 @@ impl Write {
         &self.operation.tenant
     }
 
-    pub fn send(self, quota_bytes: u64, io: &mut Io) {
-        let Write { operation, access, lease_ends, expires } = self;
-        let hash = access.hash();
+    pub fn send(self, quota_bytes: u64, quota_is_known: bool, io: &mut Io) {
+        let Write { mut operation, access, lease_ends } = self;
+        let (hash, expires) = (access.hash(), operation.expires);
+        operation.kind = Kind::Write { quota_is_known };
         let command = Command::KeyValue(KeyValueCommand { access, token: io.token(), quota_bytes });
         let op = Op::Command(command, Guard::Fence(lease_ends));
         super::ask(hash, op, Purpose::Operation(operation), expires, io);
@@ -94,6 +101,28 @@ impl Write {
 }
 
 impl Operation {
+    /// Takes room for the operation and its answer, or else refuses it.
+    fn admit(
+        id: HostCallId,
+        access: &Access,
+        answer_bytes: usize,
+        expires: Instant,
+        kind: Kind,
+        io: &mut Io,
+    ) -> Option<Operation> {
+        let (tenant, in_flight) = (access.service.tenant.clone(), &mut io.accounts.in_flight);
+        let held = in_flight.bytes_by_tenant.get(&tenant).copied().unwrap_or(0);
+        let bytes = OPERATION_BYTES_MIN + wire::size_of(access) + answer_bytes;
+        if !may_take(held, IN_FLIGHT_BYTES_MAX.saturating_sub(in_flight.bytes + bytes)) {
+            let problem = Code::Overloaded.because("too many key-value operations are under way");
+            io.signal(Signal::Answer(id, Err(problem.into())));
+            return None;
+        }
+        in_flight.bytes_by_tenant.insert(tenant.clone(), held + bytes);
+        in_flight.bytes += bytes;
+        Some(Operation { id, tenant, bytes, expires, kind })
+    }
+
     pub fn end(self, answer: Result<Found, Silence>, io: &mut Io) {
         let in_flight = &mut io.accounts.in_flight;
         in_flight.bytes -= self.bytes;
@@ -107,6 +136,17 @@ impl Operation {
                 io.accounts.meter.grow(&self.tenant, accessed.grown_bytes, io.now);
                 Ok(HostReply::KeyValue(accessed.reply))
             }
+            Ok(Found::Larger { bytes }) => {
+                let Kind::Read(access) = self.kind else { unreachable!("only a read is bounded") };
+                return read(self.id, *access, bytes + ANSWER_BYTES_USUAL, self.expires, io);
+            }
+            Ok(Found::Rejected(Problem { code: Code::QuotaExceeded, .. }))
+                if matches!(self.kind, Kind::Write { quota_is_known: false }) =>
+            {
+                let detail =
+                    "the tenant's shard did not say in time whether there is room for this";
+                Err(Code::ShardUnavailable.because(detail).into())
+            }
             Ok(Found::Rejected(problem)) => Err(problem.into()),
             Ok(other) => unreachable!("{other:?} answers no key-value operation"),
             Err(silence) => Err(self.unanswered(silence).into()),
@@ -115,7 +155,7 @@ impl Operation {
     }
 
     fn unanswered(&self, silence: Silence) -> Problem {
-        match self.is_write && silence == Silence::Unanswered {
+        match matches!(self.kind, Kind::Write { .. }) && silence == Silence::Unanswered {
             true => Code::OutcomeUnavailable
                 .because("the shard did not answer in time; the write may have taken effect"),
             false => {

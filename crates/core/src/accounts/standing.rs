@@ -64,6 +64,8 @@ struct Known {
     standing: Standing,
     /// None before the first ask has ended.
     learned: Option<Instant>,
+    /// Whether that ask was answered. If not, `standing` is older, or only the usual one.
+    answered: bool,
     /// The most calls that the tenant has wanted at once here since the last ask.
     calls_peak: usize,
     /// While an ask is open: the writes that wait for it.
@@ -72,7 +74,8 @@ struct Known {
 
 impl Known {
     fn needs_refresh(&self, now: Instant) -> bool {
-        let every = if self.standing.calls_max.is_some() { SHARE_REFRESH } else { QUOTA_REFRESH };
+        let soon = self.standing.calls_max.is_some() || !self.answered;
+        let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
         self.asking.is_none() && !self.is_younger(every, now)
     }
 
@@ -85,7 +88,13 @@ impl Standings {
     fn entry(&mut self, tenant: &Name, now: Instant) -> &mut Known {
         self.known.entry(tenant.clone()).or_insert_with(|| {
             self.oldest_first.push_back((now + KEPT_FOR, tenant.clone()));
-            Known { standing: Standing::USUAL, learned: None, calls_peak: 0, asking: None }
+            Known {
+                standing: Standing::USUAL,
+                learned: None,
+                answered: false,
+                calls_peak: 0,
+                asking: None,
+            }
         })
     }
 
@@ -167,7 +176,7 @@ pub(super) fn send_under_quota(write: Write, io: &mut Io) {
     refresh(&tenant, io);
     let known = io.accounts.standings.entry(&tenant, io.now);
     match known.is_younger(TRUSTED_FOR, io.now) {
-        true => write.send(known.standing.key_value_bytes, io),
+        true => write.send(known.standing.key_value_bytes, known.answered, io),
         false => known.asking.as_mut().expect("it is due for a refresh").push(write),
     }
 }
@@ -176,7 +185,8 @@ pub(super) fn learn(tenant: &Name, found: Option<Found>, io: &mut Io) {
     io.accounts.standings.asking -= 1;
     let known = io.accounts.standings.entry(tenant, io.now);
     let waiting = known.asking.take().expect("it was asked for");
-    known.learned = Some(io.now);
+    let answered = matches!(found, Some(Found::Standing(_)));
+    (known.learned, known.answered) = (Some(io.now), answered);
     if let Some(Found::Standing(standing)) = found {
         known.standing = standing;
     }
@@ -185,5 +195,5 @@ pub(super) fn learn(tenant: &Name, found: Option<Found>, io: &mut Io) {
     if recount {
         io.signal(Signal::Recount(tenant.clone()));
     }
-    waiting.into_iter().for_each(|write| write.send(quota_bytes, io));
+    waiting.into_iter().for_each(|write| write.send(quota_bytes, answered, io));
 }

@@ -121,7 +121,7 @@ impl Subject {
 fn accessor(op: &Op) -> Option<&Name> {
     match op {
         Op::Command(Command::KeyValue(command), _) => Some(&command.access.service.tenant),
-        Op::Query(Query::KeyValue(access)) => Some(&access.service.tenant),
+        Op::Query(Query::KeyValue { access, .. }) => Some(&access.service.tenant),
         _ => None,
     }
 }

@@ -44,7 +44,7 @@ impl Query {
             | Query::Code { service, .. }
             | Query::Schedules { service } => Hash::of_service(service),
             Query::Call { service, key } => Hash::of_call(service, key),
-            Query::KeyValue(access) => access.hash(),
+            Query::KeyValue { access, .. } => access.hash(),
             Query::Growth(change) => Hash::of_service(&change.service),
             Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),
             Query::Map | Query::Survey(_) | Query::Services { .. } | Query::Due { .. } => {

@@ -115,7 +115,11 @@ pub enum Query {
         until_ms: u64,
         limit: usize,
     },
-    KeyValue(Access),
+    /// The asker has room for an answer of `bytes_max`.
+    KeyValue {
+        access: Access,
+        bytes_max: usize,
+    },
     Tenant {
         tenant: Name,
         query: TenantQuery,
@@ -154,6 +158,10 @@ pub enum Found {
     },
     Due(Vec<Due>),
     KeyValue(Accessed),
+    /// The answer would take this much, which is more than its asker has room for.
+    Larger {
+        bytes: usize,
+    },
     Book(Book),
     Standing(Standing),
     Tenant {
@@ -300,7 +308,11 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
             true => Found::Stored { created: false },
             false => Found::Nothing,
         },
-        Query::KeyValue(access) => access.query(rows)?,
+        Query::KeyValue { access, bytes_max } => {
+            let found = access.query(rows)?;
+            let bytes = crate::wire::size_of(&found);
+            if bytes > *bytes_max { Found::Larger { bytes } } else { found }
+        }
         Query::Tenant { tenant, query } => query.query(rows, tenant)?,
         Query::Growth(change) => change.growth(rows)?,
         Query::Survey(survey) => survey.query(rows)?,

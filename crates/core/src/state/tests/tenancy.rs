@@ -61,7 +61,13 @@ fn a_repeated_write_gets_its_first_result() {
 fn pages_list_each_key_once() {
     let (group, mut all, mut from) = (Group::with_keys(2500), Vec::new(), Some(String::new()));
     while let cursor @ Some(_) = from {
-        let page = query(&group, &Query::KeyValue(access(1, KeyValueOp::Keys { cursor })));
+        let page = query(
+            &group,
+            &Query::KeyValue {
+                access: access(1, KeyValueOp::Keys { cursor }),
+                bytes_max: usize::MAX,
+            },
+        );
         let Ok(KeyValueReply::Keys { keys, cursor }) = reply(page.unwrap()) else { panic!() };
         all.extend(keys);
         from = cursor;
