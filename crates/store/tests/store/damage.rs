@@ -3,17 +3,16 @@
 use std::fs;
 use std::sync::Arc;
 
-use torpor_core::disk::GroupWrite;
-use torpor_core::state::DiskError;
+use torpor_core::disk::{GroupWrite, LogPosition, Stage};
+use torpor_core::state::{DiskError, Row};
 use torpor_store::{Condition, Opened, RealDisk, Store};
 
 use crate::faulty::FaultyDisk;
 use crate::model::*;
 
 const PAGE_BYTES: usize = 4096;
-/// The label, and the two roots.
-const HEADERS: [std::ops::Range<usize>; 3] =
-    [0..64, PAGE_BYTES..PAGE_BYTES + 64, 2 * PAGE_BYTES..2 * PAGE_BYTES + 64];
+/// Of the label, and of each of the two roots.
+const HEADER_BYTES: usize = 64;
 
 /// With rows and log entries both in runs and in the journal.
 fn filled() -> (FaultyDisk, Content) {
@@ -48,14 +47,59 @@ fn is_lost_or_right(opened: &Opened, right: &Content) -> bool {
 #[test]
 fn any_flipped_bit_of_a_header_gives_the_right_rows_or_a_lost_disk() {
     let (disk, right) = filled();
-    let mut noticed = 0;
-    for bit in HEADERS.into_iter().flat_map(|bytes| bytes.start * 8..bytes.end * 8) {
-        println!("bit {bit}");
-        let disk = disk.fork();
-        disk.state().database.bytes[bit / 8] ^= 1 << (bit % 8);
-        noticed += usize::from(is_lost_or_right(&disk.reopen(), &right));
+    for bit in 0..HEADER_BYTES * 8 {
+        // Either root alone may be spared, but neither the label nor both roots.
+        for (pages, fatal) in [(&[0][..], true), (&[1], false), (&[2], false), (&[1, 2], true)] {
+            println!("bit {bit} of {pages:?}");
+            let disk = disk.fork();
+            for page in pages {
+                disk.state().database.bytes[page * PAGE_BYTES + bit / 8] ^= 1 << (bit % 8);
+            }
+            let opened = disk.reopen();
+            assert!(!fatal || matches!(opened.condition, Condition::Damaged(_)));
+            is_lost_or_right(&opened, &right);
+        }
     }
-    assert!(noticed >= 64 * 8);
+}
+
+#[test]
+fn a_row_is_accepted_only_whole_and_in_its_own_place() {
+    let (disk, _) = FaultyDisk::founded();
+    let store = Store::open(disk.shared(), &cramped()).unwrap().store;
+    let rows = [1, 2].map(|space| Row {
+        key: [&[200 + space][..], &component(space.into()).0].concat().into(),
+        value: component(u64::from(space) + 9).0.to_vec().into(),
+    });
+    let stage = Some(Stage { first: true, rows: rows.to_vec() });
+    let install = Some(LogPosition { term: 1, index: 9 });
+    store.write(&to(SHARD, GroupWrite { stage, install, ..GroupWrite::default() })).unwrap();
+    store.rest().and_then(|()| settle(&store)).unwrap();
+
+    // Such rows do not compress, so each lies in its block as it is.
+    let bytes = disk.copy_database().bytes;
+    let read_after = |spoil: &dyn Fn(&mut [u8])| {
+        let disk = disk.fork();
+        let store = Store::open(disk.shared(), &cramped()).unwrap().store;
+        spoil(&mut disk.state().database.bytes);
+        rows_of(&store, SHARD)
+    };
+    let places = rows.each_ref().map(|row| {
+        let find =
+            |part: &[u8], from: usize| bytes[from..].windows(part.len()).position(|it| it == part);
+        let in_block = |page: &usize| find(&row.key, *page).is_some_and(|at| at < 16);
+        let page =
+            used_pages(&bytes).filter(in_block).find(|page| find(&row.value, *page) < Some(64));
+        let page = page.expect("the row starts a block");
+        page..page + find(&row.value, page).unwrap() + row.value.len()
+    });
+    assert!(read_after(&|_| {}).is_ok());
+    for offset in places.clone().into_iter().flatten() {
+        let read = read_after(&|bytes| bytes[offset] ^= 1);
+        assert!(matches!(read, Err(DiskError::Damaged(_))), "byte {offset}");
+    }
+    let (from, to) = (places[0].start, places[1].start);
+    let misplaced = read_after(&|bytes| bytes.copy_within(from..from + PAGE_BYTES, to));
+    assert!(matches!(misplaced, Err(DiskError::Damaged(_))));
 }
 
 #[test]
