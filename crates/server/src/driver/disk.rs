@@ -139,12 +139,18 @@ impl DiskThreads {
     }
 }
 
-/// Of the queries that tenants can cause in numbers.
+/// Whose turn a query takes.
 fn tenant_of(query: &Query) -> Option<&Name> {
     match query {
-        Query::Generations { service, .. } | Query::Call { service, .. } => Some(&service.tenant),
-        Query::Services { tenant, .. } => Some(tenant),
-        _ => None,
+        Query::Generations { service, .. }
+        | Query::Call { service, .. }
+        | Query::Schedules { service }
+        | Query::Code { service, .. } => Some(&service.tenant),
+        Query::KeyValue { access, .. } => Some(&access.service.tenant),
+        Query::Growth(change) => Some(&change.service.tenant),
+        Query::Services { tenant, .. } | Query::Tenant { tenant, .. } => Some(tenant),
+        // Anybody can name a tenant in a token, and must not fill its line that way.
+        Query::Token { .. } | Query::Map | Query::Due { .. } | Query::Survey(_) => None,
     }
 }
 
