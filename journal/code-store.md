@@ -63,3 +63,7 @@ next limit is each node's one control thread, at 88% of a core, while half of th
 
 The first run showed 4,300 bytes of memory for each dormant service. It measured after the wakes, and a larger catalog had
 more services with their own code to wake, so it measured the cache of loaded code. It now measures before any call.
+
+Two figures of the run with 2 million services are unexplained, because there was only one run and no profile. Memory just after
+the import grew by 570 MiB from 200,000 to 2 million, and we cannot say how much of that is caches filling. And idle CPU is sampled
+directly after a restart, where it cannot tell work at the start from lasting work.
