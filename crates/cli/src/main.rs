@@ -10,6 +10,7 @@ mod oci;
 mod output;
 mod package;
 mod settings;
+mod timeline;
 mod verbs;
 
 use std::process::ExitCode;

@@ -1,7 +1,7 @@
 //! `torpor sim`. Exit 0 only if every promise held.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{BufReader, Write};
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -13,6 +13,7 @@ use torpor_sim::{Plan, Report, Scenario, Sweep};
 use crate::exit::{Exit, Stop};
 use crate::output;
 use crate::settings::Settings;
+use crate::timeline::{Subject, Timeline};
 
 /// How many times a sweep reports its progress.
 const PROGRESS_STEPS: u64 = 20;
@@ -43,6 +44,17 @@ pub enum Verb {
         /// Run the first N seeds again, each in a new process, and compare their traces
         #[arg(long, value_name = "N", default_value_t = 0)]
         replays: u64,
+    },
+    /// Tell the story of one call or one fault from a trace; with neither, list some to pick from
+    Timeline {
+        /// What `sim run --trace` wrote
+        trace: PathBuf,
+        /// Follow this call from its client and back
+        #[arg(long, value_name = "N")]
+        call: Option<u64>,
+        /// Show what followed this fault, counted from 1
+        #[arg(long, value_name = "N", conflicts_with = "call")]
+        fault: Option<usize>,
     },
 }
 
@@ -83,6 +95,13 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             })?;
             output::result(settings, &summary, &summary)?;
             ensure!(summary.held(), "the sweep failed");
+        }
+        Verb::Timeline { trace, call, fault } => {
+            let subject = call.map(Subject::Call).or(fault.map(Subject::Fault));
+            let subject = subject.unwrap_or(Subject::Overview);
+            let read = || Timeline::read(BufReader::new(File::open(&trace)?), subject);
+            let timeline = read().with_context(|| trace.display().to_string())?;
+            output::result(settings, &timeline, &timeline)?;
         }
     }
     Ok(())
