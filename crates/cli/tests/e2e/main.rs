@@ -19,6 +19,7 @@ mod key_value;
 mod keys;
 mod main_job;
 mod members;
+mod openapi;
 mod overload;
 mod processes;
 mod registry;

@@ -1,0 +1,803 @@
+openapi: 3.1.0
+info:
+  title: Torpor control API
+  version: "1"
+  description: |
+    Every node serves it on its control listener. Calls to services go to another listener, and are not described here.
+    Every GET also answers HEAD. Answers may gain fields.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - {url: "http://127.0.0.1:3001", description: "The first node of `torpor up`"}
+security: [{token: []}]
+
+paths:
+  /healthz:
+    get:
+      operationId: health
+      summary: Answers while the process runs
+      security: []
+      responses: {"200": {$ref: "#/components/responses/Health"}, default: {$ref: "#/components/responses/Problem"}}
+  /readyz:
+    get:
+      operationId: ready
+      summary: Answers 200 once the node serves and votes in all its groups, and 503 before
+      security: []
+      responses: {"200": {$ref: "#/components/responses/Health"}, default: {$ref: "#/components/responses/Problem"}}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Read the metrics (operator only)
+      responses:
+        "200":
+          description: In the OpenMetrics format
+          content: {application/openmetrics-text: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/node:
+    get:
+      operationId: node
+      summary: Show this node (operator only)
+      responses:
+        "200":
+          description: The node
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: Show the cluster as this node sees it (operator only)
+      responses:
+        "200":
+          description: The cluster
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/members/{member}:
+    parameters:
+      - $ref: "#/components/parameters/member"
+    put:
+      operationId: admitMember
+      summary: Admit a member, as `torpor node invite` does (operator only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Join"}}}
+      responses:
+        "200":
+          description: The map that the member starts from
+          content: {application/json: {schema: {$ref: "#/components/schemas/Admission"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeMember
+      summary: Drain a member and then shut it out (operator only)
+      responses:
+        "200":
+          description: The removal has begun
+          content: {application/json: {schema: {$ref: "#/components/schemas/MapEpoch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/members/{member}/drain:
+    parameters:
+      - $ref: "#/components/parameters/member"
+    post:
+      operationId: drainMember
+      summary: Move a member's replicas to others (operator only)
+      responses:
+        "200":
+          description: The drain has begun
+          content: {application/json: {schema: {$ref: "#/components/schemas/MapEpoch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants:
+    get:
+      operationId: listTenants
+      summary: List the tenants (operator only)
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: tenant
+      summary: Show a tenant's quotas, holdings and usage
+      responses:
+        "200":
+          description: The tenant
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putTenant
+      summary: Create a tenant, or change its quotas (operator only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Quotas"}}}
+      responses:
+        "200":
+          description: It existed
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantName"}}}
+        "201":
+          description: It is new
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantName"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/tokens:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: listTokens
+      summary: List a tenant's tokens (operator only)
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addToken
+      summary: Make a token for this tenant alone (operator only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "201":
+          description: The token, which is shown only once
+          content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/tokens/{id}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/id"
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token (operator only)
+      responses:
+        "200":
+          description: It is revoked
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revoked"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/usage:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: usage
+      summary: List usage by service
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/UsagePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/audit:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: audit
+      summary: Read the audit trail
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: listServices
+      summary: List the services by name
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/ServicePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: service
+      summary: Show the current generation
+      responses:
+        "200":
+          description: The generation
+          headers: {ETag: {description: The generation in quotes, schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Generation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteService
+      summary: Delete a service, keeping its history
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+      responses:
+        "200":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/components/{digest}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/digest"
+    get:
+      operationId: download
+      summary: Get back an uploaded component
+      responses:
+        "200":
+          description: Its bytes
+          content: {application/wasm: {}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: upload
+      summary: Check, compile and store a component of up to 128 MiB
+      requestBody:
+        required: true
+        content: {application/wasm: {}}
+      responses:
+        "200":
+          description: The service had it
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stored"}}}
+        "201":
+          description: It is durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stored"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/generations:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: history
+      summary: List the kept generations, newest first
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/GenerationPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: change
+      summary: Deploy, roll out or roll back, always as a new generation
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
+      responses:
+        "201":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/generations/{generation}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/generation"
+    get:
+      operationId: generation
+      summary: Show one generation
+      responses:
+        "200":
+          description: The generation
+          headers: {ETag: {description: The generation in quotes, schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Generation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/calls/{key}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: outcome
+      summary: Show the recorded outcome of a call. It is 409 while the call runs, and a 404 is not final
+      responses:
+        "200":
+          description: The outcome, which never changes
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/logs:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: logs
+      summary: Read the latest lines, or those after an earlier page
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/LogPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/schedules:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: schedules
+      summary: Show the schedules and their recent ticks
+      responses:
+        "200":
+          description: The only page
+          content: {application/json: {schema: {$ref: "#/components/schemas/SchedulePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/secrets/{secret}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/secret"
+    put:
+      operationId: setSecret
+      summary: Set a secret to the body, byte for byte
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string}}}
+      responses:
+        "200":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteSecret
+      summary: Delete a secret
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/ifMatch"
+      responses:
+        "200":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The operator's token is good for everything, and a tenant's for that tenant's services.
+  parameters:
+    tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    service: {name: service, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    member: {name: member, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    digest: {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+    generation: {name: generation, in: path, required: true, schema: {type: integer, minimum: 0}}
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    key: {name: key, in: path, required: true, schema: {type: string}}
+    secret: {name: secret, in: path, required: true, schema: {type: string}}
+    after: {name: after, in: query, description: The `next` of the page before, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repeat within 24 hours of an acknowledged change gets that acknowledgment.
+      schema: {type: string, maxLength: 255}
+    ifMatch:
+      name: If-Match
+      in: header
+      description: The current generation in quotes, or else the answer is 412. "0" means that there is no service.
+      schema: {type: string}
+  responses:
+    Health:
+      description: Where this node takes calls
+      content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+    Problem:
+      description: With `executed` "no", the request never takes effect. With "maybe", send it again with the same key.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?$"}
+    Digest: {type: string, pattern: "^sha256:[0-9a-fA-F]{64}$"}
+    Size: {type: string, examples: [128MiB]}
+    Duration: {type: string, examples: [30s]}
+    Strings: {type: object, additionalProperties: {type: string}}
+    OutcomeKind: {enum: [success, failure, refusal, undecided]}
+    Problem:
+      type: object
+      required: [code, detail, executed]
+      properties:
+        code: {type: string, examples: [service_not_found]}
+        detail: {type: string}
+        executed: {enum: ["no", "yes", maybe]}
+    Health:
+      type: object
+      required: [name, calls_port, domain]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        calls_port: {type: integer, minimum: 0}
+        domain: {type: string}
+    Node:
+      type: object
+      required: [name, ready, cells, queued_calls, wanted_components, replicas]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        ready: {type: boolean}
+        cells: {$ref: "#/components/schemas/Cells"}
+        queued_calls: {type: integer, minimum: 0}
+        wanted_components: {type: integer, minimum: 0}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Cells:
+      type: object
+      required: [total, busy]
+      properties:
+        total: {type: integer, minimum: 0}
+        busy: {type: integer, minimum: 0}
+    Replica:
+      type: object
+      required: [group, leads, votes, holds_route_lease, term, applied]
+      properties:
+        group: {type: integer, minimum: 0}
+        leads: {type: boolean}
+        votes: {type: boolean}
+        holds_route_lease: {type: boolean}
+        term: {type: integer, minimum: 0}
+        applied: {type: integer, minimum: 0}
+    Cluster:
+      type: object
+      required: [map_epoch, members, groups, moves]
+      properties:
+        map_epoch: {type: integer, minimum: 0}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        moves: {type: integer, minimum: 0}
+    Member:
+      type: object
+      required: [name, zone, peer, alive, ready, membership, groups]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        zone: {type: string}
+        peer: {type: string}
+        alive: {type: boolean}
+        ready: {type: boolean}
+        membership: {enum: [joining, active, dead, draining, leaving]}
+        groups: {type: integer, minimum: 0}
+    Group:
+      type: object
+      required: [group, root, leader, replicas]
+      properties:
+        group: {type: integer, minimum: 0}
+        root: {type: boolean}
+        leader: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        replicas: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    Join:
+      type: object
+      additionalProperties: false
+      required: [cluster, zone, peer]
+      properties:
+        cluster: {$ref: "#/components/schemas/Name"}
+        zone: {type: string}
+        peer: {type: string}
+    Admission:
+      type: object
+      required: [map_epoch, map]
+      properties:
+        map_epoch: {type: integer, minimum: 0}
+        map: {type: string}
+    MapEpoch:
+      type: object
+      required: [map_epoch]
+      properties:
+        map_epoch: {type: integer, minimum: 0}
+    TenantName:
+      type: object
+      required: [tenant]
+      properties:
+        tenant: {$ref: "#/components/schemas/Name"}
+    TenantPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/TenantName"}}
+        next: {type: [string, "null"]}
+    Tenant:
+      type: object
+      required: [tenant, quotas, holdings, usage]
+      properties:
+        tenant: {$ref: "#/components/schemas/Name"}
+        quotas: {$ref: "#/components/schemas/Quotas"}
+        holdings: {$ref: "#/components/schemas/Holdings"}
+        usage: {$ref: "#/components/schemas/Usage"}
+    Quotas:
+      description: In a request, null lifts a quota, and one that is left out stays as it is.
+      type: object
+      additionalProperties: false
+      properties:
+        services: {type: [integer, "null"]}
+        storage_bytes: {type: [integer, "null"]}
+        key_value_bytes: {type: [integer, "null"]}
+        deploys_per_minute: {type: [integer, "null"]}
+        concurrent_calls: {type: [integer, "null"]}
+    Holdings:
+      type: object
+      required: [services, storage_bytes]
+      properties:
+        services: {type: integer, minimum: 0}
+        storage_bytes: {type: integer, minimum: 0}
+    Usage:
+      type: object
+      required: [calls, cpu_us, memory_mib_us]
+      properties:
+        calls: {type: integer, minimum: 0}
+        cpu_us: {type: integer, minimum: 0}
+        memory_mib_us: {type: integer, minimum: 0}
+    ServiceUsage:
+      type: object
+      required: [service, usage]
+      properties:
+        service: {$ref: "#/components/schemas/Name"}
+        usage: {$ref: "#/components/schemas/Usage"}
+    UsagePage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/ServiceUsage"}}
+        next: {type: [string, "null"]}
+    TokenRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        label: {type: string, maxLength: 128}
+    NewToken:
+      type: object
+      required: [token, id]
+      properties:
+        token: {type: string}
+        id: {type: string}
+    Revoked:
+      type: object
+      required: [id]
+      properties:
+        id: {type: string}
+    Token:
+      type: object
+      required: [id, label, created_unix_ms]
+      properties:
+        id: {type: string}
+        label: {type: string}
+        created_unix_ms: {type: [integer, "null"]}
+    TokenPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        next: {type: [string, "null"]}
+    AuditEntry:
+      type: object
+      required: [unix_ms, token, action, service, generation, detail]
+      properties:
+        unix_ms: {type: integer, minimum: 0}
+        token: {type: [string, "null"]}
+        action:
+          enum: [deploy, rollout, rollback, delete, set_secret, delete_secret,
+                 create_tenant, set_quotas, add_token, revoke_token]
+        service: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        generation: {type: [integer, "null"]}
+        detail: {type: string}
+    AuditPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        next: {type: [string, "null"]}
+    Service:
+      type: object
+      required: [name, generation, created_unix_ms]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        generation: {type: integer, minimum: 0}
+        created_unix_ms: {type: integer, minimum: 0}
+    ServicePage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Service"}}
+        next: {type: [string, "null"]}
+    Stored:
+      type: object
+      required: [component]
+      properties:
+        component: {$ref: "#/components/schemas/Digest"}
+    Acknowledgment:
+      type: object
+      required: [generation]
+      properties:
+        generation: {type: integer, minimum: 0}
+    Change:
+      oneOf:
+        - $ref: "#/components/schemas/Deploy"
+        - $ref: "#/components/schemas/Rollout"
+        - $ref: "#/components/schemas/Rollback"
+    Deploy:
+      type: object
+      additionalProperties: false
+      properties:
+        component: {$ref: "#/components/schemas/Digest"}
+        routes: {type: array, items: {$ref: "#/components/schemas/Route"}}
+        limits: {$ref: "#/components/schemas/Limits"}
+        variables: {$ref: "#/components/schemas/Strings"}
+        capabilities: {$ref: "#/components/schemas/Capabilities"}
+        schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+        secrets: {$ref: "#/components/schemas/Strings"}
+        sticky_header: {type: string}
+        canary: {type: integer, minimum: 1, maximum: 100}
+      oneOf: [{required: [component]}, {required: [routes]}]
+    Rollout:
+      description: 100 promotes the canary, and 0 drops it.
+      type: object
+      additionalProperties: false
+      required: [rollout]
+      properties:
+        rollout: {type: integer, minimum: 0, maximum: 100}
+    Rollback:
+      type: object
+      additionalProperties: false
+      required: [rollback_to]
+      properties:
+        rollback_to: {type: integer, minimum: 0}
+    Route:
+      type: object
+      additionalProperties: false
+      required: [prefix, component]
+      properties:
+        prefix: {type: string}
+        component: {$ref: "#/components/schemas/Digest"}
+    Limits:
+      type: object
+      additionalProperties: false
+      properties:
+        memory: {$ref: "#/components/schemas/Size"}
+        timeout: {$ref: "#/components/schemas/Duration"}
+        cpu: {$ref: "#/components/schemas/Duration"}
+        key_retention: {$ref: "#/components/schemas/Duration"}
+    Capabilities:
+      type: object
+      additionalProperties: false
+      properties:
+        allowed_outbound_hosts: {type: array, items: {type: string}}
+        allowed_services: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        key_value_stores: {type: array, items: {type: string}}
+    Schedule:
+      type: object
+      additionalProperties: false
+      required: [cron, path]
+      properties:
+        cron: {type: string}
+        path: {type: string}
+        jitter: {$ref: "#/components/schemas/Duration"}
+        grace: {$ref: "#/components/schemas/Duration"}
+    Generation:
+      description: A deletion has no release. `component` is there if the stable revision has one route.
+      type: object
+      required: [name, tenant, generation, cause, created_unix_ms, release]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        tenant: {$ref: "#/components/schemas/Name"}
+        generation: {type: integer, minimum: 0}
+        component: {$ref: "#/components/schemas/Digest"}
+        cause: {oneOf: [{enum: [deploy, rollout, delete, secret]}, {$ref: "#/components/schemas/Rollback"}]}
+        created_unix_ms: {type: integer, minimum: 0}
+        release: {oneOf: [{$ref: "#/components/schemas/Release"}, {type: "null"}]}
+    GenerationPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Generation"}}
+        next: {type: [string, "null"]}
+    Release:
+      type: object
+      required: [stable, canary]
+      properties:
+        stable: {$ref: "#/components/schemas/Revision"}
+        canary: {oneOf: [{$ref: "#/components/schemas/Canary"}, {type: "null"}]}
+    Canary:
+      type: object
+      required: [percent, revision]
+      properties:
+        percent: {type: integer, minimum: 0}
+        revision: {$ref: "#/components/schemas/Revision"}
+    Revision:
+      type: object
+      required: [routes, limits, variables, capabilities, schedules, secrets, sticky_header]
+      properties:
+        routes: {type: array, items: {$ref: "#/components/schemas/Route"}}
+        limits: {$ref: "#/components/schemas/Limits"}
+        variables: {$ref: "#/components/schemas/Strings"}
+        capabilities: {$ref: "#/components/schemas/Capabilities"}
+        schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+        secrets: {type: array, items: {type: string}, description: Their names alone}
+        sticky_header: {type: [string, "null"]}
+    Outcome:
+      type: object
+      required: [outcome, generation, status, code, detail, headers, body_base64]
+      properties:
+        outcome: {$ref: "#/components/schemas/OutcomeKind"}
+        generation: {type: [integer, "null"]}
+        status: {type: integer, minimum: 0}
+        code: {type: [string, "null"]}
+        detail: {type: [string, "null"]}
+        headers: {type: array, items: {type: array, items: {type: string}, minItems: 2, maxItems: 2}}
+        body_base64: {type: [string, "null"]}
+    LogLine:
+      type: object
+      required: [unix_us, node, generation, activation, trace_id, stream, text]
+      properties:
+        unix_us: {type: integer, minimum: 0}
+        node: {$ref: "#/components/schemas/Name"}
+        generation: {type: integer, minimum: 0}
+        activation: {type: integer, minimum: 0}
+        trace_id: {type: [string, "null"]}
+        stream: {enum: [stdout, stderr, torpor]}
+        text: {type: string}
+    LogPage:
+      description: The nodes that did not answer are in `silent`.
+      type: object
+      required: [items, next, silent]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/LogLine"}}
+        next: {type: string}
+        silent: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    ScheduleStatus:
+      type: object
+      required: [schedule, since, next_tick_unix_ms, fired, missed, rewinds, recent]
+      properties:
+        schedule: {$ref: "#/components/schemas/Schedule"}
+        since: {type: integer, minimum: 0}
+        next_tick_unix_ms: {type: integer, minimum: 0}
+        fired: {type: integer, minimum: 0}
+        missed: {type: integer, minimum: 0}
+        rewinds: {type: integer, minimum: 0}
+        recent: {type: array, items: {$ref: "#/components/schemas/ScheduleEvent"}}
+    SchedulePage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/ScheduleStatus"}}
+        next: {type: [string, "null"]}
+    ScheduleEvent:
+      description: It has exactly one of these.
+      type: object
+      properties:
+        fired: {$ref: "#/components/schemas/Firing"}
+        missed: {$ref: "#/components/schemas/Missed"}
+        rewound: {type: object, required: [to_unix_ms], properties: {to_unix_ms: {type: integer, minimum: 0}}}
+    Firing:
+      type: object
+      required: [tick_unix_ms, due_unix_ms, outcome, status, problem, generation, refusals, timing]
+      properties:
+        tick_unix_ms: {type: integer, minimum: 0}
+        due_unix_ms: {type: integer, minimum: 0}
+        outcome: {$ref: "#/components/schemas/OutcomeKind"}
+        status: {type: integer, minimum: 0}
+        problem: {oneOf: [{$ref: "#/components/schemas/Problem"}, {type: "null"}]}
+        generation: {type: [integer, "null"]}
+        refusals: {type: integer, minimum: 0}
+        timing: {oneOf: [{$ref: "#/components/schemas/FiringTiming"}, {type: "null"}]}
+    FiringTiming:
+      type: object
+      required: [late_us, wake_us, run_us, overhead_us]
+      properties:
+        late_us: {type: integer, minimum: 0}
+        wake_us: {type: [integer, "null"]}
+        run_us: {type: integer, minimum: 0}
+        overhead_us: {type: integer, minimum: 0}
+    Missed:
+      type: object
+      required: [count, first_unix_ms, last_unix_ms, cause]
+      properties:
+        count: {type: integer, minimum: 0}
+        first_unix_ms: {type: integer, minimum: 0}
+        last_unix_ms: {type: integer, minimum: 0}
+        cause: {enum: [too_late, clock_set_back]}
