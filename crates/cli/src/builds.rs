@@ -2,11 +2,10 @@
 //!
 //! They run only when the user asks for a build, never as a side effect of reading a manifest.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, ensure};
-use glob::MatchOptions;
 use serde::{Deserialize, Deserializer};
 
 use crate::oci::LOGIN_VARIABLE;
@@ -62,11 +61,12 @@ impl Build {
     /// The files that `watch` names now. A wildcard matches no hidden file.
     pub fn watched(&self) -> impl Iterator<Item = PathBuf> {
         let folder = PathBuf::from(glob::Pattern::escape(&self.workdir.to_string_lossy()));
-        let options = MatchOptions { require_literal_leading_dot: true, ..MatchOptions::new() };
-        let matches = move |Pattern(pattern): &Pattern| {
-            glob::glob_with(&folder.join(pattern.as_str()).to_string_lossy(), options)
-        };
-        self.watch.iter().flat_map(matches).flatten().flatten()
+        self.watch.iter().flat_map(move |Pattern(pattern)| {
+            let whole = folder.join(pattern.as_str());
+            let found = glob::glob(&whole.to_string_lossy()).into_iter().flatten().flatten();
+            // The crate's own option for this panics at a file name that is not UTF-8.
+            found.filter(move |path| hidden_parts(path) <= hidden_parts(&whole))
+        })
     }
 
     async fn run(&self) -> anyhow::Result<()> {
@@ -89,10 +89,35 @@ impl Build {
     }
 }
 
+fn hidden_parts(path: &Path) -> usize {
+    let is_hidden = |part: &Component| matches!(part, Component::Normal(name) if name.as_encoded_bytes().starts_with(b"."));
+    path.components().filter(is_hidden).count()
+}
+
 /// Runs them in order, and stops at the first command that fails.
 pub async fn run(builds: &[Build]) -> anyhow::Result<()> {
     for build in builds {
         build.run().await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ffi::OsStr;
+    use std::os::unix::ffi::OsStrExt;
+
+    use super::*;
+
+    #[test]
+    fn only_a_pattern_that_names_a_hidden_file_matches_it() {
+        let folder = tempfile::Builder::new().prefix(".a[1]").tempdir().unwrap();
+        std::fs::create_dir(folder.path().join(".venv")).unwrap();
+        for name in [&b"a.py"[..], b".a.py", b".venv/b.py", b".env", b"caf\xe9"] {
+            std::fs::write(folder.path().join(OsStr::from_bytes(name)), "").unwrap();
+        }
+        let build: Build = toml::from_str("command = []\nwatch = ['**/*.py', '.env']").unwrap();
+        let watched: Vec<_> = build.within(folder.path()).watched().collect();
+        assert_eq!(watched, ["a.py", ".env"].map(|name| folder.path().join(name)));
+    }
 }

@@ -84,7 +84,8 @@ impl Manifest {
     }
 
     fn parse(bytes: &[u8], folder: &Path) -> anyhow::Result<Manifest> {
-        let text = decode(bytes)?;
+        // The parser would keep the CRs inside a string of several lines.
+        let text = &decode(bytes)?.replace("\r\n", "\n");
         let written: Written = toml::from_str(text).map_err(|error| {
             let message = error.message();
             locate(text, error.span(), &suggest(message).unwrap_or_else(|| message.into()))
@@ -209,8 +210,9 @@ mod tests {
 
     #[test]
     fn a_bom_and_crlf_change_nothing() {
-        let saved = format!("\u{feff}{}", HELLO.replace('\n', "\r\n"));
-        assert_eq!(parse(saved).unwrap(), parse(HELLO).unwrap());
+        let plain = format!("{HELLO}[variables]\npoem = '''one\ntwo'''\n");
+        let saved = format!("\u{feff}{}", plain.replace('\n', "\r\n"));
+        assert_eq!(parse(saved).unwrap(), parse(plain).unwrap());
     }
 
     #[test]

@@ -205,6 +205,10 @@ impl Client {
         Err(match ask.doubt {
             Some(doubt) if unknown => Exit::Unknown.because(format_args!("{last}\n{doubt}")),
             None if last.exit == Exit::Unknown => Exit::Refused.because(last),
+            _ if !reached && last.exit == Exit::Refused => Exit::Refused.because(format_args!(
+                "{last}\nStart the cluster with `torpor up` or `torpor dev`, \
+                 or name another with --context, --cluster or --server."
+            )),
             _ => last,
         })
     }

@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::harness::process::{self, Owned, Signal};
-use crate::harness::{Ask, Cluster, HELLO, HELLO_P3, repo, run, wait_until};
+use crate::harness::{Ask, Cluster, HELLO, HELLO_P3, repo, run, wait_for, wait_until};
 
 /// `torpor dev --json`, whose outputs go to files.
 struct Dev<'a> {
@@ -120,6 +120,18 @@ fn deploy_builds_only_when_asked() {
 }
 
 #[test]
+fn a_slow_upload_says_how_far_it_is() {
+    let cluster = Cluster::start(1);
+    process::signal(cluster.pid(0), Signal::STOP);
+    let log = File::create(cluster.path("deploy.log")).unwrap();
+    let mut deploy = Owned::spawn(cluster.command(&["deploy", &repo(HELLO)]).stderr(log));
+    let said = || fs::read_to_string(cluster.path("deploy.log")).unwrap();
+    wait_until("progress", || said().contains(" s: ") && said().contains("sent"));
+    process::signal(cluster.pid(0), Signal::CONT);
+    assert!(wait_for("the deploy to end", || deploy.ended()).success());
+}
+
+#[test]
 fn dev_follows_edits_and_outlives_mistakes() {
     let folder = Cluster::unfounded(1);
     let save = |name: &str, bytes: &[u8]| {
@@ -155,6 +167,7 @@ fn dev_follows_edits_and_outlives_mistakes() {
     assert_eq!(nodes.len(), 1);
     assert!(dev.process.stop(Signal::INT).success());
     process::wait_gone(&nodes);
+    folder.cli(&["list"]).fails(3, "Start the cluster with");
 }
 
 #[test]
