@@ -95,15 +95,19 @@ mod tests {
     use futures_util::FutureExt;
     use torpor_cell::now;
     use torpor_core::config::Bounds;
+    use torpor_core::event::Event;
+    use torpor_core::map::NodeId;
+    use torpor_core::wire::Lane;
     use torpor_model::ServiceId;
     use torpor_model::call::Request;
 
     use super::*;
+    use crate::driver::Inbox;
     use crate::responses::Room;
 
-    fn inputs() -> Inputs {
+    fn inputs() -> (Inputs, Inbox) {
         let bounds = Bounds { queue_wait: Duration::from_secs(3600), ..Bounds::new(1, 1) };
-        crate::driver::inputs(&bounds, 1, &Room::new(1 << 20)).0
+        crate::driver::inputs(&bounds, 1, &Room::new(1 << 20))
     }
 
     async fn call(inputs: &Inputs, timeout: Option<Duration>) -> Option<Problem> {
@@ -122,7 +126,7 @@ mod tests {
 
     #[test]
     fn a_call_that_the_core_does_not_take_is_refused_in_time_and_never_runs() {
-        let inputs = inputs();
+        let (inputs, _inbox) = inputs();
         for calls_max in [0, 1] {
             let mut waiting = Box::pin(call(&inputs, Some(Duration::from_millis(40))));
             assert!((&mut waiting).now_or_never().is_none());
@@ -135,7 +139,7 @@ mod tests {
 
     #[test]
     fn the_core_hears_of_a_hang_up_only_if_it_has_the_call() {
-        let inputs = inputs();
+        let (inputs, _inbox) = inputs();
         assert!(call(&inputs, None).now_or_never().is_none() && gather(&inputs, 1).is_empty());
 
         let mut waiting = Box::pin(call(&inputs, None));
@@ -143,5 +147,32 @@ mod tests {
         assert!(matches!(gather(&inputs, 1)[..], [Input::Call { .. }]));
         drop(waiting);
         assert!(matches!(gather(&inputs, 0)[..], [Input::HungUp { .. }]));
+    }
+
+    #[test]
+    fn an_endless_flow_of_calls_keeps_no_peer_from_a_turn() {
+        let (inputs, mut inbox) = inputs();
+        for round in 0..1000 {
+            let mut waiting = Vec::new();
+            // Every tenth turn finds all the calls that the core has room for.
+            while waiting.is_empty() || (round % 10 == 0 && inputs.turns.has_room()) {
+                let mut call = Box::pin(call(&inputs, None));
+                assert!((&mut call).now_or_never().is_none());
+                waiting.push(call);
+                inputs.turns.post(gather(&inputs, 1).into_iter());
+            }
+            for lane in Lane::ALL {
+                let broke = Event::LinkBroke { peer: NodeId(2) };
+                assert!(inputs.lane(lane).deliver(broke, None).now_or_never().is_some());
+            }
+            let mut taken = Vec::new();
+            inputs.turns.take_inputs(&mut inbox, &mut taken);
+            let (peers, calls) = taken.split_at(Lane::ALL.len());
+            assert!(peers.iter().all(|input| matches!(input, Input::Event { .. })));
+            assert!(calls.iter().all(|input| matches!(input, Input::Call { .. })));
+            assert_eq!(calls.len(), waiting.len());
+            drop(waiting);
+            let _hangups = gather(&inputs, 0);
+        }
     }
 }

@@ -16,7 +16,7 @@ use torpor_core::event::{FencedReply, RequestId};
 use torpor_model::Instant;
 
 use super::desk::{Desk, desk_of};
-use super::{Driver, Input};
+use super::{Driver, Inbox, Input};
 use crate::links::Wakes;
 use crate::metrics::Level;
 use crate::workers;
@@ -89,12 +89,7 @@ impl Turns {
         for _ in 0..TURNS_MAX {
             let Some(mut guard) = self.driver.take_if_wanted() else { return };
             let Some(driver) = &mut *guard else { return };
-            std::mem::swap(&mut *self.posted(), &mut driver.batch);
-            let filled = self.inbox_filled.load(SeqCst) && self.inbox_filled.swap(false, SeqCst);
-            if filled && driver.inbox.take(&mut driver.batch) {
-                self.inbox_filled.store(true, SeqCst);
-                self.driver.want();
-            }
+            self.take_inputs(&mut driver.inbox, &mut driver.batch);
             let due = driver.turn(&mut errands).0;
             drop(guard);
             if due < self.alarm.load(SeqCst) && due < self.alarm.fetch_min(due, SeqCst) {
@@ -105,6 +100,22 @@ impl Turns {
         if self.driver.is_wanted() {
             self.keeper.notify_one();
         }
+    }
+
+    /// Fills the empty `batch` for one turn. What renews leases comes before new calls.
+    pub fn take_inputs(&self, inbox: &mut Inbox, batch: &mut Vec<Input>) {
+        std::mem::swap(&mut *self.posted(), batch);
+        if !(self.inbox_filled.load(SeqCst) && self.inbox_filled.swap(false, SeqCst)) {
+            return;
+        }
+        let posted = batch.len();
+        let first_call = batch.iter().position(|input| matches!(input, Input::Call { .. }));
+        if inbox.take(batch) {
+            self.inbox_filled.store(true, SeqCst);
+            self.driver.want();
+        }
+        let taken = batch.len() - posted;
+        batch[first_call.unwrap_or(posted)..].rotate_right(taken);
     }
 
     fn run_errands(&self, Errands { replies, wakes }: &mut Errands) {
