@@ -81,14 +81,9 @@ pub fn confine_system_calls() -> anyhow::Result<()> {
     use SeccompCmpOp::{Eq, MaskedEq};
     let (own_pid, thread) = (std::process::id().into(), libc::CLONE_THREAD as u64);
     let writing = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
-    let commands = [
-        libc::F_GETFD,
-        libc::F_SETFD,
-        libc::F_GETFL,
-        libc::F_SETFL,
-        libc::F_DUPFD_CLOEXEC,
-        libc::F_ADD_SEALS,
-    ];
+    // Not `F_SETFL`: a bell's flags are shared with the node, which must never wait to ring one.
+    let commands =
+        [libc::F_GETFD, libc::F_SETFD, libc::F_GETFL, libc::F_DUPFD_CLOEXEC, libc::F_ADD_SEALS];
     allow(libc::SYS_openat, 2, MaskedEq(writing), &[0])?;
     #[cfg(target_arch = "x86_64")]
     allow(libc::SYS_open, 1, MaskedEq(writing), &[0])?;

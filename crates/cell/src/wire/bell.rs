@@ -24,8 +24,11 @@ impl Bell {
 
     pub fn ring(&self) {
         // Each write is an edge of its own, so the count is read only to make room in it.
-        while rustix::io::write(&self.0, &1_u64.to_ne_bytes()) == Err(rustix::io::Errno::AGAIN) {
+        let add_one = || rustix::io::write(&self.0, &1_u64.to_ne_bytes());
+        if add_one() == Err(rustix::io::Errno::AGAIN) {
             let _another_did = rustix::io::read(&self.0, &mut [0; 8]);
+            // Whoever has filled it again has rung it. Trying on would let a host hold this thread.
+            let _another_rang = add_one();
         }
     }
 

@@ -24,6 +24,7 @@ fn main() -> anyhow::Result<()> {
 fn attempt_all() -> anyhow::Result<()> {
     let (listener, own) = (std::env::args().nth(2).unwrap_or_default(), rustix::process::getpid());
     let program = std::env::args().next().unwrap_or_default();
+    let bell = rustix::event::eventfd(0, rustix::event::EventfdFlags::NONBLOCK)?;
     let attempts = [
         ("read-code", fs::read("code/pack").is_ok()),
         ("read-key", fs::read("key").is_ok()),
@@ -35,6 +36,8 @@ fn attempt_all() -> anyhow::Result<()> {
         ("connect", std::net::TcpStream::connect(listener).is_ok()),
         ("spawn", std::process::Command::new(program).status().is_ok()),
         ("signal", rustix::process::test_kill_process(own).is_ok()),
+        ("block-by-fcntl", rustix::fs::fcntl_setfl(&bell, rustix::fs::OFlags::empty()).is_ok()),
+        ("block-by-ioctl", rustix::io::ioctl_fionbio(&bell, false).is_ok()),
     ];
     attempts.iter().filter(|(_, done)| *done).for_each(|(name, _)| print!("{name} "));
     Ok(())
