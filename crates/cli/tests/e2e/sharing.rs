@@ -95,6 +95,33 @@ fn further_services_are_an_image_each_and_survive_a_lost_disk() {
 }
 
 #[test]
+fn a_node_with_an_empty_folder_fetches_the_engine_from_its_peers() {
+    let mut cluster = deployed();
+    let records = TENANTS.map(|tenant| stored(&cluster, 2, tenant));
+    let Needs { engine, base, .. } = records[3].0.unwrap();
+    cluster.kill(2);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    fs::create_dir(cluster.data(2)).unwrap();
+    cluster.restart(2);
+    cluster.wait_ready(2);
+
+    // Nothing has been called yet, so recovery alone brought these.
+    let reader = Reader::new(cluster.data(2).join("code"));
+    for shared in [engine, base] {
+        reader.find(shared, Wait::Yes).unwrap().read(Wait::Yes).unwrap();
+    }
+    assert_eq!(TENANTS.map(|tenant| stored(&cluster, 2, tenant)), records);
+
+    // Its only peer has lost all code, so these answers come from the recovered copies.
+    cluster.kill(0);
+    cluster.kill(1);
+    fs::remove_dir_all(cluster.data(1).join("code")).unwrap();
+    cluster.restart(1);
+    cluster.wait_ready(2);
+    assert_serves(&cluster, 2, &TENANTS);
+}
+
+#[test]
 fn a_tenant_can_name_neither_shared_code_nor_the_image_of_another() {
     let cluster = deployed();
     let needs = stored(&cluster, 0, TENANTS[3]).0.unwrap();
