@@ -2,7 +2,7 @@
 
 ## The problem
 
-The core sends on three lanes, so that bulk never delays a heartbeat, and code travels beside them. It must hear
+The core sends on four lanes, so that bulk never delays a heartbeat, and code travels beside them. It must hear
 `LinkBroke` at both ends whenever envelopes may have been lost, or a forwarded call waits for its deadline. But
 `LinkBroke` also fails every call between the two nodes, so a needless one is a visible error.
 
@@ -19,13 +19,13 @@ These were compared by argument. Only the chosen one was built.
 
 ## The choice
 
-A pair's five connections are one session, which is up only when all of them are. The member with the lower ID
+A pair's six connections are one session, which is up only when all of them are. The member with the higher ID
 dials. An overflow is announced in the lane itself, by a frame with no envelope.
 
 A dead connection is found by pings, and 2 s of silence on the control lane. Each attempt to connect lasts 500 ms, less than the
 kernel's first retransmission, so a healed network is found without its backoff.
 
-With 30 nodes on one machine, a node held 182 descriptors, 145 of them for peers, and 20 threads.
+With 30 nodes on one machine, before large bodies had a lane of their own, a node held 182 descriptors, 145 of them for peers, and 20 threads.
 
 ## What was guessed wrong
 

@@ -41,7 +41,7 @@ would save the hop, but could have no seccomp filter, and interpreters still map
 
 ## The price: a hop
 
-A node talks to each host over a Unix socket pair, in batches. These come from
+At first a node talked to each host over a Unix socket pair, in batches. [Rings](call-path.md) have since replaced it. These come from
 `cargo run --release -p torpor-cell --example hop -- FILE.wasm`, one run each, with one host:
 
 | Guest | Hop, p50 / p99 | Warm run, p50 | Load, p50 | Calls a second, 64 in flight |
