@@ -103,6 +103,12 @@ impl World {
         })
     }
 
+    /// Safe to ask more than once.
+    pub fn keyed_change(&mut self, service: ServiceId, change: Change) -> ControlRequest {
+        let (key, if_generation, author) = (Some(self.new_key()), None, None);
+        ControlRequest::Change { service, change, key, if_generation, unix_ms: 0, author }
+    }
+
     /// Uploads and deploys a new component, which must be acknowledged.
     pub fn deploy(&mut self, service: &ServiceId, entry: Option<NodeId>) -> Script {
         let draft = self.draft_deploy(service, 100);
@@ -115,15 +121,7 @@ impl World {
         entry: Option<NodeId>,
         (upload, change): (ControlRequest, Change),
     ) -> Script {
-        let (key, service) = (Some(self.new_key()), service.clone());
-        let change = ControlRequest::Change {
-            service,
-            change,
-            key,
-            if_generation: None,
-            unix_ms: 0,
-            author: None,
-        };
+        let change = self.keyed_change(service.clone(), change);
         let rejected = |problem| failure("NoProgress", format_args!("{change:?} got {problem}"));
         let hasty = self.setup.bounds.iter().any(|it| it.collection.retention.unused < RECOVERY);
         self.ask(entry, &upload)?.map_err(rejected)?;

@@ -118,8 +118,7 @@ impl World {
         self.run_errand(node, activation);
         trace!(self, "n{} starts a guest for call {call}, with the nonce {nonce}", node.0);
         let run = Run {
-            // The observer does not follow what a node tells a holder about a guest's call.
-            unwarned: request.depth() > 0,
+            unwarned: false,
             service: service.clone(),
             call,
             holder: node_index(node),

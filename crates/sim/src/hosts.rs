@@ -189,3 +189,38 @@ impl World {
 }
 
 pub type Cell = (NodeId, HostId, ActivationId);
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::Code;
+    use torpor_model::limits::BODY_BYTES_MAX;
+
+    use super::*;
+    use crate::Plan;
+    use crate::clients::CallDraft;
+    use crate::dice::{Dice, secs};
+    use crate::setup::Setup;
+
+    /// The problem, if any, of a call to an idle node that takes twice the longest wait to reach its host.
+    fn after_slow_passage(body_bytes: usize) -> Option<Code> {
+        let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        let (node, service) = (NodeId(1), world.name_services(1).remove(0));
+        world.start(node);
+        world.wait_until_ready().unwrap();
+        world.deploy(&service, None).unwrap();
+        world.call_until_success(node, &service).unwrap();
+
+        let passage = 2 * world.setup.bounds[0].queue_wait;
+        world.hosts(node).for_each(|host| world.freeze_host(node, host, passage));
+        let (body, target) = (vec![0; body_bytes].into(), "/work/1".into());
+        let draft = CallDraft { body, target, ..CallDraft::plain(&service) };
+        let call = |world: &mut World, then| _ = world.call(node, draft, then);
+        world.wait_on(secs(10), call).unwrap().unwrap().code
+    }
+
+    #[test]
+    fn the_passage_of_a_large_body_to_its_host_is_no_wait() {
+        assert_eq!(after_slow_passage(BODY_BYTES_MAX), None);
+        assert_eq!(after_slow_passage(1), Some(Code::Overloaded));
+    }
+}

@@ -107,7 +107,7 @@ impl World {
             Some((Barrier { holds: true, .. }, held)) => held.push(packet),
             None if self.machines[to].process.is_some() => {
                 let envelope = wire::decode(&packet.bytes).expect("a node's envelope decodes");
-                envelope.messages.iter().for_each(|message| self.observer.arrived(message));
+                envelope.messages.iter().for_each(|message| self.observer.arrived(from, message));
                 let event = Event::Envelope { from, envelope };
                 self.give(to, Input { event, heard: Some(packet.heard) });
             }

@@ -10,15 +10,17 @@ use crate::world::World;
 
 pub const SECRET_KEY: SecretKey = SecretKey([7; 32]);
 
-/// Each is added once, and revoked only after that was acknowledged.
+/// It is revoked only after every add was acknowledged, as a late add would bring it back.
 pub struct Token {
     tenant: Name,
     digest: Digest,
     stage: Stage,
+    unacknowledged_adds: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
+    NeverAdded,
     Adding,
     Added,
     Revoking,
@@ -33,15 +35,30 @@ impl World {
     /// A token works from its acknowledgment until it is revoked, and only for its own tenant.
     pub(super) fn use_token(&mut self, tenant: Name) {
         let count = self.clients.tokens.len() as u64;
-        let index = self.dice.number(count.saturating_sub(2)..=count) as usize;
-        let Some(token) = self.clients.tokens.get_mut(index) else {
-            let digest = Digest::of(&count.to_le_bytes());
-            self.clients.tokens.push(Token { tenant, digest, stage: Stage::Adding });
-            let add = TenantAction::AddToken { token: digest, label: String::new(), unix_ms: 0 };
-            return self.change_token(index, add, Stage::Added);
+        // Mostly a recent one, so that requests about one token race.
+        let oldest = self.dice.weighted(&[(2, count.saturating_sub(2)), (1, 0)]);
+        let index = self.dice.number(oldest..=count) as usize;
+        if index as u64 == count {
+            let (digest, stage) = (Digest::of(&count.to_le_bytes()), Stage::NeverAdded);
+            let tenant = tenant.clone();
+            self.clients.tokens.push(Token { tenant, digest, stage, unacknowledged_adds: 0 });
+        }
+        let token = &mut self.clients.tokens[index];
+        let add_percent = match token.stage {
+            Stage::NeverAdded => 75,
+            Stage::Adding | Stage::Added => 20,
+            Stage::Revoking | Stage::Revoked => 0,
         };
-        if token.stage != Stage::Added || self.dice.percent(50) {
-            return self.check_token(index, tenant);
+        if self.dice.percent(add_percent) {
+            token.stage = token.stage.max(Stage::Adding);
+            token.unacknowledged_adds += 1;
+            let (token, label) = (token.digest, String::new());
+            let add = TenantAction::AddToken { token, label, unix_ms: 0 };
+            return self.change_token(index, add, Stage::Added);
+        }
+        if token.stage != Stage::Added || token.unacknowledged_adds > 0 || self.dice.percent(50) {
+            let asker = self.dice.pick(&[tenant, token.tenant.clone()]);
+            return self.check_token(index, asker);
         }
         token.stage = Stage::Revoking;
         let revoke = TenantAction::RevokeToken { id: TokenId::of(token.digest), unix_ms: 0 };
@@ -56,7 +73,9 @@ impl World {
             act(tenant.clone(), action),
             Box::new(move |world, result| match result {
                 Ok(_) => {
-                    world.clients.tokens[index].stage = done;
+                    let token = &mut world.clients.tokens[index];
+                    token.stage = done;
+                    token.unacknowledged_adds -= u32::from(done == Stage::Added);
                     world.check_token(index, tenant);
                 }
                 Err(problem) if problem.code.is_transient() => {}
@@ -67,7 +86,7 @@ impl World {
 
     fn check_token(&mut self, index: usize, tenant: Name) {
         let Some(entry) = self.workload_entry() else { return };
-        let Token { tenant: owner, digest, stage: before } = &self.clients.tokens[index];
+        let Token { tenant: owner, digest, stage: before, .. } = &self.clients.tokens[index];
         let (is_own, before) = (*owner == tenant, *before);
         self.control(
             entry,
@@ -75,7 +94,7 @@ impl World {
             Box::new(move |world, result| {
                 let after = world.clients.tokens[index].stage;
                 let wrong = match &result {
-                    Ok(_) => !is_own || before == Stage::Revoked,
+                    Ok(_) => !is_own || before == Stage::Revoked || after == Stage::NeverAdded,
                     Err(problem) if problem.code.is_transient() => false,
                     Err(problem) => {
                         let works = is_own && [before, after] == [Stage::Added; 2];

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_check::history::{self, FaultKind};
 use torpor_core::disk::{LogEntry, Write};
-use torpor_core::event::Effect;
+use torpor_core::event::{Effect, RequestId};
 use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::note::Note;
 use torpor_core::repair::CodeEffect;
@@ -37,6 +37,8 @@ pub struct Dispatch {
     pub call: u64,
     pub holder: NodeId,
     pub sent: Instant,
+    /// When the holder gave it back untouched.
+    pub returned: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -48,6 +50,8 @@ pub struct Observer {
     pub lineage: lineage::Lineage,
     /// Every upload that was acknowledged, with its service's hash.
     pub uploads: BTreeSet<(Hash, Digest)>,
+    /// The calls of guests, by the IDs that their entries gave them. A client's has its own number.
+    nested: BTreeMap<(NodeId, RequestId), u64>,
     /// For each call: the entry that gave it up, until its holder is told.
     abandoning: BTreeMap<u64, NodeId>,
     /// The start of each fault that is still going on.
@@ -69,10 +73,14 @@ pub fn node_index(node: NodeId) -> history::Node {
 
 impl Observer {
     /// A message has reached its node, which may be too frozen to read it.
-    pub fn arrived(&mut self, message: &Message) {
+    pub fn arrived(&mut self, from: NodeId, message: &Message) {
         if let Message::Abandon { id, .. } = message {
-            self.abandoning.remove(&id.0);
+            self.abandoning.remove(&self.call_of(from, *id));
         }
+    }
+
+    fn call_of(&self, entry: NodeId, id: RequestId) -> u64 {
+        self.nested.get(&(entry, id)).copied().unwrap_or(id.0)
     }
 
     pub fn code_stored(&mut self, node: NodeId, component: Digest) {
@@ -160,11 +168,24 @@ impl World {
         match message {
             Message::Dispatch { id, call, .. } if call.request.schedule().is_none() => {
                 self.observe_forwarding(*id);
-                let call = guests::call_of(&call.request);
-                self.observer.dispatches.push(Dispatch { call, holder: to, sent: self.now });
+                let (call, sent) = (guests::call_of(&call.request), self.now);
+                if call != id.0 {
+                    self.observer.nested.insert((from, *id), call);
+                }
+                self.observer.dispatches.push(Dispatch { call, holder: to, sent, returned: None });
                 self.reach(Rare::Forwarded);
             }
-            Message::Abandon { id, .. } => _ = self.observer.abandoning.insert(id.0, from),
+            Message::Return { call, .. } if call.request.schedule().is_none() => {
+                let call = guests::call_of(&call.request);
+                let mut dispatches = self.observer.dispatches.iter_mut();
+                if let Some(dispatch) = dispatches.rfind(|it| (it.call, it.holder) == (call, from))
+                {
+                    dispatch.returned = Some(self.now);
+                }
+            }
+            Message::Abandon { id, .. } => {
+                self.observer.abandoning.insert(self.observer.call_of(from, *id), from);
+            }
             Message::Advert(advert) => {
                 for &(group, term) in &advert.leads {
                     let first = *self.observer.leaders.entry((group, term)).or_insert(from);

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use torpor_core::config::{Collection, Retention};
-use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
 use torpor_model::api::Change;
 
@@ -39,15 +38,7 @@ pub fn collection(world: &mut World) -> Script {
     world.audit()?;
     let services = world.clients.services.clone();
     for service in services.iter().skip(1).cloned() {
-        let (change, key) = (Change::Delete, Some(world.new_key()));
-        let delete = ControlRequest::Change {
-            service,
-            change,
-            key,
-            if_generation: None,
-            unix_ms: 0,
-            author: None,
-        };
+        let delete = world.keyed_change(service, Change::Delete);
         let _deleted_before = world.ask(None, &delete)?;
     }
     let kept = world.setup.bounds.iter().map(|bounds| bounds.history_generations).max();

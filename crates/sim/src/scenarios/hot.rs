@@ -1,5 +1,6 @@
 //! One service takes more calls than its replicas could.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::load::{add_tenant, holders_in, offer, sent_in, took};
@@ -55,6 +56,7 @@ pub fn play(world: &mut World) -> Script {
     let replicas = world.map.replicas(world.shard_of(&services[0]));
     let outposts = holders.iter().filter(|holder| !replicas.contains(holder)).count();
     measure(world, "outposts left after it cooled", outposts as u64, 0)?;
+    measure(world, "calls dispatched again", dispatched_again(world), 0)?;
 
     let onset = sent_in(world, &(during.start - SPREADING..during.start));
     let refused = onset.iter().filter(|call| !succeeded(call)).count() as u64;
@@ -70,4 +72,14 @@ pub fn play(world: &mut World) -> Script {
     ];
     world.report.figures.extend(figures.map(|(name, value)| (name.into(), value)));
     Ok(())
+}
+
+/// An outpost that has lost its lease returns calls. Only those may be dispatched once more.
+fn dispatched_again(world: &World) -> u64 {
+    let mut latest = BTreeMap::new();
+    let again = world.observer.dispatches.iter().filter(|dispatch| {
+        let earlier = latest.insert(dispatch.call, dispatch.returned);
+        earlier.is_some_and(|returned| returned.is_none_or(|at| at > dispatch.sent))
+    });
+    again.count() as u64
 }
