@@ -10,8 +10,15 @@ no commands, so deploying somebody's folder is not running their code.
 **Templates are the examples**, embedded, so the examples' linters cover them. Python was the hard one: `componentize-py`
 ships no WASI definitions, and the examples take them from a Rust crate, which a Python user does not have. The template
 takes them from the `spin-sdk` wheel. The first try left that wheel unpacked in the project, and the build failed with
-`wasi:io@0.2.6` defined twice. Removing all but the definitions fixed it. On a loaded machine, with a debug `torpor`, a
-first Python build took 22 s with its installs, and `check` 10 s (one run each).
+`wasi:io@0.2.6` defined twice. Removing all but the definitions fixed it.
+
+| `torpor dev --watch` on a new project | To the first answer, with installs | From an edit to its answer |
+|---|---|---|
+| Rust | 7 s | 1 s |
+| Python | 31 s | 9 s |
+| JavaScript | 45 s | 12 s |
+
+These are one run each, all three at once, with a debug `torpor`, a nearby package cache, and a load average of 80 on 32 cores.
 
 **`check` starts the real compiler process.** A validator of its own would be quicker, but would drift, and could not see
 a compile that passes its limits. One rule is repeated, that initial memory fits `limits.memory`, because a cluster

@@ -92,7 +92,9 @@ enum Verb {
 }
 
 fn main() -> ExitCode {
-    let Arguments { verb, settings } = Arguments::parse();
+    let Arguments { verb, mut settings } = Arguments::parse();
+    // A context that is missing or damaged must not stand in the way of saving it again.
+    settings.context.take_if(|_| matches!(verb, Verb::Context(_)));
     exit::report(settings.resolve().and_then(|settings| run(verb, &settings)))
 }
 

@@ -35,7 +35,7 @@ pub struct Settings {
     pub ca: Option<PathBuf>,
     /// A saved context, in place of the settings above and the token
     #[arg(long, global = true, env = "TORPOR_CONTEXT", value_name = "NAME")]
-    context: Option<Name>,
+    pub context: Option<Name>,
     #[arg(skip)]
     saved: Option<Saved>,
     /// The tenant whose services are meant [default: the context's, or "default"]

@@ -44,6 +44,7 @@ fn a_context_stands_for_a_server_a_tenant_and_a_token() {
 
     cli(&["context", "delete", "prod"]).ok();
     cli(&["list", "--context", "prod"]).fails(2, "there is no context prod");
+    assert_eq!(cli(&["context", "list", "--context", "prod", "--json"]).json(), json!([]));
 }
 
 #[test]
