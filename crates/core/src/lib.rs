@@ -6,6 +6,7 @@
 mod accounts;
 mod asks;
 mod call;
+mod census;
 mod collector;
 pub mod config;
 mod consensus;

@@ -404,6 +404,7 @@ impl Node {
         self.cells.all_hosts_up()
             && self.reshape.caught_up
             && !self.repair.is_stuck()
+            && !self.repair.census.is_unready(now)
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
     }
 

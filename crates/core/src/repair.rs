@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use torpor_model::Digest;
 
+use crate::census::Census;
 use crate::collector::Collector;
 use crate::disk::Read;
 use crate::event::Effect;
@@ -18,7 +19,7 @@ const URGENT_FETCHES_MAX: usize = 16;
 const BATCHES_MAX: usize = 2;
 const BATCH_COMPONENTS: usize = 512;
 const PAGE_COMPONENTS: usize = 4096;
-/// What one sweep reports as missing. If there is more, another follows at once.
+/// What one count reports as missing. If there is more, a later one finds it.
 pub const MISSING_MAX: usize = 1 << 16;
 
 #[derive(Debug)]
@@ -31,6 +32,8 @@ pub enum CodeEffect {
     BeginCollection,
     /// Drops all other code that no row names. Gets `CodeEvent::Collected`.
     Collect,
+    /// Looks for code that rows name and that is not here. Gets `CodeEvent::Counted`.
+    Count,
 }
 
 #[derive(Debug)]
@@ -44,7 +47,10 @@ pub enum CodeEvent {
     Collected {
         missing: Vec<(Digest, GroupId)>,
     },
-    /// A scrub found that some code is not usable.
+    Counted {
+        missing: Vec<(Digest, GroupId)>,
+    },
+    /// A scrub or a read found that some code is not usable.
     Damaged,
     /// Whether the disk refuses code. It is told when that changes.
     Full(bool),
@@ -56,11 +62,12 @@ pub(crate) struct Repair {
     /// Fetched or given up. The store stops wanting those that are here, or that no row names any more.
     pub obtained: Vec<Digest>,
     pub collector: Collector,
+    pub census: Census,
     full: bool,
     /// Where the pass over that table goes on, while one is under way.
     cursor: Option<Digest>,
     reading: bool,
-    /// One page of the table, and what one sweep found missing.
+    /// One page of the table, and what one count found missing.
     queue: VecDeque<(GroupId, Vec<Digest>)>,
     batches: BTreeMap<u64, Batch>,
     /// What calls wait for, the latest first.
@@ -81,6 +88,7 @@ impl Repair {
             wanted_count,
             obtained: Vec::new(),
             collector: Collector::new(io),
+            census: Census::default(),
             full: false,
             cursor: None,
             reading: false,
@@ -107,6 +115,7 @@ impl Repair {
 
     /// Starts a pass. What the last one could not get is tried again.
     pub fn tick(&mut self, io: &mut Io) {
+        self.census.tick(io);
         if self.wanted_count > 0 && self.batches.is_empty() && self.obtained.is_empty() {
             self.read_page(io);
         }
@@ -118,14 +127,17 @@ impl Repair {
             CodeEvent::CollectionBegun => self.collector.begun(io.now),
             CodeEvent::Collected { missing } => {
                 self.collector.swept(io);
-                if missing.len() >= MISSING_MAX {
-                    self.collector.hasten(io.now);
+                if !missing.is_empty() {
+                    self.census.count_soon(io.now);
                 }
-                if self.queue.is_empty() {
+            }
+            CodeEvent::Counted { missing } => {
+                self.census.counted(missing.is_empty(), io.now);
+                if self.queue.is_empty() && !self.full {
                     self.enqueue(missing, io);
                 }
             }
-            CodeEvent::Damaged => self.collector.hasten(io.now),
+            CodeEvent::Damaged => self.census.damaged(io.now),
             CodeEvent::Full(full) => {
                 self.full = full;
                 if full {

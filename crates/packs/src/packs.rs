@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -73,6 +74,7 @@ pub struct Packs {
     /// The writer's, for those who must not wait for it.
     index: Mutex<Arc<Index>>,
     pub(crate) notes: Mutex<Notes>,
+    found_damage: AtomicBool,
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -94,6 +96,7 @@ impl Packs {
             index: Mutex::new(writer.index.clone()),
             writer: Mutex::new(writer),
             notes: Mutex::new(notes),
+            found_damage: false.into(),
         })
     }
 
@@ -108,6 +111,11 @@ impl Packs {
 
     pub fn set_complete(&self) {
         lock(&self.notes).complete = true;
+    }
+
+    /// Whether a record was found damaged, or the folder deleted, since this was last asked.
+    pub fn take_damage(&self) -> bool {
+        self.found_damage.swap(false, Ordering::Relaxed)
     }
 
     /// Whether a record is durable and, as far as is known, usable.
@@ -254,6 +262,7 @@ impl Packs {
             (*writer, *lock(&self.notes)) = open::open(&self.dir, self.options, seed)?;
             writer.newest = writer.newest.max(newest);
             *lock(&self.index) = writer.index.clone();
+            self.found_damage.store(true, Ordering::Relaxed);
         }
         let result = work(writer);
         *lock(&self.index) = writer.index.clone();
@@ -264,7 +273,7 @@ impl Packs {
         lock(&self.index).clone()
     }
 
-    fn slot(&self, name: Digest) -> Option<Slot> {
+    pub(crate) fn slot(&self, name: Digest) -> Option<Slot> {
         let index = self.index();
         index.get(index.table.key(name))
     }
@@ -296,6 +305,8 @@ impl Packs {
             true => writer.set(Slot { flags: slot.flags | Slot::UNUSABLE, ..slot }).map(|()| true),
             false => Ok(false),
         };
-        !slot.is(Slot::UNUSABLE) && self.write(condemn).unwrap_or(false)
+        let news = !slot.is(Slot::UNUSABLE) && self.write(condemn).unwrap_or(false);
+        self.found_damage.fetch_or(news, Ordering::Relaxed);
+        news
     }
 }

@@ -1,9 +1,11 @@
 //! Reading every record again, a little at a time, to find damage before a call does.
 
+use std::collections::HashSet;
 use std::io;
 use std::num::NonZero;
 
 use rustix::fs::{Advice, fadvise};
+use torpor_model::Digest;
 
 use crate::index::Slot;
 use crate::layout;
@@ -51,6 +53,24 @@ impl Packs {
         }
         lock(&self.notes).scrubbed = if end < length { (pack, end) } else { (pack + 1, 0) };
         Ok(Scrubbed { damaged, finished: false })
+    }
+
+    /// Gives a test of whether a record must be obtained again. For each shared record that is unusable,
+    /// it also picks one that needs it, since obtaining that one brings the shared one too.
+    pub fn lacking(&self) -> io::Result<impl FnMut(Digest) -> bool> {
+        let (index, mut shared) = (self.index(), HashSet::new());
+        index.walk(|slots| {
+            let unusable = slots.iter().filter(|it| it.is(Slot::SHARED) && it.is(Slot::UNUSABLE));
+            shared.extend(unusable.map(|slot| slot.key));
+            Ok(())
+        })?;
+        Ok(move |name| {
+            let Some(slot) = self.slot(name) else { return true };
+            let header = (slot.is(Slot::NEEDS) && !shared.is_empty()).then(|| self.header(slot));
+            let needs = header.flatten().map_or(Vec::new(), |header| header.needs);
+            let picked = needs.iter().filter(|it| shared.remove(&index.table.key(**it))).count();
+            (picked > 0 && self.condemn(slot)) || slot.is(Slot::UNUSABLE)
+        })
     }
 
     /// Whether it found new damage.

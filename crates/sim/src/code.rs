@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use torpor_core::event::{Event, RequestId};
-use torpor_core::map::NodeId;
+use torpor_core::map::{GroupId, NodeId};
 use torpor_core::repair::{CodeEffect, CodeEvent};
 use torpor_core::wire::Lane;
 use torpor_model::Digest;
@@ -41,16 +41,26 @@ impl World {
                 world.machines[node].disk.contents().code.claimed.clear();
                 world.tell_after(node, after, Event::Code(CodeEvent::CollectionBegun));
             }),
+            CodeEffect::Count => self.after_in(node, before, move |world| {
+                let Some(mut missing) = world.named_code(node) else { return };
+                missing.retain(|(it, _)| {
+                    !world.machines[node].disk.contents().code.present.contains(it)
+                });
+                world.tell_after(node, after, Event::Code(CodeEvent::Counted { missing }));
+            }),
             CodeEffect::Collect => self.after_in(node, before, move |world| world.mark(node)),
         }
     }
 
-    fn mark(&mut self, node: NodeId) {
+    /// None if the node has stopped, because it could not read them.
+    fn named_code(&mut self, node: NodeId) -> Option<Vec<(Digest, GroupId)>> {
         let mut named = Vec::new();
         let read = self.process(node).store.each_code(|group, it| named.push((it, group)));
-        if let Err(error) = read {
-            return self.disk_failed(node, &error);
-        }
+        read.inspect_err(|error| self.disk_failed(node, error)).ok().map(|()| named)
+    }
+
+    fn mark(&mut self, node: NodeId) {
+        let Some(mut named) = self.named_code(node) else { return };
         let delay = self.dice.scale(us(100), ms(500));
         self.after_in(node, delay, move |world| {
             let marked: BTreeSet<_> = named.iter().map(|(component, _)| *component).collect();

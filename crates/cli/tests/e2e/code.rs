@@ -88,3 +88,16 @@ fn a_node_that_cannot_store_code_leaves_calls_to_the_others_until_it_can() {
     cluster.wait_ready(2);
     wait_until("the node to have the code", || copies(&cluster, component(HELLO_P3).0) == 3);
 }
+
+#[test]
+fn code_that_a_node_finds_lost_is_fetched_without_a_call_or_a_collection() {
+    let cluster = Cluster::start(3);
+    cluster.deploy_hello("kept");
+    let digest = component(HELLO).0;
+    wait_until("code to reach every replica", || copies(&cluster, digest) == 3);
+    let aside = cluster.path("lost");
+    fs::rename(cluster.data(2).join("code"), &aside).unwrap();
+    fs::remove_dir_all(aside).unwrap();
+    wait_until("the code to be fetched", || copies(&cluster, digest) == 3);
+    cluster.wait_ready(2);
+}

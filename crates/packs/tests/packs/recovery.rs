@@ -131,3 +131,19 @@ fn code_for_another_engine_is_kept_but_never_served() {
     assert_eq!((packs.get(name(1)), packs.salvage(name(1))), (None, Some(record(1))));
     assert!(matches!(packs.put(&[record(5)]), Err(PutError::Unusable)));
 }
+
+#[test]
+fn one_record_that_needs_a_damaged_shared_one_counts_as_lacking() {
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    packs.put(&[shared(1), needing(2, 1), needing(3, 1), record(4)]).unwrap();
+    let path = &pack_files(dir.path())[0];
+    let mut bytes = fs::read(path).unwrap();
+    bytes[HEADER_BYTES] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(!packs.take_damage() && packs.get(name(1)).is_none() && packs.take_damage());
+    let lacking = || [2, 3, 4, 5].map(name).map(packs.lacking().unwrap());
+    assert_eq!(lacking(), [true, false, false, true]);
+    packs.put(&[shared(1), needing(2, 1)]).unwrap();
+    assert_eq!(lacking(), [false, false, false, true]);
+}

@@ -29,6 +29,11 @@ impl CodeService {
                     .await;
                 CodeEvent::CollectionBegun
             }
+            CodeEffect::Count => {
+                let counted = self.pool.run(move || code.count(&store)).await;
+                let warn = |error: &_| tracing::warn!("cannot look for missing code: {error:#}");
+                CodeEvent::Counted { missing: counted.inspect_err(warn).unwrap_or_default() }
+            }
             CodeEffect::Collect => {
                 let mut missing = Vec::new();
                 let collect = move || {
@@ -40,6 +45,16 @@ impl CodeService {
                 CodeEvent::Collected { missing: self.pool.run(collect).await }
             }
         })
+    }
+
+    fn count(&self, store: &Store) -> anyhow::Result<Vec<(Digest, GroupId)>> {
+        let (mut lacks, mut missing) = (self.files.lacking()?, Vec::new());
+        store.each_code(|group, component| {
+            if missing.len() < MISSING_MAX && lacks(component) {
+                missing.push((component, group));
+            }
+        })?;
+        Ok(missing)
     }
 
     fn collect(&self, store: &Store, missing: &mut Vec<(Digest, GroupId)>) -> anyhow::Result<()> {
@@ -66,7 +81,7 @@ impl CodeService {
                 full = !full;
                 inputs.complete(Event::Code(CodeEvent::Full(full))).await;
             }
-            if self.files.damaged.swap(false, Ordering::Relaxed) {
+            if self.files.take_damage() {
                 inputs.complete(Event::Code(CodeEvent::Damaged)).await;
             }
         }

@@ -6,7 +6,6 @@ use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use torpor_cell::{artifact, parts};
@@ -18,13 +17,11 @@ use super::released;
 pub(crate) struct CodeFiles {
     dir: PathBuf,
     packs: OnceLock<Packs>,
-    /// The scrub has found damage, which the core has not been told of.
-    pub(super) damaged: AtomicBool,
 }
 
 impl CodeFiles {
     pub fn new(data: &Path) -> CodeFiles {
-        CodeFiles { dir: data.join("code"), packs: OnceLock::new(), damaged: false.into() }
+        CodeFiles { dir: data.join("code"), packs: OnceLock::new() }
     }
 
     pub fn dir(&self) -> &Path {

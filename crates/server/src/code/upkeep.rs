@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Weak;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::CodeFiles;
@@ -38,7 +37,6 @@ fn step(files: &CodeFiles, scrub_due: &mut Instant) -> io::Result<()> {
     if Instant::now() >= *scrub_due {
         let scrubbed = files.scrub(SCRUB_BYTES)?;
         if scrubbed.damaged > 0 {
-            files.damaged.store(true, Ordering::Relaxed);
             tracing::warn!(
                 "{} records of code are damaged, and will be replaced",
                 scrubbed.damaged
@@ -47,11 +45,6 @@ fn step(files: &CodeFiles, scrub_due: &mut Instant) -> io::Result<()> {
         if scrubbed.finished {
             *scrub_due = Instant::now() + SCRUB_PAUSE;
         }
-    }
-    // The folder was deleted under the running node.
-    if !files.is_complete() {
-        files.damaged.store(true, Ordering::Relaxed);
-        files.set_complete();
     }
     files.checkpoint()
 }

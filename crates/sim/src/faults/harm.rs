@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
+use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
+use torpor_core::repair::CodeEvent;
 
 use super::{Fault, Faults};
 use crate::dice::{ms, secs};
@@ -177,6 +179,11 @@ impl World {
             if spoils && self.dice.percent(50) {
                 code.present.remove(component);
             }
+        }
+        drop(contents);
+        if self.machines[node].process.is_some() && self.dice.percent(50) {
+            let scrubbed = self.dice.scale(ms(1), secs(2));
+            self.tell_after(node, scrubbed, Event::Code(CodeEvent::Damaged));
         }
         !present.is_empty()
     }

@@ -1,0 +1,59 @@
+//! After damage, a node compares its code with its rows again and again, until nothing is missing.
+//!
+//! Meanwhile it is not ready, so that nobody takes another copy away. But code may be gone for good, and
+//! then all its replicas would stay unready, so that lasts only for a while.
+
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use crate::config::TICK;
+use crate::event::Effect;
+use crate::io::Io;
+use crate::repair::CodeEffect;
+
+const UNREADY_MAX: Duration = Duration::from_secs(60);
+/// The pause between two counts doubles up to this.
+const PAUSE_MAX: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(crate) struct Census {
+    /// When the next count is due, if one is.
+    due: Option<Instant>,
+    counting: bool,
+    pause: Duration,
+    unready_until: Option<Instant>,
+}
+
+impl Census {
+    pub fn count_soon(&mut self, now: Instant) {
+        (self.due, self.pause) = (Some(now), TICK);
+    }
+
+    pub fn damaged(&mut self, now: Instant) {
+        self.count_soon(now);
+        self.unready_until = Some(now + UNREADY_MAX);
+    }
+
+    pub fn is_unready(&self, now: Instant) -> bool {
+        self.unready_until.is_some_and(|until| now < until)
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        if !self.counting && self.due.take_if(|due| io.now >= *due).is_some() {
+            self.counting = true;
+            io.effects.push(Effect::Code(CodeEffect::Count));
+        }
+    }
+
+    /// Damage that was found during the count has made the next one due already.
+    pub fn counted(&mut self, whole: bool, now: Instant) {
+        self.counting = false;
+        if self.due.is_none() && whole {
+            self.unready_until = None;
+        } else if self.due.is_none() {
+            self.pause = PAUSE_MAX.min(2 * self.pause);
+            self.due = Some(now + self.pause);
+        }
+    }
+}
