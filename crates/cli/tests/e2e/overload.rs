@@ -89,12 +89,14 @@ fn slow_readers_lose_only_their_own_tenants_large_responses() {
     wait_until("all room to be free", || level(&cluster, "body_bytes", "depth") == 0.0);
 }
 
-/// `hello`, made large and unique by a custom section.
+/// `hello`, made large by a custom section. It has `mark` empty modules, because uploads that differ
+/// only in custom sections share one small compile.
 fn padded_hello(mark: u8) -> Vec<u8> {
     const SECTION_BYTES_LEB128: [u8; 4] = [0x80, 0x80, 0x80, 0x01];
-    let mut section = vec![0; 1 << 21];
-    section[1] = mark;
-    [&std::fs::read(repo(HELLO)).unwrap(), &[0][..], &SECTION_BYTES_LEB128, &section].concat()
+    const MODULE_SECTION: &[u8] = b"\x01\x08\0asm\x01\0\0\0";
+    let (section, modules) = (vec![0; 1 << 21], MODULE_SECTION.repeat(mark.into()));
+    [&std::fs::read(repo(HELLO)).unwrap(), &[0][..], &SECTION_BYTES_LEB128, &section, &modules]
+        .concat()
 }
 
 #[test]
