@@ -31,7 +31,7 @@ impl World {
     pub fn observe_heirs(&mut self) {
         for heir in self.observer.lineage.add(&self.map) {
             for (hash, component) in self.observer.uploads.clone() {
-                if self.map.shard_of(hash) == heir && !self.may_have_collected() {
+                if self.map.shard_of(hash) == heir && !self.was_collected(component, heir) {
                     self.expect_copies(component, heir);
                 }
             }
