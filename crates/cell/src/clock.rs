@@ -1,5 +1,6 @@
 //! This machine's clocks.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -14,34 +15,38 @@ pub(crate) fn read(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }
 
-/// Times the steps of one thread in CPU time, so that a busy or paused machine costs them nothing.
+/// Times a step of one thread in CPU time, so that a busy or paused machine costs them nothing.
 ///
 /// The CPU clock takes a system call, so short steps are timed by the wall. Both clocks can only
 /// overstate: one has the machine's other work, and the other up to [`STALE`] of the thread's.
-#[derive(Default)]
 pub(crate) struct Stopwatch {
-    read_at: Instant,
+    start: Instant,
     cpu: Duration,
 }
 
 const SHORT: Duration = Duration::from_micros(200);
 const STALE: Duration = Duration::from_micros(500);
 
+thread_local! {
+    /// When the CPU clock was last read, and what it said. A step inside a step shares the reading.
+    static READING: Cell<(Instant, Duration)> = const { Cell::new((Instant(0), Duration::ZERO)) };
+}
+
 impl Stopwatch {
-    pub fn start(&mut self, now: Instant) {
-        if now - self.read_at > STALE {
-            self.lap(now);
-        }
+    pub fn start(now: Instant) -> Stopwatch {
+        let (read_at, cpu) = READING.get();
+        Stopwatch { start: now, cpu: if now - read_at > STALE { read_cpu(now) } else { cpu } }
     }
 
-    pub fn stop(&mut self, start: Instant, now: Instant) -> Duration {
-        let wall = now - start;
-        if wall < SHORT { wall } else { wall.min(self.lap(now)) }
+    /// On the thread that started it.
+    pub fn stop(self, now: Instant) -> Duration {
+        let wall = now - self.start;
+        if wall < SHORT { wall } else { wall.min(read_cpu(now) - self.cpu) }
     }
+}
 
-    fn lap(&mut self, now: Instant) -> Duration {
-        let cpu = read(ClockId::ThreadCPUTime);
-        self.read_at = now;
-        cpu - std::mem::replace(&mut self.cpu, cpu)
-    }
+fn read_cpu(now: Instant) -> Duration {
+    let cpu = read(ClockId::ThreadCPUTime);
+    READING.set((now, cpu));
+    cpu
 }

@@ -31,7 +31,6 @@ pub(super) struct Calls {
     started: HashMap<ActivationId, Started>,
     woken: Arc<Woken>,
     finished: Vec<Finished>,
-    stopwatch: Stopwatch,
 }
 
 struct Host {
@@ -79,7 +78,6 @@ impl Calls {
             started: HashMap::new(),
             woken: Arc::default(),
             finished: Vec::new(),
-            stopwatch: Stopwatch::default(),
         })
     }
 
@@ -102,6 +100,11 @@ impl Calls {
     /// Waits until some call may want another turn.
     pub async fn woken(&self) {
         self.woken.bell.notified().await;
+    }
+
+    /// No call wants a turn, so the host is about to sleep.
+    pub fn rest(&self) {
+        self.host.machine.rest();
     }
 
     pub fn finished(&mut self) -> impl Iterator<Item = Finished> {
@@ -152,10 +155,10 @@ impl Calls {
             self.started.insert(id, started);
         }
         let Started { future, waker, cpu, .. } = self.started.get_mut(&id).expect("it has a turn");
-        self.stopwatch.start(start);
+        let stopwatch = Stopwatch::start(start);
         let progress = future.as_mut().poll(&mut Context::from_waker(waker));
         let end = now();
-        let cost = self.stopwatch.stop(start, end);
+        let cost = stopwatch.stop(end);
         *cpu += cost;
         self.turns.ran(end, id, cost);
         if let Poll::Ready((ending, wake)) = progress {

@@ -65,6 +65,8 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
                 if busy {
                     // Tokio looks at sockets and timers only when its tasks have yielded.
                     tokio::task::yield_now().await;
+                } else {
+                    calls.rest();
                 }
             }
         }

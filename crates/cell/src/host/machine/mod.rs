@@ -3,7 +3,6 @@
 mod reaper;
 mod ticker;
 
-use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +18,6 @@ use super::Switchboard;
 use crate::clock::{self, Stopwatch, now};
 use crate::guest::{Machine, State, Wait};
 
-thread_local! {
-    static STOPWATCH: RefCell<Stopwatch> = RefCell::default();
-}
-
 pub(super) struct RealMachine {
     reaper: Reaper,
     switchboard: Arc<Switchboard>,
@@ -35,6 +30,10 @@ impl RealMachine {
     ) -> io::Result<Arc<RealMachine>> {
         ticker::start(engines)?;
         Ok(Arc::new(RealMachine { reaper: Reaper::start()?, switchboard }))
+    }
+
+    pub fn rest(&self) {
+        ticker::rest();
     }
 }
 
@@ -69,10 +68,9 @@ impl Machine for RealMachine {
     }
 
     fn charge(&self, step: &mut dyn FnMut()) -> Duration {
-        let start = now();
-        STOPWATCH.with_borrow_mut(|watch| watch.start(start));
+        let stopwatch = Stopwatch::start(now());
         ticker::during(step);
-        let cost = STOPWATCH.with_borrow_mut(|watch| watch.stop(start, now()));
+        let cost = stopwatch.stop(now());
         ticker::note_step(cost);
         cost
     }

@@ -46,6 +46,15 @@ pub(super) fn during(step: &mut dyn FnMut()) {
     GUEST_RUNNING.store(false, SeqCst);
 }
 
+/// Between steps only. A tick that is left pending would wake the host for nothing.
+pub(super) fn rest() {
+    if TIMER_SET.load(SeqCst) {
+        // In this order, a tick on another thread can leave a timer too many, but never too few.
+        alarm_after(0);
+        TIMER_SET.store(false, SeqCst);
+    }
+}
+
 pub(super) fn note_step(cost: Duration) {
     if cost >= LONG_STEP {
         BRISK_TICKS_LEFT.store(BRISK_TICKS, SeqCst);
@@ -63,12 +72,16 @@ extern "C" fn tick(_signal: libc::c_int) {
 fn set_timer() {
     if !TIMER_SET.swap(true, SeqCst) {
         let brisk = BRISK_TICKS_LEFT.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1));
-        let tick_us = if brisk.is_ok() { BRISK_TICK_US } else { CALM_TICK_US };
-        let after = |tv_usec| libc::timeval { tv_sec: 0, tv_usec };
-        let once = libc::itimerval { it_interval: after(0), it_value: after(tick_us) };
-        // SAFETY: it is a bare system call, which only reads `once`.
-        if unsafe { libc::setitimer(libc::ITIMER_REAL, &once, std::ptr::null_mut()) } != 0 {
-            std::process::abort();
-        }
+        alarm_after(if brisk.is_ok() { BRISK_TICK_US } else { CALM_TICK_US });
+    }
+}
+
+/// Replaces the pending alarm. Zero cancels it.
+fn alarm_after(wait_us: libc::suseconds_t) {
+    let after = |tv_usec| libc::timeval { tv_sec: 0, tv_usec };
+    let once = libc::itimerval { it_interval: after(0), it_value: after(wait_us) };
+    // SAFETY: it is a bare system call, which only reads `once`.
+    if unsafe { libc::setitimer(libc::ITIMER_REAL, &once, std::ptr::null_mut()) } != 0 {
+        std::process::abort();
     }
 }
