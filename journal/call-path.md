@@ -103,3 +103,4 @@ Five nodes with the load tool on the same 32 cores, HTTP/2, 2,000 services of mi
 The machine was full, so these say nothing about tails, and the checkers allow for the tool's lateness. Calls that
 sleep are dear too: at 30,000 a second the nodes used 600 µs of CPU for each. We guessed wakeups, but in a profile
 (*shared*) the cell hosts took 4.5 times the CPU of the call threads, mostly in Wasmtime and its allocations.
+[Sparse calls](sparse-calls.md) has later profiles.

@@ -97,7 +97,7 @@ freed on another thread. Up to 16 wait there, outside the budget. No modest call
 
 A thread used to advance the epoch. It had to win a core from the guest that it was to stop, and had to be woken for most calls on a quiet
 host. A timer's signal does it now. A tick every 500 µs took 5% of a host that was full of short calls, so ticks come every 2 ms until some
-step has run for 400 µs.
+step has run for 400 µs. A host [cancels its tick](sparse-calls.md#what-we-tried) before it sleeps.
 
 ## The kernel's slices
 
