@@ -1,7 +1,7 @@
 # Storms, overload and noise on real processes
 
-[Performance](../docs/performance.md) has the machine and the commands. The last section is about the figures
-there. Before it, there were two rounds of measurement, on two machines of one kind, with many changes between
+[Performance](../docs/performance.md) has the machine and the commands. The last two sections are about the figures
+there. Before them, there were three rounds of measurement, on different machines of one kind, with many changes between
 them. So no gain below can be given to one change alone.
 
 ## Against the baseline
@@ -91,3 +91,43 @@ all processes (51 s for 50,000 at a gentle rate), so 30,000 a second fill the ma
 We expected a warm call to cost a host its 20 µs. At 5,000 calls a second on eight hosts it cost about 170, under `perf`: a host that sleeps between calls
 comes back to cold caches, we think. So latency at 70% of capacity is that of a machine with no idle core, since the CPU for each call falls only as
 batches grow. We take that for the main reason why the wake target at peak is missed.
+
+## Against the baseline again
+
+The first comparison ran each build on its own machine. This one alternates `baseline` (`a96de09`) and `35726f3` on one, each with its own
+load tool: 5,000 services on five nodes, at 20,000 calls a second for 10 s, with 10 changes a second. Every promise held in every run.
+Rows are in the order run, and times are p50 / p99 in milliseconds.
+
+| Build | Success | Wake | Warm | Keyed | Load tool's lateness | Calls per core | CPU held back by the host |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 100% | 5.9 / 75 | 2.5 / 57 | 42 / 115 | 0.12 / 9.4 | 1,102 | 61 s in 68 s |
+| `35726f3` | 100% | 2.9 / 96 | 1.4 / 79 | 8.2 / 94 | 0.10 / 33 | 1,257 | 67 s in 379 s |
+| `baseline` | 100% | 4.0 / 41 | 1.7 / 30 | 28 / 62 | 0.09 / 1.4 | 1,138 | 1 s in 57 s |
+| `35726f3` | 100% | 2.6 / 45 | 1.2 / 58 | 7.1 / 51 | 0.09 / 24 | 1,336 | 3 s in 142 s |
+| `baseline` | 100% | 8.8 / 77 | 4.3 / 64 | 61 / 127 | 0.20 / 6.6 | 1,115 | 76 s in 65 s |
+| `35726f3` | 99.934% | 57 / 403 | 42 / 377 | 54 / 384 | 14 / 332 | 1,165 | 161 s in 237 s |
+
+The last column is summed over 32 cores. For `35726f3` it also covers the scenarios that followed each replay, so it does not say
+how much fell on the replay.
+
+- **Calls per core rose by 13%** between the middle runs, and the ranges do not overlap.
+- **Medians fell in two runs of three**, to about a quarter for keyed calls. The third run's wakes and warm calls were far worse than any
+  of the baseline's.
+- **The tail is no better.** The p99 of wakes and of warm calls is higher in every pair, also in the one where the host held back
+  almost nothing. So the large gain in the tail in the first section is not borne out at this size.
+- The load tool is later beside the new build in every pair, and that counts as overhead. We did not find out whether the nodes keep
+  it from the CPU or the tool itself changed for the worse.
+
+## The fourth round
+
+One run of `35726f3`, whose heap has no huge pages, on another machine than the third round's.
+
+| | `d09232e` | `35726f3` |
+|---|---|---|
+| Storm in 1 s: wakes, and warm calls, that succeed | 61.4%, 99.9% | 59.1%, 99.5% |
+| Storm in 2 s: p99 of wakes, and of warm calls | 47, 13.6 ms | 40, 12.2 ms |
+| Modest tenants' p99 beside spinners, hogs, flood, crawler | 3.1, 18.0, 18.6, 2.9 ms | 2.9, 12.0, 14.7, 2.9 ms |
+| Their success beside all | 93.7% | 95.9% |
+
+We had blamed huge pages for some of the tail. The storm did not move without them, and the other differences are too small for one run
+to show. The storm from schedules was not measured, because its set-up failed.
