@@ -15,6 +15,8 @@ use crate::repair::CodeEffect;
 const UNREADY_MAX: Duration = Duration::from_secs(60);
 /// The pause between two counts doubles up to this.
 const PAUSE_MAX: Duration = Duration::from_secs(600);
+/// While the node is not ready: only a count can end that, and only a count starts the next fetch.
+const UNREADY_PAUSE_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Census {
@@ -52,8 +54,27 @@ impl Census {
         if self.due.is_none() && whole {
             self.unready_until = None;
         } else if self.due.is_none() {
-            self.pause = PAUSE_MAX.min(2 * self.pause);
+            let most = if self.is_unready(now) { UNREADY_PAUSE_MAX } else { PAUSE_MAX };
+            self.pause = most.min(2 * self.pause);
             self.due = Some(now + self.pause);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_outage_does_not_put_off_the_count_that_makes_a_node_ready() {
+        let (mut census, mut now) = (Census::default(), Instant(0));
+        census.damaged(now);
+        while census.is_unready(now) {
+            let due = census.due.take().unwrap();
+            assert!(due - now <= UNREADY_PAUSE_MAX);
+            now = due;
+            census.counted(false, now);
+        }
+        assert!(census.pause > UNREADY_PAUSE_MAX);
     }
 }

@@ -101,3 +101,22 @@ fn code_that_a_node_finds_lost_is_fetched_without_a_call_or_a_collection() {
     wait_until("the code to be fetched", || copies(&cluster, digest) == 3);
     cluster.wait_ready(2);
 }
+
+#[test]
+fn a_node_whose_code_folder_is_deleted_under_it_runs_new_code_again() {
+    let cluster = Cluster::start(3);
+    cluster.deploy_hello("old");
+    wait_until("code to reach every replica", || copies(&cluster, component(HELLO).0) == 3);
+    fs::rename(cluster.data(2).join("code"), cluster.path("code")).unwrap();
+    fs::remove_dir_all(cluster.path("code")).unwrap();
+
+    assert_eq!(cluster.deploy("hello", HELLO_P3, "variables.greeting = 'new'"), 2);
+    wait_until("the node to have the code", || copies(&cluster, component(HELLO_P3).0) == 3);
+    // With the others' code gone too, no spilled call can stand in for this node's own.
+    (0..2).for_each(|node| {
+        fs::rename(cluster.data(node).join("code"), cluster.path(&format!("code{node}"))).unwrap()
+    });
+    wait_until("the node to run it", || {
+        cluster.call(2, "hello", "/").once().is_ok_and(|answer| answer.status == 200)
+    });
+}

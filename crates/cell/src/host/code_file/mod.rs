@@ -6,6 +6,7 @@
 
 mod ring;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ const PLAIN_BYTES_PER_TURN: usize = 2 << 20;
 /// How much larger native code usually is once it is expanded, in tenths.
 const EXPANSION_TENTHS: usize = 25;
 const CLOSE_DELETED_EVERY: Duration = Duration::from_secs(5);
+const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Loader {
     reader: Reader,
@@ -46,6 +48,7 @@ pub(super) struct Native {
 impl Loader {
     /// `pages` must be the engines' code memory.
     pub fn new(code_dir: PathBuf, engines: Arc<[Engine]>, pages: Arc<CodePages>) -> Loader {
+        tokio::spawn(end_when_replaced(code_dir.clone()));
         let reader = Reader::new(code_dir);
         tokio::spawn(close_deleted(reader.clone()));
         let ring = Ring::start()
@@ -104,6 +107,18 @@ fn native(engines: &[Engine], stock: &CodePages, run: &Run) -> Result<Native> {
     // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
     let component = unsafe { stock.deserialize(&engines[profile as usize], pages) }?;
     Ok(Native { component, profile, bytes: run.plain_bytes() as u64 })
+}
+
+/// The wall lets a host read the folder that was there at its start, and not one that the node has
+/// made again since. Only the host's successor can.
+async fn end_when_replaced(code_dir: PathBuf) {
+    let identity = || code_dir.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let readable = identity();
+    while identity().is_none_or(|now| Some(now) == readable) {
+        tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
+    }
+    tracing::warn!("a cell host ends, because its folder of code was replaced");
+    std::process::exit(0);
 }
 
 async fn close_deleted(reader: Reader) {
