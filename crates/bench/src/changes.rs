@@ -50,14 +50,13 @@ pub struct Changer {
     pub own_code_every: u32,
     control: Arc<Control>,
     log: Mutex<Log>,
-    serial: AtomicU64,
     slots: Semaphore,
 }
 
 impl Changer {
     pub fn new(control: Arc<Control>) -> Changer {
         let slots = Semaphore::new(4 * PARALLEL_MAX);
-        Changer { own_code_every: 1, control, log: Mutex::default(), serial: 0.into(), slots }
+        Changer { own_code_every: 1, control, log: Mutex::default(), slots }
     }
 
     pub fn log(&self) -> MutexGuard<'_, Log> {
@@ -188,7 +187,7 @@ impl Changer {
         body: &ChangeBody,
     ) -> Result<Generation> {
         let ask = Ask::about(Method::POST, id, "/generations");
-        let ask = Ask { key: Some(self.key()), body: serde_json::to_vec(body)?.into(), ..ask };
+        let ask = Ask { key: Some(Changer::key()), body: serde_json::to_vec(body)?.into(), ..ask };
         let (start, mut nodes) = (clock::now(), Vec::new());
         let observe = |attempt: &Attempt| {
             nodes.push(attempt.node);
@@ -204,7 +203,7 @@ impl Changer {
     }
 
     async fn delete(&self, id: &ServiceId) -> Result<()> {
-        let ask = Ask { key: Some(self.key()), ..Ask::about(Method::DELETE, id, "") };
+        let ask = Ask { key: Some(Changer::key()), ..Ask::about(Method::DELETE, id, "") };
         let observe = |attempt: &Attempt| self.record(id, &ask, Action::Delete, attempt);
         let last = self.control.insist(&ask, observe).await?;
         if last.status() != Some(StatusCode::NOT_FOUND) {
@@ -213,8 +212,10 @@ impl Changer {
         Ok(())
     }
 
-    fn key(&self) -> CallKey {
-        let serial = self.serial.fetch_add(1, Ordering::Relaxed);
+    fn key() -> CallKey {
+        // Scenarios of one run may share a cluster, each with a changer of its own.
+        static SERIAL: AtomicU64 = AtomicU64::new(0);
+        let serial = SERIAL.fetch_add(1, Ordering::Relaxed);
         format!("{:x}-{serial}", clock::run_id()).parse().expect("digits and a hyphen are a key")
     }
 
