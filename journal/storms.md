@@ -131,3 +131,10 @@ One run of `35726f3`, whose heap has no huge pages, on another machine than the 
 
 We had blamed huge pages for some of the tail. The storm did not move without them, and the other differences are too small for one run
 to show. The storm from schedules was not measured, because its set-up failed.
+
+## Three times the rate is not three times the size
+
+We let 50,000 services in a third of a second stand in for 150,000 in a second, and no answer was late. Once templates made
+the real size cheap to set up, 41% of its calls got `deadline_exceeded`, with a queue of 1,022 ms at p99 in `Server-Timing`.
+The short storm was over before any backlog could reach a deadline. Which queue holds them is not found yet. The nodes used only
+24 s of CPU, so our guess is each node's core, which one thread runs at a time.
