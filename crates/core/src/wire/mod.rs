@@ -20,7 +20,7 @@ use crate::map::{ClusterMap, GroupId, Hash, MapVersion, NodeId};
 use crate::state::{Command, Found, Query, Token};
 
 /// The first byte of every encoded envelope.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// An envelope is closed once it holds this much.
 pub(crate) const ENVELOPE_BYTES_FULL: usize = 1 << 20;

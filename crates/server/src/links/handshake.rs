@@ -16,7 +16,7 @@ use crate::net::within;
 use crate::setup::credentials::Credentials;
 
 /// Covers the greeting, the framing of lanes, and the requests for code.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// When many nodes start on few cores, giving up sooner only adds to the handshakes that they owe.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
