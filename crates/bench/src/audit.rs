@@ -23,6 +23,8 @@ use crate::load::Caller;
 use crate::plan::Plan;
 
 const LOOKUPS_MAX: usize = 20_000;
+/// The generations that a cluster keeps of one service.
+const HISTORY: usize = 100;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_DEADLINE_MS: u32 = 5000;
 
@@ -31,6 +33,7 @@ pub struct Audit<'a> {
     pub log: &'a Log,
     pub control: &'a Control,
     pub dialect: &'a Dialect,
+    pub rules: &'a Rules,
     pub caller: Caller,
     pub next_call_id: AtomicU64,
 }
@@ -43,7 +46,10 @@ impl Audit<'_> {
         while let Some(found) = read.try_next().await? {
             records.extend(found);
         }
-        let keys = keys(calls);
+        let mut keys = keys(calls, self.rules);
+        // In a long trace most keys have expired, and would crowd out those that prove something.
+        let now = clock::now();
+        keys.retain(|_, kept_until| *kept_until == Instant::default() || *kept_until > now);
         let spread = keys.iter().step_by(keys.len().div_ceil(LOOKUPS_MAX).max(1));
         let lookups = stream::iter(spread).map(|((id, key), kept)| self.look_up(id, key, *kept));
         let mut lookups = lookups.buffered(PARALLEL_MAX);
@@ -58,7 +64,7 @@ impl Audit<'_> {
         let current = self.read(id, None).await?;
         let runs = current.generation.is_some() && !self.plan.services[id].kind.is_hostile();
         let mut records = vec![current.into()];
-        for generation in generations.iter().rev().skip(1) {
+        for generation in generations.iter().rev().take(HISTORY).skip(1) {
             records.push(self.read(id, Some(*generation)).await?.into());
         }
         if runs {
@@ -146,7 +152,10 @@ impl Audit<'_> {
 }
 
 /// Every key, with the time until which it surely has an outcome: zero if none was reported.
-fn keys(records: &[Record]) -> BTreeMap<(&ServiceId, &CallKey), Instant> {
+fn keys<'a>(
+    records: &'a [Record],
+    rules: &Rules,
+) -> BTreeMap<(&'a ServiceId, &'a CallKey), Instant> {
     let mut keys = BTreeMap::new();
     for record in records {
         if let Record::Call(call) = record
@@ -155,7 +164,7 @@ fn keys(records: &[Record]) -> BTreeMap<(&ServiceId, &CallKey), Instant> {
             let kept_until = keys.entry((&call.service, key)).or_default();
             if call.answer().is_some_and(|it| it.outcome != OutcomeKind::Undecided && !it.replayed)
             {
-                *kept_until = call.start + Rules::default().key_retention;
+                *kept_until = call.start + rules.key_retention;
             }
         }
     }

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use torpor_check::history::{Action, Change, ChangeResult, Record};
 use torpor_model::api::{Acknowledgment, ChangeBody};
 use torpor_model::{
-    CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Schedule, ServiceId,
+    CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Limits, Schedule, ServiceId,
 };
 use xxhash_rust::xxh64::xxh64;
 
@@ -48,6 +48,8 @@ pub struct Log {
 pub struct Changer {
     /// About one service in this many has code of its own. The others need no compile.
     pub own_code_every: u32,
+    /// For every deploy. None leaves the defaults.
+    pub limits: Option<Limits>,
     control: Arc<Control>,
     log: Mutex<Log>,
     slots: Semaphore,
@@ -56,15 +58,15 @@ pub struct Changer {
 impl Changer {
     pub fn new(control: Arc<Control>) -> Changer {
         let slots = Semaphore::new(4 * PARALLEL_MAX);
-        Changer { own_code_every: 1, control, log: Mutex::default(), slots }
+        Changer { own_code_every: 1, limits: None, control, log: Mutex::default(), slots }
     }
 
     pub fn log(&self) -> MutexGuard<'_, Log> {
         self.log.lock().expect("no holder panics")
     }
 
-    /// Makes the tenants and deploys the `service` lines. On a cluster that is `used`, deletes
-    /// what an earlier run's `deploy` lines left.
+    /// Makes the tenants and deploys the `service` lines. On a cluster that is `used`, keeps
+    /// those that are as an earlier run deployed them, and deletes what its `deploy` lines left.
     pub async fn set_up(&self, plan: &Plan, used: bool) -> Result<()> {
         let tenants: BTreeSet<_> = plan.services.keys().map(|id| &id.tenant).collect();
         let make_tenant = async |tenant| {
@@ -75,6 +77,7 @@ impl Changer {
         made.try_collect::<()>().await?;
 
         let prepare = async |(id, service): (&ServiceId, &Service)| match service.initial {
+            true if used && self.adopt(id, service).await? => Ok(()),
             true => self.deploy(id, service, 1, service.size_kb).await.map(drop),
             false if used => self.delete(id).await,
             false => Ok(()),
@@ -101,13 +104,15 @@ impl Changer {
         }
         let GenerationRecord { generation, release, .. } = found.json()?;
         let (digest, _) = self.synthesize(id, service.kind, 1, service.size_kb).await?;
-        if release.and_then(|release| release.stable.component("/")) != Some(digest) {
+        let sole = release.filter(|release| release.canary.is_none());
+        if sole.and_then(|release| release.stable.component("/")) != Some(digest) {
             return Ok(false);
         }
         let (action, result) =
             (Action::Deploy { version: 1 }, ChangeResult::Acknowledged(generation));
         let (service, start, end) = (id.clone(), found.start, found.end);
         let mut log = self.log();
+        log.versions.insert(digest, 1);
         log.records.push(Change { service, key: None, action, start, end, result }.into());
         log.generations.entry(id.clone()).or_default().push(generation);
         Ok(true)
@@ -155,6 +160,7 @@ impl Changer {
                     let body = ChangeBody { rollback_to: Some(to), ..ChangeBody::default() };
                     self.change(id, Action::Rollback { to }, &body).await?;
                 }
+                Step::Delete => self.delete(id).await?,
             }
         }
         Ok(())
@@ -176,7 +182,8 @@ impl Changer {
             ..Ask::about(Method::PUT, id, &format!("/components/{digest}"))
         };
         self.control.require(&upload).await?;
-        let body = ChangeBody { component: Some(digest), ..ChangeBody::default() };
+        let body =
+            ChangeBody { component: Some(digest), limits: self.limits, ..ChangeBody::default() };
         self.change(id, Action::Deploy { version }, &body).await
     }
 

@@ -3,6 +3,7 @@
 //! Dropping a `Cluster` cleans up. Our own is killed. A borrowed one is left running on its own
 //! configuration, with the pids in its file brought up to date.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use tempfile::{NamedTempFile, TempDir};
+use torpor_model::Span;
 use torpor_model::cluster_file::FILE_NAME;
 use torpor_tls::{Authority, is_loopback};
 use xxhash_rust::xxh64::xxh64;
@@ -205,6 +207,18 @@ impl Cluster {
             disk::evict(&node.data).with_context(|| format!("evicting {:?}", node.data))?;
         }
         self.nodes.iter_mut().try_for_each(Node::start)
+    }
+
+    /// From its next start, each node drops unused code and deleted services after `retention`.
+    pub fn collect_after(&self, retention: Span) -> Result<()> {
+        for node in &self.nodes {
+            let path = &node.command[node.config_argument()?];
+            let mut config: toml::Table = std::fs::read_to_string(path)?.parse()?;
+            let spans = ["keep_unused", "keep_deleted", "pause"].map(|key| (key, retention));
+            config.insert("collection".into(), toml::Value::try_from(BTreeMap::from(spans))?);
+            std::fs::write(path, config.to_string())?;
+        }
+        Ok(())
     }
 
     /// Gives each node a copy of its configuration in which every peer's address is a relay.

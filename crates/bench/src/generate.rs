@@ -26,6 +26,7 @@ const BIG_FACTOR: f64 = 8.0;
 const DUPLICATED_SHARE: f64 = 0.2;
 const ROLLED_BACK_SHARE: f64 = 0.25;
 const DEPLOY_SHARE: f64 = 0.15;
+const LIFE_US: std::ops::Range<u64> = 2 * SECOND_US..60 * SECOND_US;
 /// Each fault outlasts a route lease, and the cluster then has as long again to recover.
 const FAULT_US: std::ops::Range<u64> = 3 * SECOND_US..5 * SECOND_US;
 const EPISODES: [(FaultAction, FaultAction); 5] = [
@@ -45,6 +46,9 @@ pub struct Options {
     /// The most tenants [default: one per 50 services]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     tenants: Option<u32>,
+    /// What tenants' names start with. Traces that share a cluster must differ in it
+    #[arg(long, default_value = "t", value_parser = prefix)]
+    prefix: Name,
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
     /// Mean calls per second
@@ -70,6 +74,15 @@ pub struct Options {
     /// The share of services that trap, spin or hog memory
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     hostile: f64,
+    /// The share of changes that deploy a service, and delete it within a minute
+    #[arg(long, default_value_t = 0.0, value_parser = share)]
+    deletes: f64,
+    /// Keep this many of the services dormant until the storm, and then call all within a second
+    #[arg(long, value_name = "SERVICES", default_value_t = 0)]
+    storm: u32,
+    /// The second of the storm
+    #[arg(long, value_name = "SECOND", default_value_t = 10)]
+    storm_at: u32,
     /// Add faults that a cluster of this many nodes must survive, one at a time
     #[arg(long, value_name = "NODES", value_parser = clap::value_parser!(u16).range(3..))]
     faults: Option<u16>,
@@ -81,6 +94,11 @@ fn share(text: &str) -> Result<f64> {
     Ok(share)
 }
 
+fn prefix(text: &str) -> Result<Name> {
+    format!("{text}{}", u32::MAX).parse::<Name>()?;
+    Ok(text.parse()?)
+}
+
 pub fn run(options: &Options) -> Result<()> {
     let mut out = BufWriter::new(std::io::stdout().lock());
     write(options, &mut out)?;
@@ -88,6 +106,7 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 fn write(options: &Options, out: &mut impl Write) -> Result<()> {
+    ensure!(options.storm < options.services, "--storm must be below --services");
     let mut emit = |line: &Line| -> Result<()> {
         serde_json::to_writer(&mut *out, line)?;
         Ok(out.write_all(b"\n")?)
@@ -102,6 +121,7 @@ fn write(options: &Options, out: &mut impl Write) -> Result<()> {
     for _ in 0..options.services {
         emit(&maker.service())?;
     }
+    maker.storm();
     maker.faults();
     for start_us in (0..options.seconds * SECOND_US).step_by(SLICE_US as usize) {
         maker.slice(start_us);
@@ -121,8 +141,8 @@ struct Maker<'a> {
     serial: u64,
 }
 
-fn name(prefix: char, number: impl std::fmt::Display) -> Name {
-    format!("{prefix}{number}").parse().expect("a letter and digits are a name")
+fn name(prefix: impl std::fmt::Display, number: impl std::fmt::Display) -> Name {
+    format!("{prefix}{number}").parse().expect("a prefix and digits are a name")
 }
 
 impl Maker<'_> {
@@ -143,8 +163,8 @@ impl Maker<'_> {
     }
 
     fn tenant(&mut self) -> Name {
-        let Options { tenants, services, .. } = self.options;
-        name('t', self.zipf(tenants.unwrap_or(services.div_ceil(50)).into()))
+        let Options { prefix, tenants, services, .. } = self.options;
+        name(prefix, self.zipf(tenants.unwrap_or(services.div_ceil(50)).into()))
     }
 
     fn service(&mut self) -> Line {
@@ -168,6 +188,16 @@ impl Maker<'_> {
         };
         let (tenant, kind) = self.services[index].clone();
         (tenant, name('s', index), kind)
+    }
+
+    /// Takes its services out of those that other calls pick from.
+    fn storm(&mut self) {
+        let first = self.services.len() - self.options.storm as usize;
+        for (index, (tenant, kind)) in (first..).zip(self.services.split_off(first)) {
+            let at_us = u64::from(self.options.storm_at) * SECOND_US;
+            let at_us = at_us + self.random.random_range(0..SECOND_US);
+            self.call(at_us, (tenant, name('s', index), kind));
+        }
     }
 
     fn slice(&mut self, start_us: u64) {
@@ -212,6 +242,10 @@ impl Maker<'_> {
     }
 
     fn change(&mut self, at_us: u64) {
+        let deletes = self.options.deletes;
+        if deletes > 0.0 && self.random.random_bool(deletes) {
+            return self.short_life(at_us);
+        }
         let deploys = self.random.random_bool(DEPLOY_SHARE);
         let (tenant, service, kind) =
             if deploys { (self.tenant(), name('d', self.serial), Kind::Echo) } else { self.pick() };
@@ -230,6 +264,23 @@ impl Maker<'_> {
             self.push(later_us, Line::Rollback(line(later_us)));
         }
         self.call(later_us, (tenant, service, kind));
+    }
+
+    /// A service that is deployed, called, deleted and called again.
+    fn short_life(&mut self, at_us: u64) {
+        let (tenant, service) = (self.tenant(), name('d', self.serial));
+        let end_us = at_us + self.random.random_range(LIFE_US);
+        let line = |at_us| ChangeLine {
+            at_us,
+            tenant: tenant.clone(),
+            service: service.clone(),
+            size_kb: None,
+        };
+        self.push(at_us, Line::Deploy(line(at_us)));
+        self.push(end_us, Line::Delete(line(end_us)));
+        for at_us in [at_us.midpoint(end_us), end_us + SECOND_US] {
+            self.call(at_us, (tenant.clone(), service.clone(), Kind::Echo));
+        }
     }
 
     /// Only a minority of any shard's replicas ever lose their disks, however slow repair is.
@@ -290,6 +341,22 @@ mod tests {
         assert!(counts.len() < 2500, "most services stay dormant");
         assert!(counts[&name('s', 0)] > calls / 10);
         assert!(["rollout", "rollback", "deploy", "call_id"].iter().all(|it| text.contains(it)));
+    }
+
+    #[test]
+    fn a_storm_is_the_only_call_to_each_of_its_services() {
+        let text = trace("--services 100 --storm 40 --storm-at 2 --seconds 4 --keyed 0 --prefix x");
+        let mut stormed = Vec::new();
+        for line in text.lines() {
+            if let Line::Call(call) = serde_json::from_str(line).unwrap()
+                && (60..100).any(|index| call.service == name('s', index))
+            {
+                assert!(call.at_us / SECOND_US == 2 && call.tenant.as_str().starts_with('x'));
+                stormed.push(call.service);
+            }
+        }
+        stormed.sort();
+        assert!(stormed.len() == 40 && stormed.windows(2).all(|pair| pair[0] != pair[1]));
     }
 
     #[test]

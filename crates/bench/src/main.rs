@@ -25,8 +25,10 @@ mod resize;
 mod scale;
 mod scenario;
 mod tenancy;
+mod timeline;
 mod trace;
 mod versus;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -43,6 +45,8 @@ enum Command {
     Generate(generate::Options),
     /// Replay a trace and check every answer. Exits with 0 only if every promise held
     Replay(replay::Options),
+    /// Add up the timelines of replays that ran side by side
+    Sum(timeline::Options),
     /// Play named loads, check every answer, and state each target as met or missed
     Scenario(scenario::Options),
     /// Grow a catalog to millions of services, and measure what must not grow with it
@@ -59,6 +63,7 @@ fn main() -> ExitCode {
     let held = match Command::parse() {
         Command::Generate(options) => generate::run(&options).map(|()| true),
         Command::Replay(options) => replay::run(&options),
+        Command::Sum(options) => timeline::run(&options).map(|()| true),
         Command::Interpreter(options) => interpreter::run(&options).map(|()| true),
         Command::Scenario(options) => scenario::run(&options),
         Command::Scale(options) => scale::run(&options).map(|()| true),

@@ -44,6 +44,7 @@ pub struct Service {
 pub enum Step {
     NewVersion { size_kb: u32 },
     Rollback,
+    Delete,
 }
 
 impl Plan {
@@ -77,6 +78,7 @@ impl Plan {
             }
             Line::Rollout(line) => self.add_change(line, |size_kb| Step::NewVersion { size_kb }),
             Line::Rollback(line) => self.add_change(line, |_| Step::Rollback),
+            Line::Delete(line) => self.add_change(line, |_| Step::Delete),
             Line::Fault { at_us, action, nodes } => self.add_fault(at_us, action, nodes),
         }
     }
@@ -116,6 +118,7 @@ impl Plan {
         let Some(service) = self.services.get_mut(&id) else {
             bail!("no earlier \"service\" or \"deploy\" line declares {id}");
         };
+        ensure!(!matches!(service.changes.last(), Some((_, Step::Delete))), "{id} is deleted");
         service.changes.push((at, step(checked_size(line.size_kb.unwrap_or(service.size_kb))?)));
         Ok(())
     }

@@ -44,7 +44,7 @@ impl Process {
         Ok(process)
     }
 
-    fn open(pid: u32) -> Result<Process> {
+    pub fn open(pid: u32) -> Result<Process> {
         let raw = i32::try_from(pid).ok().and_then(Pid::from_raw).context("not a pid")?;
         Ok(Process { pid, handle: pidfd_open(raw, PidfdFlags::empty())?, child: None })
     }

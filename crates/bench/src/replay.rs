@@ -15,11 +15,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, block_in_place};
 use torpor_check::Rules;
 use torpor_check::history::Record;
+use torpor_model::{Limits, Span};
 
 use crate::audit::Audit;
 use crate::call::Dialect;
 use crate::changes::Changer;
-use crate::clock;
 use crate::cluster::{Cluster, Description, Entries};
 use crate::control::Control;
 use crate::figures::Observed;
@@ -30,6 +30,7 @@ use crate::pool::Protocol;
 use crate::relay::Network;
 use crate::report::Report;
 use crate::resize::Resizer;
+use crate::{clock, watch};
 
 /// Time for the senders to start and read ahead.
 const LEAD_TIME: Duration = Duration::from_millis(200);
@@ -37,6 +38,8 @@ const LEAD_TIME: Duration = Duration::from_millis(200);
 const CALLS_PER_SENDER_PER_S: f64 = 8000.0;
 const DESCRIPTORS_MAX: u64 = 1 << 18;
 const SENDERS_MAX: usize = 32;
+/// A span on a node's clock is at most one part in this many shorter on ours.
+const DRIFT_PARTS: u32 = 36;
 /// For changes, faults and relays.
 const CONTROL_THREADS: usize = 4;
 
@@ -57,6 +60,9 @@ pub struct Options {
     /// Write one JSON line per call, change, read and fault
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Write the figures of each second, for `sum`
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -81,6 +87,15 @@ pub struct Options {
     /// Somebody else injects faults, so late and missing answers prove nothing. Implies --no-restart
     #[arg(long, conflicts_with = "nodes")]
     outside_faults: bool,
+    /// After the set-up, wait for SIGUSR1, so that several replays can begin together
+    #[arg(long)]
+    hold: bool,
+    /// Print memory, descriptors and disk this often, for the nodes that get no fault
+    #[arg(long, value_name = "SPAN", conflicts_with = "cluster")]
+    watch: Option<Span>,
+    /// Keep keys, unused code and deleted services only this long, so that a soak levels off sooner
+    #[arg(long, value_name = "SPAN", conflicts_with = "cluster")]
+    retention: Option<Span>,
     /// The cluster's domain
     #[arg(long, default_value = "localhost", value_parser = domain, conflicts_with = "nodes")]
     domain: String,
@@ -111,20 +126,21 @@ pub fn run(options: &Options) -> Result<bool> {
     let context = || format!("the trace {:?}", options.trace);
     let trace = open_rewindable(&options.trace).with_context(context)?;
     let plan = Arc::new(Plan::read(&trace, nodes).with_context(context)?);
-    let history = options.history.as_deref().map(|path| create_history(path, &options.trace));
-    let history = history.transpose()?;
+    let create = |path: &Option<PathBuf>| path.as_ref().map(|it| create(it, &options.trace));
+    let history = create(&options.history).transpose()?;
+    let timeline = create(&options.timeline).transpose()?;
 
     let observed = run_until_interrupted(observe(options, described, trace, &plan))?;
 
     if let Some(file) = history {
         write_history(file, &observed).context("writing the history")?;
     }
-    let rules = Rules {
-        allowance: Duration::from_millis(options.allowance_ms.into()) + observed.stall(),
-        faults_recorded: !options.outside_faults,
-        ..Rules::default()
-    };
+    let mut rules = options.rules();
+    rules.allowance += observed.stall();
     let report = Report::new(&plan, &observed, &rules);
+    if let Some(file) = timeline {
+        report.timeline.write(file).context("writing the timeline")?;
+    }
     let text =
         if options.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
@@ -161,11 +177,11 @@ fn open_rewindable(path: &Path) -> Result<File> {
     Ok(copy)
 }
 
-fn create_history(path: &Path, trace: &Path) -> Result<File> {
+fn create(path: &Path, trace: &Path) -> Result<File> {
     let same =
         path.canonicalize().is_ok_and(|path| trace.canonicalize().is_ok_and(|it| it == path));
-    ensure!(!same, "--history would overwrite the trace");
-    File::create(path).with_context(|| format!("creating the history {path:?}"))
+    ensure!(!same, "{path:?} would overwrite the trace");
+    File::create(path).with_context(|| format!("creating {path:?}"))
 }
 
 /// A signal drops the work, and so its cluster.
@@ -193,6 +209,18 @@ pub fn up_command(torpor: Option<&Path>, nodes: usize) -> Result<Vec<String>> {
 }
 
 impl Options {
+    fn rules(&self) -> Rules {
+        let usual = Rules::default();
+        Rules {
+            allowance: Duration::from_millis(self.allowance_ms.into()),
+            faults_recorded: !self.outside_faults,
+            key_retention: self
+                .retention
+                .map_or(usual.key_retention, |it| it.0 - it.0 / DRIFT_PARTS),
+            ..usual
+        }
+    }
+
     fn up_command(&self, nodes: usize) -> Result<Vec<String>> {
         let mut command = up_command(self.torpor.as_deref(), nodes)?;
         command.extend(self.sizing());
@@ -256,6 +284,10 @@ async fn observe(
     let control = Arc::new(Control::new(entries.clone(), described.token));
     let (mut changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
     changer.own_code_every = options.own_code_every;
+    if let Some(key_retention) = options.retention {
+        changer.limits = Some(Limits { key_retention, ..Limits::default() });
+        cluster.collect_after(key_retention)?;
+    }
     let restarted = !cluster.nodes.is_empty();
     let (domain, protocol) = (options.domain.clone(), options.protocol);
     let dialect = Dialect { domain, protocol, salts_keys: borrowed, shares_clock: restarted };
@@ -275,6 +307,12 @@ async fn observe(
         settle().await.context("after the restart")?;
     }
 
+    if options.hold {
+        let mut release = signal(SignalKind::user_defined1())?;
+        eprintln!("waiting for SIGUSR1 to process {}", std::process::id());
+        release.recv().await;
+    }
+
     eprintln!("replaying {} calls over {:.1?}", plan.calls, plan.duration);
     let cpu_before = cluster.cpu()?;
     let start = clock::now() + LEAD_TIME;
@@ -290,7 +328,10 @@ async fn observe(
     let around = Surroundings { entries: &entries, control: &control, network: &network };
     let over = Arc::new(AtomicBool::new(false));
     let resizing = options.start_resizing(&cluster, &entries, over.clone())?;
+    let spared = watch::spared(&cluster.nodes, plan)?;
+    let watching = options.watch.map(|period| tokio::spawn(watch::run(spared, start, period.0)));
     let played = play(load, &changer, &mut cluster.nodes, &around);
+    watching.inspect(JoinHandle::abort);
     over.store(true, Ordering::Relaxed);
     let (resized, _new_nodes) = match resizing {
         Some(task) => Some(task.await?).unzip(),
@@ -305,9 +346,8 @@ async fn observe(
     problems.extend(settle().await.context("after the trace").err());
     let mut log = std::mem::take(&mut *changer.log());
     let caller = Caller::new(entries.clone(), dialect.clone(), 1);
-    let next_call_id = plan.calls.into();
-    let audit =
-        Audit { plan, log: &log, control: &control, dialect: &dialect, caller, next_call_id };
+    let (next_call_id, rules, dialect) = (plan.calls.into(), &options.rules(), &dialect);
+    let audit = Audit { plan, log: &log, control: &control, dialect, rules, caller, next_call_id };
     let mut audited = Vec::new();
     problems.extend(audit.run(&records, &mut audited).await.context("the audit").err());
     records.append(&mut log.records);

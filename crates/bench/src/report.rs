@@ -9,6 +9,7 @@ use torpor_check::{Rules, Verdict};
 use crate::call::ServerTiming;
 use crate::figures::{self, FaultCost, Grade, Graded, Ms, Observed, Percentiles};
 use crate::plan::Plan;
+use crate::timeline::Timeline;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -43,6 +44,8 @@ pub struct Report {
     calls_per_core: Option<f64>,
     faults: Vec<FaultCost>,
     failures_by_second: BTreeMap<u64, BTreeMap<u32, u64>>,
+    #[serde(skip)]
+    pub timeline: Timeline,
 }
 
 impl Report {
@@ -90,6 +93,7 @@ impl Report {
             calls_per_core: observed.cpu.and_then(|cpu| ratio(cpu.as_secs_f64())).map(f64::round),
             faults: figures::fault_costs(observed, &graded),
             failures_by_second: figures::failures_by_second(observed.start, &graded),
+            timeline: Timeline::new(observed.start, &graded),
         }
     }
 

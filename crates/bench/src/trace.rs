@@ -23,6 +23,7 @@ pub enum Line {
     Rollout(ChangeLine),
     Rollback(ChangeLine),
     Deploy(ChangeLine),
+    Delete(ChangeLine),
     Fault {
         at_us: u64,
         action: FaultAction,

@@ -114,6 +114,23 @@ fn each_kind_of_guest_ends_as_it_should() {
 }
 
 #[test]
+fn a_deleted_service_is_gone_and_the_timeline_adds_up() {
+    let mut lines = services(1);
+    lines.extend([call(0, "echo", 30_000), change(3000, "delete", "echo")]);
+    let timeline = tempfile::NamedTempFile::new().unwrap();
+    let path = timeline.path().to_str().unwrap();
+    let options = ["--nodes=1", "--timeline", path, "--retention=10m", "--watch=1s"];
+    let (output, history) = replay(&lines, &options);
+    assert_eq!(report(&output)["calls"], 1);
+    assert!(history.iter().any(|it| it["op"] == "read" && it["generation"].is_null()));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("\n     0    n1 "));
+
+    let mut sum = Command::new(env!("CARGO_BIN_EXE_torpor-bench"));
+    let sum = String::from_utf8(sum.args(["sum", path, path]).output().unwrap().stdout).unwrap();
+    assert!(sum.contains("\n  wake                 2 "), "{sum}");
+}
+
+#[test]
 fn a_bad_trace_or_binary_is_named_and_leaves_nothing() {
     let error = |lines: &[Value], torpor| {
         let (output, _) = replay(lines, &["--nodes=1", "--torpor", torpor]);
