@@ -15,6 +15,8 @@ use anyhow::{Context, ensure};
 use rustix::process::{Resource, Rlimit, Signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::process::ChildStderr;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -27,6 +29,7 @@ const PROTOCOL_VERSION: u32 = 4;
 const START_TIME_MAX: Duration = Duration::from_secs(60);
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
+const LINE_BYTES_MAX: u64 = 8 << 10;
 /// How many tasks a child runs before it looks at its socket and timers again.
 const TASKS_PER_TURN: u32 = 16;
 /// For reads that have to wait for the disk. They end when they have been idle for a while.
@@ -48,6 +51,20 @@ impl ChildCommand {
     ) -> ChildCommand {
         let args = args.into_iter().map(Into::into).collect();
         ChildCommand { program: program.into(), args, plain_heap: false }
+    }
+
+    fn role(&self) -> String {
+        self.args.last().map_or_else(String::new, |role| role.to_string_lossy().into())
+    }
+}
+
+/// A child has no other way into the log, so it can neither forge a line nor wait for a reader.
+async fn relay_output(output: ChildStderr, child: String, pid: Option<u32>) {
+    let (mut output, mut line) = (BufReader::new(output), Vec::new());
+    while let Ok(1..) = (&mut output).take(LINE_BYTES_MAX).read_until(b'\n', &mut line).await {
+        let text = String::from_utf8_lossy(line.trim_ascii_end());
+        tracing::warn!(event = "ChildOutput", child, pid, %text, "a child printed");
+        line.clear();
     }
 }
 
@@ -85,7 +102,15 @@ impl Place {
             self.started = Some(Instant::now());
             match self.start(settings, files).await {
                 Ok(child) => return child,
-                Err(error) => tracing::error!("cannot start {:?}: {error:#}", self.command),
+                Err(error) => {
+                    let (child, cause) = (self.command.role(), format!("{error:#}"));
+                    tracing::error!(
+                        event = "ChildNotStarted",
+                        child,
+                        cause,
+                        "cannot start a child"
+                    );
+                }
             }
         }
     }
@@ -116,13 +141,16 @@ impl Place {
         let (ours, theirs) = UnixStream::pair()?;
         let wire = Wire::offer(ours, files)?;
         let plain_variable = crate::heap::PLAIN_VARIABLE.to_str()?;
-        let process = tokio::process::Command::new(&self.command.program)
+        let mut process = tokio::process::Command::new(&self.command.program)
             .args(&self.command.args)
             .env_clear()
             .envs(self.command.plain_heap.then_some((plain_variable, "1")))
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
+            .stderr(Stdio::piped())
             .spawn()?;
+        let output = process.stderr.take().expect("it is piped");
+        tokio::spawn(relay_output(output, self.command.role(), process.id()));
         let mut child = Child { wire, process };
         child.wire.queue(&(PROTOCOL_VERSION, artifact::fingerprint()));
         child.wire.queue(settings);

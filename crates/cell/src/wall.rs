@@ -61,7 +61,7 @@ pub fn confine_files(readable: Option<&Path>) -> anyhow::Result<()> {
         .restrict_self()
         .context("cannot confine the process with Landlock")?;
     if status.ruleset == RulesetStatus::NotEnforced && readable.is_some() {
-        eprintln!("this kernel has no Landlock, so a cell host is not kept from the node's files");
+        tracing::warn!(event = "NoLandlock", "this kernel cannot keep a cell host from files");
     }
     Ok(())
 }

@@ -3,16 +3,18 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
+use torpor_core::map::GroupId;
 use torpor_core::note::Note;
 use torpor_model::call::{Reply, Standing};
-use torpor_model::{Code, Instant, Outcome, OutcomeKind};
+use torpor_model::{Code, Instant, Outcome, OutcomeKind, Problem};
 
 use crate::histogram::Histogram;
+use crate::log::Throttle;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -61,9 +63,10 @@ pub(crate) struct Metrics {
     /// The two members of `calls` that a busy node counts all the time, to save the look-up.
     successes: Counter,
     overloads: Counter,
+    overloads_logged: Throttle,
     notes: Family<[(&'static str, String); 1], Counter>,
     /// The members of `notes`, in the order of `Note::ALL`.
-    note_counters: Vec<Counter>,
+    note_counters: Vec<(Counter, Throttle)>,
     queue: Histogram,
     wake: Histogram,
     run: Histogram,
@@ -81,7 +84,11 @@ impl Metrics {
         Metrics {
             successes: call_counter(&calls, OutcomeKind::Success, None),
             overloads: call_counter(&calls, OutcomeKind::Refusal, Some(Code::Overloaded)),
-            note_counters: Note::ALL.iter().map(note_counter).collect(),
+            note_counters: Note::ALL
+                .iter()
+                .map(|it| (note_counter(it), Throttle::default()))
+                .collect(),
+            overloads_logged: Throttle::default(),
             calls,
             notes,
             queue: Histogram::default(),
@@ -100,6 +107,12 @@ impl Metrics {
             (OutcomeKind::Refusal, Some(Code::Overloaded)) => self.overloads.inc(),
             (outcome, code) => call_counter(&self.calls, outcome, code).inc(),
         };
+        if let Outcome::Problem(Problem { code: Code::Overloaded, detail, .. }) = &reply.outcome
+            && self.overloads_logged.passes()
+        {
+            let total = self.overloads.get();
+            tracing::warn!(event = "Overloaded", total, cause = %detail, "refuses calls");
+        }
         // A replay carries the times of the call that ran.
         if reply.standing == Standing::Replayed {
             return;
@@ -113,8 +126,24 @@ impl Metrics {
         }
     }
 
-    pub fn count_note(&self, note: Note) {
-        self.note_counters[note as usize].inc();
+    /// Counts and logs it. Of those that can come with every call, few are logged, with their total.
+    pub fn note(&self, note: Note, group: Option<GroupId>) {
+        let (counter, throttle) = &self.note_counters[note as usize];
+        let (count, group) = (counter.inc() + 1, group.map(|group| group.0));
+        let total = note.is_per_call().then_some(count);
+        if total.is_some() && !throttle.passes() {
+            return;
+        }
+        match note {
+            Note::TooManyDisksLost
+            | Note::MemberDead
+            | Note::RepairBraked
+            | Note::LeaseLapsed
+            | Note::LedgerFull
+            | Note::HostLost
+            | Note::HostKilled => tracing::warn!(event = ?note, group, total, "{}", note.text()),
+            _ => tracing::info!(event = ?note, group, total, "{}", note.text()),
+        }
     }
 
     pub fn render(
@@ -129,6 +158,8 @@ impl Metrics {
         registry.register("call_queue_seconds", "Waits of calls that ran", self.queue.clone());
         registry.register("call_wake_seconds", "Times to load code", self.wake.clone());
         registry.register("call_run_seconds", "Times that guests ran", self.run.clone());
+        let lost = ConstCounter::new(crate::log::lines_lost());
+        registry.register("log_lines_lost", "Lines that stderr did not take", lost);
         let entries = Family::<_, Gauge>::default();
         for (table, size) in tables {
             entries.get_or_create(&[("table", *table)]).set(*size as i64);

@@ -70,7 +70,7 @@ pub(crate) async fn accept(listener: &TcpListener) -> TcpStream {
             Ok(_) => {}
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
+                tracing::warn!(event = "AcceptFailed", cause = %error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_PAUSE).await;
             }
         }

@@ -14,13 +14,13 @@ use torpor_core::planted::Planted;
 use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::secret::SecretKey;
 use torpor_store::{Condition, Opened};
-use tracing::level_filters::LevelFilter;
 
 use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
 use crate::edge::{CallEdge, Certificates, ControlEdge, Health, Listener, Watched};
 use crate::links::{self, Links};
+use crate::log;
 use crate::metrics::Metrics;
 use crate::net;
 use crate::outbound::Outbound;
@@ -32,13 +32,11 @@ use crate::setup::{secret_key, token};
 use crate::shares::Shares;
 use crate::workers::Workers;
 
-const LOG_VARIABLE: &str = "TORPOR_LOG";
-
-/// Runs a node until SIGTERM or SIGINT. It takes over the process's logging and its panic hook, and
+/// Runs a node until SIGTERM or SIGINT. Call it inside [`crate::logged`]. It
 /// starts the current executable as `internal cell-host` and `internal compiler`.
 pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     torpor_cell::ask_for_slices(torpor_cell::Role::Front);
-    start_logging()?;
+    log::name_node(config.name.as_str());
     config.validate()?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;
     let files = Arc::new(CodeFiles::new(&config.data));
@@ -46,8 +44,8 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     // Not earlier: the store survives panics that come from opening a damaged file.
     abort_on_panic();
     match &opened.condition {
-        Condition::Intact => tracing::info!("{}", opened.condition),
-        _ => tracing::warn!("{}", opened.condition),
+        Condition::Intact => tracing::info!(event = "StoreOpened", "{}", opened.condition),
+        _ => tracing::warn!(event = "StoreDoubted", "{}", opened.condition),
     }
     let map = opened.recovered.map.as_ref().unwrap_or(&credentials.charter.map);
     // No error: the member may have joined while this node was down, or before its disk was lost.
@@ -55,7 +53,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         map.members.iter().chain(&map.removed).any(|it| it.name == *name)
     };
     for name in config.peers.keys().filter(|name| !is_known(name)) {
-        tracing::warn!("[peers] names {name}, which is no member as far as this node knows");
+        tracing::warn!(event = "PeerUnknown", peer = %name, "[peers] names no known member");
     }
     let peer_sockets = links::sockets_max(map.members.len());
     let sizing = Machine::measure()?.size(config.cores, config.cells, peer_sockets)?;
@@ -156,7 +154,7 @@ fn serve(
     announce(&config, sizing);
 
     control.block_on(stopped);
-    tracing::info!("stopping");
+    tracing::info!(event = "Stopping", "stopping");
     drop((accepting, call_threads, control, peers, heartbeats));
     core.stop();
     Ok(())
@@ -206,11 +204,18 @@ fn hosts_config(sizing: Sizing, files: &CodeFiles) -> anyhow::Result<HostsConfig
 }
 
 fn announce(config: &NodeConfig, sizing: Sizing) {
-    let NodeConfig { name, calls_listen, control_listen, peer_listen, .. } = config;
+    let NodeConfig { calls_listen, control_listen, peer_listen, .. } = config;
+    let version = env!("CARGO_PKG_VERSION");
     tracing::info!(
-        "{name} takes calls on {calls_listen}, control on {control_listen}, peers on {peer_listen}"
+        event = "Started",
+        version,
+        calls_listen,
+        control_listen,
+        peer_listen,
+        "started"
     );
     tracing::info!(
+        event = "Sized",
         cell_hosts = sizing.hosts,
         cells_per_host = sizing.cells_per_host,
         code_cache_mib_per_host = sizing.code_cache_bytes_per_host >> 20,
@@ -220,7 +225,7 @@ fn announce(config: &NodeConfig, sizing: Sizing) {
         call_connections = sizing.call_connections,
         body_mib = sizing.body_bytes >> 20,
         upload_mib = sizing.upload_bytes >> 20,
-        "sized:"
+        "sized itself"
     );
 }
 
@@ -244,24 +249,13 @@ fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
     })
 }
 
-fn start_logging() -> anyhow::Result<()> {
-    let level = std::env::var(LOG_VARIABLE).map_or(Ok(LevelFilter::INFO), |text| text.parse());
-    tracing_subscriber::fmt()
-        .with_max_level(level.context(LOG_VARIABLE)?)
-        .with_target(false)
-        .with_writer(std::io::stderr)
-        // Reporting a failed write would write to the same place, and panic.
-        .log_internal_errors(false)
-        .try_init()
-        .map_err(anyhow::Error::from_boxed)
-}
-
 /// Tokio would catch a task's panic, and the node would limp on without that task.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        tracing::error!("the node stops, because an invariant is broken: this is a bug in Torpor");
+        tracing::error!(event = "InvariantBroken", "the node stops: this is a bug in Torpor");
+        log::flush();
         std::process::abort();
     }));
 }

@@ -135,7 +135,7 @@ async fn feed(child: &mut Child, config: &CompilerConfig, queue: &Mutex<mpsc::Re
     loop {
         let job = tokio::select! {
             biased;
-            _ = child.process.wait() => return tracing::warn!("an idle compiler died"),
+            _ = child.process.wait() => return tracing::warn!(event = "CompilerDied", "an idle compiler died"),
             Some(job) = async { queue.lock().await.recv().await } => job,
         };
         if job.verdict.is_closed() {
@@ -162,7 +162,7 @@ fn took_too_long(config: &CompilerConfig) -> Problem {
 }
 
 fn died(status: ExitStatus, config: &CompilerConfig) -> Problem {
-    tracing::warn!("a compiler died with {status}");
+    tracing::warn!(event = "CompilerDied", %status, "a compiler died");
     // A failed allocation aborts, and so does a panic. Other signals come from outside.
     if status.signal() != Some(Signal::ABORT.as_raw()) {
         return Code::Overloaded.because(format!("the compiler was stopped ({status})"));

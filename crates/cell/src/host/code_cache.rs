@@ -163,7 +163,10 @@ impl CodeCache {
                     let loaded = &mut entries.lock().expect("a panic ends the host").loaded;
                     loaded.insert(name, Loaded::Ready(handler), bytes.max(bytes_min));
                 }
-                Err(error) => tracing::warn!("cannot map an image: {error:#}"),
+                Err(error) => {
+                    let cause = format!("{error:#}");
+                    tracing::warn!(event = "ImageUnusable", cause, "cannot map an image");
+                }
             }
             drop(alone);
         });
@@ -225,7 +228,10 @@ impl CodeCache {
         let mut entries = self.entries();
         entries.loading.remove(&name);
         let (loaded, bytes) = read
-            .inspect_err(|error| tracing::warn!("the code of {name} is unusable: {error:#}"))
+            .inspect_err(|error| {
+                let cause = format!("{error:#}");
+                tracing::warn!(event = "CodeUnusable", digest = %name, cause, "cannot load code");
+            })
             .ok()?;
         entries.loaded.insert(name, loaded.clone(), bytes);
         Some(loaded)

@@ -202,7 +202,9 @@ impl Keeper {
             let status = child.end().await;
             channel.close();
             match place.unless_closed(self.events.send(HostEvent::Down(host))).await {
-                Some(Ok(())) => tracing::warn!("cell host {} ended with {status}", host.0),
+                Some(Ok(())) => {
+                    tracing::warn!(event = "HostEnded", host = host.0, %status, "a cell host ended")
+                }
                 _ => return,
             }
         }

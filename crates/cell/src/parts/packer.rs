@@ -86,7 +86,7 @@ impl Packer {
         let record = service_record(digest, Needs { engine, base: name }, &image, &recipe);
         // The record is all that will be kept of the upload.
         if !rebuild(&record, &split.skeleton, &base).is_ok_and(|rebuilt| rebuilt == upload) {
-            tracing::error!("{digest} does not read back as it was split, so it is compiled whole");
+            tracing::error!(event = "SplitDiffers", %digest, "does not read back, so is compiled whole");
             return Ok(Plan::Whole);
         }
         let facts = ComponentFacts { size_bytes: upload.len() as u64, memory_bytes_min };

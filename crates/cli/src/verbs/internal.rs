@@ -7,6 +7,7 @@ pub enum Verb {
 }
 
 pub fn run(verb: Verb) -> anyhow::Result<()> {
+    torpor_server::log_to_node()?;
     match verb {
         Verb::CellHost => torpor_cell::cell_host_main(),
         Verb::Compiler => torpor_cell::compiler_main(),

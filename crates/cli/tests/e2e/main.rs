@@ -17,6 +17,7 @@ mod guests;
 mod harness;
 mod key_value;
 mod keys;
+mod logging;
 mod main_job;
 mod members;
 mod openapi;

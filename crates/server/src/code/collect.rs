@@ -31,14 +31,18 @@ impl CodeService {
             }
             CodeEffect::Count => {
                 let counted = self.pool.run(move || code.count(&store)).await;
-                let warn = |error: &_| tracing::warn!("cannot look for missing code: {error:#}");
+                let warn = |error: &_| {
+                    let cause = format!("{error:#}");
+                    tracing::warn!(event = "CensusFailed", cause, "cannot look for missing code");
+                };
                 CodeEvent::Counted { missing: counted.inspect_err(warn).unwrap_or_default() }
             }
             CodeEffect::Collect => {
                 let mut missing = Vec::new();
                 let collect = move || {
                     if let Err(error) = code.collect(&store, &mut missing) {
-                        tracing::warn!("cannot collect unused code: {error:#}");
+                        let cause = format!("{error:#}");
+                        tracing::warn!(event = "CollectionFailed", cause, "cannot collect code");
                     }
                     missing
                 };
@@ -67,8 +71,8 @@ impl CodeService {
         })?;
         let collected = self.files.collect(marks)?;
         if collected != Default::default() {
-            let (records, mib) = (collected.records, collected.freed_bytes >> 20);
-            tracing::info!("collected {records} records of unused code, and freed {mib} MiB");
+            let (records, freed_mib) = (collected.records, collected.freed_bytes >> 20);
+            tracing::info!(event = "CodeCollected", records, freed_mib, "collected unused code");
         }
         Ok(())
     }

@@ -233,6 +233,9 @@ async fn attempt<T: Default>(
 ) -> T {
     let result = tokio::time::timeout(limit, work).await.unwrap_or_else(|late| Err(late.into()));
     result
-        .inspect_err(|error| tracing::warn!("cannot {action} {digest}: {error:#}"))
+        .inspect_err(|error| {
+            let cause = format!("{error:#}");
+            tracing::warn!(event = "CodeWorkFailed", action, %digest, cause, "work on code failed");
+        })
         .unwrap_or_default()
 }

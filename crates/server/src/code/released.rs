@@ -18,7 +18,7 @@ const BATCH_BYTES: usize = 16 << 20;
 pub(super) fn migrate(packs: &Packs) -> io::Result<()> {
     let [components, native, temp] = ["components", "native", "tmp"].map(|it| packs.dir().join(it));
     if components.exists() {
-        tracing::info!("moving code into packs, which happens once");
+        tracing::info!(event = "CodeConverting", "moving code into packs, which happens once");
         let folders = list(&components)?;
         thread::scope(|scope| {
             let shares = folders.chunks(folders.len().div_ceil(THREADS).max(1));

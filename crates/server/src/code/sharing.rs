@@ -84,7 +84,7 @@ impl CodeService {
                 self.store(vec![self.pool.run(seal).await]).await.map_err(no_room)
             }
             Err(problem) if problem.code == Code::InvalidComponent => {
-                tracing::debug!("{name} cannot be an engine: {problem}");
+                tracing::debug!(event = "NoEngine", %name, cause = %problem, "cannot be an engine");
                 self.sharing.packer.refuse(name);
                 Ok(())
             }

@@ -102,7 +102,8 @@ impl CodeService {
             _ => self.give(request.into_body()).await,
         };
         let (status, body) = answer.unwrap_or_else(|error| {
-            tracing::warn!("cannot exchange code with a peer: {error:#}");
+            let cause = format!("{error:#}");
+            tracing::warn!(event = "TransferFailed", cause, "cannot exchange code with a peer");
             (StatusCode::INSUFFICIENT_STORAGE, Bytes::new())
         });
         Response::builder().status(status).body(Body::new(body))

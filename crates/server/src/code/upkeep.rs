@@ -23,7 +23,7 @@ pub(super) fn start(files: Weak<CodeFiles>) -> io::Result<()> {
             if let Err(error) = &done
                 && !failed
             {
-                tracing::warn!("cannot look after {}: {error}", files.dir().display());
+                tracing::warn!(event = "CodeUpkeepFailed", cause = %error, "cannot look after code");
             }
             failed = done.is_err();
             drop(files);
@@ -37,10 +37,8 @@ fn step(files: &CodeFiles, scrub_due: &mut Instant) -> io::Result<()> {
     if Instant::now() >= *scrub_due {
         let scrubbed = files.scrub(SCRUB_BYTES)?;
         if scrubbed.damaged > 0 {
-            tracing::warn!(
-                "{} records of code are damaged, and will be replaced",
-                scrubbed.damaged
-            );
+            let records = scrubbed.damaged;
+            tracing::warn!(event = "CodeDamaged", records, "code is damaged, and will be replaced");
         }
         if scrubbed.finished {
             *scrub_due = Instant::now() + SCRUB_PAUSE;

@@ -219,7 +219,7 @@ fn or_exit<T>(action: &str, result: Result<T, DiskError>) -> T {
                 "Make room on the disk or replace it, then start the node again"
             }
         };
-        tracing::error!("the node stops, because it cannot {action} its store: {error}. {advice}");
-        std::process::exit(1)
+        tracing::error!(event = "StoreFailed", action, cause = %error, "the node stops. {advice}");
+        crate::log::exit_failed()
     })
 }

@@ -23,8 +23,7 @@ use torpor_core::Node;
 use torpor_core::config::{Bounds, Config, TICK};
 use torpor_core::disk::Recovered;
 use torpor_core::event::{Effect, Event, RequestId};
-use torpor_core::map::{GroupId, NodeId};
-use torpor_core::note::Note;
+use torpor_core::map::NodeId;
 use torpor_model::Instant;
 
 use self::desk::Desk;
@@ -213,7 +212,7 @@ impl Driver {
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
             Effect::Map(map) => self.outputs.links.follow(map),
-            Effect::Note { note, group } => self.note(note, group),
+            Effect::Note { note, group } => self.outputs.metrics.note(note, group),
         }
     }
 
@@ -221,15 +220,6 @@ impl Driver {
     fn report(&self, work: impl Future<Output = Event> + Send + 'static) {
         let inputs = self.inputs.clone();
         self.outputs.code.runtime.spawn(async move { inputs.complete(work.await).await });
-    }
-
-    fn note(&self, note: Note, group: Option<GroupId>) {
-        self.outputs.metrics.count_note(note);
-        match group {
-            _ if note.is_per_call() => {}
-            Some(group) => tracing::info!("{group}: {}", note.text()),
-            None => tracing::info!("{}", note.text()),
-        }
     }
 }
 

@@ -114,7 +114,8 @@ impl Certificates {
                     .map_err(|it| anyhow::anyhow!("{it}"))
                     .and_then(|it| self.serving(it));
                 let config = config.inspect_err(|error| {
-                    tracing::warn!("cannot use {}: {error:#}", path.display())
+                    let (file, cause) = (path.display(), format!("{error:#}"));
+                    tracing::warn!(event = "CertificateUnusable", %file, cause, "cannot use a file")
                 });
                 (pem.unwrap_or_default().into(), config.ok().or(last.and_then(|it| it.config)))
             }

@@ -125,8 +125,13 @@ impl Links {
         let earlier = std::mem::replace(&mut *self.map.lock().expect(UNPOISONED), map.clone());
         let me = self.credentials.node;
         if map.member(me).is_none() && earlier.member(me).is_some() {
-            tracing::warn!("this node is removed from its cluster: stop it, and delete its folder");
+            tracing::warn!(
+                event = "Removed",
+                "this node is removed: stop it, and delete its folder"
+            );
         }
+        let (epoch, members, moves) = (map.epoch, map.members.len(), map.open_moves().count());
+        tracing::info!(event = "MapChanged", epoch, members, moves, "follows the cluster's map");
         for gone in map.removed.iter().filter_map(|member| peers.remove(&member.id)) {
             gone.task.abort();
         }
@@ -203,7 +208,7 @@ impl Links {
                 Err(_) if Instant::now() < next_complaint => {}
                 Err(error) => {
                     next_complaint = Instant::now() + COMPLAINT_INTERVAL;
-                    tracing::info!("cannot reach {name} at {address}: {error}");
+                    tracing::info!(event = "PeerUnreachable", peer = %name, address, cause = %error, "cannot reach a peer");
                 }
             }
             tokio::time::sleep(REDIAL_PAUSE).await;
@@ -243,7 +248,7 @@ impl Links {
                 };
                 // Anybody can reach this port, so a refusal must not be able to flood the log.
                 if let Err(error) = hand_over.await {
-                    tracing::debug!("refused a peer connection: {error}");
+                    tracing::debug!(event = "PeerRefused", cause = %error, "refused a peer");
                 }
             });
         }
@@ -280,7 +285,7 @@ impl Links {
     /// `streams` are in the order of `CHANNELS`. Dropping the future closes them all.
     async fn session(&self, peer: &Peer, mut streams: Vec<Stream>) -> io::Result<Infallible> {
         let id = peer.id;
-        tracing::info!("linked to {}", self.name_of(id));
+        tracing::info!(event = "Linked", peer = self.name_of(id), "linked to a peer");
         let mut last = || streams.pop().expect("a session has every channel");
         let (to_dialer, from_dialer) = (last(), last());
         let (asking, serving) = match self.credentials.node > id {
@@ -315,7 +320,7 @@ impl Links {
             io::ErrorKind::UnexpectedEof => "it closed the connection".into(),
             _ => error.to_string(),
         };
-        tracing::warn!("lost the link to {}: {cause}", self.name_of(peer));
+        tracing::warn!(event = "LinkLost", peer = self.name_of(peer), cause, "lost the link");
         self.inputs.lane(Lane::Control).deliver(Event::LinkBroke { peer }, None).await;
     }
 }

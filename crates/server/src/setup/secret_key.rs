@@ -35,7 +35,8 @@ pub fn issue(authority_key_pem: &[u8], folder: &Path) -> anyhow::Result<Option<P
 pub(crate) fn load(folder: &Path) -> anyhow::Result<Option<SecretKey>> {
     let path = folder.join(FILE_NAME);
     if !path.try_exists()? {
-        tracing::info!("{} is missing, so this node has no use of secrets", path.display());
+        let file = path.display();
+        tracing::info!(event = "SecretKeyMissing", %file, "this node has no use of secrets");
         return Ok(None);
     }
     read_file(&path, |bytes| {

@@ -51,8 +51,9 @@ impl Loader {
         tokio::spawn(end_when_replaced(code_dir.clone()));
         let reader = Reader::new(code_dir);
         tokio::spawn(close_deleted(reader.clone()));
-        let ring = Ring::start()
-            .inspect_err(|error| tracing::debug!("threads read code, for io_uring gave: {error}"));
+        let ring = Ring::start().inspect_err(|error| {
+            tracing::info!(event = "NoIoUring", cause = %error, "threads read code instead");
+        });
         Loader { reader, ring: ring.ok(), pages, engines }
     }
 
@@ -117,7 +118,7 @@ async fn end_when_replaced(code_dir: PathBuf) {
     while identity().is_none_or(|now| Some(now) == readable) {
         tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
     }
-    tracing::warn!("a cell host ends, because its folder of code was replaced");
+    tracing::warn!(event = "CodeFolderReplaced", "a cell host ends, to read the new folder");
     std::process::exit(0);
 }
 

@@ -33,7 +33,7 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     match verb {
         Verb::Run { config } => {
             crate::local::nodes::die_with_supervisor()?;
-            torpor_server::run(NodeConfig::load(&config)?)
+            torpor_server::logged(|| torpor_server::run(NodeConfig::load(&config)?))
         }
         Verb::Invite(arguments) => block_on(invite::run(arguments, settings)),
         Verb::Join(arguments) => join::run(arguments, settings),
