@@ -22,6 +22,7 @@ pub(crate) enum Asker {
     Keyed(CallId),
     Collector(GroupId),
     Account,
+    Bearings,
 }
 
 /// Bounded by its askers, which are bounded themselves.

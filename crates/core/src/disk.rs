@@ -37,7 +37,7 @@ pub struct Recovered {
     /// A group that the map gives this node, but that is absent here, counts as lost.
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
     pub wanted_count: u64,
-    /// The last that was written. It names exactly the groups that the store may have.
+    /// The last that was written. It names the groups that the store may have, but for [`GroupId::MAP`].
     pub map: Option<Arc<ClusterMap>>,
 }
 

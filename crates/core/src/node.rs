@@ -1,5 +1,6 @@
 //! A node: every protocol in one place, and the routing between them. It decides nothing itself.
 
+mod bearings;
 mod reshape;
 mod writes;
 
@@ -9,6 +10,7 @@ use torpor_model::Instant;
 use torpor_model::api::{NodeStatus, ReplicaStatus};
 use torpor_model::host_call::FromGuest;
 
+use self::bearings::Bearings;
 use self::reshape::Reshape;
 use self::writes::Writes;
 use crate::accounts;
@@ -47,6 +49,7 @@ pub struct Node {
     logs: Logs,
     repair: Repair,
     reshape: Reshape,
+    bearings: Bearings,
 }
 
 impl Node {
@@ -70,6 +73,9 @@ impl Node {
             logs: Logs::default(),
             repair: Repair::new(recovered.wanted_count, &io),
             reshape: Reshape::default(),
+            bearings: Bearings::new(
+                recovered.groups.remove(&GroupId::MAP).unwrap_or_default().trust,
+            ),
             io,
         };
         for id in map.followed_by(node.io.config.node) {
@@ -211,7 +217,11 @@ impl Node {
         accounts::tick(io);
         self.repair.tick(io);
         let shards = self.groups.iter().filter(|(id, _)| !id.is_root());
-        self.repair.collector.tick(shards.map(|(id, group)| (*id, group.replica.applied())), io);
+        if self.bearings.found || io.planted(Bug::CollectUnawares) {
+            self.repair
+                .collector
+                .tick(shards.map(|(id, group)| (*id, group.replica.applied())), io);
+        }
         self.cells.stands_aside = self.repair.stands_aside(io);
         io.resend_asks();
         io.peers.beat(io.now);
@@ -338,6 +348,7 @@ impl Node {
         let io = &mut self.io;
         match asker {
             Asker::Control(id) => self.control.answered(id, ask, found, io),
+            Asker::Bearings => self.root_answered(found),
             Asker::Account => accounts::answered(ask, found, io),
             Asker::Collector(group) => self.repair.collector.answered(group, found),
             Asker::Keyed(id) => self.keyed.answered(id, found, io),
@@ -402,7 +413,7 @@ impl Node {
     fn is_ready(&self, now: Instant) -> bool {
         let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
-            && self.reshape.caught_up
+            && self.bearings.found
             && !self.repair.is_stuck()
             && !self.repair.census.is_unready(now)
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))

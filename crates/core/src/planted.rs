@@ -62,6 +62,10 @@ bugs! {
     NoParentWait,
     /// A group is handed over to replicas that lack some of its code.
     ReleaseWithoutCode,
+    /// A node that lost its disk is ready once its map is as new as that of the peers that it hears.
+    TrustStalePeers,
+    /// A node collects code before it knows all the groups that count on it.
+    CollectUnawares,
     /// A key-value write that is sent again takes effect again.
     WriteWithoutReceipt,
     /// A leader takes a key-value write however long ago its activation lease ended.

@@ -123,10 +123,12 @@ impl World {
     ) -> Script {
         let change = self.keyed_change(service.clone(), change);
         let rejected = |problem| failure("NoProgress", format_args!("{change:?} got {problem}"));
-        let hasty = self.setup.bounds.iter().any(|it| it.collection.retention.unused < RECOVERY);
+        let ControlRequest::Upload { component, .. } = upload else { unreachable!("it is one") };
         self.ask(entry, &upload)?.map_err(rejected)?;
         let mut result = self.ask(entry, &change)?;
-        if hasty && result.as_ref().is_err_and(|it| it.code == Code::ComponentNotFound) {
+        if result.as_ref().is_err_and(|it| it.code == Code::ComponentNotFound)
+            && self.may_have_collected(component)
+        {
             // The upload was collected while the change waited for a leader to forget its rejections.
             self.run_for(CONTROL_TIMEOUT + secs(1));
             self.ask(entry, &upload)?.map_err(rejected)?;

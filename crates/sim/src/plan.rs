@@ -65,6 +65,8 @@ scenarios! {
     Resize          "resize"            3 "The cluster grows and all its founders leave, with no failed call",
     Replace         "replace"           10 "A zone is cut off and nothing moves; then a machine dies and is replaced",
     LeftBehind      "left-behind"       3 "A replica is cut off and drained, and its heirs must outwait its lease",
+    StalePeer       "stale-peer"        5 "A wiped node hears only a peer that missed the moves to it, and must not be ready",
+    UnawareReplica  "unaware-replica"   5 "An upload counts on a wiped node that has not heard of its shard, and that must keep the code",
     RootDown        "root-down"         15 "The root is lost in the middle of a move, and calls and deploys go on",
     Fleet           "fleet"             10 "10 services per node squared; idle costs are counted, and then nodes join and drain",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",

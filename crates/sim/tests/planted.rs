@@ -18,11 +18,14 @@ fn assert_caught(bug: Bug) {
         Bug::RewindRefires => Scenario::Schedules,
         Bug::NoOutpostWait => Scenario::HotFaults,
         Bug::NoParentWait => Scenario::LeftBehind,
+        Bug::TrustStalePeers => Scenario::StalePeer,
+        Bug::CollectUnawares => Scenario::UnawareReplica,
         Bug::ReleaseWithoutCode => Scenario::Resize,
         _ => Scenario::Random,
     };
     let caught = (0..SEEDS_MAX).find_map(|seed| {
-        let nodes = (scenario != Scenario::HotFaults).then_some(3);
+        let larger = [Scenario::HotFaults, Scenario::StalePeer, Scenario::UnawareReplica];
+        let nodes = (!larger.contains(&scenario)).then_some(3);
         let plan = Plan { seed, scenario, nodes, planted: Planted::with(bug) };
         let failures = run(&plan, None).unwrap().failures;
         let found = failures.into_iter().find(|it| !NOT_CHECKERS.contains(&it.rule.as_str()))?;

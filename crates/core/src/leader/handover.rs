@@ -58,6 +58,10 @@ enum Phase {
 }
 
 impl Handover {
+    pub fn forget(&mut self, restarted: NodeId) {
+        self.reports.remove(&restarted);
+    }
+
     fn has(&self, node: NodeId, applied: u64, wanted_max: u64, now: Instant) -> bool {
         self.reports.get(&node).is_some_and(|(report, at)| {
             report.applied >= applied && report.wanted <= wanted_max && now - *at < REPORT_LASTS

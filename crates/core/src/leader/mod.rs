@@ -143,6 +143,7 @@ impl Leader {
 
     pub fn forget(&mut self, restarted: NodeId) {
         self.grantor.forget(restarted);
+        self.handover.iter_mut().for_each(|handover| handover.forget(restarted));
     }
 
     /// Commits an entry while `replica` is silent, which lets it rejoin.

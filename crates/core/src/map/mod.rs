@@ -36,6 +36,8 @@ pub struct GroupId(pub u32);
 impl GroupId {
     /// The root that a cluster is founded with. Its heirs have other IDs.
     pub const ROOT: GroupId = GroupId(0);
+    /// No group. A store keeps its trust in the map under this ID, as it does that in a group.
+    pub const MAP: GroupId = GroupId(u32::MAX);
     const ROOT_HEIR_BIT: u32 = 1 << 30;
 
     pub fn is_root(self) -> bool {

@@ -25,8 +25,6 @@ use crate::state::Found;
 
 /// A map that changes none of this node's groups is stored at most this often.
 const STORE_EVERY: Duration = Duration::from_secs(1);
-/// A node with no group to rejoin has heard from each live neighbour by then.
-const HEARD_TICKS: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Reshape {
@@ -34,10 +32,6 @@ pub(super) struct Reshape {
     writing: Option<(Arc<ClusterMap>, Vec<Handover>)>,
     /// Set while the store's map is older than the one in force.
     store_at: Option<Instant>,
-    /// Whether this boot has found its map to be as new as its peers'. Until then it may be ready in
-    /// all the groups that it knows of, and have lost its disk in others.
-    pub caught_up: bool,
-    ticks: u64,
 }
 
 impl Reshape {
@@ -58,7 +52,7 @@ impl Node {
 
     /// Returns whether that gave a replica more to do.
     pub(super) fn follow_map(&mut self) -> bool {
-        self.reshape.caught_up = self.reshape.caught_up || self.has_caught_up();
+        self.bearings.found = self.bearings.found || self.knows_its_groups();
         let Some((map, followed)) = self.next_map() else { return false };
         let mut roused = false;
         for (id, group) in self.groups.iter_mut().filter(|(id, _)| !followed.contains(id)) {
@@ -73,21 +67,11 @@ impl Node {
         roused
     }
 
-    fn has_caught_up(&self) -> bool {
-        let (io, map) = (&self.io, &self.io.config.map);
-        let (newest, holds_some) = (io.peers.newest_map(io.now), self.replicas().count() > 0);
-        Arc::ptr_eq(map, io.gossip.known())
-            && map.seats.get(&io.config.node).is_some_and(|it| it.membership != Membership::Joining)
-            && self.replicas().all(|(_, group)| group.replica.is_ready())
-            && newest.map_or(holds_some, |newest| newest <= io.gossip.version())
-            && (holds_some || self.reshape.ticks >= HEARD_TICKS)
-    }
-
     /// A member that the root does not count on yet makes itself heard.
     pub(super) fn tick_map(&mut self) {
+        self.take_bearings();
         let io = &mut self.io;
         io.gossip.tick();
-        self.reshape.ticks += 1;
         let seat = io.config.map.seats.get(&io.config.node);
         if seat.is_some_and(|it| matches!(it.membership, Membership::Joining | Membership::Dead)) {
             io.want(io.config.map.root.group);
@@ -106,8 +90,11 @@ impl Node {
             write.map = Some(map.clone());
             (self.reshape.writing, self.reshape.store_at) =
                 (Some((map, write.handovers.clone())), None);
-        } else if self.reshape.store_at.take_if(|at| self.io.now >= *at).is_some() {
+        } else if self.reshape.store_at.take_if(|at| self.io.now >= *at).is_some()
+            || self.bearings.is_unstored()
+        {
             write.map = Some(self.io.config.map.clone());
+            self.bearings.store_with(&mut write);
         }
         write
     }

@@ -165,7 +165,8 @@ impl World {
         let OpenCall { mut record, asked, deployed, then } =
             self.clients.calls.remove(&id).expect("it is open");
         // A key is looked up even while there is no service, and so no timeout of a service.
-        if record.key.is_some() && (!deployed || self.clients.deleted.contains(&record.service)) {
+        if record.key.is_some() && (!deployed || self.clients.deleted.contains_key(&record.service))
+        {
             record.timeout_ms = true_ms(asked);
         }
         trace!(self, "client ends call {}: {ending:?}", id.0);

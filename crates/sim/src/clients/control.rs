@@ -31,7 +31,9 @@ impl World {
         then: Then<ControlResult>,
     ) {
         if let ControlRequest::Change { unix_ms, service, change, .. } = &mut request {
-            self.clients.deleted.extend((*change == Change::Delete).then(|| service.clone()));
+            if *change == Change::Delete {
+                self.clients.deleted.entry(service.clone()).or_insert(self.now);
+            }
             *unix_ms = self.machines[entry].clock.unix_ms(self.now);
         }
         let id = RequestId(self.next_id());
@@ -76,7 +78,7 @@ impl World {
                     .push(history::Change { service, key, action, start, end, result }.into());
             }
             (Request::Upload { service, component, .. }, Ok(Reply::Stored { .. })) => {
-                self.observe_upload(&service, component);
+                self.observe_upload(&service, component, start);
             }
             (Request::Service { service }, Ok(Reply::Generation(record))) => {
                 self.record_read(service, None, start, Some(record));
@@ -168,8 +170,8 @@ impl World {
     /// Whether the service may have been deleted for so long that its history was dropped.
     pub fn may_have_expired(&self, service: &ServiceId) -> bool {
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.deleted);
-        self.clients.deleted.contains(service)
-            && periods.any(|deleted| u128::from(self.now.0) >= deleted.as_nanos())
+        let asked = self.clients.deleted.get(service);
+        asked.is_some_and(|asked| periods.any(|deleted| self.now - *asked >= deleted))
     }
 
     /// Whether too few changes were asked for to push a generation out of the service's history.

@@ -37,8 +37,8 @@ pub struct Clients {
     pub keys: BTreeMap<(ServiceId, CallKey), bool>,
     pub host_calls: crate::host_calls::HostCalls,
     pub errands: errands::Errands,
-    /// Somebody has asked to delete these.
-    deleted: BTreeSet<ServiceId>,
+    /// Somebody has asked to delete these, first at this time.
+    deleted: BTreeMap<ServiceId, torpor_model::Instant>,
     /// The calls with keys, to be sent again.
     keyed: Vec<CallDraft>,
     tokens: Vec<tenants::Token>,

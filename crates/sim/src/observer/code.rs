@@ -19,12 +19,12 @@ impl World {
 
     /// Whether an upload that was acknowledged may have been collected since.
     pub fn was_collected(&mut self, component: Digest, shard: GroupId) -> bool {
-        self.may_have_collected() && !self.recorded_code(shard).contains(&component)
+        self.may_have_collected(component) && !self.recorded_code(shard).contains(&component)
     }
 
-    fn may_have_collected(&self) -> bool {
+    pub fn may_have_collected(&self, component: Digest) -> bool {
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
-        periods.any(|unused| u128::from(self.now.0) >= unused.as_nanos())
+        periods.any(|unused| self.now - self.observer.uploaded_at[&component] >= unused)
     }
 
     /// A heir starts with each acknowledged component on most of its replicas.

@@ -50,6 +50,8 @@ pub struct Observer {
     pub lineage: lineage::Lineage,
     /// Every upload that was acknowledged, with its service's hash.
     pub uploads: BTreeSet<(Hash, Digest)>,
+    /// When the last of those began, for each component.
+    uploaded_at: BTreeMap<Digest, Instant>,
     /// The calls of guests, by the IDs that their entries gave them. A client's has its own number.
     nested: BTreeMap<(NodeId, RequestId), u64>,
     /// For each call: the entry that gave it up, until its holder is told.
@@ -100,7 +102,9 @@ impl World {
         }
     }
 
-    pub fn observe_upload(&mut self, service: &ServiceId, component: Digest) {
+    pub fn observe_upload(&mut self, service: &ServiceId, component: Digest, start: Instant) {
+        let latest = self.observer.uploaded_at.entry(component).or_default();
+        *latest = start.max(*latest);
         let (hash, shard) = (Hash::of_service(service), self.shard_of(service));
         // A shard that was handed over since may have recorded it.
         let mut earlier = self.observer.lineage.of(hash).filter(|(it, _)| *it != shard);

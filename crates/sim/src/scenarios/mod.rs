@@ -11,6 +11,7 @@ mod paused_holder;
 mod placement;
 mod schedules;
 mod slowness;
+mod unaware;
 
 use std::time::Duration;
 
@@ -50,6 +51,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Resize | Scenario::LeftBehind => placement::setup(calm(&[3, 5])),
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown => placement::setup(calm(&[15, 20])),
+        Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
@@ -73,6 +75,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Fleet => return fleet::play(world),
         Scenario::Resize => placement::resize(world)?,
         Scenario::LeftBehind => placement::left_behind(world)?,
+        Scenario::StalePeer => unaware::stale_peer(world)?,
+        Scenario::UnawareReplica => unaware::upload(world)?,
         Scenario::Replace => placement::replace(world)?,
         Scenario::RootDown => placement::root_down(world)?,
         Scenario::PausedHolder => paused_holder::play(world)?,

@@ -22,8 +22,6 @@ const FOR_GOOD: Duration = secs(3600);
 const REPLACE_AFTER: Duration = secs(4);
 /// By then, some node outside the root has heard what the root decided.
 const GOSSIP: Duration = ms(300);
-/// A call to a quiet shard first waits for a greeting, and is refused well before its deadline.
-const GREETING: Duration = ms(20);
 const JOINS: usize = 8;
 
 /// Random faults, always with an operator at work.
@@ -171,10 +169,6 @@ pub fn root_down(world: &mut World) -> Script {
     let alive = |node| !root.iter().any(|it: &NodeId| node_index(*it) == node);
     forbid(world, "a call failed for lack of the root", |call| {
         let refused = call.answer().is_some_and(|it| it.code == Some(Code::RouteUnavailable));
-        call.start > start
-            && u128::from(call.timeout_ms) > GREETING.as_millis()
-            && alive(call.entry)
-            && services.contains(&call.service)
-            && refused
+        call.start > start && alive(call.entry) && services.contains(&call.service) && refused
     })
 }

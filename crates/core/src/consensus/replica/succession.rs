@@ -28,6 +28,11 @@ impl Replica {
         self.learns
     }
 
+    /// Nobody has shown it yet that its group lasted beyond its start.
+    pub fn is_silent(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(Rejoin::is_silent)
+    }
+
     pub fn is_closed(&self) -> bool {
         self.closed
     }

@@ -1,0 +1,105 @@
+//! Whether a node that has started knows all the groups that count on it.
+//!
+//! Until it does, it is not ready, as it may have lost its disk in a group that it has not heard of.
+//! Nor does it collect code, as it could not fence that group's uploads. Afterwards no group can come
+//! to count on it unawares, because each future replica first reports to the parent's leader.
+//!
+//! A whole disk has stored each map under which it reported. Any other asks the root, which has planned
+//! every group. Its peers' word would not do: they may be as stale as it is.
+
+use std::sync::Arc;
+
+use torpor_model::Instant;
+use torpor_model::api::Membership;
+
+use super::Node;
+use crate::asks::Asker;
+use crate::disk::{GroupWrite, Trust, Write};
+use crate::map::GroupId;
+use crate::planted::Bug;
+use crate::state::{Found, Query};
+use crate::wire::Op;
+
+/// A node with no group to rejoin has heard from each live neighbour by then.
+const HEARD_TICKS: u64 = 10;
+
+pub(super) struct Bearings {
+    source: Source,
+    ticks: u64,
+    pub found: bool,
+}
+
+/// Who vouches for the map.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Nobody,
+    RootAsked,
+    Root,
+    Disk,
+}
+
+impl Bearings {
+    /// `trust` is the store's in [`GroupId::MAP`].
+    pub fn new(trust: Trust) -> Bearings {
+        let source = if trust == Trust::Whole { Source::Disk } else { Source::Nobody };
+        Bearings { source, ticks: 0, found: false }
+    }
+
+    /// Whether the disk has yet to be told that its map can be trusted.
+    pub fn is_unstored(&self) -> bool {
+        self.found && self.source == Source::Root
+    }
+
+    /// `write` stores the map in force, or a later one.
+    pub fn store_with(&mut self, write: &mut Write) {
+        if self.is_unstored() {
+            write.groups.insert(GroupId::MAP, GroupWrite { whole: true, ..GroupWrite::default() });
+            self.source = Source::Disk;
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn take_bearings(&mut self) {
+        let (bearings, io) = (&mut self.bearings, &mut self.io);
+        bearings.ticks += 1;
+        if bearings.source == Source::Nobody {
+            io.ask(
+                io.config.map.root.group,
+                Op::Query(Query::Map),
+                Asker::Bearings,
+                Instant::NEVER,
+            );
+            bearings.source = Source::RootAsked;
+        }
+    }
+
+    pub(super) fn root_answered(&mut self, found: Found) {
+        self.bearings.source = match found {
+            Found::Map(map) => {
+                self.io.gossip.learn(&map);
+                Source::Root
+            }
+            _ => Source::Nobody,
+        };
+    }
+
+    pub(super) fn knows_its_groups(&self) -> bool {
+        let (io, map) = (&self.io, &self.io.config.map);
+        let (newest, holds_some) = (io.peers.newest_map(io.now), self.replicas().count() > 0);
+        // A move in the root's map may be over, so that what seems a learner is a heir's replica.
+        let none_released = || self.groups.values().all(|group| !group.replica.is_silent());
+        let vouched = match self.bearings.source {
+            Source::Nobody | Source::RootAsked => false,
+            Source::Root => none_released(),
+            Source::Disk => true,
+        };
+        // The rest also catches most machines that were put back in time together with their witness.
+        (vouched || io.planted(Bug::TrustStalePeers))
+            && Arc::ptr_eq(map, io.gossip.known())
+            && map.seats.get(&io.config.node).is_some_and(|it| it.membership != Membership::Joining)
+            && self.replicas().all(|(_, group)| group.replica.is_ready())
+            && newest.map_or(holds_some, |newest| newest <= io.gossip.version())
+            && (holds_some || self.bearings.ticks >= HEARD_TICKS)
+    }
+}
