@@ -22,6 +22,9 @@ const FOR_GOOD: Duration = secs(3600);
 const REPLACE_AFTER: Duration = secs(4);
 /// By then, some node outside the root has heard what the root decided.
 const GOSSIP: Duration = ms(300);
+/// How little an entry may know of a holder's clock: a tick's drift and margin, and a round trip. A
+/// holder refuses a call that it cannot tell to be in time, with or without a root.
+const CLOCK_DOUBT_MS: u32 = 8;
 const JOINS: usize = 8;
 
 /// Random faults, always with an operator at work.
@@ -167,8 +170,15 @@ pub fn root_down(world: &mut World) -> Script {
             .try_for_each(|entry| world.call_until_success(entry, service))?;
     }
     let alive = |node| !root.iter().any(|it: &NodeId| node_index(*it) == node);
+    let reached_holder = |call: &Call| {
+        world.observer.dispatches.iter().any(|it| it.call == call.id && it.returned.is_none())
+    };
     forbid(world, "a call failed for lack of the root", |call| {
         let refused = call.answer().is_some_and(|it| it.code == Some(Code::RouteUnavailable));
-        call.start > start && alive(call.entry) && services.contains(&call.service) && refused
+        call.start > start
+            && alive(call.entry)
+            && services.contains(&call.service)
+            && refused
+            && !(call.timeout_ms <= CLOCK_DOUBT_MS && reached_holder(call))
     })
 }
