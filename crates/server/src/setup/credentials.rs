@@ -123,12 +123,18 @@ impl Charter {
     }
 }
 
+/// Each pair of members has six handshakes, and the library's default of P-384 makes each cost
+/// milliseconds. Browsers, which see these certificates too, do not know Ed25519.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 /// The cluster's certificate authority. Its key stays with the operator.
 pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 impl Authority {
     pub fn new(charter: &Charter) -> anyhow::Result<Authority> {
-        Authority::with_key(charter, KeyPair::generate()?)
+        Authority::with_key(charter, new_key()?)
     }
 
     /// A certificate with the same name and key anchors the same trust as the one that members have.
@@ -161,7 +167,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, member.as_str());
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.0)?;
         create_folder(dir)?;
         write_durably(&dir.join(AUTHORITY_FILE_NAME), self.0.pem().as_bytes())?;
@@ -204,7 +210,9 @@ fn mutual_tls(
     key: PrivateKeyDer<'static>,
 ) -> anyhow::Result<(TlsAcceptor, TlsConnector)> {
     #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    let provider = Arc::new(provider);
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
     let mut server = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
