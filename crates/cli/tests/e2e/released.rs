@@ -1,7 +1,7 @@
 //! This build opens what a released one stored, and serves all of it.
 //!
-//! `scripts/record-release` made the archive: three killed nodes, and what they had answered. Never
-//! record it again with a later build.
+//! `scripts/record-release` made each archive: three killed nodes, and what they had answered. Never
+//! record one again with a later build.
 
 use std::fs;
 use std::net::TcpListener;
@@ -9,14 +9,15 @@ use std::net::TcpListener;
 use serde_json::Value;
 
 use crate::harness::{Ask, Cluster, repo, wait_until};
+use crate::key_value::guest;
 
-const ARCHIVE: &str = "crates/cli/tests/releases/0.1.0.tar.zst";
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 const LISTENERS: [&str; 3] = ["calls_listen", "control_listen", "peer_listen"];
 
-fn unpack() -> Cluster {
+fn unpack(release: &str) -> Cluster {
+    let archive = repo(&format!("crates/cli/tests/releases/{release}.tar.zst"));
     let cluster = Cluster::unfounded(NODES.len());
-    let packed = ruzstd::decoding::StreamingDecoder::new(fs::File::open(repo(ARCHIVE)).unwrap());
+    let packed = ruzstd::decoding::StreamingDecoder::new(fs::File::open(archive).unwrap());
     tar::Archive::new(packed.unwrap()).unpack(cluster.path("")).unwrap();
     move_to_free_ports(&cluster);
     cluster
@@ -107,13 +108,44 @@ fn assert_all(cluster: &Cluster) {
     assert_schedule_goes_on(cluster);
 }
 
+/// What 0.1.0 could not store.
+fn assert_all_since_0_2(cluster: &Cluster) {
+    assert_all(cluster);
+    for node in cluster.nodes() {
+        assert_eq!(guest(cluster, node, "capable", "kv default get k"), "kept");
+        assert_eq!(guest(cluster, node, "capable", "env KEY"), "sealed");
+        let tenant = cluster.control(node, "/v1/tenants/acme").send().json(200);
+        assert_eq!(tenant["quotas"]["services"], 7);
+        for twin in ["Howdy", "Aloha"] {
+            assert!(cluster.call(node, twin, "/").send().text().starts_with(twin));
+        }
+    }
+}
+
 #[test]
-fn a_released_cluster_opens_whole_and_takes_changes() {
-    let mut cluster = unpack();
+fn a_cluster_of_0_1_opens_whole_and_takes_changes() {
+    opens_whole_and_takes_changes("0.1.0", assert_all);
+}
+
+#[test]
+fn a_cluster_of_0_2_opens_whole_and_takes_changes() {
+    opens_whole_and_takes_changes("0.2.0", assert_all_since_0_2);
+}
+
+#[test]
+fn the_log_and_packs_of_0_2_rebuild_a_node() {
+    let mut cluster = unpack("0.2.0");
+    fs::remove_dir_all(cluster.path(".torpor/n3")).unwrap();
     cluster.up(&[]);
-    assert_all(&cluster);
+    assert_all_since_0_2(&cluster);
+}
+
+fn opens_whole_and_takes_changes(release: &str, assert_whole: fn(&Cluster)) {
+    let mut cluster = unpack(release);
+    cluster.up(&[]);
+    assert_whole(&cluster);
     cluster.power_cut();
-    assert_all(&cluster);
+    assert_whole(&cluster);
 
     assert_eq!(cluster.change(&["rollback", "gone", "--to", "1"]), 3);
     assert_eq!(cluster.call(1, "gone", "/").send().text().trim(), "back");
@@ -125,7 +157,7 @@ fn a_released_cluster_opens_whole_and_takes_changes() {
 /// The empty node applies every released log entry again, and no native code is of any use.
 #[test]
 fn a_released_log_and_released_components_rebuild_a_node() {
-    let mut cluster = unpack();
+    let mut cluster = unpack("0.1.0");
     fs::remove_dir_all(cluster.path(".torpor/n3")).unwrap();
     for name in &NODES[..2] {
         let native = cluster.path(&format!(".torpor/{name}/code/native"));
@@ -138,7 +170,7 @@ fn a_released_log_and_released_components_rebuild_a_node() {
 
 #[test]
 fn a_released_cluster_gets_secrets_and_quotas_and_its_tokens_can_be_revoked() {
-    let mut cluster = unpack();
+    let mut cluster = unpack("0.1.0");
     cluster.up(&[]);
     crate::secrets::set_secret(&cluster, &["hello", "greeting"], "sealed").ok();
     cluster.assert_hello(0..3, 5, "sealed");
