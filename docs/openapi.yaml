@@ -41,6 +41,18 @@ paths:
           description: The node
           content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/activity:
+    get:
+      operationId: activity
+      summary: Sum up the recent calls of all nodes (operator only)
+      parameters:
+        - $ref: "#/components/parameters/stepSeconds"
+        - $ref: "#/components/parameters/points"
+      responses:
+        "200":
+          description: The latest steps that are over
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: cluster
@@ -170,6 +182,20 @@ paths:
         "200":
           description: A page
           content: {application/json: {schema: {$ref: "#/components/schemas/UsagePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/activity:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: tenantActivity
+      summary: Sum up the recent calls to a tenant's services
+      parameters:
+        - $ref: "#/components/parameters/stepSeconds"
+        - $ref: "#/components/parameters/points"
+      responses:
+        "200":
+          description: The latest steps that are over
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/audit:
     parameters:
@@ -381,6 +407,8 @@ components:
     secret: {name: secret, in: path, required: true, schema: {type: string}}
     after: {name: after, in: query, description: The `next` of the page before, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    stepSeconds: {name: step_seconds, in: query, schema: {type: integer, minimum: 5, maximum: 120, multipleOf: 5, default: 5}}
+    points: {name: points, in: query, description: They may span an hour at most., schema: {type: integer, minimum: 1, maximum: 120, default: 60}}
     idempotencyKey:
       name: Idempotency-Key
       in: header
@@ -766,6 +794,49 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/ScheduleStatus"}}
         next: {type: [string, "null"]}
+    Activity:
+      type: object
+      required: [points, silent, nodes, busiest]
+      properties:
+        points: {type: array, description: Oldest first, items: {$ref: "#/components/schemas/ActivityPoint"}}
+        silent: {type: array, description: Members that did not answer, items: {$ref: "#/components/schemas/Name"}}
+        nodes: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/NodeActivity"}}
+        busiest: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/TenantActivity"}}
+    ActivityPoint:
+      type: object
+      required: [unix_ms, calls, problems, warm, wake, partial]
+      properties:
+        unix_ms: {type: integer, minimum: 0, description: When its step began}
+        calls: {type: integer, minimum: 0}
+        problems: {type: object, description: Calls by their code, additionalProperties: {type: integer, minimum: 1}}
+        warm: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
+        wake: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
+        partial: {type: boolean, description: Some of this tenant's calls may be missing}
+    Latency:
+      type: object
+      required: [calls, p50_us, p99_us]
+      properties:
+        calls: {type: integer, minimum: 1}
+        p50_us: {type: integer, minimum: 0}
+        p99_us: {type: integer, minimum: 0}
+    NodeActivity:
+      type: object
+      required: [name, cells, queued_calls, wanted_components, uptime_seconds, calls]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        cells: {type: object, required: [total, busy], properties: {total: {type: integer}, busy: {type: integer}}}
+        queued_calls: {type: integer, minimum: 0}
+        wanted_components: {type: integer, minimum: 0}
+        uptime_seconds: {type: integer, minimum: 0}
+        calls: {type: integer, minimum: 0, description: In the last minute}
+    TenantActivity:
+      description: Of the last minute
+      type: object
+      required: [tenant, calls, problems]
+      properties:
+        tenant: {$ref: "#/components/schemas/Name"}
+        calls: {type: integer, minimum: 0}
+        problems: {type: integer, minimum: 0}
     ScheduleEvent:
       description: It has exactly one of these.
       type: object

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
+use torpor_model::activity::Traffic;
 use torpor_model::call::{Call, Reply};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
 use torpor_model::{Digest, Instant, Name, Outcome, Problem};
@@ -56,6 +57,11 @@ pub enum Event {
 
     /// The time since the Unix epoch, however wrong. Give it at the start and once per `TICK`.
     WallClock(Duration),
+    /// What the driver answered to its clients in the slot that has just ended, if anything.
+    Traffic {
+        start_seconds: u64,
+        traffic: Box<Traffic>,
+    },
 
     Written(Written),
     Read {

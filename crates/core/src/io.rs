@@ -14,6 +14,7 @@ use crate::accounts::Accounts;
 use crate::asks::{Asker, Asks};
 use crate::call::{CallId, Conclusion, Held, Job};
 use crate::config::Config;
+use crate::control::ControlRequest;
 use crate::disk::{Read, ReadId};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::leader::Requester;
@@ -66,6 +67,8 @@ pub(crate) enum Signal {
     },
     /// A tenant's leader wants this node to count what the tenant holds.
     Recount(torpor_model::Name),
+    /// A control request that asks every node may start, as those that are up have been heard.
+    Gather(RequestId, Box<ControlRequest>),
 }
 
 /// Who waits for a read.
@@ -142,6 +145,14 @@ impl Io {
         } else {
             self.peers.want(to, self.now);
             self.peers.send(to, message);
+        }
+    }
+
+    /// Unlike work, a reader is no reason for two nodes to beat faster.
+    pub fn send_aside(&mut self, to: NodeId, message: Message) {
+        match to == self.config.node {
+            true => self.signal(Signal::Loopback(message)),
+            false => self.peers.send(to, message),
         }
     }
 

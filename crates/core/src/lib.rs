@@ -4,6 +4,7 @@
 //! Start at [`event`] for the boundary, and at `node.rs` for how the protocols fit together.
 
 mod accounts;
+mod activity;
 mod asks;
 mod call;
 mod census;

@@ -14,6 +14,7 @@ use self::bearings::Bearings;
 use self::reshape::Reshape;
 use self::writes::Writes;
 use crate::accounts;
+use crate::activity::Activities;
 use crate::asks::Asker;
 use crate::call::{CallId, Cells, Entry, HostCalls, Keyed, Resolver};
 use crate::config::{Config, TICK};
@@ -47,6 +48,7 @@ pub struct Node {
     host_calls: HostCalls,
     control: Control,
     logs: Logs,
+    activities: Activities,
     repair: Repair,
     reshape: Reshape,
     bearings: Bearings,
@@ -71,6 +73,7 @@ impl Node {
             host_calls: HostCalls::default(),
             control: Control::default(),
             logs: Logs::default(),
+            activities: Activities::new(now),
             repair: Repair::new(recovered.wanted_count, &io),
             reshape: Reshape::default(),
             bearings: Bearings::new(
@@ -107,9 +110,6 @@ impl Node {
                 let reply = Ok(ControlReply::Node(self.status(now)));
                 self.io.effects.push(Effect::ControlReply { id, reply });
             }
-            Event::Control { id, request: ControlRequest::Logs { service, after, limit } } => {
-                self.logs.request(id, service, after, limit, io);
-            }
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
             Event::LinkBroke { peer } => {
@@ -117,6 +117,9 @@ impl Node {
                 self.part_with(peer);
             }
             Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
+            Event::Traffic { start_seconds, traffic } => {
+                self.activities.add(start_seconds, *traffic)
+            }
             Event::Written(written) => self.written(written),
             Event::Read { id, result } => self.read(id, result),
             Event::CodePushed { upload, to, synced } => self.control.pushed(upload, to, synced, io),
@@ -161,6 +164,7 @@ impl Node {
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
             self.logs.poll(io);
+            self.activities.poll(io);
             if !self.stirred && io.signals.is_empty() {
                 break;
             }
@@ -188,6 +192,7 @@ impl Node {
             self.cells.next_due(),
             self.host_calls.next_due(),
             self.logs.next_due(),
+            self.activities.next_due(),
             self.control.next_due(),
         ];
         calls.into_iter().chain(others).fold(self.next_tick.min(self.leaders_due()), Instant::min)
@@ -261,6 +266,15 @@ impl Node {
                 Signal::HangUp(id) => self.entry.hung_up(id, io),
                 Signal::Answer(id, result) => self.host_calls.answer(id, result, io),
                 Signal::Recount(tenant) => self.control.recount(tenant, io),
+                Signal::Gather(id, request) => match *request {
+                    ControlRequest::Logs { service, after, limit } => {
+                        self.logs.request(id, service, after, limit, io);
+                    }
+                    ControlRequest::Activity { tenant, window } => {
+                        self.activities.request(id, tenant, window, io);
+                    }
+                    other => unreachable!("{other:?} does not ask every node"),
+                },
                 Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
                 Signal::Warm { service, hot } => self.leases.outposts.warm(service, hot, io),
                 Signal::CodeUnusable(component, group) => self.repair.hurry(component, group, io),
@@ -337,6 +351,10 @@ impl Node {
             Message::Abandon { id, .. } => self.abandon(call_id(id)),
             Message::Disown { id } => self.entry.lose(id, io),
             Message::Logs(message) => self.logs.receive(from, message, io),
+            Message::Activity(message) => {
+                let status = self.status(self.io.now);
+                self.activities.receive(from, message, status, &mut self.io);
+            }
             Message::PullMap => io.serve_map(from),
             Message::Map(map) => io.gossip.learn(&map),
             Message::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),
@@ -465,7 +483,7 @@ impl Node {
             ("host_calls", self.host_calls.len()),
             ("hot_services", self.leases.outposts.len()),
             ("subleases", self.leases.sublessor.len()),
-            ("control_requests", self.control.len() + self.logs.len()),
+            ("control_requests", self.control.len() + self.logs.len() + self.activities.len()),
             ("asks", self.io.asks.len()),
             ("reads", self.io.reads.len()),
             ("firings", leaders.clone().map(|leader| leader.scheduler.firings.len()).sum()),

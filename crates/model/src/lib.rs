@@ -4,6 +4,7 @@
 //! or to the order of their variants, is a change of the disk and wire formats.
 
 pub mod activation;
+pub mod activity;
 pub mod api;
 pub mod call;
 pub mod cluster_file;

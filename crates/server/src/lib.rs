@@ -18,6 +18,7 @@ mod process;
 mod responses;
 mod setup;
 mod shares;
+mod traffic;
 mod workers;
 
 pub use crate::setup::secret_key::issue as issue_secret_key;

@@ -30,6 +30,7 @@ use crate::setup::credentials::{Charter, Credentials};
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
 use crate::shares::Shares;
+use crate::traffic::Tallies;
 use crate::workers::Workers;
 
 /// Runs a node until SIGTERM or SIGINT. Call it inside [`crate::logged`]. It
@@ -117,7 +118,10 @@ fn serve(
     let core = driver::start(state, queues, host_lives, outputs, &workers)?;
 
     let calls_port = call_listener.local_addr()?.port();
+    let tallies = Tallies::new(sizing.call_threads);
+    control.spawn(tallies.clone().report(inputs.clone()));
     let call_edge = CallEdge {
+        tallies,
         domain: config.domain.clone(),
         inputs: inputs.clone(),
         room: room.clone(),

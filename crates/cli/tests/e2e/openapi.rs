@@ -114,9 +114,13 @@ impl Described {
         self.ok("delete S/secrets/{secret}", Value::Null);
         self.cluster.call(0, "a", "/").post("print\nline\n").send().text();
         self.cluster.call(0, "a", "/").key("k").post("print\n").send();
-        for (list, filled) in
-            [("S/logs", "/items/0"), ("S/schedules", "/items/0/recent/0"), ("T/usage", "/items/0")]
-        {
+        for (list, filled) in [
+            ("S/logs", "/items/0"),
+            ("S/schedules", "/items/0/recent/0"),
+            ("T/usage", "/items/0"),
+            ("/v1/activity", "/busiest/0"),
+            ("T/activity", "/points/0"),
+        ] {
             wait_until(list, || {
                 self.ok(&format!("get {list}"), Value::Null).pointer(filled).is_some()
             });

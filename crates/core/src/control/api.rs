@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use torpor_model::activation::ComponentFacts;
+use torpor_model::activity::{Activity, Window};
 use torpor_model::api::{Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary};
 use torpor_model::call::Reply;
 use torpor_model::logs::{Cursor, LogPage};
@@ -82,6 +83,11 @@ pub enum ControlRequest {
         after: Option<Cursor>,
         limit: usize,
     },
+    /// `Activity`: of one tenant, or of all. The window is valid.
+    Activity {
+        tenant: Option<Name>,
+        window: Window,
+    },
     /// `Node`.
     Node,
     /// `Cluster`.
@@ -103,6 +109,7 @@ pub enum ControlReply {
     Authorized,
     Component { size_bytes: u64, replicas: Vec<crate::map::NodeId> },
     Logs(LogPage),
+    Activity(Activity),
     Node(NodeStatus),
     Cluster(ClusterStatus),
     Map(Arc<ClusterMap>),

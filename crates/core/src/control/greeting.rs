@@ -22,7 +22,9 @@ impl Control {
             ControlRequest::Upload { service, .. } => {
                 map.shard_at(Hash::of_service(service)).replicas.clone()
             }
-            ControlRequest::Cluster => map.members.iter().map(|member| member.id).collect(),
+            ControlRequest::Cluster
+            | ControlRequest::Logs { .. }
+            | ControlRequest::Activity { .. } => map.members.iter().map(|it| it.id).collect(),
             _ => Vec::new(),
         };
         unheard.retain(|node| io.peers.greet(*node, io.now));

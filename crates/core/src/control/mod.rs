@@ -20,7 +20,7 @@ use self::upload::{Push, Upload};
 use crate::asks::Asker;
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::event::{Effect, RequestId};
-use crate::io::Io;
+use crate::io::{Io, Signal};
 use crate::map::{GroupId, Hash, NodeId};
 use crate::state::{Command, Found};
 use crate::timed::Timed;
@@ -80,6 +80,9 @@ impl Control {
                 reply(id, Ok(cluster_status(&io.config.map, io)), io);
             }
             ControlRequest::Tenant(request) => self.errands.serve(id, request, io),
+            ControlRequest::Logs { .. } | ControlRequest::Activity { .. } => {
+                io.signal(Signal::Gather(id, request.into()));
+            }
             request => match translate::ops(&request, io).as_slice() {
                 // No quota ever stops a tenant from finishing a rollout, or from giving things up.
                 [(_, Op::Command(Command::Change(command), _))]

@@ -80,6 +80,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Upload { .. }
         | ControlRequest::Tenant(_)
         | ControlRequest::Node
+        | ControlRequest::Activity { .. }
         | ControlRequest::Logs { .. } => {
             unreachable!("taken earlier")
         }

@@ -127,12 +127,8 @@ impl Logs {
     }
 }
 
-/// Unlike a call, a reader is no reason for two nodes to beat faster.
 fn send(to: NodeId, message: LogMessage, io: &mut Io) {
-    match to == io.config.node {
-        true => io.send(to, Message::Logs(message)),
-        false => io.peers.send(to, Message::Logs(message)),
-    }
+    io.send_aside(to, Message::Logs(message));
 }
 
 impl Reader {

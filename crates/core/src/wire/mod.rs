@@ -12,6 +12,7 @@ use torpor_model::{Digest, Generation, GenerationRecord, Instant, Outcome, Servi
 
 pub use self::raft::RaftMessage;
 pub(crate) use self::raft::conf_state;
+use crate::activity::ActivityMessage;
 use crate::config::Boot;
 use crate::disk::{Chunk, LogPosition};
 use crate::event::RequestId;
@@ -133,6 +134,7 @@ pub enum Message {
     },
     /// With the number of the service's stay at the outpost.
     Sublease(ServiceId, u64, SubleaseMessage),
+    Activity(ActivityMessage),
 }
 
 /// Between an outpost and a replica. The outpost will start no generation below a `floor`.
@@ -307,6 +309,7 @@ impl Message {
             Message::Map(_) | Message::Answer { .. } | Message::ReadAhead(_) | Message::Logs(_) => {
                 Lane::Log
             }
+            Message::Activity(_) => Lane::Log,
             Message::Sublease(_, _, SubleaseMessage::Grant { record: Some(_), .. }) => Lane::Log,
             _ => Lane::Control,
         }

@@ -10,7 +10,9 @@ use http::request::Parts;
 use torpor_cell::now;
 use torpor_model::call::{Call, Headers, Reply, Request, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
-use torpor_model::{Code, Executed, Instant, Limits, Outcome, OutcomeKind, Problem, ServiceId};
+use torpor_model::{
+    Code, Executed, Instant, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId,
+};
 
 use super::{Answer, Body, Edge, Occupant, headers, invalid, reply};
 use crate::budget::tie;
@@ -18,6 +20,7 @@ use crate::driver::Inputs;
 use crate::metrics::Metrics;
 use crate::responses::Room;
 use crate::shares::Claim;
+use crate::traffic::Tallies;
 
 /// Whatever deadline a client asks for, its unfinished body holds room no longer than this.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
@@ -27,20 +30,21 @@ pub(crate) struct CallEdge {
     pub inputs: Inputs,
     pub room: Room,
     pub metrics: Arc<Metrics>,
+    pub tallies: Tallies,
 }
 
 impl Edge for CallEdge {
     async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
         let arrived = now();
-        let (reply, timeout) = match address(head, &self.domain) {
+        let (reply, timeout, tenant) = match address(head, &self.domain) {
             Ok(call) => {
-                let timeout = call.timeout;
-                (self.call(call.into(), arrived, head, body, occupant).await, timeout)
+                let (timeout, tenant) = (call.timeout, Some(call.service.tenant.clone()));
+                (self.call(call.into(), arrived, head, body, occupant).await, timeout, tenant)
             }
-            Err(problem) => (Err(problem), None),
+            Err(problem) => (Err(problem), None, None),
         };
         let (reply, redirects) = reply.unwrap_or_else(|problem| (rejection(head, problem), 0));
-        let mut answer = self.render(head, account(reply, now() - arrived, timeout));
+        let mut answer = self.render(head, tenant, account(reply, now() - arrived, timeout));
         if redirects > 0 {
             answer.headers_mut().insert(headers::REDIRECTS, u16::from(redirects).into());
         }
@@ -48,7 +52,8 @@ impl Edge for CallEdge {
     }
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
-        self.render(head, rejection(head, problem))
+        let tenant = address(head, &self.domain).ok().map(|call| call.service.tenant);
+        self.render(head, tenant, rejection(head, problem))
     }
 }
 
@@ -78,7 +83,8 @@ impl CallEdge {
         Ok((keep(fenced.release(now()), room), redirects))
     }
 
-    fn render(&self, head: &Parts, reply: Reply) -> Answer {
+    fn render(&self, head: &Parts, tenant: Option<Name>, reply: Reply) -> Answer {
+        self.tallies.count(tenant, &reply);
         self.metrics.count_reply(&reply);
         reply::render(reply, &head.method)
     }

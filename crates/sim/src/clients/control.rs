@@ -113,6 +113,8 @@ impl World {
             | (Request::CheckToken { .. }, Ok(Reply::Authorized))
             | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::Node, Ok(Reply::Node(_)))
+            | (Request::Logs { .. }, Ok(Reply::Logs(_)))
+            | (Request::Activity { .. }, Ok(Reply::Activity(_)))
             | (Request::Cluster, Ok(Reply::Cluster(_)))
             | (_, Err(_)) => {}
             (request, Ok(reply)) => {

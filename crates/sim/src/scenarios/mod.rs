@@ -1,5 +1,6 @@
 //! The scripts of the scenarios. Whatever one checks for itself, its history is judged as well.
 
+mod activity;
 mod catalog;
 pub mod code;
 mod fleet;
@@ -52,6 +53,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown => placement::setup(calm(&[15, 20])),
         Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
+        Scenario::Activity => calm(&[25]),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::FreezeUnderLoad => calm(&[10]),
@@ -73,6 +75,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Churn => random(world),
         // The audit would read every row of every replica, and call through every node in turn.
         Scenario::Fleet => return fleet::play(world),
+        Scenario::Activity => activity::play(world)?,
         Scenario::Resize => placement::resize(world)?,
         Scenario::LeftBehind => placement::left_behind(world)?,
         Scenario::StalePeer => unaware::stale_peer(world)?,

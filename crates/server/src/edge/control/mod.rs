@@ -2,6 +2,7 @@
 //!
 //! No body is read before its sender has shown a token that is good for the path.
 
+mod console;
 mod download;
 mod members;
 mod parse;
@@ -83,8 +84,12 @@ impl ControlEdge {
         occupant: &Occupant,
     ) -> Result<Answer, Problem> {
         let route = Route::parse(&head.method, head.uri.path());
-        if !matches!(route, Ok(Route::Health | Route::Ready))
-            && let Some(tenant) = self.authenticate(head, occupant).await?
+        // Also for the console, or it would ask for a token that then crosses the network.
+        if !matches!(route, Ok(Route::Health | Route::Ready)) {
+            self.require_privacy(occupant)?;
+        }
+        if !matches!(route, Ok(Route::Health | Route::Ready | Route::Console(_)))
+            && let Some(tenant) = self.authenticate(head).await?
         {
             route.as_ref().map_or(Ok(()), |route| route.admit(&tenant))?;
         }
@@ -94,6 +99,7 @@ impl ControlEdge {
             Route::Health => Ok(render::json(StatusCode::OK, &self.health)),
             Route::Ready => self.ready().await,
             Route::Metrics => Ok(self.metrics().await),
+            Route::Console(route) => Ok(route.answer()),
             route => {
                 occupant.serve(head, route.owner())?;
                 let seat = self.inputs.control_seat(route.owner().cloned())?;
@@ -111,7 +117,9 @@ impl ControlEdge {
     ) -> Result<Answer, Problem> {
         let service = route.service().cloned();
         let request = match route {
-            Route::Health | Route::Ready | Route::Metrics => unreachable!("these need no seat"),
+            Route::Health | Route::Ready | Route::Metrics | Route::Console(_) => {
+                unreachable!("these need no seat")
+            }
             Route::Download(service, digest) => return self.download(service, digest, seat).await,
             Route::Upload(service, digest) => {
                 return self.upload(service, digest, seat, body).await;
@@ -129,6 +137,9 @@ impl ControlEdge {
                 change(head, service, Change::Secret { name, value: None })?
             }
             Route::Member(route) => return self.change_member(route, seat, body).await,
+            Route::Activity(tenant) => {
+                ControlRequest::Activity { tenant, window: parse::window(head)? }
+            }
             Route::Node => ControlRequest::Node,
             Route::Cluster => ControlRequest::Cluster,
             Route::List(tenant) => {
@@ -160,17 +171,17 @@ impl ControlEdge {
         Ok(render::reply(reply, service.as_ref(), &head.method))
     }
 
-    /// The tenant whose token the request bears, or None for the operator's.
-    async fn authenticate(
-        &self,
-        head: &Parts,
-        occupant: &Occupant,
-    ) -> Result<Option<Name>, Problem> {
+    fn require_privacy(&self, occupant: &Occupant) -> Result<(), Problem> {
         if !occupant.private && !self.without_tls {
             let detail =
                 "from another machine this listener takes tokens only over TLS: use https://";
             return Err(Code::Forbidden.because(detail));
         }
+        Ok(())
+    }
+
+    /// The tenant whose token the request bears, or None for the operator's.
+    async fn authenticate(&self, head: &Parts) -> Result<Option<Name>, Problem> {
         let unauthorized = |detail| Code::Unauthorized.because(detail);
         let bearer = bearer(head);
         let bearer = bearer

@@ -2,6 +2,7 @@
 
 use http::request::Parts;
 use serde::de::DeserializeOwned;
+use torpor_model::activity::Window;
 use torpor_model::api::{Change, ChangeBody};
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::secret::Sealed;
@@ -68,6 +69,21 @@ pub(super) fn page<T>(
         }
     }
     Ok((after, limit))
+}
+
+/// `step_seconds` and `points`. By default, the last five minutes.
+pub(super) fn window(head: &Parts) -> Result<Window, Problem> {
+    let mut window = Window { step_seconds: 5, points: 60 };
+    for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes()) {
+        match (&*name, headers::whole_number(&value).unwrap_or(0)) {
+            ("step_seconds", number) => window.step_seconds = number,
+            ("points", number) => window.points = number,
+            _ => return Err(invalid("this takes only \"step_seconds\" and \"points\"")),
+        }
+    }
+    let rule = "give 1 to 120 \"points\" that span an hour at most, with \"step_seconds\" \
+                a multiple of 5 up to 120";
+    window.is_valid().then_some(window).ok_or_else(|| invalid(rule))
 }
 
 #[cfg(test)]

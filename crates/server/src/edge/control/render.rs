@@ -61,6 +61,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         ControlReply::Outcome(reply) => json(OK, &recorded(reply)),
         ControlReply::Schedules(items) => json(OK, &Page { items, next: None }),
         ControlReply::Logs(page) => json(OK, &page),
+        ControlReply::Activity(activity) => json(OK, &activity),
         ControlReply::Tenant(reply) => json(OK, &reply),
         ControlReply::Node(status) => json(OK, &status),
         ControlReply::Cluster(status) => json(OK, &status),

@@ -4,6 +4,7 @@ use http::Method;
 use percent_encoding::percent_decode_str;
 use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
 
+use super::console::ConsoleRoute;
 use super::members::MemberRoute;
 use super::parse;
 use super::tenants::TenantRoute;
@@ -14,6 +15,9 @@ pub(super) enum Route {
     Health,
     Ready,
     Metrics,
+    Console(ConsoleRoute),
+    /// Of one tenant, or of all.
+    Activity(Option<Name>),
     Node,
     Cluster,
     Member(MemberRoute),
@@ -68,6 +72,7 @@ impl Route {
     pub fn owner(&self) -> Option<&Name> {
         match self {
             Route::List(owner) => Some(owner),
+            Route::Activity(owner) => owner.as_ref(),
             Route::Tenant(owner, route) => Some(owner).filter(|_| route.is_the_tenants()),
             _ => self.service().map(|service| &service.tenant),
         }
@@ -100,6 +105,11 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("GET", ["healthz"]) => Route::Health,
         ("GET", ["readyz"]) => Route::Ready,
         ("GET", ["metrics"]) => Route::Metrics,
+        ("GET", [""] | ["console", ..]) => {
+            return Ok(ConsoleRoute::find(&segments).map(Route::Console));
+        }
+        ("GET", ["v1", "activity"]) => Route::Activity(None),
+        ("GET", ["v1", "tenants", tenant, "activity"]) => Route::Activity(Some(tenant.parse()?)),
         ("GET", ["v1", "node"]) => Route::Node,
         ("GET", ["v1", "cluster"]) => Route::Cluster,
         (_, ["v1", "cluster", "members", name, rest @ ..]) => {

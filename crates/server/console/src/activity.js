@@ -1,0 +1,179 @@
+// The calls of the cluster or of one tenant over time: rates, latencies, and problems by cause.
+
+import { get } from "./api.js";
+import { chart } from "./chart.js";
+import { fill, h } from "./dom.js";
+import { count, micros, percent, rate } from "./format.js";
+import { REFRESH_MS, live } from "./live.js";
+import { card, figure, here, notice, remark, silence } from "./widgets.js";
+
+const POINTS = 60;
+/** The seconds of a step, for each span that can be chosen. */
+const STEPS = new Map([
+  ["5m", 5],
+  ["15m", 15],
+  ["1h", 60],
+]);
+/** The causes for which the guest did not run. Every other is a failure, or leaves a key undecided. */
+const REFUSALS = [
+  "overloaded",
+  "quota_exceeded",
+  "route_unavailable",
+  "service_not_found",
+  "invalid_request",
+  "body_too_large",
+];
+
+/** @param {URLSearchParams} query */
+const stepOf = (query) => STEPS.get(query.get("span") ?? "") ?? 5;
+
+/** @param {URLSearchParams} query */
+export function spanChooser(query) {
+  const choices = [...STEPS].map(([span, step]) =>
+    h("a", { href: here({ span }), "aria-current": step === stepOf(query) && "true" }, span),
+  );
+  return h("nav", { class: "choices", "aria-label": "Span of the charts" }, ...choices);
+}
+
+/** After the first answer it asks only for the newest points. @param {string} path @param {Visit} visit */
+function follower(path, { query, signal }) {
+  const step = stepOf(query);
+  /** @type {Activity | undefined} */
+  let last;
+  /** @returns {Promise<Activity>} */
+  const read = (/** @type {number} */ points) => get(path, signal, { step_seconds: step, points });
+  return async () => {
+    if (last) {
+      const news = await read(3);
+      const at = last.points.findIndex((it) => it.unix_ms === news.points[0].unix_ms);
+      // A node that answers again has older points too.
+      if (at >= 0 && last.silent.every((node) => news.silent.includes(node))) {
+        return (last = {
+          ...news,
+          points: [...last.points.slice(0, at), ...news.points].slice(-POINTS),
+        });
+      }
+    }
+    return (last = await read(POINTS));
+  };
+}
+
+/** @param {number[]} numbers */
+export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+
+/** @param {Point} point @param {boolean} refusals Or else all other problems. */
+const problems = (point, refusals) =>
+  sum(
+    Object.entries(point.problems).map(([code, calls]) =>
+      REFUSALS.includes(code) === refusals ? calls : 0,
+    ),
+  );
+
+/** @param {Point} point */
+const successes = (point) => point.calls - sum(Object.values(point.problems));
+
+/** @param {Point[]} points @param {number} step */
+function figures(points, step) {
+  const [latest, calls] = [points[points.length - 1], sum(points.map((it) => it.calls))];
+  const good = sum(points.map(successes));
+  /** @param {string} label @param {Latency | null} it @param {string} none */
+  const latency = (label, it, none) =>
+    figure(label, it ? micros(it.p50_us) : "–", it ? `median · p99 ${micros(it.p99_us)}` : none);
+  return [
+    figure("Calls", rate(latest.calls / step), `${count(calls)} in ${step} min`),
+    figure(
+      "Succeeded",
+      calls ? percent(good, calls) : "–",
+      `${count(calls - good)} did not, in ${step} min`,
+      good < 0.99 * calls ? "warn" : "plain",
+    ),
+    latency("Warm latency", latest.warm, "no warm call just now"),
+    latency("Wake latency", latest.wake, "no wake just now"),
+  ];
+}
+
+/** The causes that occur, each with a colour of its own. @param {Point[]} points @param {number} step */
+function causes(points, step) {
+  const codes = new Set(points.flatMap((it) => Object.keys(it.problems)));
+  const ordered = [
+    ...REFUSALS.filter((it) => codes.has(it)),
+    ...[...codes].filter((it) => !REFUSALS.includes(it)).sort(),
+  ];
+  return ordered.map((name, at) => ({
+    name,
+    color: `var(--series-${at % 8})`,
+    values: points.map((it) => (it.problems[name] ?? 0) / step),
+  }));
+}
+
+/**
+ * `more` is told of each answer, and may put figures before the others.
+ * @param {string} path @param {Visit} visit @param {(activity: Activity) => Child[]} more
+ */
+export function activity(path, visit, more = () => []) {
+  const step = stepOf(visit.query);
+  const calls = chart("bars", "Calls a second", rate, "No calls in this time");
+  const refusals = chart(
+    "bars",
+    "Refusals and failures a second",
+    rate,
+    "Nothing was refused, and nothing failed",
+  );
+  const warm = chart("lines", "Warm latency", micros, "No warm calls in this time");
+  const wake = chart("lines", "Wake latency", micros, "Nothing woke in this time");
+  const [notices, top] = [
+    h("div", { class: "stack", role: "status" }),
+    h("div", { class: "figures" }),
+  ];
+  const parts = [
+    notices,
+    top,
+    h(
+      "div",
+      { class: "columns" },
+      card("Calls", remark("by outcome"), calls.element),
+      card("Refusals and failures", remark("by cause"), refusals.element),
+      card("Warm latency", remark("time outside the guest"), warm.element),
+      card("Wake latency", remark("with loading the code"), wake.element),
+    ),
+  ];
+
+  /** @param {Activity} answer */
+  function draw(answer) {
+    const { points, silent } = answer;
+    const times = points.map((it) => it.unix_ms);
+    /** @param {string} name @param {string} color @param {(point: Point) => number | undefined} value */
+    const series = (name, color, value) => ({
+      name,
+      color: `var(--${color})`,
+      values: points.map((it) => value(it) ?? null),
+    });
+    /** @param {"warm" | "wake"} kind */
+    const percentiles = (kind) => [
+      series("p50", "accent", (it) => it[kind]?.p50_us),
+      series("p99", "series-2", (it) => it[kind]?.p99_us),
+    ];
+    calls.show(times, [
+      series("succeeded", "accent", (it) => successes(it) / step),
+      series("refused", "series-0", (it) => problems(it, true) / step),
+      series("failed", "series-1", (it) => problems(it, false) / step),
+    ]);
+    refusals.show(times, causes(points, step));
+    warm.show(times, percentiles("warm"));
+    wake.show(times, percentiles("wake"));
+    const partial = points.some((it) => it.partial);
+    fill(
+      notices,
+      silence(silent, "Calls"),
+      partial &&
+        notice(
+          "plain",
+          "Some points may be low: a busy node keeps the history of its busiest tenants only. Usage is counted apart from this.",
+        ),
+    );
+    fill(top, ...more(answer), ...figures(points, step));
+    return parts;
+  }
+
+  return live(visit.signal, follower(path, visit), draw, REFRESH_MS);
+}

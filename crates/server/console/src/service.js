@@ -1,0 +1,146 @@
+// One service: its generations, what one of them holds, and its logs.
+
+import { Problem, get, ownTenant, place } from "./api.js";
+import { fill, h } from "./dom.js";
+import { date } from "./format.js";
+import { REFRESH_MS, live } from "./live.js";
+import { logs } from "./logs.js";
+import { causeOf, settingsOf, shortDigest } from "./release.js";
+import { confirmRollback } from "./rollback.js";
+import {
+  badge,
+  card,
+  empty,
+  facts,
+  heading,
+  here,
+  link,
+  notice,
+  pager,
+  remark,
+  table,
+} from "./widgets.js";
+
+const GENERATIONS_PER_PAGE = 10;
+
+/** @typedef {{current: Generation, shown: Generation, page: Page<Generation>}} Standing */
+
+/** @param {string} path @param {Visit} visit @returns {Promise<Standing>} */
+async function standing(path, { query, signal }) {
+  /** @param {string | null} after @returns {Promise<Page<Generation>>} */
+  const history = (after) =>
+    get(`${path}/generations`, signal, { after, limit: GENERATIONS_PER_PAGE });
+  const [newest, after, chosen] = [
+    await history(null),
+    query.get("after"),
+    Number(query.get("generation")),
+  ];
+  const [current] = newest.items;
+  if (!current)
+    throw new Problem({
+      code: "service_not_found",
+      detail: "there is no such service",
+      executed: "no",
+    });
+  const page = after ? await history(after) : newest;
+  const listed = chosen ? page.items.find((it) => it.generation === chosen) : current;
+  return { current, page, shown: listed ?? (await get(`${path}/generations/${chosen}`, signal)) };
+}
+
+/** @param {Generation} generation */
+function contents(generation) {
+  const settings = settingsOf(generation.release);
+  const body = settings.length
+    ? facts(settings.map(([name, it]) => [name, h("code", {}, it)]))
+    : empty("This generation deleted the service.");
+  return card(
+    `Generation ${generation.generation}`,
+    remark(date(generation.created_unix_ms)),
+    body,
+  );
+}
+
+/** @param {Release | null} release */
+function state(release) {
+  if (!release) return badge("bad", "Deleted");
+  return release.canary
+    ? badge("warn", `Canary at ${release.canary.percent}%`)
+    : badge("good", "Current");
+}
+
+/** @param {Visit} visit @param {string} tenant @param {string} service */
+export function servicePage(visit, tenant, service) {
+  const path = `v1/${place(tenant, service)}`;
+  const [news, body, address] = [
+    h("div", { role: "status" }),
+    h("div", {}),
+    h("code", { class: "remark" }),
+  ];
+  const log = h("div", {});
+  let reading = new AbortController();
+
+  /** @param {Standing} standing */
+  function draw({ current, shown, page }) {
+    /** @param {number} [made] */
+    const closed = (made) => {
+      fill(
+        news,
+        made !== undefined &&
+          notice("good", `Rolled back. Generation ${made} now takes the calls.`),
+      );
+      if (made) read();
+    };
+    const rows = page.items.map((it) => [
+      h(
+        "a",
+        {
+          href: here({ generation: String(it.generation) }),
+          class: "chip",
+          "aria-current": it.generation === shown.generation && "true",
+          "aria-label": `Show generation ${it.generation}`,
+        },
+        String(it.generation),
+      ),
+      causeOf(it),
+      h("code", {}, it.release ? shortDigest(it.release.stable.routes[0].component) : "–"),
+      date(it.created_unix_ms),
+      it.generation === current.generation
+        ? state(it.release)
+        : it.release &&
+          h(
+            "button",
+            {
+              "aria-label": `Roll back to generation ${it.generation}`,
+              click: () => confirmRollback(path, visit.signal, current, it, closed),
+            },
+            "Roll back",
+          ),
+    ]);
+    if (!log.firstChild) log.append(logs(path, visit.signal));
+    const history = card(
+      "Generations",
+      remark("newest first"),
+      table(["#", "Change", "~Code", "~When", ">State"], rows),
+      pager(visit.query, page.next),
+    );
+    return [h("div", { class: "columns ragged" }, history, contents(shown))];
+  }
+
+  function read() {
+    reading.abort();
+    reading = new AbortController();
+    const signal = AbortSignal.any([visit.signal, reading.signal]);
+    fill(
+      body,
+      live(signal, () => standing(path, visit), draw, REFRESH_MS),
+    );
+  }
+
+  read();
+  get("healthz", visit.signal).then(
+    ({ domain, calls_port }) => address.append(`${service}.${tenant}.${domain}:${calls_port}`),
+    () => address.remove(),
+  );
+  const crumbs = [!ownTenant() && link("tenants", "Tenants"), link(place(tenant), tenant)];
+  return [heading(crumbs, service, address), news, body, log];
+}

@@ -1,0 +1,120 @@
+// The list of tenants, and the page of one.
+
+import { activity, spanChooser } from "./activity.js";
+import { get, ownTenant, place } from "./api.js";
+import { fill, h } from "./dom.js";
+import { bytes, count, date, micros, visible, words } from "./format.js";
+import { live } from "./live.js";
+import { card, empty, facts, heading, link, pager, remark, table } from "./widgets.js";
+
+const TENANTS_PER_PAGE = 120;
+const SERVICES_PER_PAGE = 25;
+const CHANGES_SHOWN = 8;
+
+/** @param {Visit} visit */
+export function tenantsPage({ query, signal }) {
+  const load = () =>
+    get("v1/tenants", signal, { after: query.get("after"), limit: TENANTS_PER_PAGE });
+  const draw = (/** @type {Page<{tenant: string}>} */ { items, next }) => {
+    const names = items.map(({ tenant }) => h("li", {}, link(place(tenant), tenant)));
+    const body = names.length
+      ? h("ul", { class: "names" }, ...names)
+      : empty("No tenants here. Make one with ", h("code", {}, "torpor tenant create NAME"));
+    return [card("By name", remark("press / to jump to one"), body, pager(query, next))];
+  };
+  return [heading([], "Tenants"), live(signal, load, draw)];
+}
+
+/** @param {TenantStatus} status */
+function holdings({ holdings, quotas, usage }) {
+  const { services, storage_bytes, ...others } = quotas;
+  /** @param {(value: number) => string} format @param {number} held @param {number | undefined} quota */
+  const within = (format, held, quota) =>
+    format(held) + (quota === undefined ? "" : ` of ${format(quota)}`);
+  const whole = (/** @type {number} */ it) => it.toLocaleString("en");
+  /** @type {[string, Child][]} */
+  const limits = Object.entries(others).map(([name, it]) => [
+    words(name),
+    `up to ${name.endsWith("bytes") ? bytes(it) : whole(it)}`,
+  ]);
+  return [
+    facts([
+      ["Services", within(whole, holdings.services, services)],
+      ["Storage", within(bytes, holdings.storage_bytes, storage_bytes)],
+      ["Calls so far", count(usage.calls)],
+      ["CPU so far", micros(usage.cpu_us)],
+      ...limits,
+    ]),
+  ];
+}
+
+/** @param {string} tenant @param {Page<AuditEntry>} page */
+function changes(tenant, { items }) {
+  const rows = items.map(({ unix_ms, action, service, detail, token }) => [
+    h(
+      "span",
+      { title: visible(detail) },
+      `${words(action)} `,
+      service && link(place(tenant, service), service),
+    ),
+    token ? h("code", {}, token) : "operator",
+    date(unix_ms),
+  ]);
+  return [rows.length ? table(["Change", "~By", ">When"], rows) : empty("No changes yet")];
+}
+
+/** @param {Visit} visit @param {string} tenant */
+export function tenantPage(visit, tenant) {
+  const { query, signal } = visit;
+  const path = `v1/${place(tenant)}`;
+  const account = h("div", {}, empty("–"));
+  const countAll = () =>
+    fill(
+      account,
+      live(signal, () => get(path, signal), holdings),
+    );
+
+  /** @param {Page<ServiceSummary>} page */
+  function services({ items, next }) {
+    // The count reads every service of the tenant, so a large one is counted only on request.
+    if (next || query.has("after"))
+      fill(account, empty(h("button", { click: countAll }, "Count services and show usage")));
+    else countAll();
+    const rows = items.map((it) => [
+      link(place(tenant, it.name), it.name),
+      String(it.generation),
+      date(it.created_unix_ms),
+    ]);
+    const none = empty(
+      "No services here. Deploy one with ",
+      h("code", {}, `torpor deploy --tenant ${tenant}`),
+    );
+    return [
+      rows.length ? table(["Service", ">Generation", "~>Changed"], rows) : none,
+      pager(query, next),
+    ];
+  }
+
+  const list = () =>
+    get(`${path}/services`, signal, { after: query.get("after"), limit: SERVICES_PER_PAGE });
+  const trail = () => get(`${path}/audit`, signal, { limit: CHANGES_SHOWN });
+  return [
+    heading([!ownTenant() && link("tenants", "Tenants")], tenant, spanChooser(query)),
+    activity(`${path}/activity`, visit),
+    h(
+      "div",
+      { class: "columns ragged" },
+      card("Services", remark("by name"), live(signal, list, services)),
+      h(
+        "div",
+        { class: "stack" },
+        card("Holdings and usage", null, account),
+        card(
+          "Latest changes",
+          null,
+          live(signal, trail, (page) => changes(tenant, page)),
+        ),
+      ),
+    ),
+  ];
+}

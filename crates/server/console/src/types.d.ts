@@ -1,0 +1,109 @@
+// The parts of the control API's answers that the console reads. docs/openapi.yaml has them all.
+
+interface Page<T> {
+  items: T[];
+  next: string | null;
+}
+interface Latency {
+  calls: number;
+  p50_us: number;
+  p99_us: number;
+}
+interface Point {
+  unix_ms: number;
+  calls: number;
+  problems: Record<string, number>;
+  warm: Latency | null;
+  wake: Latency | null;
+  partial: boolean;
+}
+interface NodeActivity {
+  name: string;
+  cells: { total: number; busy: number };
+  queued_calls: number;
+  wanted_components: number;
+  uptime_seconds: number;
+  calls: number;
+}
+interface Activity {
+  points: Point[];
+  silent: string[];
+  nodes: NodeActivity[];
+  busiest: { tenant: string; calls: number; problems: number }[];
+}
+interface Member {
+  name: string;
+  zone: string;
+  peer: string;
+  alive: boolean;
+  ready: boolean;
+  membership: string;
+  groups: number;
+}
+interface Group {
+  group: number;
+  root: boolean;
+  leader: string | null;
+  replicas: string[];
+}
+interface Cluster {
+  members: Member[];
+  groups: Group[];
+  moves: number;
+}
+interface TenantStatus {
+  quotas: Record<string, number>;
+  holdings: { services: number; storage_bytes: number };
+  usage: { calls: number; cpu_us: number };
+}
+interface ServiceSummary {
+  name: string;
+  generation: number;
+  created_unix_ms: number;
+}
+interface AuditEntry {
+  unix_ms: number;
+  token: string | null;
+  action: string;
+  service: string | null;
+  detail: string;
+}
+interface Revision {
+  routes: { prefix: string; component: string }[];
+  limits: Record<string, string>;
+  variables: Record<string, string>;
+  capabilities: Record<string, string[]>;
+  schedules: { cron: string; path: string }[];
+  secrets: string[];
+  sticky_header: string | null;
+}
+interface Release {
+  stable: Revision;
+  canary: { percent: number; revision: Revision } | null;
+}
+interface Generation {
+  generation: number;
+  cause: string | { rollback_to: number };
+  created_unix_ms: number;
+  release: Release | null;
+}
+interface LogLine {
+  unix_us: number;
+  node: string;
+  generation: number;
+  stream: string;
+  text: string;
+}
+interface LogPage {
+  items: LogLine[];
+  next: string;
+  silent: string[];
+}
+
+/** What a page is given. `signal` ends its requests when the user leaves it. */
+interface Visit {
+  query: URLSearchParams;
+  signal: AbortSignal;
+}
+type Child = Node | string | false | null | undefined;
+type Tone = "good" | "warn" | "bad" | "plain";

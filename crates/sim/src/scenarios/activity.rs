@@ -1,0 +1,101 @@
+//! Any node sums up the traffic of all, also of those that it never talks to, and names the silent.
+//!
+//! The script plays the edges, which tally calls before the core hears of them.
+
+use std::collections::BTreeSet;
+
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::event::Event;
+use torpor_core::map::NodeId;
+use torpor_model::activity::{SLOT_SECONDS, Tally, Traffic, Window};
+use torpor_model::call::Reply;
+use torpor_model::{Code, Name};
+
+use super::{measure, prepare};
+use crate::dice::secs;
+use crate::setup::Weather;
+use crate::world::{Script, World, failure};
+
+const TENANTS: [&str; 2] = ["busy", "calm"];
+
+fn name(text: &str) -> Name {
+    text.parse().expect("it is a name")
+}
+
+/// In each slot. No two nodes have the same, so that none can stand in for another.
+fn calls_at(node: NodeId, tenant: &str) -> u64 {
+    if tenant == "busy" { 2 + u64::from(node.0) } else { 1 }
+}
+
+pub fn play(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    let nodes: Vec<_> = world.nodes().collect();
+    // Long enough for the pairs that share nothing to fall silent.
+    world.run_for(secs(35));
+    for &node in &nodes {
+        tally_two_slots(world, node);
+    }
+    world.run_for(secs(1));
+    let (reader, frozen) = (world.dice.pick(&nodes[1..]), nodes[0]);
+    world.setup.weather = Weather { duplicate_percent: 30, ..world.setup.weather };
+    read(world, reader, None)?;
+
+    let logs = ControlRequest::Logs { service: services[0].clone(), after: None, limit: 1 };
+    world.run_for(secs(5));
+    let ControlReply::Logs(page) = ask(world, reader, logs)? else { unreachable!("it was logs") };
+    measure(world, "nodes silent to a reader of logs", page.silent.len() as u64, 0)?;
+
+    world.freeze(frozen, secs(6), true);
+    // It is waited for at first, and later known to be absent.
+    for _ in 0..2 {
+        read(world, reader, Some(frozen))?;
+        world.run_for(secs(3));
+    }
+    Ok(())
+}
+
+fn tally_two_slots(world: &mut World, node: NodeId) {
+    let refusal = Reply::unrecorded(Code::Overloaded.because(""), false);
+    let tally = |tenant| {
+        let mut tally = Tally::default();
+        (0..calls_at(node, tenant)).for_each(|_| tally.count(&refusal));
+        (name(tenant), tally)
+    };
+    let traffic = Traffic { tenants: TENANTS.map(tally).into(), ..Traffic::default() };
+    let slot = world.machines[node].clock.unix_ms(world.now) / 1000 / SLOT_SECONDS;
+    for start_seconds in [(slot - 3) * SLOT_SECONDS, (slot - 2) * SLOT_SECONDS] {
+        world.tell(node, Event::Traffic { start_seconds, traffic: traffic.clone().into() });
+    }
+}
+
+fn ask(world: &mut World, node: NodeId, request: ControlRequest) -> Script<ControlReply> {
+    let reply = world.wait_on(secs(2), |it, then| it.control(node, request, then))?;
+    reply.map_err(|problem| failure("Scenario", problem))
+}
+
+fn read(world: &mut World, reader: NodeId, frozen: Option<NodeId>) -> Script {
+    let heard: Vec<_> = world.nodes().filter(|node| Some(*node) != frozen).collect();
+    let calls = |tenant| heard.iter().map(|node| 2 * calls_at(*node, tenant)).sum::<u64>();
+    let silent = frozen.and_then(|node| world.map.member(node)).map(|it| it.name.clone());
+    for tenant in [None, Some("calm")] {
+        let window = Window { step_seconds: 2 * SLOT_SECONDS, points: 12 };
+        let request = ControlRequest::Activity { tenant: tenant.map(name), window };
+        let ControlReply::Activity(got) = ask(world, reader, request)? else {
+            unreachable!("it was activity")
+        };
+        let refused = got.points.iter().filter_map(|it| it.problems.get(&Code::Overloaded)).sum();
+        let busiest: Vec<_> = got.busiest.iter().map(|it| (it.tenant.as_str(), it.calls)).collect();
+        let nodes = got.nodes.iter().map(|node| &node.name).collect::<BTreeSet<_>>().len();
+        let expected = match tenant {
+            Some(tenant) => (calls(tenant), Vec::new(), 0),
+            None => {
+                let each = TENANTS.map(|tenant| (tenant, calls(tenant)));
+                (each[0].1 + each[1].1, each.into(), heard.len())
+            }
+        };
+        if (refused, busiest, nodes) != expected || got.silent != silent.as_slice() {
+            return Err(failure("Scenario", format_args!("expected {expected:?}, not {got:?}")));
+        }
+    }
+    Ok(())
+}
