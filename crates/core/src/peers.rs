@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
+use crate::call::BEHIND_CALLS;
 use crate::config::{Boot, Config, LEASE, shrink};
 use crate::event::Effect;
 use crate::map::{ClusterMap, GroupId, MapVersion, NodeId};
@@ -30,6 +31,10 @@ const EAGER_FOR: Duration = Duration::from_secs(30);
 const GREETING_LASTS: Duration = Duration::from_millis(500);
 /// A node has this many neighbours on each side of it, in the order of IDs.
 const NEIGHBOURS_PER_SIDE: usize = 8;
+
+/// The lane of calls from a peer stands once every envelope has waited this long, for as long again
+/// and for `BEHIND_CALLS` messages. What a stall or a lost packet has held up comes all at once.
+const STANDING_LAG: Duration = Duration::from_millis(100);
 
 /// An envelope of calls that is overtaken by more than this many is taken for a duplicate.
 const OVERTAKEN_MAX: u64 = 4096;
@@ -80,6 +85,8 @@ struct Session {
     advert_sequence: u64,
     calls: Arrivals,
     bodies: Arrivals,
+    /// Since when every envelope of calls has lagged, and their messages.
+    lagging: Option<(Instant, usize)>,
 }
 
 /// Which envelopes of one lane have come.
@@ -127,10 +134,21 @@ impl Session {
         }
     }
 
-    fn receive(&mut self, envelope: Envelope, received: &mut Received) {
-        let Envelope { sequence, messages, .. } = envelope;
+    /// Whether the lane of calls stands, now that it has given `messages` after this `lag`.
+    fn stands(&mut self, lag: Duration, messages: usize, now: Instant) -> bool {
+        let (since, earlier) = self.lagging.unwrap_or((now, 0));
+        self.lagging = (lag > STANDING_LAG).then_some((since, earlier + messages));
+        self.lagging.is_some() && now - since > STANDING_LAG && earlier >= BEHIND_CALLS
+    }
+
+    fn receive(&mut self, envelope: Envelope, now: Instant, received: &mut Received) {
+        let Envelope { sent, sequence, messages, .. } = envelope;
+        // How much longer it took than the quickest: its time in outboxes, sockets and inboxes.
+        let lag = shrink(self.earliest(now) - sent.at);
+        let lane = messages.first().map(Message::lane);
+        let stands = lane == Some(Lane::Calls) && self.stands(lag, messages.len(), now);
         // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
-        let arrivals = match messages.first().map(Message::lane) {
+        let arrivals = match lane {
             Some(Lane::Calls) => Some(&mut self.calls),
             Some(Lane::Bodies) => Some(&mut self.bodies),
             _ => None,
@@ -146,9 +164,10 @@ impl Session {
                     (self.advert, self.advert_sequence) = (advert, sequence);
                 }
                 Message::Advert(_) => {}
-                // Word that the call was given up may be what overtook it, so it is only refused.
-                Message::Dispatch { id, call, waited, .. } if overtaken => {
-                    let accept_by = Instant(0);
+                Message::Dispatch { id, call, waited, accept_by } => {
+                    // Word that the call was given up may be what overtook it, so it is only refused.
+                    let accept_by = if overtaken || stands { Instant(0) } else { accept_by };
+                    let waited = waited + lag;
                     received.messages.push(Message::Dispatch { id, call, waited, accept_by });
                 }
                 other => received.messages.push(other),
@@ -228,7 +247,7 @@ impl Peers {
         received.leaders_changed = !session.is_present(now);
         session.hear(sent.at, echoed, now);
         if to == Some(self.boot) {
-            session.receive(envelope, &mut received);
+            session.receive(envelope, now, &mut received);
         }
         received
     }
@@ -475,6 +494,7 @@ impl Peer {
             advert_sequence: 0,
             calls: Arrivals::default(),
             bodies: Arrivals::default(),
+            lagging: None,
         });
     }
 
@@ -501,6 +521,16 @@ impl Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lane_stands_only_while_it_goes_on_lagging() {
+        let mut peer = Peer::default();
+        peer.adopt(Stamp { boot: Boot(1), at: Instant(0) }, Instant(0));
+        let (mut session, ms) = (peer.session.unwrap(), Duration::from_millis);
+        let mut stands = |lag, at| session.stands(ms(lag), BEHIND_CALLS, Instant(0) + ms(at));
+        assert!(!stands(500, 0) && !stands(300, 10) && !stands(1, 20));
+        assert!(!stands(150, 200) && !stands(150, 300) && stands(150, 310) && !stands(50, 320));
+    }
 
     #[test]
     fn an_overtaken_envelope_counts_once() {

@@ -31,6 +31,10 @@ impl Tally {
         self.total
     }
 
+    pub fn tenants(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn held(&self, tenant: &Name) -> usize {
         self.held.get(tenant).copied().unwrap_or(0)
     }

@@ -30,6 +30,9 @@ pub struct Machine {
     pub disk_lag: Lag,
     /// When the slowest operation that was begun so far is done.
     pub disk_idle_at: Instant,
+    /// What each read takes of a disk that does one at a time, and when that has done them all.
+    pub read_cost: Duration,
+    pub reads_done_at: Instant,
     pub process: Option<Process>,
     /// How many processes have started here.
     pub starts: u64,
@@ -75,6 +78,8 @@ impl Machine {
             disk: Disk::default(),
             disk_lag: Lag::default(),
             disk_idle_at: Instant(0),
+            read_cost: Duration::ZERO,
+            reads_done_at: Instant(0),
             process: None,
             starts: 0,
             upkeep_of: None,

@@ -49,6 +49,9 @@ impl World {
 
     pub fn read(&mut self, node: NodeId, id: ReadId, read: Read) {
         let [mut before, mut after] = [(); 2].map(|()| self.disk_delay(node, false));
+        let machine = &mut self.machines[node];
+        machine.reads_done_at = machine.reads_done_at.max(self.now) + machine.read_cost;
+        before += machine.reads_done_at - self.now;
         // A reader's thread can stall with its result in hand, while writes go on.
         if self.setup.faults.contains(&Fault::SlowDisk) && self.dice.percent(20) {
             after += self.dice.between(ms(1), ms(400));

@@ -16,7 +16,7 @@ use crate::map::GroupId;
 pub(crate) const BEHIND_WAIT: Duration = Duration::from_millis(50);
 pub(crate) const BEHIND_CALLS: usize = 256;
 /// After this long, an answer says nothing about the ledger any more.
-const ANSWER_MEMORY: Duration = Duration::from_millis(100);
+pub(super) const ANSWER_MEMORY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Backlog {

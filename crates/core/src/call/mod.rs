@@ -16,6 +16,7 @@ mod heat;
 mod host_calls;
 mod hosts;
 mod keyed;
+mod lookups;
 mod queue;
 mod resolver;
 mod route_cache;

@@ -3,49 +3,37 @@
 //! A call is pinned only under a route lease that runs after the call arrived, and only to a route
 //! that reflects every entry applied so far. At an outpost, a sublease stands for both.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::Call;
 use torpor_model::{
-    Code, Digest, Generation, GenerationRecord, Instant, Problem, Release, ServiceId,
+    Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId,
 };
 
+use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
-use super::{CallId, Deadline, Held, Job, ROUTE_WAIT, never_started};
+use super::{BEHIND_CALLS, CallId, Deadline, Held, Job, ROUTE_WAIT, never_started};
 use crate::config::{LEASE, shrink};
-use crate::disk::{Read, ReadId};
+use crate::disk::ReadId;
 use crate::event::Effect;
-use crate::io::{Io, Reader, Signal};
+use crate::io::{Io, Signal};
 use crate::lease::{LeaseRun, RouteLeases};
 use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
-use crate::state::{self, Found, Query};
+use crate::state::{self, Found};
 
 #[derive(Default)]
 pub(crate) struct Resolver {
     cache: RouteCache,
-    /// However many calls wait for a service, it is read once.
-    lookups: BTreeMap<ServiceId, Lookup>,
+    lookups: Lookups,
     waiting: Shared<CallId, Held>,
-}
-
-struct Lookup {
-    read: ReadId,
-    calls: Vec<CallId>,
 }
 
 fn shard_of(service: &ServiceId, io: &Io) -> GroupId {
     io.config.map.shard_of(Hash::of_service(service))
-}
-
-fn read_route(service: &ServiceId, io: &mut Io) -> ReadId {
-    let query =
-        Query::Generations { service: service.clone(), from: Generation(u64::MAX), limit: 1 };
-    io.read(Read::Query { group: shard_of(service, io), query }, Reader::Route(service.clone()))
 }
 
 impl Resolver {
@@ -82,12 +70,12 @@ impl Resolver {
         if let Some(route) = self.cache.get(service) {
             return pin(held, route, lease, io);
         }
-        let bound = io.config.bounds.calls;
-        if !self.waiting.has_room(held.tenant(), bound) || self.lookups.len() >= bound {
+        let has_room = self.waiting.has_room(held.tenant(), io.config.bounds.calls);
+        let Some(lookup) = has_room.then(|| self.lookups.join(service, io)).flatten() else {
             let problem = Code::Overloaded.because("too many calls wait for their routes");
             return held.reject(problem, io);
-        }
-        self.look_up(&held.call.service, io).calls.push(id);
+        };
+        lookup.calls.push(id);
         self.waiting.insert(id, held.deadline.refuse_by().min(io.now + ROUTE_WAIT), held);
     }
 
@@ -103,7 +91,7 @@ impl Resolver {
     fn at_hand(&mut self, service: &ServiceId, io: &mut Io) -> Route {
         let route = self.cache.get(service);
         if route.is_none() && self.lookups.len() < io.config.bounds.calls.div_ceil(2) {
-            self.look_up(service, io);
+            self.lookups.join(service, io);
         }
         route.flatten()
     }
@@ -126,14 +114,13 @@ impl Resolver {
         leases: &RouteLeases,
         io: &mut Io,
     ) -> Option<Duration> {
+        // Calls that wait for slow reads are all asked about, and must not each cause another.
+        if self.lookups.len() >= BEHIND_CALLS / 2 && !self.cache.contains(service) {
+            return None;
+        }
         let (record, _) = self.current(service, leases, io)?;
         let release = record.release.as_ref()?;
         [0, Release::STABLE_LOT].map(|lot| release.revision(lot).limits.timeout.0).into_iter().max()
-    }
-
-    fn look_up(&mut self, service: &ServiceId, io: &mut Io) -> &mut Lookup {
-        let start = || Lookup { read: read_route(service, io), calls: Vec::new() };
-        self.lookups.entry(service.clone()).or_insert_with(start)
     }
 
     pub fn read(
@@ -158,7 +145,7 @@ impl Resolver {
         io: &mut Io,
     ) {
         // A read that is under way may have missed the change, so its result will be ignored.
-        let overtaken = self.lookups.contains_key(service);
+        let overtaken = self.lookups.get(service).is_some();
         if overtaken {
             io.note(Note::LookupOvertaken, None);
         }
@@ -170,25 +157,19 @@ impl Resolver {
     /// A snapshot may have changed any route of `group`.
     pub fn state_replaced(&mut self, group: GroupId, io: &mut Io) {
         self.cache = RouteCache::default();
-        for (service, lookup) in &mut self.lookups {
-            if shard_of(service, io) == group {
-                lookup.read = read_route(service, io);
-            }
-        }
+        self.lookups.read_again(Some(group), io);
     }
 
     /// This node has other groups now, and what it was reading may have been in none of them.
     pub fn groups_replaced(&mut self, io: &mut Io) {
         self.cache = RouteCache::default();
-        for (service, lookup) in &mut self.lookups {
-            lookup.read = read_route(service, io);
-        }
+        self.lookups.read_again(None, io);
     }
 
     fn learn(&mut self, service: &ServiceId, route: Route, leases: &RouteLeases, io: &mut Io) {
         self.cache.put(service, route.clone(), io.config.bounds.route_cache_bytes);
-        let calls = self.lookups.remove(service).map(|lookup| lookup.calls);
-        for held in calls.into_iter().flatten().filter_map(|id| self.waiting.remove(id)) {
+        let calls = self.lookups.end(service, io.now);
+        for held in calls.into_iter().filter_map(|id| self.waiting.remove(id)) {
             match leases.current(shard_of(service, io), io.now) {
                 Some(lease) => pin(held, route.clone(), lease, io),
                 None => held.send_back(io),
@@ -207,7 +188,7 @@ impl Resolver {
     pub fn poll(&mut self, io: &mut Io) {
         while let Some((_, held)) = self.waiting.pop_due(io.now) {
             // Calls keep coming while a read is stuck, and their IDs must not pile up behind it.
-            if let Some(lookup) = self.lookups.get_mut(&held.call.service)
+            if let Some(lookup) = self.lookups.get(&held.call.service)
                 && lookup.calls.len() > 2 * self.waiting.len()
             {
                 lookup.calls.retain(|id| self.waiting.get(*id).is_some());

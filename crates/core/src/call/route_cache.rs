@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use torpor_model::{GenerationRecord, ServiceId};
 
+use super::lookups::key;
 use crate::map::Hash;
 use crate::wire;
 
@@ -30,10 +31,6 @@ pub(super) struct RouteCache {
 struct Slot {
     route: Route,
     used: bool,
-}
-
-fn key(service: &ServiceId) -> (Hash, ServiceId) {
-    (Hash::of_service(service), service.clone())
 }
 
 fn weight(route: &Route) -> usize {

@@ -162,7 +162,7 @@ impl Desk {
             courier.receive(&mut events, |events| turns.post(events.drain(..).map(Input::Host)));
             let mut calls_max = BATCH_CALLS_MAX;
             let is_blocked = loop {
-                calls_max *= usize::from(turns.has_room());
+                calls_max = calls_max.min(turns.room());
                 let is_left = desk.gather(context, calls_max, &mut batch);
                 if !batch.is_empty() {
                     turns.post(batch.drain(..));

@@ -24,13 +24,13 @@ use crate::metrics::Level;
 use crate::responses::Room;
 use crate::shares::{self, Shares};
 
-/// From one source in one turn.
+/// From one source in one turn, except for completions.
 const BATCH_INPUTS_MAX: usize = 256;
 /// From one lane in one turn, as an envelope may hold thousands. More than of new calls, because a
 /// call that is under way has cost something already.
 const BATCH_MESSAGES_MAX: usize = 4 * BATCH_INPUTS_MAX;
-/// Some tens of milliseconds of the core's work. A longer queue would hide overload.
-const QUEUE_INPUTS_MAX: usize = 8192;
+/// A turn takes them all. If it began more reads than it ended, they would wait here ever longer.
+const COMPLETIONS_MAX: usize = 2048;
 const LANE_BYTES_MAX: usize = 2 * ENVELOPE_BYTES_MAX;
 
 pub(super) type ControlResult = Result<ControlReply, Problem>;
@@ -81,6 +81,7 @@ pub(crate) struct LaneInput {
 }
 
 pub(crate) struct Inbox {
+    /// Completions come first.
     queues: Vec<mpsc::Receiver<Input>>,
 }
 
@@ -95,7 +96,7 @@ pub(crate) fn inputs(bounds: &Bounds, desks: usize, room: &Room) -> (Inputs, Inb
     let desk = |index| Desk::new(index, desks, bounds, room.clone());
     let turns = Arc::new(Turns::new((0..desks).map(desk).collect()));
     let inputs = Inputs {
-        completions: queue(QUEUE_INPUTS_MAX),
+        completions: queue(COMPLETIONS_MAX),
         lanes: Lane::ALL.map(|_| LaneInput {
             sender: queue(BATCH_INPUTS_MAX),
             turns: turns.clone(),
@@ -113,13 +114,15 @@ pub(crate) fn inputs(bounds: &Bounds, desks: usize, room: &Room) -> (Inputs, Inb
 impl Inbox {
     /// Adds one turn's inputs to `batch`, and says whether more may be left.
     pub fn take(&mut self, batch: &mut Vec<Input>) -> bool {
-        self.queues.iter_mut().fold(false, |is_left, queue| take_batch(queue, batch) | is_left)
+        let (completions, others) = self.queues.split_first_mut().expect("it has its queues");
+        let is_left = take_batch(completions, COMPLETIONS_MAX, batch);
+        others.iter_mut().fold(is_left, |is_left, it| take_batch(it, BATCH_INPUTS_MAX, batch) | is_left)
     }
 }
 
-fn take_batch(queue: &mut mpsc::Receiver<Input>, batch: &mut Vec<Input>) -> bool {
+fn take_batch(queue: &mut mpsc::Receiver<Input>, most: usize, batch: &mut Vec<Input>) -> bool {
     let (first, mut messages) = (batch.len(), 0);
-    while batch.len() - first < BATCH_INPUTS_MAX && messages < BATCH_MESSAGES_MAX {
+    while batch.len() - first < most && messages < BATCH_MESSAGES_MAX {
         let Ok(input) = queue.try_recv() else { return false };
         if let Input::Event { event, .. } = &input
             && let Event::Envelope { envelope, .. } = &**event

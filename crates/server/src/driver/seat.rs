@@ -150,12 +150,29 @@ mod tests {
     }
 
     #[test]
+    fn a_turn_ends_as_many_reads_as_it_can_begin_and_peers_that_wait_go_before_new_calls() {
+        let (inputs, mut inbox) = inputs();
+        let (event, room) = (|| Event::LinkBroke { peer: NodeId(2) }, inputs.turns.room());
+        (0..room).for_each(|_| inputs.complete_blocking(event()));
+        let mut turn = || {
+            let mut taken = Vec::new();
+            inputs.turns.take_inputs(&mut inbox, &mut taken);
+            (taken.len(), inputs.turns.room())
+        };
+        assert_eq!(turn(), (room, room));
+
+        while inputs.lane(Lane::Calls).deliver(event(), None).now_or_never().is_some() {}
+        assert!((1..room / 8).contains(&turn().1));
+        assert_eq!(turn(), (0, room));
+    }
+
+    #[test]
     fn an_endless_flow_of_calls_keeps_no_peer_from_a_turn() {
         let (inputs, mut inbox) = inputs();
         for round in 0..1000 {
             let mut waiting = Vec::new();
             // Every tenth turn finds all the calls that the core has room for.
-            while waiting.is_empty() || (round % 10 == 0 && inputs.turns.has_room()) {
+            while waiting.is_empty() || (round % 10 == 0 && inputs.turns.room() > 0) {
                 let mut call = Box::pin(call(&inputs, None));
                 assert!((&mut call).now_or_never().is_none());
                 waiting.push(call);

@@ -25,6 +25,8 @@ use crate::workers;
 const TURNS_MAX: usize = 3;
 /// A millisecond or two of the core's work. Beyond it, new calls wait at their desks, in fair lines.
 const POSTED_INPUTS_FULL: usize = 1024;
+/// New calls in a turn while the `Inbox` has more than a turn takes: what is under way goes first.
+const POSTED_CALLS_BEHIND: usize = 64;
 
 pub(super) struct Turns {
     driver: Baton<Option<Driver>>,
@@ -32,6 +34,8 @@ pub(super) struct Turns {
     posted: Mutex<Vec<Input>>,
     /// The queues of the `Inbox` may hold something.
     inbox_filled: AtomicBool,
+    /// The last turn left something in them.
+    inbox_behind: AtomicBool,
     /// When the core must have a turn at the latest.
     alarm: AtomicU64,
     keeper: Notify,
@@ -48,8 +52,9 @@ pub(super) struct Errands {
 
 impl Turns {
     pub fn new(desks: Box<[Desk]>) -> Turns {
-        let (posted, inbox_filled, alarm, keeper, courier) = Default::default();
-        Turns { driver: Baton::new(None), posted, inbox_filled, alarm, keeper, courier, desks }
+        let (posted, inbox_filled, inbox_behind, alarm, keeper, courier) = Default::default();
+        let driver = Baton::new(None);
+        Turns { driver, posted, inbox_filled, inbox_behind, alarm, keeper, courier, desks }
     }
 
     /// News that came earlier waits for the keeper's first turn.
@@ -66,8 +71,15 @@ impl Turns {
         self.courier.get().expect("the core has started")
     }
 
-    pub fn has_room(&self) -> bool {
-        self.posted().len() < POSTED_INPUTS_FULL
+    /// For how many new calls the next turn has room.
+    pub fn room(&self) -> usize {
+        let posted = self.posted();
+        let room = POSTED_INPUTS_FULL.saturating_sub(posted.len());
+        if !self.inbox_behind.load(SeqCst) {
+            return room;
+        }
+        let calls = posted.iter().filter(|input| matches!(input, Input::Call { .. })).count();
+        room.min(POSTED_CALLS_BEHIND.saturating_sub(calls))
     }
 
     /// Follow it with `work`.
@@ -110,7 +122,9 @@ impl Turns {
         }
         let posted = batch.len();
         let first_call = batch.iter().position(|input| matches!(input, Input::Call { .. }));
-        if inbox.take(batch) {
+        let is_left = inbox.take(batch);
+        self.inbox_behind.store(is_left, SeqCst);
+        if is_left {
             self.inbox_filled.store(true, SeqCst);
             self.driver.want();
         }

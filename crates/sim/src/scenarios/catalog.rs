@@ -5,9 +5,10 @@ use std::time::Duration;
 use torpor_core::control::ControlRequest;
 use torpor_model::{Code, ServiceId};
 
-use super::{calls, forbid, measure, prepare, succeeded};
+use super::load::{offer, sent_in, took};
+use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
 use crate::audit::RECOVERY;
-use crate::clients::CallDraft;
+use crate::clients::{CallDraft, Stream};
 use crate::dice::{ms, secs};
 use crate::observer::Work;
 use crate::world::{Script, World};
@@ -97,7 +98,34 @@ pub fn wake_storm(world: &mut World) -> Script {
     })?;
     let refused = calls(world).filter(|call| !succeeded(call)).count() as u64;
     measure(world, "calls refused in overload", refused, services - 1)?;
-    measure(world, "elections in overload", world.observer.work.elections - before.elections, 0)
+    measure(world, "elections in overload", world.observer.work.elections - before.elections, 0)?;
+    outrun_reads(world)
+}
+
+/// Calls come twice as fast as a shard's replicas can read routes. No service has their names, so
+/// each takes a read and nothing else.
+fn outrun_reads(world: &mut World) -> Script {
+    const READS_PER_SECOND: u64 = 3000;
+    let (shard, span) = (world.shard_of(&world.clients.services[0]), ms(800));
+    let (entries, tenants) = (world.map.replicas(shard).to_vec(), world.dice.pick(&[1, 3000]));
+    let name = |number: u64| format!("s{number}.t{}.d", number % tenants);
+    let named = (0..).map(|it| ServiceId::from_host(&name(it), "d").expect("it is a host"));
+    let unknown: Vec<_> = named.filter(|it| world.shard_of(it) == shard).take(50_000).collect();
+    let per_second = READS_PER_SECOND * entries.len() as u64;
+    let read_cost = secs(1) / READS_PER_SECOND as u32;
+    world.machines.0.iter_mut().for_each(|machine| machine.read_cost = read_cost);
+    let stream = world.stream(&unknown, "/echo", 2 * per_second);
+    let sent = offer(world, Stream { entries, timeout: secs(1), ..stream }, span);
+    world.wait_for_answers()?;
+    world.machines.0.iter_mut().for_each(|machine| machine.read_cost = Duration::ZERO);
+    let (refused, answered): (Vec<_>, Vec<_>) = sent_in(world, &sent)
+        .into_iter()
+        .partition(|call| call.answer().is_none_or(|it| it.code != Some(Code::ServiceNotFound)));
+    measure_ms(world, "p99 refusal while reads are behind", took(99, refused.iter()), ms(10))?;
+    measure_ms(world, "p99 answer while reads are behind", took(99, answered.iter()), ms(250))?;
+    let capacity = per_second * span.as_millis() as u64 / 1000;
+    let wasted = 100u64.saturating_sub(answered.len() as u64 * 100 / capacity);
+    measure(world, "% of the reads' capacity unused", wasted, 10)
 }
 
 pub fn growth(world: &mut World) -> Script {
