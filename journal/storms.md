@@ -136,5 +136,23 @@ to show. The storm from schedules was not measured, because its set-up failed.
 
 We let 50,000 services in a third of a second stand in for 150,000 in a second, and no answer was late. Once templates made
 the real size cheap to set up, 41% of its calls got `deadline_exceeded`, with a queue of 1,022 ms at p99 in `Server-Timing`.
-The short storm was over before any backlog could reach a deadline. Which queue holds them is not found yet. The nodes used only
-24 s of CPU, so our guess is each node's core, which one thread runs at a time.
+The short storm was over before any backlog could reach a deadline.
+
+We guessed a hidden queue. It was in the metrics all along, and scraping them during the storm showed it: `core_completions` stood at its
+bound, and behind it `store_reads` waited 895 ms. The disk was idle. A turn of the core took up to 1,280 new calls and 1,024 forwarded ones,
+each of which began a read, but ended only 256 reads. Three things then fed on that:
+
+- A read outlived its call, and still had to be done.
+- Calls that waited for reads counted as taken cells, so entries spilled them to replicas that were no better off.
+- An entry asked other replicas for the `timeout` of each slow call, and they read its route too. In the simulator, that alone wasted
+  6% to 11% of the reads.
+
+Now a turn ends all reads that are done, new calls yield to a backlog, reads that are behind are refused, and a holder counts the time
+that a dispatch spent on its way. One run each, on 24 cores beside builds, with one service in 1,000 having its own code:
+
+| | Success | Refused | `deadline_exceeded` | Longest wait |
+|---|---|---|---|---|
+| Before | 38,883 | 96,318 | 14,799 | 1,042 ms |
+| After | 37,736 | 112,264 | 0 | 450 ms |
+
+In the simulator's `wake-storm`, refusals take 3 ms at p99 while reads are behind, and 508 ms without the rule.

@@ -67,7 +67,8 @@ impl Lookups {
             }
             self.tally.add(&service.tenant);
         }
-        let begin = |key: &_| Lookup { read: read_route(key, io), calls: Vec::new(), since: io.now };
+        let begin =
+            |key: &_| Lookup { read: read_route(key, io), calls: Vec::new(), since: io.now };
         Some(self.open.entry(key).or_insert_with_key(begin))
     }
 

@@ -7,9 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::Call;
-use torpor_model::{
-    Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId,
-};
+use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId};
 
 use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};

@@ -116,7 +116,9 @@ impl Inbox {
     pub fn take(&mut self, batch: &mut Vec<Input>) -> bool {
         let (completions, others) = self.queues.split_first_mut().expect("it has its queues");
         let is_left = take_batch(completions, COMPLETIONS_MAX, batch);
-        others.iter_mut().fold(is_left, |is_left, it| take_batch(it, BATCH_INPUTS_MAX, batch) | is_left)
+        others
+            .iter_mut()
+            .fold(is_left, |is_left, it| take_batch(it, BATCH_INPUTS_MAX, batch) | is_left)
     }
 }
 
