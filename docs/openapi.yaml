@@ -29,8 +29,10 @@ paths:
       summary: Read the metrics (operator only)
       responses:
         "200":
-          description: In the OpenMetrics format
-          content: {application/openmetrics-text: {schema: {type: string}}}
+          description: In the OpenMetrics format if `Accept` names it, and otherwise in Prometheus's text format
+          content:
+            application/openmetrics-text: {schema: {type: string}}
+            text/plain: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/node:
     get:
@@ -52,6 +54,26 @@ paths:
         "200":
           description: The latest steps that are over
           content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/node/credentials:
+    get:
+      operationId: credentials
+      summary: Say whose credentials this node has (operator only)
+      responses:
+        "200":
+          description: Their holder
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: updateCredentials
+      summary: Take one step of `torpor cluster rotate` (operator only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignedUpdate"}}}
+      responses:
+        "200":
+          description: The update is on disk, and in force for new connections and requests
+          content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
@@ -508,6 +530,23 @@ components:
         cluster: {$ref: "#/components/schemas/Name"}
         zone: {type: string}
         peer: {type: string}
+    Holder:
+      type: object
+      required: [cluster, name, number]
+      properties:
+        cluster: {$ref: "#/components/schemas/Name"}
+        name: {$ref: "#/components/schemas/Name"}
+        number: {type: integer, minimum: 1}
+    SignedUpdate:
+      type: object
+      additionalProperties: false
+      required: [update, signatures]
+      properties:
+        update: {type: string, description: Made by `torpor cluster rotate`}
+        signatures:
+          type: array
+          items: {type: string}
+          description: In hex. One of the first two must be by an authority that the node trusts.
     Admission:
       type: object
       required: [map_epoch, map]

@@ -58,5 +58,20 @@ pub fn is(error: &anyhow::Error, code: Code) -> bool {
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     output::progress(format_args!("error: {error:#}"));
-    ExitCode::from(error.downcast_ref::<Stop>().map_or(Exit::Failed, |stop| stop.exit) as u8)
+    let stop = error.downcast_ref::<Stop>();
+    stop.and_then(|stop| next_step(stop.code?)).inspect(|step| output::progress(step));
+    ExitCode::from(stop.map_or(Exit::Failed, |stop| stop.exit) as u8)
+}
+
+/// The cluster says what is wrong, but does not know this program's commands.
+fn next_step(code: Code) -> Option<&'static str> {
+    Some(match code {
+        Code::ServiceNotFound => "See `torpor list`, with --tenant if it is another tenant's.",
+        Code::GenerationNotFound => "See `torpor history` for the generations that there are.",
+        Code::Unauthorized => {
+            "Check TORPOR_TOKEN or the context. The operator's token is in the cluster file, \
+             and `torpor tenant token` makes a tenant's."
+        }
+        _ => return None,
+    })
 }

@@ -117,7 +117,7 @@ impl Settings {
         }
     }
 
-    fn cluster_file(&self) -> anyhow::Result<Option<ClusterFile>> {
+    pub fn cluster_file(&self) -> anyhow::Result<Option<ClusterFile>> {
         let read = |path: &Path| anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
         let read =
             |path: PathBuf| read(&path).with_context(|| format!("cannot read {}", path.display()));
@@ -131,13 +131,22 @@ impl Settings {
     ) -> anyhow::Result<()> {
         let named_by_file = self.server.is_empty() || self.cluster.is_some();
         let Some(path) = self.cluster_path()?.filter(|_| named_by_file) else { return Ok(()) };
+        self.edit_cluster_file_at(&path, |file| edit(&mut file.nodes))
+    }
+
+    /// `path` is [`Self::cluster_path`].
+    pub fn edit_cluster_file_at(
+        &self,
+        path: &Path,
+        edit: impl FnOnce(&mut ClusterFile),
+    ) -> anyhow::Result<()> {
         let write = || {
             // The file itself is replaced, so a lock on it would not hold the next editor back.
             let lock = std::fs::File::create(path.with_extension("lock"))?;
             lock.lock()?;
             let mut file = self.cluster_file()?.expect("it has a path");
-            edit(&mut file.nodes);
-            anyhow::Ok(torpor_server::write_durably(&path, &serde_json::to_vec_pretty(&file)?)?)
+            edit(&mut file);
+            anyhow::Ok(torpor_server::write_durably(path, &serde_json::to_vec_pretty(&file)?)?)
         };
         write().with_context(|| format!("cannot update {}", path.display()))
     }

@@ -7,7 +7,7 @@ mod writes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::Instant;
-use torpor_model::api::{NodeStatus, ReplicaStatus};
+use torpor_model::api::{ClusterStatus, NodeStatus, ReplicaStatus};
 use torpor_model::host_call::FromGuest;
 
 use self::bearings::Bearings;
@@ -470,6 +470,11 @@ impl Node {
             wanted_components: self.repair.wanted_count,
             replicas: self.replicas().map(replica).collect(),
         }
+    }
+
+    /// By its own map, so that it needs no answer from the root.
+    pub fn cluster_status(&self) -> ClusterStatus {
+        crate::control::cluster_status(&self.io.config.map, &self.io)
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.

@@ -30,4 +30,5 @@ pub use process::run;
 pub use setup::config::{DEFAULT_DOMAIN, NodeConfig};
 pub use setup::founding::{Cluster, Founder, Founding, found, reopen};
 pub use setup::joining::{CONFIG_FILE, Inviter, join};
+pub use setup::rotation::{Holder, Rotated, Rotation, SignedUpdate, Step};
 pub use setup::sizing::machine_cores;

@@ -10,13 +10,29 @@ use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 use torpor_core::map::GroupId;
 use torpor_core::note::Note;
+use torpor_model::api::ClusterStatus;
 use torpor_model::call::{Reply, Standing};
 use torpor_model::{Code, Instant, Outcome, OutcomeKind, Problem};
 
 use crate::histogram::Histogram;
 use crate::log::Throttle;
 
-pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PLAIN: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// The content type and body for a client. Prometheus's older format, which is all that its tools
+/// read, differs only in that the comments about a counter give its whole name.
+pub(crate) fn negotiate(mut text: String, accept: &str) -> (&'static str, String) {
+    if accept.contains("application/openmetrics-text") {
+        return (OPEN_METRICS, text);
+    }
+    let counter =
+        |line: &str| Some(line.strip_prefix("# TYPE ")?.strip_suffix(" counter")?.to_owned());
+    for name in text.lines().filter_map(counter).collect::<Vec<_>>() {
+        text = text.replace(&format!(" {name} "), &format!(" {name}_total "));
+    }
+    (PLAIN, text)
+}
 
 type Counters<const LABELS: usize> = Family<[(&'static str, &'static str); LABELS], Counter>;
 
@@ -68,6 +84,7 @@ pub(crate) struct Metrics {
     /// The members of `notes`, in the order of `Note::ALL`.
     note_counters: Vec<(Counter, Throttle)>,
     queue: Histogram,
+    cluster: std::sync::Mutex<Option<ClusterStatus>>,
     wake: Histogram,
     run: Histogram,
 }
@@ -92,9 +109,15 @@ impl Metrics {
             calls,
             notes,
             queue: Histogram::default(),
+            cluster: None.into(),
             wake: Histogram::default(),
             run: Histogram::default(),
         }
+    }
+
+    /// As of the core's last inspection.
+    pub fn cluster(&self) -> std::sync::MutexGuard<'_, Option<ClusterStatus>> {
+        self.cluster.lock().expect("a panic ends the process")
     }
 
     pub fn count_reply(&self, reply: &Reply) {

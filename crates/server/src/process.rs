@@ -24,9 +24,10 @@ use crate::log;
 use crate::metrics::Metrics;
 use crate::net;
 use crate::outbound::Outbound;
+use crate::pool::Pool;
 use crate::responses::Room;
 use crate::setup::config::NodeConfig;
-use crate::setup::credentials::{Charter, Credentials};
+use crate::setup::credentials::Credentials;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
 use crate::shares::Shares;
@@ -82,7 +83,7 @@ fn serve(
     let secret_key = secret_key::load(&config.credentials)?;
     let core_config = core_config(&config, &credentials, sizing, secret_key.clone());
     let calls_queued_max = core_config.bounds.queue_calls;
-    let Charter { cluster_id, operator_token, .. } = credentials.charter.clone();
+    let keyring = credentials.keyring.clone();
     let metrics = Arc::new(Metrics::new());
     let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes));
     let (inputs, inbox) = driver::inputs(&core_config.bounds, sizing.call_threads, &room);
@@ -128,7 +129,7 @@ fn serve(
         metrics: metrics.clone(),
     };
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
-    let certificates = Certificates::open(&config.credentials)?;
+    let certificates = Certificates::open(&config.credentials, keyring.clone())?;
     let call_listener =
         Listener::new(call_listener, sizing.call_connections)?.with_tls(&certificates);
     let control_listener =
@@ -140,11 +141,13 @@ fn serve(
         room,
         metrics,
         calls_queued_max,
+        data: config.data.clone(),
+        certificates: certificates.folder.clone(),
     };
     let uploads = Shares::new(sizing.upload_bytes);
     let control_edge = ControlEdge {
-        cluster_id,
-        operator_token,
+        keyring,
+        files: Pool::start("control-files", 1)?,
         without_tls: config.control_without_tls,
         secret_key,
         health,

@@ -3,6 +3,7 @@
 use http::Method;
 use torpor_model::Name;
 use torpor_model::api::{Admission, JoinBody};
+use torpor_server::SignedUpdate;
 
 use super::{Ask, Client, parse};
 
@@ -16,6 +17,14 @@ impl Client {
     pub async fn put_member(&self, name: &Name, body: &JoinBody) -> anyhow::Result<Admission> {
         let body = serde_json::to_vec(body)?;
         parse(&self.send(ask(Method::PUT, name, "").with_body("application/json", body)).await?)
+    }
+
+    pub async fn put_credentials(&self, path: &str, update: &SignedUpdate) -> anyhow::Result<()> {
+        let ask = Ask::new(Method::PUT, path.into());
+        Ok(self
+            .send(ask.with_body("application/json", serde_json::to_vec(update)?))
+            .await
+            .map(drop)?)
     }
 
     pub async fn drain_member(&self, name: &Name) -> anyhow::Result<()> {

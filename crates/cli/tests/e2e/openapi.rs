@@ -6,6 +6,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use torpor_model::Digest;
+use torpor_server::{Rotated, Rotation, Step};
 
 use crate::harness::{Answer, Cluster, repo, wait_until};
 
@@ -145,6 +146,11 @@ impl Described {
 
     /// The member never starts, so it is never given a replica.
     fn use_the_cluster(&mut self) {
+        let holder = self.ok("get /v1/node/credentials", Value::Null);
+        let rotation =
+            Rotation::open(&self.cluster.path(".torpor"), Rotated::Certificates).unwrap();
+        let update = rotation.update(Step::TrustBoth, &serde_json::from_value(holder).unwrap());
+        self.ok("put /v1/node/credentials", json!(update.unwrap()));
         let inviter = torpor_server::Inviter::open(&self.cluster.path(".torpor")).unwrap();
         let absent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let peer = absent.local_addr().unwrap();

@@ -15,7 +15,8 @@ use self::greeting::Greeting;
 use self::listing::Listing;
 use self::tenants::{Ended, Ending, Errands};
 pub use self::tenants::{TenantReply, TenantRequest};
-use self::translate::cluster_status;
+pub(crate) use self::translate::cluster_status;
+use self::translate::own_view;
 use self::upload::{Push, Upload};
 use crate::asks::Asker;
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
@@ -77,7 +78,7 @@ impl Control {
             }
             // Those who run a cluster need its status most when the root is down.
             ControlRequest::Cluster if io.leader(io.config.map.root.group).is_none() => {
-                reply(id, Ok(cluster_status(&io.config.map, io)), io);
+                reply(id, Ok(own_view(io)), io);
             }
             ControlRequest::Tenant(request) => self.errands.serve(id, request, io),
             ControlRequest::Logs { .. } | ControlRequest::Activity { .. } => {
@@ -210,7 +211,7 @@ impl Control {
         }
         while let Some((id, asking)) = self.asking.pop_due(io.now) {
             let result = match (cancel(&asking.asks, io) && asking.changes, asking.request) {
-                (_, ControlRequest::Cluster) => Ok(cluster_status(&io.config.map, io)),
+                (_, ControlRequest::Cluster) => Ok(own_view(io)),
                 (may_change, _) => Err(unanswered(may_change)),
             };
             reply(id, result, io);

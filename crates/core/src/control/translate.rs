@@ -107,8 +107,10 @@ pub(super) fn reply(
     io: &Io,
 ) -> Result<ControlReply, Problem> {
     match (request, found) {
-        (ControlRequest::Cluster, Found::Map(map)) => Ok(cluster_status(&map, io)),
-        (ControlRequest::Cluster, _) => Ok(cluster_status(&io.config.map, io)),
+        (ControlRequest::Cluster, Found::Map(map)) => {
+            Ok(ControlReply::Cluster(cluster_status(&map, io)))
+        }
+        (ControlRequest::Cluster, _) => Ok(own_view(io)),
         (_, Found::Rejected(problem)) => Err(problem),
         (ControlRequest::Component { service, .. }, Found::Code(facts)) => {
             let map = &io.config.map;
@@ -167,8 +169,12 @@ fn generations(
     }
 }
 
+pub(super) fn own_view(io: &Io) -> ControlReply {
+    ControlReply::Cluster(cluster_status(&io.config.map, io))
+}
+
 /// The members and groups of `map`, as this node sees them.
-pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
+pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
     // A group's log can tell of a new member before the root's word has come.
     let name = |node| map.member(node).map(|member| member.name.clone());
     let mut groups = BTreeMap::<NodeId, u32>::new();
@@ -188,10 +194,10 @@ pub(super) fn cluster_status(map: &ClusterMap, io: &Io) -> ControlReply {
         leader: io.leader(group).and_then(|(leader, _)| name(leader)),
         replicas: map.replicas(group).iter().copied().filter_map(name).collect(),
     };
-    ControlReply::Cluster(ClusterStatus {
+    ClusterStatus {
         map_epoch: map.epoch,
         members: map.members.iter().map(member).collect(),
         groups: map.groups().map(group).collect(),
         moves: map.open_moves().count() as u32,
-    })
+    }
 }

@@ -157,6 +157,7 @@ impl Driver {
                 Event::Control { id, request: *request }
             }
             Input::Inspect(reply) => {
+                *self.outputs.metrics.cluster() = Some(self.node.cluster_status());
                 let _client_left = reply.send(Inspection {
                     status: self.node.status(now()),
                     tables: self.node.gauges().into(),

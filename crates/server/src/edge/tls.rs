@@ -23,7 +23,8 @@ use torpor_model::cluster_file::MEMBERS_DOMAIN;
 
 use super::linger::Lingering;
 use crate::pool::Pool;
-use crate::setup::credentials::{CERTIFICATE_FILE, KEY_FILE};
+use crate::setup::credentials::provider;
+use crate::setup::keyring::Keyring;
 
 /// The first byte of every TLS connection, and of no HTTP request.
 pub(super) const HANDSHAKE_RECORD: u8 = 0x16;
@@ -35,7 +36,7 @@ const REREAD_AFTER: Duration = Duration::from_secs(2);
 const FILES_MAX: usize = 16_384;
 
 pub(crate) struct Certificates {
-    folder: PathBuf,
+    pub folder: PathBuf,
     member: Arc<ServerConfig>,
     files: Mutex<HashMap<String, File>>,
     reader: Pool,
@@ -50,13 +51,8 @@ struct File {
 }
 
 impl Certificates {
-    pub fn open(credentials: &Path) -> anyhow::Result<Arc<Certificates>> {
-        #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let [certificate, key] =
-            [CERTIFICATE_FILE, KEY_FILE].map(|it| std::fs::read(credentials.join(it)));
-        let own = certified(&[certificate?, key?].join(&b'\n'), &provider)?;
-        let mut member = ServerConfig::builder_with_provider(provider)
+    pub fn open(credentials: &Path, own: Arc<Keyring>) -> anyhow::Result<Arc<Certificates>> {
+        let mut member = ServerConfig::builder_with_provider(provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(own);

@@ -50,7 +50,7 @@ pub(super) async fn offer(
     let place = CHANNELS.binary_search(&channel).expect("every channel is listed") as u8;
     within(HANDSHAKE_TIME_MAX, async {
         let name = credentials.charter.tls_name(peer);
-        let mut stream = credentials.connector.connect(name, socket).await?;
+        let mut stream = credentials.keyring.keys().connector.connect(name, socket).await?;
         let [high, low] = credentials.node.0.to_be_bytes();
         stream.write_all(&[VERSION, place, high, low]).await?;
         stream.flush().await?;
@@ -67,7 +67,7 @@ pub(super) async fn receive(
     socket: TcpStream,
 ) -> io::Result<(NodeId, Channel, Stream)> {
     within(HANDSHAKE_TIME_MAX, async {
-        let mut stream = Stream::from(credentials.acceptor.accept(socket).await?);
+        let mut stream = Stream::from(credentials.keyring.keys().acceptor.accept(socket).await?);
         if let Err(mismatch) = check_version(stream.read_u8().await?) {
             // The dialer logs the mismatch, once it knows our version.
             welcome(&mut stream).await?;

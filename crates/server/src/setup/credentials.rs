@@ -2,7 +2,7 @@
 //!
 //! A certificate holds a DNS name made of the member's name and the cluster's ID, and one made of its
 //! number, for peers whose map is older than the member. These are the only source of a peer's
-//! identity. Certificates do not expire, so no clock can void them.
+//! identity. Certificates do not expire, so no clock can void them: they are rotated instead.
 
 use std::fmt::Display;
 use std::path::Path;
@@ -11,9 +11,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, SigningKey,
 };
-use rustls::pki_types::pem::PemObject;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -23,13 +23,15 @@ use torpor_core::map::{ClusterMap, FoundingMap, Member, NodeId};
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, MEMBERS_DOMAIN};
 use torpor_model::{Digest, Name};
 
+use super::keyring::Keyring;
+use super::rotation::Holder;
 use super::token;
 use crate::durable::{create_folder, write_durably};
 
 const VERSION: u32 = 1;
-const CHARTER_FILE: &str = "charter.json";
-pub(crate) const CERTIFICATE_FILE: &str = "node.pem";
-pub(crate) const KEY_FILE: &str = "node.key";
+pub(super) const CHARTER_FILE: &str = "charter.json";
+pub(super) const CERTIFICATE_FILE: &str = "node.pem";
+pub(super) const KEY_FILE: &str = "node.key";
 
 /// What was settled when the cluster was founded. Every member has the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,7 +91,11 @@ impl Charter {
     }
 
     pub fn write(&self, path: &Path) -> anyhow::Result<()> {
-        Ok(write_durably(path, &serde_json::to_vec_pretty(self)?)?)
+        Ok(write_durably(path, &self.encode())?)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec_pretty(self).expect("our types encode")
     }
 
     pub fn member_named(&self, name: &Name) -> anyhow::Result<&Member> {
@@ -159,58 +165,68 @@ impl Authority {
         self.0.key().serialize_pem()
     }
 
-    /// Writes the folder that [`Credentials::load`] reads.
-    pub fn issue(&self, charter: &Charter, member: &Name, dir: &Path) -> anyhow::Result<()> {
-        let names =
-            [charter.tls_name(member), charter.tls_number(charter.member_named(member)?.id)];
+    pub fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        self.0.key().sign(message)
+    }
+
+    /// A member's new certificate and key, in PEM.
+    pub fn certify(
+        &self,
+        charter: &Charter,
+        member: &Name,
+        node: NodeId,
+    ) -> anyhow::Result<[String; 2]> {
+        let names = [charter.tls_name(member), charter.tls_number(node)];
         let mut params = CertificateParams::new(names.map(|name| name.to_str().into_owned()))?;
         params.distinguished_name.push(DnType::CommonName, member.as_str());
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        // During a rotation two authorities have one name, and OpenSSL tells them apart by this.
+        params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
-        let certificate = params.signed_by(&key, &self.0)?;
+        Ok([params.signed_by(&key, &self.0)?.pem(), key.serialize_pem()])
+    }
+
+    /// Writes the folder that [`Credentials::load`] reads. A key of secrets that is there stays.
+    pub fn issue(&self, charter: &Charter, member: &Name, dir: &Path) -> anyhow::Result<()> {
+        let [certificate, key] = self.certify(charter, member, charter.member_named(member)?.id)?;
         create_folder(dir)?;
         write_durably(&dir.join(AUTHORITY_FILE_NAME), self.0.pem().as_bytes())?;
-        write_durably(&dir.join(CERTIFICATE_FILE), certificate.pem().as_bytes())?;
-        write_durably(&dir.join(KEY_FILE), key.serialize_pem().as_bytes())?;
+        write_durably(&dir.join(CERTIFICATE_FILE), certificate.as_bytes())?;
+        write_durably(&dir.join(KEY_FILE), key.as_bytes())?;
         super::secret_key::issue(self.key_pem().as_bytes(), dir)?;
         charter.write(&dir.join(CHARTER_FILE))
     }
 }
 
 pub(crate) struct Credentials {
+    /// As it was at the start. The keyring has the operator's token as it is now.
     pub charter: Charter,
     pub node: NodeId,
-    pub acceptor: TlsAcceptor,
-    pub connector: TlsConnector,
+    pub keyring: Arc<Keyring>,
 }
 
 impl Credentials {
     pub fn load(dir: &Path, name: &Name) -> anyhow::Result<Credentials> {
         let charter = Charter::read(&dir.join(CHARTER_FILE))?;
         let node = charter.member_named(name)?.id;
-        let certificate: CertificateDer = read_pem(&dir.join(CERTIFICATE_FILE))?;
-        ensure!(
-            charter.proves(&certificate, node, &charter.map),
-            "the certificate in {} is not that of {name} in this cluster",
-            dir.display()
-        );
-        let key: PrivateKeyDer = read_pem(&dir.join(KEY_FILE))?;
-        let mut roots = RootCertStore::empty();
-        roots.add(read_pem(&dir.join(AUTHORITY_FILE_NAME))?)?;
-        let (acceptor, connector) = mutual_tls(Arc::new(roots), certificate, key)
-            .with_context(|| format!("cannot use the credentials in {}", dir.display()))?;
-        Ok(Credentials { charter, node, acceptor, connector })
+        let holder =
+            Holder { cluster: charter.cluster_id.clone(), name: name.clone(), number: node.0 };
+        Ok(Credentials { keyring: Keyring::load(dir, &charter, holder)?, charter, node })
     }
 }
 
-fn mutual_tls(
+pub(crate) fn provider() -> CryptoProvider {
+    #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
+    rustls::crypto::ring::default_provider()
+}
+
+pub(super) fn mutual_tls(
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
 ) -> anyhow::Result<(TlsAcceptor, TlsConnector)> {
-    #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
-    let mut provider = rustls::crypto::ring::default_provider();
+    let mut provider = provider();
     provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
     let provider = Arc::new(provider);
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
@@ -225,10 +241,6 @@ fn mutual_tls(
         .with_root_certificates(roots)
         .with_client_auth_cert(vec![certificate], key)?;
     Ok((Arc::new(server).into(), Arc::new(client).into()))
-}
-
-fn read_pem<T: PemObject>(path: &Path) -> anyhow::Result<T> {
-    read_file(path, |bytes| Ok(T::from_pem_slice(bytes)?))
 }
 
 pub(super) fn read_file<T>(

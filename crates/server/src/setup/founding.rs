@@ -22,7 +22,7 @@ use crate::durable::{create_folder, remove_folder, sync_folder, write_durably};
 const DRAFT_FOLDER: &str = ".founding";
 const COMMITTED_FOLDER: &str = ".founded";
 pub(super) const CHARTER_FILE: &str = "founded.json";
-const TOKEN_FILE: &str = "operator.token";
+pub(super) const TOKEN_FILE: &str = "operator.token";
 pub(super) const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// The longest host name, with a port.
 const PLACE_BYTES_MAX: usize = 260;

@@ -18,6 +18,8 @@ use torpor_model::{Digest, Name};
 use super::config::NodeConfig;
 use super::credentials::{Authority, Charter, read_file};
 use super::founding::{AUTHORITY_KEY_FILE, CHARTER_FILE};
+use super::rotation::settled_authority;
+use super::secret_key;
 use crate::durable::{create_folder, folder_of, sync_folder, write_durably};
 
 /// Names the format too.
@@ -36,13 +38,13 @@ struct Invitation {
 pub struct Inviter {
     charter: Charter,
     authority: Authority,
+    dir: PathBuf,
 }
 
 impl Inviter {
     pub fn open(dir: &Path) -> anyhow::Result<Inviter> {
         let charter = Charter::read(&dir.join(CHARTER_FILE))?;
-        let reopen = |key: &[u8]| Authority::reopen(&charter, str::from_utf8(key)?);
-        Ok(Inviter { authority: read_file(&dir.join(AUTHORITY_KEY_FILE), reopen)?, charter })
+        Ok(Inviter { authority: settled_authority(dir, &charter)?, charter, dir: dir.into() })
     }
 
     pub fn cluster_id(&self) -> &Name {
@@ -54,6 +56,8 @@ impl Inviter {
         let map = hex::decode(&admission.map).ok().and_then(|map| ClusterMap::decode(&map));
         let map = Arc::new(map.context("the cluster's map is not one that this build reads")?);
         let (charter, dir) = (self.charter.with_map(map), tempfile::tempdir()?);
+        // The key of secrets is that of the founding, whichever authority signs now.
+        read_file(&self.dir.join(AUTHORITY_KEY_FILE), |key| secret_key::issue(key, dir.path()))?;
         self.authority.issue(&charter, &config.name, dir.path())?;
         let mut credentials = BTreeMap::new();
         for file in fs::read_dir(dir.path())? {

@@ -5,6 +5,8 @@ pub(crate) mod config;
 pub(crate) mod credentials;
 pub(crate) mod founding;
 pub(crate) mod joining;
+pub(crate) mod keyring;
+pub(crate) mod rotation;
 pub(crate) mod secret_key;
 pub(crate) mod sizing;
 pub(crate) mod token;

@@ -2,13 +2,37 @@
 
 mod init;
 mod member;
+mod rotate;
 mod status;
 
+use std::path::PathBuf;
+
 pub use self::member::{Listening, Member};
+use crate::exit::Exit;
 use crate::settings::Settings;
 
 /// The operator's token and the authority's key. The dot keeps it apart from every node's name.
 pub const SECRETS_DIR: &str = "operator.secrets";
+
+#[derive(clap::Args)]
+pub struct Secrets {
+    /// The folder with the authority's key [default: the one beside the cluster file]
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
+}
+
+impl Secrets {
+    /// `cluster init` gives them a folder of their own, and `up` keeps all in one.
+    pub fn dir(self, settings: &Settings) -> anyhow::Result<PathBuf> {
+        if let Some(given) = self.secrets {
+            return Ok(given);
+        }
+        let file = settings.cluster_path()?;
+        let file = file.ok_or_else(|| Exit::Usage.because("give --cluster or --secrets"))?;
+        let own = file.with_file_name(SECRETS_DIR);
+        Ok(if own.is_dir() { own } else { file.with_file_name(".") })
+    }
+}
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -16,11 +40,14 @@ pub enum Verb {
     Init(init::Arguments),
     /// Show the members and groups, as one node sees them
     Status,
+    /// Replace the certificates or the operator's token, while the cluster serves
+    Rotate(rotate::Arguments),
 }
 
 pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     match verb {
         Verb::Init(arguments) => init::run(arguments, settings),
+        Verb::Rotate(arguments) => rotate::run(arguments, settings).await,
         Verb::Status => status::run(settings).await,
     }
 }

@@ -1,7 +1,5 @@
 //! `torpor node invite`.
 
-use std::path::PathBuf;
-
 use anyhow::Context;
 use torpor_model::api::{Admission, JoinBody};
 use torpor_server::Inviter;
@@ -10,15 +8,14 @@ use crate::exit::Exit;
 use crate::local::Sizing;
 use crate::output;
 use crate::settings::Settings;
-use crate::verbs::cluster::{Listening, Member, SECRETS_DIR};
+use crate::verbs::cluster::{Listening, Member, Secrets};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// NAME=HOST[:PORT][@ZONE], such as n6=10.0.0.6@east
     member: Member,
-    /// The folder with the authority's key [default: the one beside the cluster file]
-    #[arg(long, value_name = "DIR")]
-    secrets: Option<PathBuf>,
+    #[command(flatten)]
+    secrets: Secrets,
     #[command(flatten)]
     listening: Listening,
     #[command(flatten)]
@@ -28,7 +25,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { member, secrets, listening, sizing } = arguments;
     let (founder, listed) = member.place(&listening)?;
-    let secrets = secrets.map_or_else(|| secrets_dir(settings), Ok)?;
+    let secrets = secrets.dir(settings)?;
     let inviter = Inviter::open(&secrets).context("inviting takes the secrets of the founding")?;
     let client = settings.client()?;
     let (_, domain) = client.entry().await?;
@@ -48,12 +45,4 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         "{name} is admitted. The token is its private key: give it to `torpor node join` on its machine."
     ));
     output::result(settings, &serde_json::json!({"name": name, "token": token}), &token)
-}
-
-/// `cluster init` gives them a folder of their own, and `up` keeps all in one.
-fn secrets_dir(settings: &Settings) -> anyhow::Result<PathBuf> {
-    let file = settings.cluster_path()?;
-    let file = file.ok_or_else(|| Exit::Usage.because("give --cluster or --secrets"))?;
-    let own = file.with_file_name(SECRETS_DIR);
-    Ok(if own.is_dir() { own } else { file.with_file_name("") })
 }

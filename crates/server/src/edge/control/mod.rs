@@ -3,6 +3,7 @@
 //! No body is read before its sender has shown a token that is good for the path.
 
 mod console;
+mod credentials;
 mod download;
 mod members;
 mod parse;
@@ -10,6 +11,7 @@ mod render;
 mod route;
 mod secrets;
 mod tenants;
+mod vitals;
 mod watch;
 
 use std::sync::Arc;
@@ -33,6 +35,8 @@ pub(crate) use self::watch::Watched;
 use super::{Answer, Body, Edge, Occupant, headers, problem_answer};
 use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
+use crate::pool::Pool;
+use crate::setup::keyring::Keyring;
 use crate::setup::token;
 use crate::shares::Shares;
 
@@ -48,8 +52,9 @@ pub(crate) struct Health {
 }
 
 pub(crate) struct ControlEdge {
-    pub cluster_id: Name,
-    pub operator_token: Digest,
+    pub keyring: Arc<Keyring>,
+    /// For the few requests that wait for a disk outside the store.
+    pub files: Pool,
     pub without_tls: bool,
     pub secret_key: Option<SecretKey>,
     pub health: Health,
@@ -98,7 +103,7 @@ impl ControlEdge {
         match route {
             Route::Health => Ok(render::json(StatusCode::OK, &self.health)),
             Route::Ready => self.ready().await,
-            Route::Metrics => Ok(self.metrics().await),
+            Route::Metrics => Ok(self.metrics(head).await),
             Route::Console(route) => Ok(route.answer()),
             route => {
                 occupant.serve(head, route.owner())?;
@@ -140,6 +145,8 @@ impl ControlEdge {
             Route::Activity(tenant) => {
                 ControlRequest::Activity { tenant, window: parse::window(head)? }
             }
+            Route::Credentials => return Ok(self.holder()),
+            Route::UpdateCredentials => return self.update_credentials(seat, body).await,
             Route::Node => ControlRequest::Node,
             Route::Cluster => ControlRequest::Cluster,
             Route::List(tenant) => {
@@ -186,7 +193,7 @@ impl ControlEdge {
         let bearer = bearer(head);
         let bearer = bearer
             .ok_or_else(|| unauthorized("send one header \"Authorization: Bearer TOKEN\""))?;
-        if token::matches(bearer, self.operator_token) {
+        if token::matches(bearer, self.keyring.keys().operator_token) {
             return Ok(None);
         }
         let tenant = token::tenant_of(bearer);

@@ -19,6 +19,8 @@ pub(super) enum Route {
     /// Of one tenant, or of all.
     Activity(Option<Name>),
     Node,
+    Credentials,
+    UpdateCredentials,
     Cluster,
     Member(MemberRoute),
     Tenants,
@@ -111,6 +113,8 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("GET", ["v1", "activity"]) => Route::Activity(None),
         ("GET", ["v1", "tenants", tenant, "activity"]) => Route::Activity(Some(tenant.parse()?)),
         ("GET", ["v1", "node"]) => Route::Node,
+        ("GET", ["v1", "node", "credentials"]) => Route::Credentials,
+        ("PUT", ["v1", "node", "credentials"]) => Route::UpdateCredentials,
         ("GET", ["v1", "cluster"]) => Route::Cluster,
         (_, ["v1", "cluster", "members", name, rest @ ..]) => {
             return Ok(MemberRoute::find(method, name, rest)?.map(Route::Member));

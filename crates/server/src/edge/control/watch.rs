@@ -1,10 +1,13 @@
 //! `/metrics`: one reading of every queue of the node.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use http::StatusCode;
+use http::header::ACCEPT;
+use http::request::Parts;
 
-use super::ControlEdge;
+use super::{ControlEdge, vitals};
 use crate::driver::Inspection;
 use crate::edge::{Answer, Occupancy, answer_of};
 use crate::links::Links;
@@ -19,11 +22,14 @@ pub(crate) struct Watched {
     pub room: Room,
     pub metrics: Arc<Metrics>,
     pub calls_queued_max: usize,
+    pub data: PathBuf,
+    pub certificates: PathBuf,
 }
 
 impl ControlEdge {
-    pub(super) async fn metrics(&self) -> Answer {
-        let Watched { calls, control, links, room, metrics, calls_queued_max } = &self.watched;
+    pub(super) async fn metrics(&self, head: &Parts) -> Answer {
+        let Watched { calls, control, links, room, metrics, calls_queued_max, data, certificates } =
+            &self.watched;
         let Inspection { status, tables, mut levels } = self.inputs.inspect().await;
         levels.extend(self.inputs.levels());
         levels.extend(calls.levels("call_backlog", "call_connections"));
@@ -43,10 +49,13 @@ impl ControlEdge {
             ("groups_led", "Groups that it leads", leads as u64),
             ("peers_linked", "Peers with a session", links.peers_linked() as u64),
         ];
-        answer_of(
-            StatusCode::OK,
-            metrics::CONTENT_TYPE,
-            metrics.render(&tables, &levels, &readings),
-        )
+        let (data, certificates) = (data.clone(), certificates.clone());
+        let of_files = self.files.run(move || vitals::of_files(&data, &certificates)).await;
+        let of_cluster = metrics.cluster().as_ref().map(vitals::of_cluster).unwrap_or_default();
+        let readings = [readings.into(), of_cluster, of_files].concat();
+        let accept = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        let (content_type, text) =
+            metrics::negotiate(metrics.render(&tables, &levels, &readings), accept);
+        answer_of(StatusCode::OK, content_type, text)
     }
 }

@@ -1,0 +1,135 @@
+//! `torpor cluster rotate`. It begins only once every member has answered, and can be run again.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use torpor_model::api::ClusterStatus;
+use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile};
+use torpor_model::{Code, Name};
+use torpor_server::{Holder, Rotated, Rotation, Step, write_durably};
+use torpor_tls::Authority;
+
+use super::Secrets;
+use crate::client::{Address, Client};
+use crate::exit::{self, Exit};
+use crate::output;
+use crate::settings::Settings;
+
+const CREDENTIALS: &str = "/v1/node/credentials";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    what: What,
+    #[command(flatten)]
+    secrets: Secrets,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum What {
+    /// The authority, and every member's certificate and key
+    Certificates,
+    /// The operator's token
+    Token,
+}
+
+/// Nodes, of which some may have the next token already.
+struct Nodes<'a> {
+    path: &'a Path,
+    file: ClusterFile,
+    next_token: Option<&'a str>,
+}
+
+pub async fn run(
+    Arguments { what, secrets }: Arguments,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    let (path, file) = (settings.cluster_path()?.zip(settings.cluster_file()?))
+        .ok_or_else(|| Exit::Usage.because("rotating takes the cluster file: give --cluster"))?;
+    let rotated = match what {
+        What::Certificates => Rotated::Certificates,
+        What::Token => Rotated::Token,
+    };
+    let rotation = Rotation::open(&secrets.dir(settings)?, rotated)?;
+    let nodes = Nodes { path: &path, file, next_token: rotation.new_token() };
+    let members = nodes.roll_call(rotation.cluster_id()).await?;
+
+    let authority = path.with_file_name(AUTHORITY_FILE_NAME);
+    rotation.begin()?;
+    if rotated == Rotated::Certificates {
+        write_durably(&authority, rotation.both_authorities().as_bytes())?;
+    }
+    for step in rotated.steps() {
+        for holder in &members {
+            let update = rotation.update(*step, holder)?;
+            let put = async |node: Client| node.put_credentials(CREDENTIALS, &update).await;
+            nodes.ask(Some(&holder.name), put).await.map_err(|error| {
+                Exit::Unknown.because(format_args!(
+                    "{}: {error:#}\nThe rotation is unfinished, and the cluster serves. Run this again.",
+                    holder.name
+                ))
+            })?;
+        }
+        output::progress(match step {
+            Step::TrustBoth => "All members trust the new authority, beside the old one.",
+            Step::ShowNew => "All members have new certificates.",
+            Step::TrustNew => "No member trusts the old authority.",
+            Step::TakeToken => "All members take the new token, and not the old one.",
+        });
+    }
+    let (changed, holds) = match rotation.new_token() {
+        Some(token) => {
+            settings.edit_cluster_file_at(&path, |file| file.token = token.into())?;
+            (&path, "token")
+        }
+        None => {
+            write_durably(&authority, rotation.new_authority().as_bytes())?;
+            (&authority, "authority")
+        }
+    };
+    rotation.finish()?;
+    let text = format!(
+        "The new {holds} is in {}: give it to all who used the old one.\n\
+         Copies of nodes' credentials and join tokens are now out of date.",
+        changed.display()
+    );
+    let members: Vec<_> = members.iter().map(|holder| &holder.name).collect();
+    output::result(settings, &serde_json::json!({"file": changed, "members": members}), text)
+}
+
+impl Nodes<'_> {
+    async fn roll_call(&self, cluster: &Name) -> anyhow::Result<Vec<Holder>> {
+        let status = async |any: Client| any.get::<ClusterStatus>("/v1/cluster".into()).await;
+        let mut holders = Vec::new();
+        for name in self.ask(None, status).await?.members.into_iter().map(|it| it.name) {
+            let get = async |node: Client| node.get::<Holder>(CREDENTIALS.into()).await;
+            let holder = self.ask(Some(&name), get).await.with_context(|| {
+                format!("every member must take part, so start {name} or remove it")
+            })?;
+            ensure!(holder.cluster == *cluster, "the secrets are of another cluster than {name}");
+            ensure!(holder.name == name, "{} answers at the address of {name}", holder.name);
+            holders.push(holder);
+        }
+        Ok(holders)
+    }
+
+    /// Asks one member, or any.
+    async fn ask<T>(
+        &self,
+        member: Option<&Name>,
+        request: impl AsyncFn(Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let nodes = self.file.nodes.iter();
+        let nodes = nodes.filter(|it| member.is_none_or(|name| it.name == name.as_str()));
+        let servers = nodes.map(|node| node.control.parse::<Address>());
+        let trusting = |it: Address| it.trusting(&Authority::beside(self.path));
+        let servers = servers.map(|it| it.map(trusting)).collect::<Result<Vec<_>, _>>()?;
+        ensure!(!servers.is_empty(), "{} does not list it", self.path.display());
+        let client = |token: &str| Client::new(servers.clone(), Some(token.into()));
+        match (request(client(&self.file.token)?).await, self.next_token) {
+            (Err(error), Some(next)) if exit::is(&error, Code::Unauthorized) => {
+                request(client(next)?).await
+            }
+            (result, _) => result,
+        }
+    }
+}

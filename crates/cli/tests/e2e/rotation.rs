@@ -1,0 +1,106 @@
+//! Replacing the certificates and the operator's token of a cluster that serves.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use torpor_server::{Holder, Rotated, Rotation, Step};
+
+use crate::harness::{Cluster, Ran, files_under, run, wait_until};
+
+fn list_over_tls(cluster: &Cluster, node: usize, authority: &str) -> Ran {
+    let server = format!("https://{}", cluster.file.nodes[node].control);
+    cluster.cli(&["list", "--server", &server, "--ca", authority])
+}
+
+/// Takes a rotation as far as the first node's first step.
+fn interrupt(cluster: &Cluster, rotated: Rotated, step: Step) {
+    let rotation = Rotation::open(&cluster.path(".torpor"), rotated).unwrap();
+    let credentials = || cluster.control(0, "/v1/node/credentials");
+    let holder: Holder = serde_json::from_value(credentials().send().json(200)).unwrap();
+    rotation.begin().unwrap();
+    let update = serde_json::to_vec(&rotation.update(step, &holder).unwrap()).unwrap();
+    credentials().post(update).method("PUT").send().json(200);
+}
+
+#[test]
+fn new_certificates_cost_no_call_and_void_the_old_ones() {
+    let mut cluster = Cluster::start(3);
+    let generation = cluster.deploy_hello("hi");
+    fs::copy(cluster.path(".torpor/ca.pem"), cluster.path("old.pem")).unwrap();
+    let read = |path| (fs::read(&path).unwrap(), path);
+    let old = files_under(&cluster.path(".torpor/n3.credentials")).into_iter().map(read);
+    let old: Vec<_> = old.collect();
+
+    interrupt(&cluster, Rotated::Certificates, Step::TrustBoth);
+    cluster.cli(&["node", "invite", "n4=127.0.0.1"]).fails(1, "rotate certificates` again");
+    let done = AtomicBool::new(false);
+    let rotations = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Relaxed) {
+                cluster.assert_hello(0..3, generation, "hi");
+            }
+        });
+        let rotations =
+            [(); 2].map(|()| cluster.cli(&["cluster", "rotate", "certificates", "--json"]));
+        done.store(true, Relaxed);
+        rotations
+    });
+    for rotation in rotations {
+        assert_eq!(rotation.json()["members"], serde_json::json!(["n1", "n2", "n3"]));
+    }
+    for node in cluster.nodes() {
+        list_over_tls(&cluster, node, ".torpor/ca.pem").ok();
+        assert!(list_over_tls(&cluster, node, "old.pem").stderr.contains("invalid peer cert"));
+    }
+
+    // The others must take its new certificate with no restart of their own.
+    cluster.kill(1);
+    cluster.cli(&["cluster", "rotate", "certificates"]).fails(3, "start n2 or remove it");
+    cluster.restart(1);
+    cluster.wait_ready(1);
+    cluster.assert_hello(0..3, cluster.deploy_hello("again"), "again");
+
+    cluster.kill(2);
+    old.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    cluster.restart(2);
+    wait_until("the old credentials to be of no use", || {
+        fs::read_to_string(cluster.path("restarted-2.log")).unwrap().contains("invalid peer cert")
+    });
+}
+
+#[test]
+fn a_new_token_voids_the_old_one_and_later_members_have_all_that_is_new() {
+    let mut cluster = Cluster::start(2);
+    let old = cluster.file.token.clone();
+    let tenants = cluster.cli(&["tenant", "token", "default"]).ok();
+    interrupt(&cluster, Rotated::Token, Step::TakeToken);
+    cluster.cli(&["cluster", "rotate", "certificates"]).fails(1, "rotate token` again");
+    for what in ["token", "certificates"] {
+        cluster.cli(&["cluster", "rotate", what]).ok();
+    }
+    let check = |cluster: &mut Cluster| {
+        cluster.read_file(".torpor/cluster.json");
+        for node in cluster.nodes() {
+            cluster.control(node, "/v1/node").send().json(200);
+            cluster.anonymous(node, "/v1/node").token(&old).send().problem(401, "unauthorized");
+        }
+    };
+    check(&mut cluster);
+    run(cluster.command(&["list"]).env("TORPOR_TOKEN", &old)).fails(1, "Check TORPOR_TOKEN");
+    run(cluster.command(&["list"]).env("TORPOR_TOKEN", tenants)).ok();
+    cluster.down();
+    cluster.up(&[]);
+    check(&mut cluster);
+
+    let absent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let member = format!("n3=127.0.0.1:{}", absent.local_addr().unwrap().port() - 2);
+    fs::write(cluster.path("token"), cluster.cli(&["node", "invite", &member]).ok()).unwrap();
+    cluster.cli(&["node", "join", "token"]).ok();
+    let read = |folder: &str, file| fs::read_to_string(cluster.path(folder).join(file)).unwrap();
+    let both = |file| [".torpor/n1.credentials", "n3/credentials"].map(|it| read(it, file));
+    let [ours, theirs] = both("secrets.key");
+    assert_eq!(ours, theirs);
+    let [ours, theirs] = both("charter.json").map(|it| it.parse::<serde_json::Value>().unwrap());
+    assert_eq!(ours["operator_token"], theirs["operator_token"]);
+    list_over_tls(&cluster, 0, "n3/credentials/ca.pem").ok();
+}

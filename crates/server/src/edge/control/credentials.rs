@@ -1,0 +1,25 @@
+//! `/v1/node/credentials`, by which `torpor cluster rotate` replaces them.
+
+use http::StatusCode;
+use torpor_model::Problem;
+
+use super::{ControlEdge, parse, render};
+use crate::driver::ControlSeat;
+use crate::edge::{Answer, Body};
+
+impl ControlEdge {
+    pub(super) fn holder(&self) -> Answer {
+        render::json(StatusCode::OK, &self.keyring.holder)
+    }
+
+    pub(super) async fn update_credentials(
+        &self,
+        seat: ControlSeat<'_>,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        let signed = parse::object(&self.read_json(&seat, body).await?)?;
+        let keyring = self.keyring.clone();
+        self.files.run(move || keyring.update(&signed)).await?;
+        Ok(self.holder())
+    }
+}

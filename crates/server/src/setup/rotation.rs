@@ -1,0 +1,229 @@
+//! The operator's side of replacing a cluster's certificates, or the operator's token.
+//!
+//! The new secret is on disk before any node hears of it, and takes the old one's place after all
+//! have. So a rotation that was interrupted is finished by running it again. `ca.key` never changes,
+//! because the key of secrets is derived from it: later authorities have a file of their own.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use torpor_core::map::NodeId;
+use torpor_model::{Digest, Name};
+
+use super::credentials::{Authority, Charter, read_file};
+use super::founding::{AUTHORITY_KEY_FILE, CHARTER_FILE, TOKEN_FILE};
+use super::token;
+use crate::durable::{sync_folder, write_durably};
+
+const LATER_KEY_FILE: &str = "authority.key";
+const LOCK_FILE: &str = "rotation.lock";
+
+/// The answer to `GET` and `PUT /v1/node/credentials`: whose they are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub cluster: Name,
+    pub name: Name,
+    pub number: u16,
+}
+
+/// The body of that `PUT`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedUpdate {
+    /// An [`Update`] in JSON, as it was signed.
+    pub(super) update: String,
+    /// In hex.
+    pub(super) signatures: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Update {
+    pub holder: Holder,
+    pub replacement: Replacement,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Replacement {
+    /// Certificates in PEM.
+    Authorities(String),
+    /// A certificate and its key, in PEM.
+    Identity(String),
+    OperatorToken(Digest),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rotated {
+    Certificates,
+    Token,
+}
+
+/// Every member takes a step before any takes the next, so that any two can link at any time.
+#[derive(Clone, Copy)]
+pub enum Step {
+    TrustBoth,
+    ShowNew,
+    TrustNew,
+    TakeToken,
+}
+
+impl Rotated {
+    pub fn steps(self) -> &'static [Step] {
+        match self {
+            Rotated::Certificates => &[Step::TrustBoth, Step::ShowNew, Step::TrustNew],
+            Rotated::Token => &[Step::TakeToken],
+        }
+    }
+
+    fn next_file(self) -> &'static str {
+        match self {
+            Rotated::Certificates => "next-authority.key",
+            Rotated::Token => "next-operator.token",
+        }
+    }
+
+    fn ensure_finished(self, dir: &Path) -> anyhow::Result<()> {
+        let what = if self == Rotated::Token { "token" } else { "certificates" };
+        let is_open = dir.join(self.next_file()).try_exists()?;
+        ensure!(!is_open, "a rotation is unfinished: run `torpor cluster rotate {what}` again");
+        Ok(())
+    }
+}
+
+/// The authority that admits members. While a rotation is open, there is none.
+pub(super) fn settled_authority(dir: &Path, charter: &Charter) -> anyhow::Result<Authority> {
+    Rotated::Certificates.ensure_finished(dir)?;
+    Rotated::Token.ensure_finished(dir)?;
+    authority(dir, charter)
+}
+
+fn authority(dir: &Path, charter: &Charter) -> anyhow::Result<Authority> {
+    let file =
+        if dir.join(LATER_KEY_FILE).try_exists()? { LATER_KEY_FILE } else { AUTHORITY_KEY_FILE };
+    read_file(&dir.join(file), |key| Authority::reopen(charter, str::from_utf8(key)?))
+}
+
+pub struct Rotation {
+    dir: PathBuf,
+    rotated: Rotated,
+    charter: Charter,
+    old: Authority,
+    /// The same as `old`, if only the token changes.
+    new: Authority,
+    /// The new key or token.
+    secret: String,
+    _lock: File,
+}
+
+impl Rotation {
+    /// Takes up an unfinished rotation, or else prepares one. Nothing changes before [`Self::begin`].
+    pub fn open(dir: &Path, rotated: Rotated) -> anyhow::Result<Rotation> {
+        let charter = Charter::read(&dir.join(CHARTER_FILE))?;
+        let _lock = File::create(dir.join(LOCK_FILE))?;
+        _lock.try_lock().context("another rotation is running")?;
+        let (next, old) = (dir.join(rotated.next_file()), authority(dir, &charter)?);
+        let secret = match rotated {
+            _ if next.try_exists()? => fs::read_to_string(next)?,
+            Rotated::Certificates => Authority::new(&charter)?.key_pem(),
+            Rotated::Token => format!("{}\n", token::for_operator()),
+        };
+        let (other, key) = match rotated {
+            Rotated::Certificates => (Rotated::Token, secret.clone()),
+            Rotated::Token => (Rotated::Certificates, old.key_pem()),
+        };
+        other.ensure_finished(dir)?;
+        let new = Authority::reopen(&charter, &key)?;
+        Ok(Rotation { dir: dir.into(), rotated, charter, old, new, secret, _lock })
+    }
+
+    pub fn new_token(&self) -> Option<&str> {
+        (self.rotated == Rotated::Token).then(|| self.secret.trim())
+    }
+
+    /// What clients must trust while the rotation lasts.
+    pub fn both_authorities(&self) -> String {
+        self.new.pem() + &self.old.pem()
+    }
+
+    pub fn new_authority(&self) -> String {
+        self.new.pem()
+    }
+
+    pub fn cluster_id(&self) -> &Name {
+        &self.charter.cluster_id
+    }
+
+    pub fn begin(&self) -> anyhow::Result<()> {
+        Ok(write_durably(&self.dir.join(self.rotated.next_file()), self.secret.as_bytes())?)
+    }
+
+    pub fn update(&self, step: Step, holder: &Holder) -> anyhow::Result<SignedUpdate> {
+        let replacement = match step {
+            Step::TrustBoth => Replacement::Authorities(self.both_authorities()),
+            Step::ShowNew => {
+                let number = NodeId(holder.number);
+                Replacement::Identity(
+                    self.new.certify(&self.charter, &holder.name, number)?.concat(),
+                )
+            }
+            Step::TrustNew => Replacement::Authorities(self.new_authority()),
+            Step::TakeToken => Replacement::OperatorToken(token::digest(self.secret.trim())),
+        };
+        let update = serde_json::to_string(&Update { holder: holder.clone(), replacement })?;
+        let sign = |authority: &Authority| authority.sign(update.as_bytes()).map(hex::encode);
+        Ok(SignedUpdate { signatures: vec![sign(&self.old)?, sign(&self.new)?], update })
+    }
+
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        let mut file = LATER_KEY_FILE;
+        if let Some(digest) = self.new_token().map(token::digest) {
+            (self.charter.operator_token, file) = (digest, TOKEN_FILE);
+            self.charter.write(&self.dir.join(CHARTER_FILE))?;
+        }
+        fs::rename(self.dir.join(self.rotated.next_file()), self.dir.join(file))?;
+        Ok(sync_folder(&self.dir)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::Code;
+
+    use super::*;
+    use crate::setup::credentials::Credentials;
+    use crate::setup::founding::found;
+    use crate::setup::founding::tests::founding_of;
+
+    #[test]
+    fn a_node_takes_only_updates_that_are_signed_for_it_and_leave_it_able_to_start() {
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [ours, theirs] = dirs.each_ref().map(|dir| {
+            found(dir.path(), &founding_of(2)).unwrap();
+            Rotation::open(dir.path(), Rotated::Certificates).unwrap()
+        });
+        let load = |name: &str| {
+            let dir = dirs[0].path().join(format!("{name}.credentials"));
+            Credentials::load(&dir, &name.parse().unwrap()).unwrap().keyring
+        };
+        let (holder, other) = (load("n1").holder.clone(), load("n2").holder.clone());
+        let take = |update: SignedUpdate| load("n1").update(&update).map_err(|it| it.code);
+        let update = |step| ours.update(step, &holder).unwrap();
+
+        assert_eq!(take(theirs.update(Step::TrustBoth, &holder).unwrap()), Err(Code::Forbidden));
+        let altered = update(Step::TrustBoth).update + " ";
+        let altered = SignedUpdate { update: altered, ..update(Step::TrustBoth) };
+        assert_eq!(take(altered), Err(Code::Forbidden));
+        assert_eq!(take(ours.update(Step::TrustBoth, &other).unwrap()), Err(Code::Conflict));
+        for early in [Step::ShowNew, Step::TrustNew] {
+            assert_eq!(take(update(early)), Err(Code::Conflict));
+        }
+        for step in Rotated::Certificates.steps().repeat(2) {
+            assert_eq!(take(update(step)), Ok(()));
+        }
+        let mut by_the_old_alone = update(Step::TrustBoth);
+        by_the_old_alone.signatures.pop();
+        assert_eq!(take(by_the_old_alone), Err(Code::Forbidden));
+    }
+}
