@@ -59,9 +59,11 @@ impl Keyring {
         }
         let (charter, authorities) = (charter.clone(), read(AUTHORITY_FILE_NAME)?);
         let stored = Stored { charter, authorities, identity };
-        let keys = stored.keys(&holder);
-        let keys =
-            keys.with_context(|| format!("cannot use the credentials in {}", dir.display()))?;
+        let (name, place) = (&holder.name, dir.display());
+        let unusable = || format!("cannot use the credentials in {place}");
+        let is_own = stored.is_of(&holder).with_context(unusable)?;
+        ensure!(is_own, "the certificate in {place} is not that of {name} in this cluster");
+        let keys = stored.keys().with_context(unusable)?;
         let (current, stored) = (Arc::new(keys).into(), stored.into());
         Ok(Arc::new(Keyring { holder, dir: dir.into(), current, stored }))
     }
@@ -81,7 +83,9 @@ impl Keyring {
             let Update { holder, replacement } = serde_json::from_str(&signed.update)?;
             ensure!(holder == self.holder, "it is for {}", holder.name);
             let (file, bytes) = next.replace(replacement);
-            Ok((file, bytes, next.keys(&holder)?))
+            ensure!(next.is_of(&holder)?, "the certificate is another member's");
+            next.check_signed()?;
+            Ok((file, bytes, next.keys()?))
         };
         let (file, bytes, keys) = check().map_err(|error: anyhow::Error| {
             Code::Conflict.because(format!("this node cannot use the update: {error:#}"))
@@ -133,27 +137,39 @@ impl Stored {
         })
     }
 
-    fn keys(&self, Holder { name, number, .. }: &Holder) -> anyhow::Result<Keys> {
-        let certificate =
-            CertificateDer::from_pem_slice(&self.identity).context(CERTIFICATE_FILE)?;
-        let key = PrivateKeyDer::from_pem_slice(&self.identity).context(KEY_FILE)?;
-        let is_own = self.charter.proves(&certificate, NodeId(*number), &self.charter.map);
-        ensure!(is_own, "the certificate is not that of {name} in this cluster");
+    fn certificate(&self) -> anyhow::Result<CertificateDer<'static>> {
+        CertificateDer::from_pem_slice(&self.identity).context(CERTIFICATE_FILE)
+    }
+
+    fn roots(&self) -> anyhow::Result<RootCertStore> {
         let mut roots = RootCertStore::empty();
         for authority in CertificateDer::pem_slice_iter(&self.authorities) {
             roots.add(authority.context(AUTHORITY_FILE_NAME)?)?;
         }
+        Ok(roots)
+    }
+
+    fn is_of(&self, holder: &Holder) -> anyhow::Result<bool> {
+        Ok(self.charter.proves(&self.certificate()?, NodeId(holder.number), &self.charter.map))
+    }
+
+    /// Peers trust what this node does, so steps out of order would cut it off.
+    fn check_signed(&self) -> anyhow::Result<()> {
         rustls::client::verify_server_cert_signed_by_trust_anchor(
-            &ParsedCertificate::try_from(&certificate)?,
-            &roots,
+            &ParsedCertificate::try_from(&self.certificate()?)?,
+            &self.roots()?,
             &[],
             UnixTime::now(),
             provider().signature_verification_algorithms.all,
         )
-        .context("no authority in ca.pem signed the certificate")?;
+        .context("it would not trust its own certificate")
+    }
+
+    fn keys(&self) -> anyhow::Result<Keys> {
+        let key = PrivateKeyDer::from_pem_slice(&self.identity).context(KEY_FILE)?;
         let shown =
-            CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider())?;
-        let (acceptor, connector) = mutual_tls(Arc::new(roots), certificate, key)?;
+            CertifiedKey::from_der(vec![self.certificate()?], key.clone_key(), &provider())?;
+        let (acceptor, connector) = mutual_tls(self.roots()?.into(), self.certificate()?, key)?;
         let operator_token = self.charter.operator_token;
         Ok(Keys { acceptor, connector, operator_token, shown: shown.into() })
     }
