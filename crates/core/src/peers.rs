@@ -7,6 +7,7 @@
 //! Nodes beat on every tick only while they share a group or have work for each other. A quiet peer
 //! may have frozen unnoticed, so it gets no call until it has answered a greeting. Only a fixed number
 //! of *neighbours* beat while they are quiet, so an idle node does the same work in any cluster.
+//! A node with work for very many beats more slowly to those outside its groups, and tells them so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,17 +15,19 @@ use std::time::Duration;
 use torpor_model::Instant;
 
 use crate::call::BEHIND_CALLS;
-use crate::config::{Boot, Config, LEASE, shrink};
+use crate::config::{Boot, Config, LEASE, TICK, shrink};
 use crate::event::Effect;
 use crate::map::{ClusterMap, GroupId, MapVersion, NodeId};
 use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Load, Message, Stamp};
 
-/// A peer that is silent for this long gets no new calls.
-const SILENCE_MAX: Duration = Duration::from_millis(250);
+/// A peer whose beat is this late gets no new calls.
+const LATE_MAX: Duration = Duration::from_millis(150);
 
-/// Ticks between the beats of a quiet pair. Several fit in a lease.
-const QUIET_TICKS: u64 = 5;
-/// How long a pair beats on every tick after its last work.
+/// Ticks between the beats of a quiet pair, and the most for any. Several fit in a lease.
+const QUIET_TICKS: u8 = 5;
+/// The beats on one tick to peers that share no group, until the slowest pace no longer holds them.
+const BEATS_PER_TICK: usize = 25;
+/// How long a pair beats eagerly after its last work.
 const EAGER_FOR: Duration = Duration::from_secs(30);
 
 /// Long enough for two nodes that have never met to hear each other, with a loss or two.
@@ -51,6 +54,8 @@ pub(crate) struct Peers {
     /// The peers that have something to be sent.
     unsent: Vec<NodeId>,
     ticks: u64,
+    /// Ticks between beats to eager peers that share no group.
+    pace: u8,
 }
 
 #[derive(Default)]
@@ -66,6 +71,9 @@ struct Peer {
     session: Option<Session>,
     sequences: [u64; Lane::ALL.len()],
     advertise: bool,
+    /// What the peer was told with the last beat, and the tick that keeps that word.
+    pace: u8,
+    beat_due: u64,
     outbox: [Vec<Message>; Lane::ALL.len()],
 }
 
@@ -74,6 +82,7 @@ struct Session {
     boot: Boot,
     adopted_at: Instant,
     heard_at: Instant,
+    pace: u8,
     /// The newest of our stamps that the peer is known to have had.
     echoed: Instant,
     broke_at: Option<Instant>,
@@ -187,6 +196,7 @@ impl Peers {
             in_touch: BTreeSet::new(),
             unsent: Vec::new(),
             ticks: 0,
+            pace: 1,
         };
         peers.follow(&config.map);
         peers
@@ -222,7 +232,7 @@ impl Peers {
             self.peers.entry(from).or_default();
         }
         let Some(peer) = self.peers.get_mut(&from) else { return received };
-        let Envelope { sent, echo, to, eager, .. } = envelope;
+        let Envelope { sent, echo, to, eager, pace, .. } = envelope;
         if peer.to_echo.is_none_or(|last| last.boot != sent.boot || last.at < sent.at) {
             peer.to_echo = Some(sent);
         }
@@ -246,6 +256,7 @@ impl Peers {
         let session = peer.session.as_mut().expect("known or adopted");
         received.leaders_changed = !session.is_present(now);
         session.hear(sent.at, echoed, now);
+        session.pace = pace;
         if to == Some(self.boot) {
             session.receive(envelope, now, &mut received);
         }
@@ -314,10 +325,13 @@ impl Peers {
 
     pub fn beat(&mut self, now: Instant) {
         self.ticks += 1;
+        let eager = |peer: &&Peer| !peer.shares_group && peer.is_eager(now);
+        let eager = self.in_touch.iter().map(|node| &self.peers[node]).filter(eager).count();
+        self.pace = eager.div_ceil(BEATS_PER_TICK).clamp(1, QUIET_TICKS.into()) as u8;
         let ticks = self.ticks;
-        self.advertise_to(|node, peer| {
-            let turn = (ticks + u64::from(node.0)).is_multiple_of(QUIET_TICKS);
-            peer.is_eager(now) || (peer.is_neighbour && turn)
+        self.advertise_to(|node, peer| match peer.is_eager(now) {
+            true => ticks >= peer.beat_due,
+            false => peer.is_neighbour && next_turn(ticks - 1, node, QUIET_TICKS) == ticks,
         });
     }
 
@@ -337,6 +351,8 @@ impl Peers {
             let peer = self.peers.get_mut(&to).expect("it has something to be sent");
             peer.has_unsent = false;
             if std::mem::take(&mut peer.advertise) {
+                peer.pace = if peer.shares_group { 1 } else { self.pace };
+                peer.beat_due = next_turn(self.ticks, to, peer.pace);
                 peer.outbox[Lane::Control as usize].insert(0, Message::Advert(self.advert.clone()));
             }
             for lane in Lane::ALL {
@@ -364,8 +380,11 @@ impl Peers {
     pub fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
         node == self.node
             || self.session(node).is_some_and(|session| {
-                now - session.heard_at < SILENCE_MAX
-                    && now - session.echoed < 2 * SILENCE_MAX
+                let silence_max = |pace: u8| TICK * pace.into() + LATE_MAX;
+                let (theirs, ours) =
+                    (silence_max(session.pace), silence_max(self.peers[&node].pace));
+                now - session.heard_at < theirs
+                    && now - session.echoed < theirs + ours
                     && Some(session.echoed) > session.broke_at
             })
     }
@@ -449,6 +468,11 @@ impl Peers {
     }
 }
 
+/// Peers take turns, so that slow beats do not all fall on one tick.
+fn next_turn(after: u64, node: NodeId, pace: u8) -> u64 {
+    (after + 1 + u64::from(node.0)).next_multiple_of(pace.into()) - u64::from(node.0)
+}
+
 /// The distances grow by a fixed factor up to half the cluster, so any node is a few hops from all.
 fn neighbours(node: NodeId, map: &ClusterMap) -> BTreeSet<NodeId> {
     let (count, place) = (map.members.len(), map.members.partition_point(|it| it.id < node));
@@ -485,6 +509,7 @@ impl Peer {
             boot: sent.boot,
             adopted_at: now,
             heard_at: now,
+            pace: 1,
             echoed: Instant(0),
             broke_at: None,
             departed: false,
@@ -514,7 +539,7 @@ impl Peer {
         self.sequences[lane as usize] += 1;
         let to = self.session.as_ref().map(|session| session.boot);
         let (sequence, eager) = (self.sequences[lane as usize], sent.at < self.wanted_until);
-        Envelope { sent, echo: self.to_echo, to, sequence, eager, messages }
+        Envelope { sent, echo: self.to_echo, to, sequence, eager, pace: self.pace, messages }
     }
 }
 

@@ -68,8 +68,10 @@ pub struct Envelope {
     pub to: Option<Boot>,
     /// Rises with each envelope from one boot to one peer on one lane.
     pub sequence: u64,
-    /// The sender has work for the receiver, and wants to hear from it on every tick.
+    /// The sender has work for the receiver, and wants its beats.
     pub eager: bool,
+    /// While the pair has work, the most ticks between two beats of the sender.
+    pub pace: u8,
     pub messages: Vec<Message>,
 }
 

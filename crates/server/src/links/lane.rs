@@ -1,7 +1,7 @@
 //! One lane of a session: envelopes in frames, in both directions.
 //!
 //! A frame is a little-endian length and an encoded envelope. Two lengths stand alone: `PING`, which
-//! shows that an idle connection lives, and `GAP`, which says that the sender dropped envelopes.
+//! shows that an idle connection lives and may now rest for longer, and `GAP`, which says that the sender dropped envelopes.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -23,8 +23,10 @@ use crate::net::within;
 
 const PING: u32 = 0;
 const GAP: u32 = u32::MAX;
-/// Pings that an idle lane sends in the silence that would end it.
-const PINGS: u32 = 3;
+/// A lane pings after this part of the silence that would end it.
+const PING_PARTS: u32 = 3;
+/// The silence allowed after a ping. Most lanes of a large cluster are idle, and each ping costs.
+const REST_MAX: Duration = Duration::from_secs(30);
 /// One TLS record.
 const BUFFER_BYTES: usize = 16 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
@@ -101,7 +103,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// After a lease the core has given up on the peer too, so a new connection loses nothing more. The
 /// other lanes end with the control lane, and seldom die alone, so they can ping less.
 fn silence_max(lane: Lane) -> Duration {
-    if lane == Lane::Control { LEASE } else { PINGS * LEASE }
+    if lane == Lane::Control { LEASE } else { 3 * LEASE }
 }
 
 pub(super) async fn run(
@@ -115,7 +117,7 @@ pub(super) async fn run(
     let silence_max = silence_max(lane);
     tokio::select! {
         ended = read(BufReader::with_capacity(BUFFER_BYTES, reader), silence_max, peer, input) => ended,
-        ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), silence_max / PINGS, queue) => ended,
+        ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), silence_max / PING_PARTS, queue) => ended,
     }
 }
 
@@ -125,9 +127,11 @@ async fn write(
     queue: &Queue,
 ) -> io::Result<Infallible> {
     let contents = || lock(&queue.contents);
+    let mut pause = ping_after;
     loop {
-        if tokio::time::timeout(ping_after, queue.filled.notified()).await.is_err() {
+        if tokio::time::timeout(pause, queue.filled.notified()).await.is_err() {
             writer.write_u32_le(PING).await?;
+            pause = REST_MAX / PING_PARTS;
         }
         // Only what is there now, so that a gap is reported even if the queue never empties.
         let (waiting, overflowed) = {
@@ -142,6 +146,7 @@ async fn write(
             writer.write_u32_le(frame.len() as u32).await?;
             writer.write_all(&frame).await?;
             contents().bytes -= bytes;
+            pause = ping_after;
         }
         if overflowed {
             writer.write_u32_le(GAP).await?;
@@ -156,14 +161,16 @@ async fn read(
     peer: NodeId,
     input: &LaneInput,
 ) -> io::Result<Infallible> {
+    let mut patience = silence_max;
     loop {
-        match within(silence_max, reader.read_u32_le()).await? {
-            PING => {}
+        match within(patience, reader.read_u32_le()).await? {
+            PING => patience = REST_MAX,
             GAP => input.deliver(Event::LinkBroke { peer }, None).await,
             length if length as usize > ENVELOPE_BYTES_MAX => {
                 return Err(io::Error::other(format!("it sent a frame of {length} bytes")));
             }
             length => {
+                patience = silence_max;
                 // Room is claimed only for a whole frame, so a stalled peer holds up no other.
                 let frame = read_frame(&mut reader, length as usize, silence_max).await?;
                 let claim = input.budget.claim(frame.len()).await;

@@ -20,11 +20,13 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
+use torpor_core::config::LEASE;
 use torpor_core::event::Event;
 use torpor_core::map::{ClusterMap, NodeId};
 use torpor_core::wire::{Envelope, Lane};
@@ -301,6 +303,10 @@ impl Links {
                 Lane::Calls => self.workers.runtime(id.0 as usize).clone(),
                 Lane::Log | Lane::Bodies => Handle::current(),
             };
+            if lane == Lane::Control {
+                // A peer that rests is not missed by its silence, but by what it fails to acknowledge.
+                set_tcp_user_timeout(stream.get_ref().0, LEASE.as_millis() as u32)?;
+            }
             let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
             lanes.spawn_on(
                 async move { lane::run(lane, stream, &queue, id, &input).await },

@@ -186,7 +186,7 @@ fn envelope(sequence: u64, padding_bytes: usize) -> Envelope {
     let padding = GroupMessage::Pull { after: Some(Bytes::from(vec![0; padding_bytes])) };
     let messages = vec![Message::Group(GroupId::ROOT, padding)];
     let sent = Stamp { boot: Boot(1), at: Instant(0) };
-    Envelope { sent, echo: None, to: None, sequence, eager: false, messages }
+    Envelope { sent, echo: None, to: None, sequence, eager: false, pace: 1, messages }
 }
 
 #[tokio::test]
