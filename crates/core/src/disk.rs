@@ -1,7 +1,7 @@
 //! What a node asks of its store. The store owns the layout of logs and votes; the rows of a
 //! group's state belong to [`crate::state`], which the store runs inside its transactions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -72,6 +72,15 @@ pub struct Write {
     /// Of groups that are not in `groups`.
     pub handovers: Vec<Handover>,
     pub map: Option<Arc<ClusterMap>>,
+    /// Takes each of these a step further, and gives up all others.
+    pub splits: Option<Vec<Split>>,
+}
+
+/// A group whose rows are copied to its future heirs while it goes on. A handover finishes the copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Split {
+    pub parent: GroupId,
+    pub parts: Vec<(GroupId, RangeInclusive<Hash>)>,
 }
 
 /// Drops all of a group, and starts its heirs with its trust.
@@ -87,7 +96,7 @@ pub struct Heir {
     pub group: GroupId,
     /// The last entry that the parent applied. Without it, the heir gets no rows.
     pub base: Option<LogPosition>,
-    /// With it, the heir gets what [`state::inherit`] gives it, and otherwise all rows.
+    /// With it, the heir gets what [`state::inherit_row`] gives it, and otherwise all rows.
     pub part: Option<RangeInclusive<Hash>>,
 }
 
@@ -144,7 +153,7 @@ pub enum Track {
     Log,
     /// Applying and compacting what is in the log already.
     Apply,
-    /// The map, with its handovers. A split copies a shard, which no other group should wait for.
+    /// The map, its handovers, and the copying for splits, which no group should wait for.
     Map,
 }
 
@@ -154,10 +163,10 @@ impl Track {
 
 impl Write {
     pub fn track(&self) -> Track {
-        match (&self.map, self.must_sync()) {
-            (Some(_), _) => Track::Map,
-            (None, true) => Track::Log,
-            (None, false) => Track::Apply,
+        match (self.map.is_some() || self.splits.is_some(), self.must_sync()) {
+            (true, _) => Track::Map,
+            (false, true) => Track::Log,
+            (false, false) => Track::Apply,
         }
     }
 
@@ -200,6 +209,8 @@ pub struct Written {
     /// A component is wanted from the moment that a row names it ([`state::code_named_by`]), staged
     /// rows included, while its code is not on this disk.
     pub wanted_count: u64,
+    /// The heirs of a [`Split`] that have all their rows. A snapshot makes their copy begin again.
+    pub copied: BTreeSet<GroupId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,5 +1,7 @@
 //! One group on this node: its replica, and its leader's work while that replica leads.
 
+use std::collections::BTreeSet;
+
 use torpor_model::Instant;
 
 use crate::call::Resolver;
@@ -87,8 +89,9 @@ impl Group {
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
     }
 
-    /// `wanted` counts the components that this node has yet to fetch.
-    pub fn poll(&mut self, wanted: u64, io: &mut Io) {
+    /// `wanted` counts the components that this node has yet to fetch, and `copied` has the heirs of
+    /// splits whose rows its store has.
+    pub fn poll(&mut self, wanted: u64, copied: &BTreeSet<GroupId>, io: &mut Io) {
         if let Some(leader) = &mut self.leader {
             leader.flush(&mut self.replica, io);
         }
@@ -96,16 +99,23 @@ impl Group {
         if let (Some(round), Some(leader)) = (confirmed, &mut self.leader) {
             leader.confirmed(round, io);
         }
-        self.report_as_heir(wanted, io);
+        self.report_as_heir(wanted, copied, io);
     }
 
-    fn report_as_heir(&mut self, wanted: u64, io: &mut Io) {
+    fn report_as_heir(&mut self, wanted: u64, copied: &BTreeSet<GroupId>, io: &mut Io) {
         let Some(planned) = io.config.map.move_of(self.id) else { return };
-        let report =
-            HeirReport { attempt: planned.attempt(), applied: self.replica.applied(), wanted };
+        let mut own = planned.heirs.iter().filter(|heir| heir.replicas.contains(&io.config.node));
+        let copying = planned.heirs.len() > 1 && own.any(|heir| !copied.contains(&heir.group));
+        let report = HeirReport {
+            attempt: planned.attempt(),
+            applied: self.replica.applied(),
+            wanted,
+            copying,
+        };
         if planned.nodes().any(|node| node == io.config.node)
             && self.replica.is_ready()
             && !self.is_closed()
+            && !self.replica.is_stalled()
             && let Some(leader) = self.replica.leader()
             && self.reported.replace(report) != Some(report)
         {

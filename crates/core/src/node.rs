@@ -169,7 +169,9 @@ impl Node {
                 break;
             }
             self.stirred = true;
-            self.groups.values_mut().for_each(|group| group.poll(self.repair.wanted_count, io));
+            self.groups
+                .values_mut()
+                .for_each(|group| group.poll(self.repair.wanted_count, &self.reshape.copied, io));
             let closed_some = self.follow_map();
             if self.io.peers.advertise(self.advert(), now) {
                 self.io.resend_asks();

@@ -172,8 +172,10 @@ impl Database {
 
     /// Returns once a checkpoint has all changes so far.
     pub fn checkpoint(&self) -> Result<(), DiskError> {
-        let journal = &mut lock(&self.journal);
-        self.freeze(journal).and_then(|()| self.finish_checkpoint())
+        // Commits wait for the journal, so it is held only for the cut.
+        self.finish_checkpoint()?;
+        self.freeze(&mut lock(&self.journal))?;
+        self.finish_checkpoint()
     }
 
     fn freeze(&self, journal: &mut Journal) -> Result<(), DiskError> {
@@ -184,7 +186,7 @@ impl Database {
         })
     }
 
-    fn finish_checkpoint(&self) -> Result<(), DiskError> {
+    pub fn finish_checkpoint(&self) -> Result<(), DiskError> {
         while self.is_frozen() {
             self.upkeep()?;
         }

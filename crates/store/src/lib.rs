@@ -22,6 +22,7 @@ mod released;
 mod scrub;
 mod snapshot;
 mod space;
+mod split;
 mod state;
 mod store;
 mod table;

@@ -17,6 +17,7 @@ use torpor_core::state::{self, Applied, DiskError, Row, Rows, RowsMut};
 use crate::disk::Disk;
 use crate::group::Group;
 use crate::handover::Succession;
+use crate::split::Splitting;
 use crate::table::{LiveTables, Name, Writer};
 use crate::wanted::Naming;
 
@@ -57,6 +58,8 @@ pub(crate) struct State {
     pub facts: Facts,
     pub groups: BTreeMap<GroupId, Group>,
     pub live: LiveTables,
+    /// By parent.
+    pub splits: BTreeMap<GroupId, Splitting>,
     /// Taken since the last durable commit.
     pub unjournaled: Vec<Step>,
     pub planted: Planted,
@@ -87,7 +90,7 @@ impl State {
         let successions = write.handovers.iter().map(Succession::of).map(Step::Succeed);
         successions.chain(write.map.clone().map(Step::Map)).try_for_each(|step| self.take(step))?;
         write.obtained.iter().try_for_each(|component| self.review_wanted(*component, disk))?;
-        written.wanted_count = self.facts.wanted_count;
+        (written.wanted_count, written.copied) = (self.facts.wanted_count, self.copied());
         Ok(written)
     }
 
@@ -122,18 +125,24 @@ impl State {
                 if *first {
                     live.delete(Name::Staged(id));
                 }
-                let mut staged =
-                    Watched { table: Writer(live, Name::Staged(id)), group: id, namings };
+                let mut staged = Watched {
+                    table: Writer(live, Name::Staged(id)),
+                    group: id,
+                    namings,
+                    split: None,
+                };
                 rows.iter().try_for_each(|row| staged.put(&row.key, &row.value))?;
             }
             GroupStep::Install(position) => {
                 live.rename(Name::Staged(id), Name::Rows(id));
+                self.splits.get_mut(&id).into_iter().for_each(|split| split.rewind(live));
                 group.reset(*position);
             }
             GroupStep::Append(entries) => group.append(entries),
             GroupStep::Vote(vote) => group.record.vote = *vote,
             GroupStep::ApplyUpTo(last) => {
-                let mut rows = Watched { table: Writer(live, Name::Rows(id)), group: id, namings };
+                let (table, split) = (Writer(live, Name::Rows(id)), self.splits.get(&id));
+                let mut rows = Watched { table, group: id, namings, split };
                 while let Some(entry) = group.next_to_apply(*last) {
                     applied.push(state::apply(&mut rows, entry, self.planted)?);
                 }
@@ -164,6 +173,7 @@ struct Watched<'a> {
     table: Writer<'a>,
     group: GroupId,
     namings: &'a mut Vec<Naming>,
+    split: Option<&'a Splitting>,
 }
 
 impl Rows for Watched<'_> {
@@ -179,10 +189,12 @@ impl Rows for Watched<'_> {
 impl RowsMut for Watched<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
         self.namings.extend(Naming::of(self.group, key));
+        self.split.map_or(Ok(()), |it| it.pass_on(self.table.0, key, Some(value)))?;
         self.table.put(key, value)
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), DiskError> {
+        self.split.map_or(Ok(()), |it| it.pass_on(self.table.0, key, None))?;
         self.table.delete(key)
     }
 }

@@ -15,6 +15,7 @@ use crate::disk::{Disk, lock};
 use crate::handover;
 use crate::scrub::Scrub;
 use crate::snapshot::{self, Pins};
+use crate::split;
 use crate::state::State;
 use crate::table::{Name, Reader};
 use crate::wanted;
@@ -51,6 +52,9 @@ impl Store {
         for handover in &write.handovers {
             self.guarded(|| handover::stage_parts(&self.database, handover))?;
             self.pins.release_all(handover.parent);
+        }
+        if let Some(splits) = &write.splits {
+            self.guarded(|| split::advance(&self.database, splits))?;
         }
         self.change(write.must_sync(), |state| state.write(write, &*self.disk))
     }

@@ -67,6 +67,11 @@ impl Handover {
             report.applied >= applied && report.wanted <= wanted_max && now - *at < REPORT_LASTS
         })
     }
+
+    /// A replica that copied after the release would refuse the shard's calls meanwhile.
+    fn any_is_copying(&self, now: Instant) -> bool {
+        self.reports.values().any(|(report, at)| report.copying && now - *at < REPORT_LASTS)
+    }
 }
 
 fn has_quorums(planned: &Move, counts: impl Fn(NodeId) -> bool) -> bool {
@@ -130,7 +135,9 @@ impl Leader {
             return handover.phase == Phase::Released;
         };
         let close = |node| handover.has(node, handover.marks[1], CLOSE_COMPONENTS, now);
-        let caught_up = map.learners(self.group).all(close) && has_quorums(planned, close);
+        let caught_up = map.learners(self.group).all(close)
+            && has_quorums(planned, close)
+            && !handover.any_is_copying(now);
         let code_max = if io.planted(Bug::ReleaseWithoutCode) { u64::MAX } else { 0 };
         let level = |node| handover.has(node, replica.last().index, code_max, now);
         let all_level = planned.nodes().all(|node| level(node) || !close(node));

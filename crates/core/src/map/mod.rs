@@ -149,6 +149,13 @@ impl Move {
         self.heirs[0].group
     }
 
+    /// Each heir with its hashes. The map has the parent.
+    pub fn parts(&self, map: &ClusterMap) -> impl Iterator<Item = (&Shard, RangeInclusive<Hash>)> {
+        let lasts = self.heirs[1..].iter().map(|next| Hash(next.start.0 - 1));
+        let lasts = lasts.chain([*map.range(self.from).end()]);
+        self.heirs.iter().zip(lasts).map(|(heir, last)| (heir, heir.start..=last))
+    }
+
     /// The replicas of the heirs, some of them twice.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.heirs.iter().flat_map(|heir| heir.replicas.iter().copied())

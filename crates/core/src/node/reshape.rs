@@ -15,11 +15,11 @@ use torpor_model::{Code, Instant, ServiceId};
 
 use super::Node;
 use crate::consensus::Replica;
-use crate::disk::{Handover, Heir, RecoveredGroup, Write};
+use crate::disk::{Handover, Heir, RecoveredGroup, Split, Write};
 use crate::event::Effect;
 use crate::group::Group;
 use crate::io::Io;
-use crate::map::{ClusterMap, GroupId, Hash, Shard};
+use crate::map::{ClusterMap, GroupId, Hash, Move, Shard};
 use crate::note::Note;
 use crate::state::Found;
 
@@ -32,6 +32,9 @@ pub(super) struct Reshape {
     writing: Option<(Arc<ClusterMap>, Vec<Handover>)>,
     /// Set while the store's map is older than the one in force.
     store_at: Option<Instant>,
+    /// The splits that the store was last told of, and the heirs whose rows it has copied.
+    splits: Vec<Split>,
+    pub copied: BTreeSet<GroupId>,
 }
 
 impl Reshape {
@@ -95,8 +98,31 @@ impl Node {
         {
             write.map = Some(self.io.config.map.clone());
             self.bearings.store_with(&mut write);
+        } else {
+            let splits = self.planned_splits();
+            let mut heirs = splits.iter().flat_map(|split| &split.parts);
+            if heirs.any(|(heir, _)| !self.reshape.copied.contains(heir))
+                || splits != self.reshape.splits
+            {
+                (write.splits, self.reshape.splits) = (Some(splits.clone()), splits);
+            }
         }
         write
+    }
+
+    fn planned_splits(&self) -> Vec<Split> {
+        let (map, node) = (&self.io.config.map, self.io.config.node);
+        let split = |planned: &Move| {
+            let parts = planned.parts(map).filter(|(heir, _)| heir.replicas.contains(&node));
+            Split {
+                parent: planned.from,
+                parts: parts.map(|(heir, part)| (heir.group, part)).collect(),
+            }
+        };
+        let splits =
+            map.moves.iter().filter(|it| it.heirs.len() > 1 && self.groups.contains_key(&it.from));
+        let open = splits.filter(|it| map.move_of(it.from).is_some());
+        open.map(split).filter(|split| !split.parts.is_empty()).collect()
     }
 
     fn handover(

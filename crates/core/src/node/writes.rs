@@ -19,7 +19,7 @@ pub(super) struct Writes {
 }
 
 impl Writes {
-    /// Returns whether the disk is stuck. A split may rightly take longer.
+    /// Returns whether the disk is stuck. A split that was not copied ahead may rightly take longer.
     pub fn tick(&mut self) -> bool {
         self.ticks.iter_mut().flatten().for_each(|ticks| *ticks = ticks.saturating_add(1));
         [Track::Log, Track::Apply]
@@ -61,6 +61,7 @@ impl Node {
         self.writes.ticks[written.track as usize].take().expect("a write was in flight");
         if written.order >= self.writes.latest {
             (self.writes.latest, self.repair.wanted_count) = (written.order, written.wanted_count);
+            self.reshape.copied = std::mem::take(&mut written.copied);
         }
         for group in self.groups.values_mut() {
             group.written(&mut written, &mut self.resolver, &mut self.leases, &mut self.io);

@@ -117,6 +117,15 @@ fn forget(rows: &mut impl RowsMut, expired: &Row) -> Result<(), DiskError> {
     let expiry: Expiry = rows::decode(&expired.value)?;
     rows.delete(&expired.key)?;
     rows.delete(&expiry.row.0)?;
+    discharge(rows, expiry)
+}
+
+/// Undoes [`charge_again`].
+pub(super) fn refund(rows: &mut impl RowsMut, expiry: &[u8]) -> Result<(), DiskError> {
+    discharge(rows, rows::decode(expiry)?)
+}
+
+fn discharge(rows: &mut impl RowsMut, expiry: Expiry) -> Result<(), DiskError> {
     let Some(account) = expiry.account else { return Ok(()) };
     match usage(rows, &account)? - expiry.bytes {
         0 => rows.delete(&account.0),

@@ -4,13 +4,10 @@ use std::ops::RangeInclusive;
 
 use torpor_model::ServiceId;
 
-use super::rows::{self, DiskError, Row, Rows, RowsMut, Space};
+use super::rows::{self, DiskError, Row, RowsMut, Space};
 use super::schedules::Due;
 use super::{Command, Query, expiry};
 use crate::map::Hash;
-
-/// Rows that are read at a time. Each may have a mebibyte.
-const PAGE_ROWS: usize = 32;
 
 impl Command {
     /// None for one that is about a whole group.
@@ -99,28 +96,47 @@ pub(super) fn service_named(names: &[u8]) -> Option<ServiceId> {
     Some(ServiceId { tenant: names.next()??, service: names.next()?? })
 }
 
-/// Gives a heir, which has no rows yet, those of its parent that lie in its range.
-pub fn inherit(
-    parent: &impl Rows,
+/// Gives a heir a row of its parent that it has not been given before, if that lies in its range.
+pub fn inherit_row(
+    Row { key, value }: &Row,
     heir: &mut impl RowsMut,
     range: &RangeInclusive<Hash>,
 ) -> Result<(), DiskError> {
-    let mut start = Vec::new();
-    loop {
-        let page = parent.scan(&start, &[u8::MAX], PAGE_ROWS)?;
-        let Some(last) = page.last() else { return Ok(()) };
-        start = [&last.key[..], &[0]].concat();
-        for Row { key, value } in &page {
-            match home(key, value)? {
-                Home::At(hash) if !range.contains(&hash) => {}
-                Home::Recounted => {}
-                Home::At(_) | Home::Everywhere => {
-                    heir.put(key, value)?;
-                    if key[0] == Space::Expiry as u8 {
-                        expiry::charge_again(heir, value)?;
-                    }
-                }
-            }
+    add(key, value, heir, range)
+}
+
+/// Follows a change to a key of the parent that [`inherit_row`] has passed. Without a value, a deletion.
+pub fn inherit_change(
+    key: &[u8],
+    value: Option<&[u8]>,
+    heir: &mut impl RowsMut,
+    range: &RangeInclusive<Hash>,
+) -> Result<(), DiskError> {
+    let is_expiry = key[0] == Space::Expiry as u8;
+    if key[0] != Space::Usage as u8
+        && (is_expiry || value.is_none())
+        && let Some(earlier) = heir.get(key)?
+    {
+        heir.delete(key)?;
+        if is_expiry {
+            expiry::refund(heir, &earlier)?;
+        }
+    }
+    value.map_or(Ok(()), |value| add(key, value, heir, range))
+}
+
+fn add(
+    key: &[u8],
+    value: &[u8],
+    heir: &mut impl RowsMut,
+    range: &RangeInclusive<Hash>,
+) -> Result<(), DiskError> {
+    match home(key, value)? {
+        Home::At(hash) if !range.contains(&hash) => Ok(()),
+        Home::Recounted => Ok(()),
+        Home::At(_) | Home::Everywhere => {
+            heir.put(key, value)?;
+            if key[0] == Space::Expiry as u8 { expiry::charge_again(heir, value) } else { Ok(()) }
         }
     }
 }

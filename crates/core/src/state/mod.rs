@@ -36,7 +36,7 @@ pub(crate) use self::catalog::count_within;
 pub use self::catalog::{AnonymousChange, ChangeCommand, Receipt, StoredGeneration};
 pub use self::code::CodeCommand;
 pub use self::expiry::{GroupClock, GroupTime};
-pub use self::home::inherit;
+pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
 use self::placement::{Learned, PlacementCommand};

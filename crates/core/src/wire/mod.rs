@@ -208,6 +208,8 @@ pub struct HeirReport {
     pub applied: u64,
     /// Components that its node has yet to fetch.
     pub wanted: u64,
+    /// Its store is still copying rows to the heirs of a split.
+    pub copying: bool,
 }
 
 /// What a node can do for others. It is also the heartbeat.

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_core::disk::{Handover, Heir, LogPosition, RecoveredGroup, Write};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use torpor_core::disk::{Handover, Heir, LogPosition, RecoveredGroup, Split, Write};
 use torpor_core::map::{GroupId, Hash};
-use torpor_core::state;
-use torpor_store::{Condition, Store};
+use torpor_store::{Condition, Options, Store};
 
 use crate::faults::at_every_call;
 use crate::faulty::{Fault, FaultyDisk};
 use crate::model::*;
-use crate::rows::{batch, begin};
+use crate::rows::{any_command, batch, begin};
 
 const BASE: LogPosition = LogPosition { term: 1, index: 60 };
 
@@ -29,7 +30,7 @@ fn hands_over_all_or_nothing(heirs: Vec<Heir>) {
         match (base, part) {
             (None, _) => {}
             (Some(_), None) => inherited = rows.clone(),
-            (Some(_), Some(part)) => state::inherit(&rows, &mut inherited, part).unwrap(),
+            (Some(_), Some(part)) => inherited = rows.part(part),
         }
         after.insert(*group, (RecoveredGroup::of_heir(Trust::Whole, *base), inherited));
     }
@@ -62,9 +63,53 @@ fn a_move_keeps_all_rows_and_a_drop_none() {
     hands_over_all_or_nothing(Vec::new());
 }
 
+fn halves() -> Vec<(GroupId, std::ops::RangeInclusive<Hash>)> {
+    let middle = u64::MAX / 2;
+    vec![(GroupId(2), Hash(0)..=Hash(middle)), (GroupId(3), Hash(middle + 1)..=Hash(u64::MAX))]
+}
+
+fn heirs_of_split(base: LogPosition) -> Vec<Heir> {
+    let heir = |(group, part)| Heir { group, base: Some(base), part: Some(part) };
+    halves().into_iter().map(heir).collect()
+}
+
 #[test]
 fn a_split_gives_each_heir_its_part() {
-    let halves = [Hash(0)..=Hash(u64::MAX / 2), Hash(u64::MAX / 2 + 1)..=Hash(u64::MAX)];
-    let heir = |(id, part)| Heir { group: GroupId(id), base: Some(BASE), part: Some(part) };
-    hands_over_all_or_nothing((2..).zip(halves).map(heir).collect());
+    hands_over_all_or_nothing(heirs_of_split(BASE));
+}
+
+#[test]
+fn a_split_that_is_copied_under_changes_reads_nothing_at_its_handover() {
+    let (mut random, disk) = (ChaCha8Rng::seed_from_u64(1), FaultyDisk::default());
+    let options = Options { memory_bytes: 30 << 10, ..options() };
+    let (store, mut index) = (Store::open(disk.shared(), &options).unwrap().store, 0);
+    let mut churn = |entries| {
+        let write = batch(index + 1, (0..entries).map(|_| any_command(&mut random)));
+        index += entries;
+        store.write(&to(SHARD, write)).unwrap().copied
+    };
+    (0..50).for_each(|_| _ = churn(20));
+    let step = |splits| store.write(&Write { splits: Some(splits), ..Write::default() }).unwrap();
+    let split = Split { parent: SHARD, parts: halves() };
+    // The first attempt is given up.
+    (0..10).for_each(|_| _ = step(vec![split.clone()]));
+    step(Vec::new());
+    let steps = (0..10_000).take_while(|_| {
+        step(vec![split.clone()]);
+        churn(2).is_empty()
+    });
+    assert!((50..10_000).contains(&steps.count()));
+    (0..50).for_each(|_| assert_eq!(churn(20).len(), 2));
+
+    let (rows, base) = (rows_of(&store, SHARD).unwrap(), LogPosition { term: 1, index });
+    let handovers = vec![Handover { parent: SHARD, heirs: heirs_of_split(base) }];
+    settle(&store).unwrap();
+    disk.state().bytes_read = 0;
+    store.write(&Write { handovers, map: Some(Arc::new(map())), ..Write::default() }).unwrap();
+    assert_eq!(disk.state().bytes_read, 0);
+    drop(store);
+    let store = Store::open(disk.shared(), &options).unwrap().store;
+    for (heir, part) in halves() {
+        assert_eq!(rows_of(&store, heir).unwrap(), rows.part(&part));
+    }
 }

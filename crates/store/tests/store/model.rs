@@ -98,6 +98,14 @@ pub fn script() -> Vec<Write> {
 pub struct MapRows(BTreeMap<Bytes, Bytes>);
 
 impl MapRows {
+    pub fn part(&self, range: &std::ops::RangeInclusive<torpor_core::map::Hash>) -> MapRows {
+        let mut part = MapRows::default();
+        for (key, value) in self.0.clone() {
+            state::inherit_row(&Row { key, value }, &mut part, range).unwrap();
+        }
+        part
+    }
+
     fn extend(&mut self, rows: &[Row]) {
         self.0.extend(rows.iter().map(|row| (row.key.clone(), row.value.clone())));
     }

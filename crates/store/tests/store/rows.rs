@@ -37,7 +37,7 @@ pub fn begin(number: u64, retention: Duration) -> Command {
 }
 
 /// Keys come back, both while they are kept and after they have expired.
-fn any_command(random: &mut ChaCha8Rng) -> Command {
+pub fn any_command(random: &mut ChaCha8Rng) -> Command {
     let number = random.random_range(..600);
     let ((service, key), token) = (call(number), Token { boot: Boot(0), number });
     let recorded = Code::GuestTrapped.because("x".repeat(random.random_range(..300))).into();

@@ -33,6 +33,10 @@ impl Replica {
         self.rejoin.as_ref().is_some_and(Rejoin::is_silent)
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.stalled
+    }
+
     pub fn is_closed(&self) -> bool {
         self.closed
     }
