@@ -62,6 +62,8 @@ pub(crate) struct Leader {
 
     /// What waits for a quorum to confirm this leader, by round. The next round has key `NEXT`.
     unconfirmed: BTreeMap<u64, Vec<Confirmable>>,
+    /// Routine renewals, which share the round of the next tick's heartbeats.
+    renewals: BTreeMap<NodeId, Confirmable>,
 }
 
 const NEXT: u64 = u64::MAX;
@@ -119,6 +121,7 @@ impl Leader {
             proposed: BTreeMap::new(),
             chores: BTreeSet::new(),
             unconfirmed: BTreeMap::new(),
+            renewals: BTreeMap::new(),
         }
     }
 
@@ -128,7 +131,11 @@ impl Leader {
             LeaderMessage::Ask(ask) => self.take(from, boot, *ask, io),
             LeaderMessage::RenewLease { asked, applied } => {
                 self.grantor.confirm(from, applied);
-                self.confirm_first(Confirmable::Grant { holder: from, boot, asked });
+                let grant = Confirmable::Grant { holder: from, boot, asked };
+                match self.grantor.is_fresh(from, io.now) {
+                    true => _ = self.renewals.insert(from, grant),
+                    false => self.confirm_first(grant),
+                }
             }
             LeaderMessage::Confirm { applied } => self.grantor.confirm(from, applied),
             LeaderMessage::RenewLingering { ancestor, asked } => {
@@ -153,6 +160,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, applied: u64, io: &mut Io) {
+        std::mem::take(&mut self.renewals).into_values().for_each(|it| self.confirm_first(it));
         self.tick_handover(applied, io);
         self.plan(io);
         self.claims.tick(io.now);

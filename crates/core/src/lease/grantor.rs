@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use torpor_model::Instant;
 
-use crate::config::{LEASE, stretch};
+use crate::config::{LEASE, TICK, stretch};
 use crate::map::NodeId;
 
 pub(crate) struct Grantor {
@@ -30,6 +30,12 @@ impl Grantor {
         let grants = &mut self.holders.entry(holder).or_default().grants;
         grants.retain(|(earlier, ends)| *earlier < index && now < *ends);
         grants.push_back((index, now + stretch(LEASE)));
+    }
+
+    /// Whether this leader has renewed the holder's lease so lately that the next grant is not urgent.
+    pub fn is_fresh(&self, holder: NodeId, now: Instant) -> bool {
+        let latest = self.holders.get(&holder).and_then(|holder| holder.grants.back());
+        latest.is_some_and(|(index, ends)| *index > 0 && *ends - now > stretch(LEASE) - 3 * TICK)
     }
 
     pub fn confirm(&mut self, holder: NodeId, applied: u64) {
