@@ -20,6 +20,9 @@ const VERSION: u8 = 3;
 /// When many nodes start on few cores, giving up sooner only adds to the handshakes that they owe.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// The other end proved who it is, and then hung up.
+pub(super) const REFUSED: io::ErrorKind = io::ErrorKind::PermissionDenied;
+
 pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +57,13 @@ pub(super) async fn offer(
         let [high, low] = credentials.node.0.to_be_bytes();
         stream.write_all(&[VERSION, place, high, low]).await?;
         stream.flush().await?;
-        check_version(stream.read_u8().await?)?;
+        let refused = |error| {
+            io::Error::new(
+                REFUSED,
+                format!("it does not admit this node, which may be removed: {error}"),
+            )
+        };
+        check_version(stream.read_u8().await.map_err(refused)?)?;
         Ok(stream.into())
     })
     .await

@@ -46,6 +46,10 @@ use crate::setup::credentials::Credentials;
 use crate::workers::Workers;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
+/// A peer that stays away is dialled less often, down to about so many dials a second if all are.
+const DIALS_PER_S: u32 = 500;
+/// A peer that refuses this node, as all do once it is removed, pays for a handshake each time.
+const REFUSED_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// How often the log says why a peer cannot be reached.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Handshakes beyond those that all peers together need.
@@ -200,12 +204,15 @@ impl Links {
     }
 
     async fn keep_dialling(self: Arc<Self>, peer: Arc<Peer>, name: Name, address: String) {
-        let mut next_complaint = Instant::now();
+        let (mut next_complaint, mut lost_at) = (Instant::now(), Instant::now());
         loop {
-            match self.dial_all(&name, &address).await {
+            let dialled = self.dial_all(&name, &address).await;
+            let refused = dialled.as_ref().is_err_and(|it| it.kind() == handshake::REFUSED);
+            match dialled {
                 Ok(streams) => {
                     let Err(error) = self.session(&peer, streams).await;
                     self.report_end(peer.id, error).await;
+                    lost_at = Instant::now();
                 }
                 Err(_) if Instant::now() < next_complaint => {}
                 Err(error) => {
@@ -213,7 +220,12 @@ impl Links {
                     tracing::info!(event = "PeerUnreachable", peer = %name, address, cause = %error, "cannot reach a peer");
                 }
             }
-            tokio::time::sleep(REDIAL_PAUSE).await;
+            let members = self.map().members.len() as u64;
+            let pause = match refused {
+                true => (lost_at.elapsed() * 4).min(REFUSED_PAUSE_MAX),
+                false => (lost_at.elapsed() / 4).min(Duration::from_secs(members) / DIALS_PER_S),
+            };
+            tokio::time::sleep(pause.max(REDIAL_PAUSE)).await;
         }
     }
 
@@ -298,6 +310,10 @@ impl Links {
         for (lane, stream) in Lane::ALL.into_iter().zip(streams) {
             let (outbox, queue) = peer.outboxes[lane as usize].open();
             open.push(outbox);
+            if lane == Lane::Control {
+                // The peer of an idle lane may be silent for long, but its machine must acknowledge.
+                set_tcp_user_timeout(stream.get_ref().0, LEASE.as_millis() as u32)?;
+            }
             let runtime = match lane {
                 Lane::Control => self.heartbeats.clone(),
                 Lane::Calls => self.workers.runtime(id.0 as usize).clone(),
