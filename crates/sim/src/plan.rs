@@ -59,6 +59,7 @@ scenarios! {
     SlowDisks       "slow-disks"        1 "Every sync takes up to a second or more, and leaders must still be elected",
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
+    BriefOutage     "brief-outage"      3 "A follower misses several times the usual log, and needs no snapshot",
     ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
     CrowdedSchedules "crowded-schedules" 1 "One tenant has more slow firings than a shard holds, and another misses no tick",
     Churn           "churn"             1 "Random faults, while nodes join, drain, leave and are replaced",

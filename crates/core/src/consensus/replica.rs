@@ -30,6 +30,10 @@ const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
 /// While a follower pulls a snapshot, the log that must follow it may grow this many times longer.
 const LOG_ENTRIES_STRETCH: usize = 64;
 const LOG_BYTES_STRETCH: usize = 8;
+/// The same while a follower is away or behind, and the log would still spare it a snapshot. A restart
+/// reads the whole log, so this is less.
+const ABSENCE_ENTRIES_STRETCH: usize = 16;
+const ABSENCE_BYTES_STRETCH: usize = 4;
 /// Elections that fail in a row are given twice the time each, up to this many doublings.
 const BACKOFF_DOUBLINGS_MAX: u64 = 4;
 
@@ -422,11 +426,21 @@ impl Replica {
         }
         let Bounds { log_entries, log_bytes, .. } = io.config.bounds;
         let (entries_max, bytes_max) = match self.offers.is_empty() {
+            true if self.is_awaited(log_entries / 4) => {
+                (log_entries * ABSENCE_ENTRIES_STRETCH, log_bytes * ABSENCE_BYTES_STRETCH)
+            }
             true => (log_entries, log_bytes),
             false => (log_entries * LOG_ENTRIES_STRETCH, log_bytes * LOG_BYTES_STRETCH),
         };
         let log = self.raft.mut_store();
         self.writer.start_applying(|| log.compact(self.applied.index, entries_max, bytes_max))
+    }
+
+    /// Whether this leader's log has what some follower needs that is over `entries` behind.
+    fn is_awaited(&self, entries: usize) -> bool {
+        let (raft, recent) = (&self.raft.raft, self.applied.index.saturating_sub(entries as u64));
+        let first = raft.raft_log.first_index();
+        self.leads() && raft.prs().iter().any(|(_, it)| it.matched < recent && it.next_idx >= first)
     }
 
     pub fn written(&mut self, written: &mut Written, io: &mut Io) -> Progress {

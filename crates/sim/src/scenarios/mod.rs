@@ -61,7 +61,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         | Scenario::StalledDisk
         | Scenario::ReplacedHost
         | Scenario::QuorumLost => calm(&[1, 3, 5]),
-        Scenario::SlowSnapshot | Scenario::ForgottenConfirm => calm(&[3]),
+        Scenario::SlowSnapshot | Scenario::BriefOutage | Scenario::ForgottenConfirm => calm(&[3]),
     }
 }
 
@@ -106,6 +106,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::SlowDisks => slowness::slow_disks(world)?,
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
         Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,
+        Scenario::BriefOutage => slowness::brief_outage(world)?,
         Scenario::ForgottenConfirm => slowness::forgotten_confirm(world)?,
     }
     world.audit()?;

@@ -81,6 +81,31 @@ pub fn slow_snapshot(world: &mut World) -> Script {
     measure_ms(world, "until the node has caught up", world.now - start, secs(20))
 }
 
+pub fn brief_outage(world: &mut World) -> Script {
+    const LOG_ENTRIES: usize = 32;
+    let (service, _) = one_service(world)?;
+    world.setup.bounds.iter_mut().for_each(|bounds| bounds.log_entries = LOG_ENTRIES);
+    world.nodes().for_each(|node| world.stop(node, ms(10)));
+    world.wait_until_ready()?;
+    (world.setup.workload.call_gap, world.setup.workload.keyed_percent) = (ms(5), 100);
+    world.start_workload(world.now + secs(4));
+    world.run_for(secs(1));
+
+    let shard = world.shard_of(&service);
+    let applied = |world: &mut World, node| world.state_of(node, shard).map(|it| it.position.index);
+    let [leader, .., victim] = world.map.replicas(shard)[..] else {
+        unreachable!("there are several")
+    };
+    let before = applied(world, victim).expect("it is up");
+    world.stop(victim, secs(2));
+    world.wait_for("the log to move on", secs(2), |world| {
+        (applied(world, leader)? > before + 2 * LOG_ENTRIES as u64).then_some(())
+    })?;
+    world.wait_until_ready()?;
+    let snapshots = world.reached.get(&State::Note(Note::SnapshotInstalled)).copied();
+    super::measure(world, "snapshots", snapshots.unwrap_or(0), 0)
+}
+
 /// The replica's next boot is behind what it confirmed, and so is the leader that grants to it.
 pub fn forgotten_confirm(world: &mut World) -> Script {
     let (service, leader) = one_service(world)?;
