@@ -62,6 +62,8 @@ pub struct Config {
 pub struct Bounds {
     pub hosts: u16,
     pub cells_per_host: u32,
+    /// So many of the hosts have one cell fewer, where the node's cells do not divide among them.
+    pub hosts_short: u16,
     /// Calls in each stage of a node: at its entry, awaiting a route, and with a key.
     /// Beyond it: `overloaded`.
     pub calls: usize,
@@ -128,6 +130,7 @@ impl Bounds {
         Bounds {
             hosts,
             cells_per_host,
+            hosts_short: 0,
             calls: 65_536,
             queue_calls: 16_384,
             queue_wait: Duration::from_millis(100),

@@ -9,7 +9,7 @@ use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Hosts, HostsConfig};
-use torpor_core::config::{Boot, Bounds, Config};
+use torpor_core::config::{Boot, Config};
 use torpor_core::planted::Planted;
 use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::secret::SecretKey;
@@ -173,7 +173,7 @@ fn core_config(
     sizing: Sizing,
     secret_key: Option<SecretKey>,
 ) -> Config {
-    let mut bounds = Bounds::new(sizing.hosts, sizing.cells_per_host);
+    let mut bounds = sizing.bounds();
     bounds.replace_after = config.replace_after.map_or(bounds.replace_after, |span| span.0);
     bounds.collection = config.collection.resolve().expect("the file was validated");
     Config {
@@ -201,7 +201,7 @@ fn start_compilers(sizing: Sizing) -> anyhow::Result<Compiles> {
 
 fn hosts_config(sizing: Sizing, files: &CodeFiles) -> anyhow::Result<HostsConfig> {
     let dir = files.dir().to_owned();
-    let config = HostsConfig::new(child("cell-host")?, sizing.hosts, sizing.cells_per_host, dir);
+    let config = HostsConfig::new(child("cell-host")?, sizing.hosts, sizing.cells_per_host(), dir);
     Ok(HostsConfig {
         cache_bytes_max: sizing.code_cache_bytes_per_host as u64,
         memory_bytes_max: sizing.guest_bytes_per_host as u64,
@@ -224,7 +224,7 @@ fn announce(config: &NodeConfig, sizing: Sizing) {
     tracing::info!(
         event = "Sized",
         cell_hosts = sizing.hosts,
-        cells_per_host = sizing.cells_per_host,
+        cells_per_host = sizing.cells_per_host(),
         code_cache_mib_per_host = sizing.code_cache_bytes_per_host >> 20,
         guest_mib_per_host = sizing.guest_bytes_per_host >> 20,
         compilers = sizing.compilers,

@@ -23,7 +23,6 @@ const RECENT_PER_HOST: usize = 64;
 
 pub(super) struct Hosts {
     hosts: Vec<Host>,
-    cells_per_host: u32,
     /// Every call asks for these two several times, so they are kept in step with `hosts`.
     any_responsive: bool,
     free_cells: usize,
@@ -33,6 +32,7 @@ pub(super) struct Hosts {
 
 #[derive(Clone, Default)]
 struct Host {
+    cells: u32,
     up: bool,
     busy: u32,
     silent_ticks: u32,
@@ -46,16 +46,12 @@ impl Host {
 
 impl Hosts {
     pub fn new(bounds: &Bounds) -> Hosts {
-        assert!(bounds.hosts > 0 && bounds.cells_per_host > 0, "a node has a cell");
-        let hosts = vec![Host::default(); bounds.hosts.into()];
+        let cells = |host| bounds.cells_per_host - u32::from(host < bounds.hosts_short);
+        assert!(bounds.hosts > 0 && cells(0) > 0, "a node has a host, and each host a cell");
+        let hosts: Vec<_> =
+            (0..bounds.hosts).map(|it| Host { cells: cells(it), ..Host::default() }).collect();
         let recent = vec![0; hosts.len() * RECENT_PER_HOST];
-        Hosts {
-            hosts,
-            cells_per_host: bounds.cells_per_host,
-            any_responsive: false,
-            free_cells: 0,
-            recent,
-        }
+        Hosts { hosts, any_responsive: false, free_cells: 0, recent }
     }
 
     fn host(&mut self, id: HostId) -> &mut Host {
@@ -64,7 +60,7 @@ impl Hosts {
 
     pub fn counts(&self) -> CellCounts {
         CellCounts {
-            total: self.hosts.len() as u64 * u64::from(self.cells_per_host),
+            total: self.hosts.iter().map(|host| u64::from(host.cells)).sum(),
             busy: self.hosts.iter().map(|host| u64::from(host.busy)).sum(),
         }
     }
@@ -78,7 +74,7 @@ impl Hosts {
     }
 
     pub fn set_up(&mut self, id: HostId, up: bool) {
-        *self.host(id) = Host { up, ..Host::default() };
+        *self.host(id) = Host { up, cells: self.host(id).cells, ..Host::default() };
         self.recount();
     }
 
@@ -108,7 +104,7 @@ impl Hosts {
     fn recount(&mut self) {
         self.any_responsive = self.hosts.iter().any(Host::is_responsive);
         let usable = self.hosts.iter().filter(|host| self.is_usable(host));
-        self.free_cells = usable.map(|host| (self.cells_per_host - host.busy) as usize).sum();
+        self.free_cells = usable.map(|host| (host.cells - host.busy) as usize).sum();
     }
 
     pub fn free_cells(&self) -> usize {
@@ -123,7 +119,7 @@ impl Hosts {
         let is_hot =
             std::mem::replace(&mut self.recent[place], component.prefix()) == component.prefix();
         let toll = if is_hot { SPILL_CELLS } else { RARE_SPILL_CELLS };
-        let has_room = |host: &Host| self.is_usable(host) && host.busy < self.cells_per_host;
+        let has_room = |host: &Host| self.is_usable(host) && host.busy < host.cells;
         if self.hosts[own].busy <= toll && has_room(&self.hosts[own]) {
             return HostId(own as u16);
         }

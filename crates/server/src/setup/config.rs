@@ -162,7 +162,7 @@ mod tests {
         for (text, cause) in [
             (format!("{FILE}core = 2"), "unknown field `core`"),
             (format!("{FILE}cores = 0"), "cores must be from 1"),
-            (format!("{FILE}cores = 2\ncells = 1031"), "1031 cells do not divide"),
+            (format!("{FILE}cores = 2\ncells = 70000"), "1 to 65536 cells, not 70000"),
             (format!("{FILE}replace_after = '1s'"), "replace_after must be at least 15s"),
             (format!("{FILE}domain = 'a..b'"), "the domain \"a..b\""),
             (format!("{FILE}[peers]\nn2 = 'host'"), "peers.n2 is \"host\""),

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use rustix::process::{Resource, Rlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use torpor_cell::CELLS_MAX;
+use torpor_core::config::Bounds;
 
 const MIB: usize = 1 << 20;
 
@@ -27,7 +28,7 @@ pub(crate) struct Machine {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sizing {
     pub hosts: u16,
-    pub cells_per_host: u32,
+    pub cells: u32,
     pub code_cache_bytes_per_host: usize,
     pub guest_bytes_per_host: usize,
     pub compilers: usize,
@@ -41,6 +42,18 @@ pub(crate) struct Sizing {
     pub body_bytes: usize,
     /// Bodies at the control listener.
     pub upload_bytes: usize,
+}
+
+impl Sizing {
+    /// Some hosts may use one fewer.
+    pub fn cells_per_host(self) -> u32 {
+        self.cells.div_ceil(self.hosts.into())
+    }
+
+    pub fn bounds(self) -> Bounds {
+        let hosts_short = (u32::from(self.hosts) * self.cells_per_host() - self.cells) as u16;
+        Bounds { hosts_short, ..Bounds::new(self.hosts, self.cells_per_host()) }
+    }
 }
 
 /// The cores that this process may use, by its affinity and its cgroup.
@@ -97,7 +110,7 @@ impl Machine {
         let guest_bytes = (memory_bytes.saturating_sub(taken_bytes) / 3 * 2).max(memory_bytes / 4);
         Ok(Sizing {
             hosts,
-            cells_per_host: cells / u32::from(hosts),
+            cells,
             code_cache_bytes_per_host,
             guest_bytes_per_host: guest_bytes / usize::from(hosts),
             // One more is kept for small components.
@@ -126,20 +139,15 @@ fn reserve_descriptors() -> std::io::Result<usize> {
     Ok(limit)
 }
 
-/// The number of hosts nearest to one per core among which `cells` divides exactly.
+/// One for each core, unless that leaves a host with no cell or with too many.
 pub(super) fn hosts_for(cells: u32, cores: u16) -> anyhow::Result<u16> {
     const HOSTS_PER_CORE_MAX: u16 = 32;
-    let fits = |hosts: &u16| {
-        let hosts = u32::from(*hosts);
-        cells.is_multiple_of(hosts) && cells / hosts <= CELLS_MAX
-    };
-    let hosts_max = cores.saturating_mul(HOSTS_PER_CORE_MAX);
-    (1..=cores).rev().chain(cores + 1..=hosts_max).find(fits).with_context(|| {
-        format!(
-            "{cells} cells do not divide among at most {hosts_max} cell hosts of at most \
-             {CELLS_MAX} each: choose a multiple of {CELLS_MAX}, or fewer"
-        )
-    })
+    let most = u32::from(cores.saturating_mul(HOSTS_PER_CORE_MAX)) * CELLS_MAX;
+    ensure!(
+        (1..=most).contains(&cells),
+        "a node with {cores} cores has 1 to {most} cells, not {cells}"
+    );
+    Ok(u32::from(cores).clamp(cells.div_ceil(CELLS_MAX), cells) as u16)
 }
 
 #[cfg(test)]
@@ -147,18 +155,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn cells_divide_exactly_among_hosts() {
-        for (cells, cores, hosts) in [(1, 8, 1), (100, 8, 5), (64, 8, 8), (4096, 2, 4), (7, 4, 1)] {
-            assert_eq!(hosts_for(cells, cores).unwrap(), hosts, "{cells} on {cores}");
+    fn any_number_of_cells_is_spread_over_all_cores() {
+        let machine = Machine { cores: 8, memory_bytes: 8192 * MIB, descriptors: 4096 };
+        for (cells, cores, hosts) in [(1, 8, 1), (100, 8, 8), (4096, 2, 4), (7, 4, 4), (1031, 1, 2)]
+        {
+            let bounds = machine.size(Some(cores), Some(cells), 0).unwrap().bounds();
+            let total =
+                u32::from(bounds.hosts) * bounds.cells_per_host - u32::from(bounds.hosts_short);
+            assert_eq!((bounds.hosts, total), (hosts, cells));
         }
-        assert!(hosts_for(1031, 2).unwrap_err().to_string().contains("1031 cells do not divide"));
     }
 
     #[test]
     fn a_small_machine_gets_fewer_cells_and_connections() {
         let machine = Machine { cores: 2, memory_bytes: 1024 * MIB, descriptors: 1024 };
         let sizing = machine.size(None, None, 20).unwrap();
-        assert_eq!((sizing.hosts, sizing.cells_per_host), (2, 64));
+        assert_eq!((sizing.hosts, sizing.cells), (2, 128));
         assert!(sizing.call_connections + sizing.control_connections < 1024 - 20);
         let error = machine.size(None, None, 1000).unwrap_err().to_string();
         assert!(error.contains("the hard limit (ulimit -Hn) is 1024"), "{error}");
