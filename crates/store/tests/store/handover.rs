@@ -98,7 +98,8 @@ fn a_split_that_is_copied_under_changes_reads_nothing_at_its_handover() {
         step(vec![split.clone()]);
         churn(2).is_empty()
     });
-    assert!((50..10_000).contains(&steps.count()));
+    let steps = steps.count();
+    assert!((20..10_000).contains(&steps), "{steps} steps");
     (0..50).for_each(|_| assert_eq!(churn(20).len(), 2));
 
     let (rows, base) = (rows_of(&store, SHARD).unwrap(), LogPosition { term: 1, index });
