@@ -10,7 +10,6 @@ use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 use torpor_core::map::GroupId;
 use torpor_core::note::Note;
-use torpor_model::api::ClusterStatus;
 use torpor_model::call::{Reply, Standing};
 use torpor_model::{Code, Instant, Outcome, OutcomeKind, Problem};
 
@@ -84,7 +83,6 @@ pub(crate) struct Metrics {
     /// The members of `notes`, in the order of `Note::ALL`.
     note_counters: Vec<(Counter, Throttle)>,
     queue: Histogram,
-    cluster: std::sync::Mutex<Option<ClusterStatus>>,
     wake: Histogram,
     run: Histogram,
 }
@@ -109,15 +107,9 @@ impl Metrics {
             calls,
             notes,
             queue: Histogram::default(),
-            cluster: None.into(),
             wake: Histogram::default(),
             run: Histogram::default(),
         }
-    }
-
-    /// As of the core's last inspection.
-    pub fn cluster(&self) -> std::sync::MutexGuard<'_, Option<ClusterStatus>> {
-        self.cluster.lock().expect("a panic ends the process")
     }
 
     pub fn count_reply(&self, reply: &Reply) {

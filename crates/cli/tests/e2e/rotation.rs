@@ -3,6 +3,9 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use tokio_rustls::rustls::client::verify_server_name;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
 use torpor_server::{Holder, Rotated, Rotation, Step};
 
 use crate::harness::{Cluster, Ran, files_under, run, wait_until};
@@ -52,6 +55,12 @@ fn new_certificates_cost_no_call_and_void_the_old_ones() {
         list_over_tls(&cluster, node, ".torpor/ca.pem").ok();
         assert!(list_over_tls(&cluster, node, "old.pem").stderr.contains("invalid peer cert"));
     }
+
+    // Prometheus and curl check the name as well.
+    let shown =
+        CertificateDer::from_pem_file(cluster.path(".torpor/n1.credentials/node.pem")).unwrap();
+    let any_member = "torpor.internal".try_into().unwrap();
+    verify_server_name(&(&shown).try_into().unwrap(), &any_member).unwrap();
 
     // The others must take its new certificate with no restart of their own.
     cluster.kill(1);

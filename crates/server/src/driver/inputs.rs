@@ -12,7 +12,7 @@ use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::event::{Event, RequestId};
 use torpor_core::wire::{ENVELOPE_BYTES_MAX, Lane};
-use torpor_model::api::NodeStatus;
+use torpor_model::api::{ClusterStatus, NodeStatus};
 use torpor_model::call::Call;
 use torpor_model::{Instant, Problem};
 
@@ -37,6 +37,7 @@ pub(super) type ControlResult = Result<ControlReply, Problem>;
 
 pub(crate) struct Inspection {
     pub status: NodeStatus,
+    pub cluster: ClusterStatus,
     /// The size of each of the core's tables.
     pub tables: Vec<(&'static str, usize)>,
     pub levels: Vec<Level>,

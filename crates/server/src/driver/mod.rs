@@ -157,9 +157,9 @@ impl Driver {
                 Event::Control { id, request: *request }
             }
             Input::Inspect(reply) => {
-                *self.outputs.metrics.cluster() = Some(self.node.cluster_status());
                 let _client_left = reply.send(Inspection {
                     status: self.node.status(now()),
+                    cluster: self.node.cluster_status(),
                     tables: self.node.gauges().into(),
                     levels: self.outputs.disk.levels(&self.bounds).into(),
                 });

@@ -59,6 +59,8 @@ impl NodeConfig {
     pub fn load(path: &Path) -> anyhow::Result<NodeConfig> {
         let read = || {
             let mut config: NodeConfig = toml::from_str(&std::fs::read_to_string(path)?)?;
+            // Zone files write a domain with its final dot.
+            config.domain.truncate(config.domain.trim_end_matches('.').len());
             let folder = std::path::absolute(folder_of(path))?;
             for path in config.paths() {
                 *path = folder.join(&path);
@@ -150,6 +152,8 @@ mod tests {
         let config = load(dir.path(), &format!("\u{feff}{}", FILE.replace('\n', "\r\n"))).unwrap();
         assert_eq!(config.data, dir.path().join("n1"));
         assert_eq!(config.witness, Path::new("/var/witness"));
+        let dotted = load(dir.path(), &format!("{FILE}domain = 'localhost.'")).unwrap();
+        assert_eq!(dotted, config);
         let copy = dir.path().join("copy.toml");
         config.save(&copy).unwrap();
         assert!(std::fs::read_to_string(&copy).unwrap().contains("data = \"n1\""));

@@ -177,7 +177,9 @@ impl Authority {
         node: NodeId,
     ) -> anyhow::Result<[String; 2]> {
         let names = [charter.tls_name(member), charter.tls_number(node)];
-        let mut params = CertificateParams::new(names.map(|name| name.to_str().into_owned()))?;
+        let [name, number] = names.map(|name| name.to_str().into_owned());
+        // The last is the same for all, so that other programs can ask for any member.
+        let mut params = CertificateParams::new([name, number, MEMBERS_DOMAIN.into()])?;
         params.distinguished_name.push(DnType::CommonName, member.as_str());
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

@@ -30,7 +30,7 @@ impl ControlEdge {
     pub(super) async fn metrics(&self, head: &Parts) -> Answer {
         let Watched { calls, control, links, room, metrics, calls_queued_max, data, certificates } =
             &self.watched;
-        let Inspection { status, tables, mut levels } = self.inputs.inspect().await;
+        let Inspection { status, cluster, tables, mut levels } = self.inputs.inspect().await;
         levels.extend(self.inputs.levels());
         levels.extend(calls.levels("call_backlog", "call_connections"));
         levels.extend(control.levels("control_backlog", "control_connections"));
@@ -51,7 +51,7 @@ impl ControlEdge {
         ];
         let (data, certificates) = (data.clone(), certificates.clone());
         let of_files = self.files.run(move || vitals::of_files(&data, &certificates)).await;
-        let of_cluster = metrics.cluster().as_ref().map(vitals::of_cluster).unwrap_or_default();
+        let of_cluster = vitals::of_cluster(&cluster);
         let readings = [readings.into(), of_cluster, of_files].concat();
         let accept = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
         let (content_type, text) =
