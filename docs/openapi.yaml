@@ -84,6 +84,25 @@ paths:
           description: The cluster
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/backup/rows:
+    post:
+      operationId: backupRows
+      summary: Read a page of a shard, for `torpor cluster backup` (operator only)
+      requestBody: &backupBody
+        description: In the format of backups, which only `torpor` reads and writes
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": *backupBody
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/backup/code:
+    post:
+      operationId: backupCode
+      summary: Read some stored code, for `torpor cluster backup` (operator only)
+      requestBody: *backupBody
+      responses:
+        "200": *backupBody
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/members/{member}:
     parameters:
       - $ref: "#/components/parameters/member"
@@ -910,4 +929,4 @@ components:
         count: {type: integer, minimum: 0}
         first_unix_ms: {type: integer, minimum: 0}
         last_unix_ms: {type: integer, minimum: 0}
-        cause: {enum: [too_late, clock_set_back]}
+        cause: {enum: [too_late, clock_set_back, restored]}

@@ -12,6 +12,7 @@ use torpor_model::{Digest, Instant, ServiceId};
 
 use crate::accounts::Accounts;
 use crate::asks::{Asker, Asks};
+use crate::backup::Exports;
 use crate::call::{CallId, Conclusion, Held, Job};
 use crate::config::Config;
 use crate::control::ControlRequest;
@@ -88,6 +89,7 @@ pub(crate) struct Io {
     pub wall_clocks: WallClocks,
     pub asks: Asks,
     pub accounts: Accounts,
+    pub exports: Exports,
     pub effects: Vec<Effect>,
     pub signals: VecDeque<Signal>,
     pub reads: BTreeMap<ReadId, Reader>,
@@ -104,6 +106,7 @@ impl Io {
             wall_clocks: WallClocks::default(),
             asks: Asks::default(),
             accounts: Accounts::default(),
+            exports: Exports::default(),
             effects: Vec::new(),
             signals: VecDeque::new(),
             reads: BTreeMap::new(),

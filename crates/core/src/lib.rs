@@ -6,6 +6,7 @@
 mod accounts;
 mod activity;
 mod asks;
+pub mod backup;
 mod call;
 mod census;
 mod collector;

@@ -403,9 +403,14 @@ impl Node {
             (Reader::Route(service), ReadResult::Query(found)) => {
                 self.resolver.read(id, &service, found, &self.leases, io);
             }
-            (Reader::Leader { group, term, requester }, ReadResult::Query(found)) => {
+            (Reader::Leader { group, term, requester }, result) => {
                 let leader = self.groups.get_mut(&group).and_then(|group| group.leader.as_mut());
                 if let Some(leader) = leader.filter(|leader| leader.term == term) {
+                    let found = match result {
+                        ReadResult::Query(found) => found,
+                        ReadResult::Snapshot(chunk) => io.end_page(group, chunk),
+                        ReadResult::Wanted(_) => unreachable!("a leader does not read that"),
+                    };
                     leader.found(requester, found, io);
                 }
             }

@@ -158,6 +158,8 @@ pub enum MissCause {
     TooLate,
     /// The clock had been there before it was set back, so they may have fired then.
     ClockSetBack,
+    /// Their shard was restored or recovered since, so they may have fired with no record of it.
+    Restored,
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use torpor_model::Digest;
 use crate::index::{self, Slot, TABLE_BYTES, Table};
 use crate::layout::{self, PAGE_BYTES};
 use crate::packs::lock;
-use crate::record::{Damaged, HEADER_BYTES, Header};
+use crate::record::{Damaged, HEADER_BYTES, Header, Record};
 
 const OPEN_PACKS_MAX: usize = 256;
 
@@ -98,6 +98,14 @@ impl Reader {
             ReadError::WouldBlock => Err(error),
             _ => attempt(),
         })
+    }
+
+    /// A whole record, checked.
+    pub fn record(&self, name: Digest) -> Result<Record, ReadError> {
+        let slot = self.slot(name, Wait::Yes)?;
+        let pack = self.pack(slot.pack, Wait::Yes)?;
+        let record = layout::read_record(&pack, slot.offset.into(), slot.record_bytes as usize);
+        Ok(record.filter(|it| it.name() == name && it.verify().is_ok()).ok_or(Damaged)?)
     }
 
     fn slot(&self, name: Digest, wait: Wait) -> Result<Slot, ReadError> {

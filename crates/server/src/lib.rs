@@ -2,6 +2,7 @@
 //!
 //! [`found`] makes the files of a cluster, and [`run`] runs one node from its [`NodeConfig`].
 
+pub mod backup;
 mod budget;
 mod code;
 mod driver;

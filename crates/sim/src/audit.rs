@@ -28,7 +28,7 @@ const SERVICES_MAX: usize = 8;
 const DECIDED_KEYS_MAX: usize = 8;
 
 /// A reader that no cluster has as a member.
-const AUDITOR: NodeId = NodeId(0);
+const AUDITOR: NodeId = NodeId(u16::MAX);
 
 impl World {
     pub fn audit(&mut self) -> Script {

@@ -48,6 +48,8 @@ rare! {
     TwoDisksLost,
     MemberRemoved,
     RootMoved,
+    /// An election or a handover came between two pages of a backup.
+    BackupReadAgain,
     /// A guest was told that its write may or may not have happened.
     WriteUnknown,
     DataOverQuota,

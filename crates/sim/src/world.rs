@@ -66,7 +66,7 @@ pub struct World {
     /// Set for the audit: no new fault comes, and clients begin nothing new.
     pub winding_down: bool,
     agenda: Agenda<Happening>,
-    ids: u64,
+    pub ids: u64,
     /// A millisecond of true time, and the events in it so far.
     pace: (u64, u64),
 }

@@ -17,6 +17,7 @@ mod handover;
 mod journal;
 mod label;
 mod open;
+mod plant;
 mod real;
 mod released;
 mod scrub;

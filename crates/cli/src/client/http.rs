@@ -23,8 +23,8 @@ use super::meter::Meter;
 use crate::exit::{Exit, Stop};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A page of the largest generations is the longest answer.
-const ANSWER_BYTES_MAX: usize = 256 << 20;
+/// The native code of the largest component, for a backup, is the longest answer.
+const ANSWER_BYTES_MAX: usize = 2 << 30;
 /// A guest's headers are limited in bytes, and the shortest takes four.
 const ANSWER_HEADERS_MAX: usize = torpor_model::limits::HEADER_BYTES_MAX / 4;
 

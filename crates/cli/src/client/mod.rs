@@ -6,6 +6,7 @@
 mod http;
 mod members;
 mod meter;
+mod rescue;
 mod tenants;
 
 use std::time::Duration;

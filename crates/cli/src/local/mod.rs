@@ -9,10 +9,12 @@ use std::fmt;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use torpor_model::ServiceId;
 use torpor_model::cluster_file::{ClusterFile, FILE_NAME};
+use torpor_server::backup::Restoring;
 use torpor_server::{Cluster, DEFAULT_DOMAIN, Founder, Founding, IpNet, NodeConfig};
 
 use self::ports::Claim;
@@ -26,7 +28,7 @@ const NODES_MAX: i64 = 100;
 #[derive(clap::Args)]
 pub struct Shape {
     /// How many nodes to found [default: 3]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=NODES_MAX))]
+    #[arg(long, value_name = "N", value_parser = Shape::nodes_parser())]
     nodes: Option<u16>,
     /// The first node's port for calls; control and other nodes follow. 0 picks free ports
     /// [default: 3000]
@@ -38,12 +40,28 @@ pub struct Shape {
     allow_network: Vec<IpNet>,
     #[command(flatten)]
     sizing: Sizing,
+    /// With the domain of its services.
+    #[arg(skip)]
+    backup: Option<(Arc<Restoring>, String)>,
 }
 
 impl Shape {
+    pub fn nodes_parser() -> clap::builder::RangedI64ValueParser<u16> {
+        clap::value_parser!(u16).range(1..=NODES_MAX)
+    }
+
+    pub fn restored(
+        nodes: Option<u16>,
+        port: u16,
+        sizing: Sizing,
+        backup: (Arc<Restoring>, String),
+    ) -> Shape {
+        Shape { nodes, port: Some(port), allow_network: Vec::new(), sizing, backup: Some(backup) }
+    }
+
     pub fn single(port: u16, allow_network: Vec<IpNet>) -> Shape {
         let sizing = Sizing { cores: None, cells: None };
-        Shape { nodes: Some(1), port: Some(port), allow_network, sizing }
+        Shape { nodes: Some(1), port: Some(port), allow_network, sizing, backup: None }
     }
 }
 
@@ -78,6 +96,9 @@ impl Folder {
         let existed = dir.exists();
         let lock = lock(&dir)?;
         let (cluster, ports) = match torpor_server::reopen(&dir)? {
+            Some(_) if shape.backup.is_some() => {
+                bail!("{} holds a cluster already: give a new folder with --data", dir.display())
+            }
             Some(cluster) => reopen(&dir, cluster, shape)?,
             None => found(&dir, shape).inspect_err(|_| {
                 // Best effort, and it removes only an empty folder.
@@ -158,9 +179,11 @@ fn found(dir: &Path, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
         calls_listen: address(2 * index),
         control_listen: address(2 * index + 1),
     };
+    let (backup, domain) = shape.backup.clone().unzip();
     let founding = Founding {
         members: (0..count).map(founder).collect(),
-        domain: DEFAULT_DOMAIN.into(),
+        domain: domain.unwrap_or(DEFAULT_DOMAIN.into()),
+        backup,
         cores: shape.sizing.cores.or(Some((torpor_server::machine_cores() / count).max(1))),
         cells: shape.sizing.cells,
     };

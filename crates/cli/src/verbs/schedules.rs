@@ -50,6 +50,7 @@ fn row(event: &ScheduleEvent) -> [String; 6] {
             let why = match cause {
                 MissCause::TooLate => "their grace ran out",
                 MissCause::ClockSetBack => "the clock had passed them before",
+                MissCause::Restored => "they came before a restore or a recovery",
             };
             (
                 first_unix_ms,

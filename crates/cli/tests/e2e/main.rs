@@ -4,6 +4,7 @@
 
 mod access;
 mod authoring;
+mod backup;
 mod bad_input;
 mod calls;
 mod capabilities;

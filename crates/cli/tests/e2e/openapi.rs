@@ -159,6 +159,10 @@ impl Described {
         for read in ["/healthz", "/readyz", "/metrics", "/v1/node", "/v1/cluster"] {
             self.send(&format!("get {read}"), "");
         }
+        // The first page of the first shard, and the code of the service.
+        self.send("post /v1/cluster/backup/rows", [1, 0, 0, 0]);
+        let digest = Digest::of(&fs::read(repo(crate::key_value::CAPABLE)).unwrap());
+        self.send("post /v1/cluster/backup/code", [&[1, 0, 1][..], &digest.0].concat());
         self.ok("post /v1/cluster/members/{member}/drain", Value::Null);
         self.ok("delete /v1/cluster/members/{member}", Value::Null);
     }

@@ -11,7 +11,8 @@ use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::TokenId;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
 
-use crate::map::ClusterMap;
+use crate::backup;
+use crate::map::{ClusterMap, Hash};
 
 use super::{TenantReply, TenantRequest};
 
@@ -94,6 +95,10 @@ pub enum ControlRequest {
     Cluster,
     /// `Map`, as the root has it after the change.
     Member(MemberChange),
+    /// `Page`.
+    Backup(backup::Cursor),
+    /// `Replicas`: of the shard with this hash, as far as this node knows.
+    Replicas(Hash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,4 +119,6 @@ pub enum ControlReply {
     Cluster(ClusterStatus),
     Map(Arc<ClusterMap>),
     Tenant(TenantReply),
+    Page(backup::Page),
+    Replicas(Vec<crate::map::NodeId>),
 }

@@ -80,6 +80,10 @@ impl Control {
             ControlRequest::Cluster if io.leader(io.config.map.root.group).is_none() => {
                 reply(id, Ok(own_view(io)), io);
             }
+            ControlRequest::Replicas(hash) => {
+                let replicas = io.config.map.shard_at(hash).replicas.clone();
+                reply(id, Ok(ControlReply::Replicas(replicas)), io);
+            }
             ControlRequest::Tenant(request) => self.errands.serve(id, request, io),
             ControlRequest::Logs { .. } | ControlRequest::Activity { .. } => {
                 io.signal(Signal::Gather(id, request.into()));
@@ -195,6 +199,7 @@ impl Control {
     }
 
     pub fn tick(&mut self, io: &mut Io) {
+        io.tick_exports();
         for id in self.uploads.keys_where(|_, _| true) {
             self.advance_upload(id, io);
         }

@@ -65,6 +65,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Schedules { service } => {
             (Hash::of_service(&service), Op::Query(Query::Schedules { service }))
         }
+        ControlRequest::Backup(cursor) => (cursor.start, Op::Query(Query::Page(cursor))),
         ControlRequest::CheckToken { tenant, token } => {
             (Hash::of_tenant(&tenant), Op::Query(Query::Token { tenant, token }))
         }
@@ -79,6 +80,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         }
         ControlRequest::Upload { .. }
         | ControlRequest::Tenant(_)
+        | ControlRequest::Replicas(_)
         | ControlRequest::Node
         | ControlRequest::Activity { .. }
         | ControlRequest::Logs { .. } => {
@@ -118,6 +120,7 @@ pub(super) fn reply(
             Ok(ControlReply::Component { size_bytes: facts.size_bytes, replicas })
         }
         (_, Found::Map(map)) => Ok(ControlReply::Map(map)),
+        (_, Found::Page(page)) => Ok(ControlReply::Page(page)),
         (ControlRequest::CheckToken { .. }, Found::Stored { .. }) => Ok(ControlReply::Authorized),
         (ControlRequest::CheckToken { .. }, _) => {
             Err(Code::Unauthorized.because("an unknown token"))

@@ -272,6 +272,12 @@ impl Leader {
                     io.send(holder, Message::Grant { group: ancestor, asked, index: 0 });
                 }
                 Confirmable::Grant { .. } | Confirmable::Lingering { .. } => {}
+                Confirmable::Query(requester, Query::Page(cursor)) => {
+                    match io.begin_page(group, cursor) {
+                        Ok(read) => _ = io.read(read, Reader::Leader { group, term, requester }),
+                        Err(problem) => self.found(requester, state::Found::Rejected(problem), io),
+                    }
+                }
                 Confirmable::Query(requester, query) => {
                     io.read(
                         Read::Query { group, query },

@@ -55,6 +55,27 @@ impl ClusterMap {
     }
 }
 
+impl ClusterMap {
+    /// The same, with a shard at each of `starts`, so that none needs the rows of two earlier ones.
+    pub fn found_over(members: Vec<Member>, mut starts: Vec<Hash>) -> ClusterMap {
+        while starts.len() < members.len() {
+            let last = |place: usize| starts.get(place + 1).map_or(u64::MAX, |next| next.0 - 1);
+            let widest = (0..starts.len()).max_by_key(|place| last(*place) - starts[*place].0);
+            let widest = widest.expect("a cluster has a shard");
+            starts.insert(widest + 1, Hash(starts[widest].0.midpoint(last(widest)) + 1));
+        }
+        let mut map = FoundingMap::from(&ClusterMap::found(members));
+        let shards = starts.into_iter().zip(map.shards.iter().cycle()).zip(1..);
+        let shard = |((start, like), group): ((Hash, &FoundingShard), u32)| FoundingShard {
+            group: GroupId(group),
+            start,
+            replicas: like.replicas.clone(),
+        };
+        map.shards = shards.map(shard).collect();
+        (&FoundingMap::from(&settle((&map).into()))).into()
+    }
+}
+
 impl From<&ClusterMap> for FoundingMap {
     fn from(map: &ClusterMap) -> FoundingMap {
         assert_eq!(map.epoch, 1, "only a new cluster's map founds one");
@@ -85,14 +106,14 @@ impl From<&FoundingMap> for ClusterMap {
             (member.id, Seat { membership: Membership::Active, pool })
         };
         let shard = |it: &FoundingShard| Shard::new(it.group, it.start, it.replicas.clone());
-        let founders = founding.shards.len();
+        let founders = founding.members.len();
         ClusterMap {
             epoch: founding.epoch,
             members: founding.members.clone(),
             seats: founding.members.iter().map(seat).collect(),
             removed: Vec::new(),
             whole_up_to: if founders <= WHOLE_CLUSTER_NODES_MAX { founders } else { 0 },
-            groups_named: founders as u32,
+            groups_named: founding.shards.len() as u32,
             moves: Vec::new(),
             root: Shard::new(GroupId::ROOT, Hash(0), founding.root.clone()),
             shards: founding.shards.iter().map(shard).collect::<Vec<_>>().into(),

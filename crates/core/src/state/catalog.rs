@@ -16,6 +16,7 @@ use torpor_model::{
 };
 
 use super::expiry::GroupClock;
+use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::{Found, audit, code, key_value, secrets, survey};
 
@@ -219,7 +220,8 @@ impl ChangeCommand {
             }
             Change::Rollback { .. } | Change::Delete => live.map(|_| (Cause::Delete, None))?,
         };
-        let (generation, created_unix_ms) = (number.next(), self.unix_ms);
+        let generation = number.max(Resumed::load(rows)?.generation).next();
+        let created_unix_ms = self.unix_ms;
         Ok(GenerationRecord { generation, cause, created_unix_ms, release })
     }
 
@@ -262,7 +264,16 @@ impl ChangeCommand {
         // Two at a time, so that the history also shrinks to a bound that was lowered.
         let kept = u64::from(self.history_generations.max(1));
         let newest_dropped = Generation(generation.0.saturating_sub(kept));
-        let dropped = generations(rows, &self.service, newest_dropped, 2)?;
+        let dropped = match newest_dropped < Resumed::load(rows)?.generation {
+            false => generations(rows, &self.service, newest_dropped, 2)?,
+            // Numbers have skipped ahead, so they do not tell how many there are.
+            true => {
+                let all = Key::of_service(Space::Generation, &self.service);
+                let found = rows.scan(&all.0, &all.end().0, kept as usize + 2)?;
+                let beyond = found.iter().skip(kept as usize);
+                beyond.map(|row| rows::decode(&row.value)).collect::<Result<_, _>>()?
+            }
+        };
         for dropped in &dropped {
             forget_generation(rows, &self.service, &dropped.record)?;
         }

@@ -26,6 +26,7 @@ impl Command {
             Command::Mark
             | Command::AnonymousChange(_)
             | Command::Sweep
+            | Command::Rescue(_)
             | Command::PublishMap(_)
             | Command::Schedules(_)
             | Command::Placement(_) => return None,
@@ -42,6 +43,7 @@ impl Query {
             | Query::Schedules { service } => Hash::of_service(service),
             Query::Call { service, key } => Hash::of_call(service, key),
             Query::KeyValue { access, .. } => access.hash(),
+            Query::Page(cursor) => cursor.start,
             Query::Growth(change) => Hash::of_service(&change.service),
             Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),
             Query::Map | Query::Survey(_) | Query::Services { .. } | Query::Due { .. } => {

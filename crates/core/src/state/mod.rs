@@ -13,6 +13,7 @@ mod key_value;
 mod ledger;
 mod once;
 pub(crate) mod placement;
+mod rescue;
 mod rows;
 pub(crate) mod schedules;
 mod secrets;
@@ -40,6 +41,7 @@ pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
 use self::placement::{Learned, PlacementCommand};
+pub use self::rescue::RescueCommand;
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
@@ -48,6 +50,7 @@ pub use self::tenants::{
     Book, Census, Charge, LISTED_BOOKS_MAX, TenantAction, TenantCommand, TenantQuery,
 };
 use crate::accounts::Standing;
+use crate::backup::{Cursor, Page};
 use crate::disk::LogEntry;
 use crate::map::Hash;
 use crate::map::{ClusterMap, FoundingMap};
@@ -82,6 +85,7 @@ pub enum Command {
     KeyValue(KeyValueCommand),
     Tenant(TenantCommand),
     Code(CodeCommand),
+    Rescue(RescueCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +135,8 @@ pub enum Query {
         service: ServiceId,
         component: Digest,
     },
+    /// The leader reads this one from a snapshot.
+    Page(Cursor),
 }
 
 /// What a query found, or what a command left behind.
@@ -186,6 +192,7 @@ pub enum Found {
         next: Option<Bytes>,
     },
     Code(ComponentFacts),
+    Page(Page),
 }
 
 impl Found {
@@ -266,6 +273,7 @@ pub fn apply(
         }
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant(command) => command.apply(rows, &mut clock)?,
+        Command::Rescue(command) => command.apply(rows).map(|()| Found::Nothing)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, planted)?,
         Command::PutTenant { tenant } => put_new(rows, tenants::tenant_key(&tenant), &())?,
@@ -314,6 +322,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
             if bytes > *bytes_max { Found::Larger { bytes } } else { found }
         }
         Query::Tenant { tenant, query } => query.query(rows, tenant)?,
+        Query::Page(_) => unreachable!("a page comes from a snapshot"),
         Query::Growth(change) => change.growth(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => code::find(rows, service, *component)?,

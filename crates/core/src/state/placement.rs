@@ -28,7 +28,7 @@ pub(crate) struct Learned {
     pub given_up: Option<GroupId>,
 }
 
-fn map_key() -> Key {
+pub(super) fn map_key() -> Key {
     Key::new(Space::Map).name("current")
 }
 

@@ -12,13 +12,15 @@ use torpor_core::map::NodeId;
 use torpor_model::Digest;
 use torpor_packs::{PutError, Record};
 
-use super::transfer::Client;
+use super::transfer::{Client, join_records};
 use super::{CodeService, attempt};
 
 /// Enough to compile the largest component again. A silent peer is noticed much sooner.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 /// For each batch for which no call waits. The core has only a few under way.
 const BACKGROUND_BYTES_PER_SECOND: f64 = 64e6;
+const LEND_BYTES_PER_SECOND: f64 = 256e6;
+const LEND_TIMEOUT: Duration = Duration::from_secs(60);
 const BACKGROUND_COMPILES_MAX: usize = 8;
 
 impl CodeService {
@@ -74,6 +76,29 @@ impl CodeService {
             }
             self.clone().fetch(*replicas.next()?, name).await;
         }
+    }
+
+    /// For a backup: the first of `names` and a few more, end to end. None of them is stored here.
+    pub async fn lend(&self, names: &[Digest], mut replicas: Vec<NodeId>) -> Option<Bytes> {
+        replicas.sort_by_key(|replica| *replica != self.node);
+        for from in replicas {
+            let began = Instant::now();
+            let records = attempt("lend", names[0], LEND_TIMEOUT, async {
+                match self.client(from) {
+                    _ if from == self.node => Ok(self.load(names.to_vec()).await),
+                    Some(client) => client.get(names, &self.incoming).await,
+                    None => Ok(Vec::new()),
+                }
+            })
+            .await;
+            if records.first().is_some_and(|record| record.name() == names[0]) {
+                let bytes = join_records(records);
+                let due = Duration::from_secs_f64(bytes.len() as f64 / LEND_BYTES_PER_SECOND);
+                tokio::time::sleep_until(began + due).await;
+                return Some(bytes);
+            }
+        }
+        None
     }
 
     /// Those that the index has, and the others.

@@ -176,7 +176,7 @@ fn join_names(names: &[Digest]) -> Bytes {
 }
 
 /// The records live as long as the body does, because they hold its room.
-fn join_records(records: Vec<Record>) -> Bytes {
+pub(super) fn join_records(records: Vec<Record>) -> Bytes {
     match &records[..] {
         [only] => only.bytes().clone(),
         all => tie(all.iter().map(|it| &it.bytes()[..]).collect::<Vec<_>>().concat(), records),

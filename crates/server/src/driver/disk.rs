@@ -51,10 +51,9 @@ pub(crate) fn found_store(
     config: &NodeConfig,
     charter: &Charter,
     node: NodeId,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Store> {
     let disk = RealDisk::new(&config.data, &config.witness, |_| false)?;
-    Store::found(Arc::new(disk), &options(charter, node), &charter.map)?;
-    Ok(())
+    Ok(Store::found(Arc::new(disk), &options(charter, node), &charter.map)?.store)
 }
 
 fn options(charter: &Charter, node: NodeId) -> Options {
@@ -149,6 +148,7 @@ fn tenant_of(query: &Query) -> Option<&Name> {
         Query::KeyValue { access, .. } => Some(&access.service.tenant),
         Query::Growth(change) => Some(&change.service.tenant),
         Query::Services { tenant, .. } | Query::Tenant { tenant, .. } => Some(tenant),
+        Query::Page(_) => None,
         // Anybody can name a tenant in a token, and must not fill its line that way.
         Query::Token { .. } | Query::Map | Query::Due { .. } | Query::Survey(_) => None,
     }

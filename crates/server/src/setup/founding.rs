@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use torpor_core::map::{ClusterMap, Member, NodeId};
@@ -15,7 +16,8 @@ use torpor_model::limits::MEMBERS_MAX;
 
 use super::config::{NodeConfig, check_address};
 use super::credentials::{Authority, Charter, read_file};
-use super::token;
+use super::{secret_key, token};
+use crate::backup::Restoring;
 use crate::driver::disk::found_store;
 use crate::durable::{create_folder, remove_folder, sync_folder, write_durably};
 
@@ -34,6 +36,8 @@ pub struct Founding {
     /// For each node. Without it, a node sizes itself whenever it starts.
     pub cores: Option<u16>,
     pub cells: Option<u32>,
+    /// What the shards start with.
+    pub backup: Option<Arc<Restoring>>,
 }
 
 #[derive(Clone, Debug)]
@@ -97,7 +101,8 @@ fn add_secret_keys(dir: &Path, members: &[Member]) -> anyhow::Result<()> {
     let authority = dir.join(AUTHORITY_KEY_FILE);
     let folders = members.iter().map(|member| credentials_path(dir, &member.name));
     for folder in folders.filter(|folder| folder.is_dir() && authority.is_file()) {
-        read_file(&authority, |key| super::secret_key::issue(key, &folder))?;
+        secret_key::pass_on(dir, &folder)?;
+        read_file(&authority, |key| secret_key::issue(key, &folder))?;
     }
     Ok(())
 }
@@ -201,7 +206,11 @@ impl Founding {
             zone: founder.zone.clone(),
             peer: founder.peer.clone(),
         };
-        ClusterMap::found(self.members.iter().zip(1..).map(member).collect())
+        let members = self.members.iter().zip(1..).map(member).collect();
+        match &self.backup {
+            Some(backup) => ClusterMap::found_over(members, backup.starts()),
+            None => ClusterMap::found(members),
+        }
     }
 
     fn write(&self, dir: &Path) -> anyhow::Result<()> {
@@ -211,11 +220,18 @@ impl Founding {
         write_durably(&dir.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
         write_durably(&dir.join(AUTHORITY_FILE_NAME), authority.pem().as_bytes())?;
         write_durably(&dir.join(AUTHORITY_KEY_FILE), authority.key_pem().as_bytes())?;
+        if let Some(file) = self.backup.as_ref().and_then(|backup| backup.key_file.as_ref()) {
+            write_durably(&dir.join(secret_key::FILE_NAME), file)?;
+        }
         for (founder, member) in self.members.iter().zip(&charter.map.members) {
             let config = self.config(founder, dir);
             config.save(&config_path(dir, &founder.name))?;
+            secret_key::pass_on(dir, &config.credentials)?;
             authority.issue(&charter, &founder.name, &config.credentials)?;
-            found_store(&config, &charter, member.id)?;
+            let store = found_store(&config, &charter, member.id)?;
+            if let Some(backup) = &self.backup {
+                backup.restore((&store, &config.data), &charter.map, member.id)?;
+            }
         }
         charter.write(&dir.join(CHARTER_FILE))
     }
@@ -242,7 +258,7 @@ pub(crate) mod tests {
             control_listen: "127.0.0.1:1".into(),
         };
         let members = (1..=count).map(founder).collect();
-        Founding { members, domain: "localhost".into(), cores: None, cells: None }
+        Founding { members, domain: "localhost".into(), cores: None, cells: None, backup: None }
     }
 
     #[test]

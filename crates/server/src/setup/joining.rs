@@ -57,6 +57,7 @@ impl Inviter {
         let map = Arc::new(map.context("the cluster's map is not one that this build reads")?);
         let (charter, dir) = (self.charter.with_map(map), tempfile::tempdir()?);
         // The key of secrets is that of the founding, whichever authority signs now.
+        secret_key::pass_on(&self.dir, dir.path())?;
         read_file(&self.dir.join(AUTHORITY_KEY_FILE), |key| secret_key::issue(key, dir.path()))?;
         self.authority.issue(&charter, &config.name, dir.path())?;
         let mut credentials = BTreeMap::new();

@@ -2,6 +2,7 @@
 //!
 //! It is derived from the key of the cluster's authority. So whoever can issue credentials can issue
 //! it too, at any time and always the same, and it never travels between nodes or enters a log.
+//! A cluster that was restored has a new authority, and keeps the old key in a file beside that one's.
 
 use std::path::{Path, PathBuf};
 
@@ -12,9 +13,10 @@ use torpor_model::Digest;
 use torpor_model::secret::SecretKey;
 
 use super::credentials::read_file;
-use crate::durable::write_durably;
+use super::founding::AUTHORITY_KEY_FILE;
+use crate::durable::{create_folder, folder_of, write_durably};
 
-const FILE_NAME: &str = "secrets.key";
+pub(super) const FILE_NAME: &str = "secrets.key";
 /// Starts the file, and sets this use of the authority's key apart from any other.
 const FORMAT: &str = "torpor-secrets-1:";
 
@@ -24,11 +26,36 @@ pub fn issue(authority_key_pem: &[u8], folder: &Path) -> anyhow::Result<Option<P
     if path.try_exists()? {
         return Ok(None);
     }
-    let authority = PrivateKeyDer::from_pem_slice(authority_key_pem).context("a bad ca.key")?;
-    let key = Digest::of_parts(&[FORMAT.as_bytes(), authority.secret_der()]);
-    write_durably(&path, format!("{FORMAT}{}\n", key.hex()).as_bytes())
+    write_durably(&path, &derive(authority_key_pem)?)
         .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(Some(path))
+}
+
+fn derive(authority_key_pem: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let authority = PrivateKeyDer::from_pem_slice(authority_key_pem).context("a bad ca.key")?;
+    let key = Digest::of_parts(&[FORMAT.as_bytes(), authority.secret_der()]);
+    Ok(format!("{FORMAT}{}\n", key.hex()).into())
+}
+
+/// Comes before [`issue`]: gives `folder` the key that lies beside the authority's, if one does.
+pub(super) fn pass_on(authority_dir: &Path, folder: &Path) -> anyhow::Result<()> {
+    let (from, to) = (authority_dir.join(FILE_NAME), folder.join(FILE_NAME));
+    if from.try_exists()? && !to.try_exists()? {
+        create_folder(folder)?;
+        read_file(&from, |file| Ok(write_durably(&to, file)?))?;
+    }
+    Ok(())
+}
+
+/// What a key's file holds, given that file, the authority's key, or a folder with either.
+pub(crate) fn file_from(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let path = if path.is_dir() { path.join(AUTHORITY_KEY_FILE) } else { path.into() };
+    let beside = folder_of(&path).join(FILE_NAME);
+    let is_outranked = path.ends_with(AUTHORITY_KEY_FILE) && beside.try_exists()?;
+    read_file(if is_outranked { &beside } else { &path }, |bytes| match parse(bytes) {
+        Ok(_) => Ok(bytes.into()),
+        Err(_) => derive(bytes).context("it is neither a ca.key nor a secrets.key"),
+    })
 }
 
 /// None for credentials from before there were secrets.
@@ -39,12 +66,13 @@ pub(crate) fn load(folder: &Path) -> anyhow::Result<Option<SecretKey>> {
         tracing::info!(event = "SecretKeyMissing", %file, "this node has no use of secrets");
         return Ok(None);
     }
-    read_file(&path, |bytes| {
-        let text = String::from_utf8_lossy(bytes);
-        let (hex, mut key) =
-            (text.trim_start_matches('\u{feff}').trim().strip_prefix(FORMAT), [0; 32]);
-        let is_whole = hex.is_some_and(|hex| hex::decode_to_slice(hex, &mut key).is_ok());
-        ensure!(is_whole, "it must hold {FORMAT:?} and 64 hex digits");
-        Ok(Some(SecretKey(key)))
-    })
+    read_file(&path, parse).map(Some)
+}
+
+pub(crate) fn parse(bytes: &[u8]) -> anyhow::Result<SecretKey> {
+    let text = String::from_utf8_lossy(bytes);
+    let (hex, mut key) = (text.trim_start_matches('\u{feff}').trim().strip_prefix(FORMAT), [0; 32]);
+    let is_whole = hex.is_some_and(|hex| hex::decode_to_slice(hex, &mut key).is_ok());
+    ensure!(is_whole, "it must hold {FORMAT:?} and 64 hex digits");
+    Ok(SecretKey(key))
 }

@@ -112,6 +112,7 @@ impl World {
             (Request::Tenant(_), Ok(Reply::Stored { .. } | Reply::Tenant(_)))
             | (Request::CheckToken { .. }, Ok(Reply::Authorized))
             | (Request::Member(_), Ok(Reply::Map(_)))
+            | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Node, Ok(Reply::Node(_)))
             | (Request::Logs { .. }, Ok(Reply::Logs(_)))
             | (Request::Activity { .. }, Ok(Reply::Activity(_)))

@@ -26,6 +26,7 @@ pub const STORE: &str = "default";
 const PATH_END: &str = "/data";
 const TEXTS: [&str; 2] = ["a", "b"];
 const COUNTER: &str = "n";
+pub const KEYS: [&str; 3] = [TEXTS[0], TEXTS[1], COUNTER];
 const OPERATIONS_MAX: u32 = 6;
 
 #[derive(Default)]

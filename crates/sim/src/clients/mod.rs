@@ -21,6 +21,7 @@ use torpor_model::{CallKey, Digest, Generation, ServiceId};
 
 pub use self::calls::CallDraft;
 pub use self::control::ControlResult;
+pub use self::data::{KEYS, STORE};
 pub use self::noise::Stream;
 pub use self::tenants::SECRET_KEY;
 use crate::world::World;

@@ -136,6 +136,12 @@ impl World {
     }
 
     /// Afterwards every node has heard of it, or asks again before it refuses a second call.
+    /// This cluster was restored from `old`.
+    pub fn take_over_quotas(&mut self, old: &World) {
+        let tenants = old.clients.services.iter().map(|service| service.tenant.clone());
+        self.clients.limited.tenants.extend(tenants);
+    }
+
     pub fn lift_quotas(&mut self) -> Script {
         use Quota::{ConcurrentCalls, DeploysPerMinute, KeyValueBytes, StorageBytes};
         let none =

@@ -35,7 +35,7 @@ impl World {
         self.recur(workload.read_gap, end, World::make_read);
         self.watch_schedules(end);
         // Scripted scenarios count what their own clients do.
-        if self.plan.scenario == Scenario::Random {
+        if [Scenario::Random, Scenario::Backup].contains(&self.plan.scenario) {
             self.plan_data(end);
             self.plan_quotas(end);
         }

@@ -1,6 +1,7 @@
 //! The scripts of the scenarios. Whatever one checks for itself, its history is judged as well.
 
 mod activity;
+mod backup;
 mod catalog;
 pub mod code;
 mod fleet;
@@ -24,6 +25,9 @@ use crate::setup::Setup;
 use crate::world::{Script, World, failure};
 use crate::{Plan, Scenario};
 
+/// One random run in this many has a backup and a restore.
+const BACKUP_SEEDS: u64 = 10;
+
 pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
     let mut calm = |sizes: &[u16]| Setup::calm(plan.nodes.unwrap_or_else(|| dice.pick(sizes)));
     match plan.scenario {
@@ -39,6 +43,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::HotService => load::setup(calm(&[15, 20, 30])),
         Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
         Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
+        Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
         Scenario::FrozenTimeout => calm(&[10]),
@@ -70,7 +75,13 @@ pub fn play(world: &mut World) -> Script {
         fleet::found(world);
     }
     world.nodes().for_each(|node| world.start(node));
+    let backs_up = match world.plan.scenario {
+        Scenario::Random => world.plan.seed % BACKUP_SEEDS == BACKUP_SEEDS - 1,
+        scenario => scenario == Scenario::Backup,
+    };
+    let taking = backs_up.then(|| backup::plan(world, world.setup.duration));
     match world.plan.scenario {
+        Scenario::Backup => random(world),
         Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),
         Scenario::Churn => random(world),
         // The audit would read every row of every replica, and call through every node in turn.
@@ -109,7 +120,12 @@ pub fn play(world: &mut World) -> Script {
         Scenario::BriefOutage => slowness::brief_outage(world)?,
         Scenario::ForgottenConfirm => slowness::forgotten_confirm(world)?,
     }
+    if taking.is_some() {
+        world.wind_down();
+    }
+    let backup = taking.map(|taking| backup::finish(world, &taking)).transpose()?;
     world.audit()?;
+    backup.iter().try_for_each(|backup| backup::restore(world, backup))?;
     let random = world.plan.scenario == Scenario::Random;
     if world.plan.scenario == Scenario::QuorumLost || (random && world.dice.percent(1)) {
         outages::lose_quorum(world)?;

@@ -4,10 +4,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use torpor_model::Name;
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile, ClusterFileNode, FILE_NAME};
+use torpor_server::backup::Restoring;
 use torpor_server::{CONFIG_FILE, DEFAULT_DOMAIN, Founding, NodeConfig};
 
 use super::{Listening, Member, SECRETS_DIR};
@@ -20,27 +22,36 @@ use crate::settings::Settings;
 pub struct Arguments {
     /// NAME=HOST[:PORT][@ZONE] for each node, such as n1=10.0.0.1@east
     #[arg(required = true, value_name = "MEMBER")]
-    members: Vec<Member>,
+    pub members: Vec<Member>,
     /// The folder to create
     #[arg(long, value_name = "DIR", default_value = "cluster")]
-    out: PathBuf,
+    pub out: PathBuf,
     #[command(flatten)]
-    listening: Listening,
+    pub listening: Listening,
     /// Services answer at <service>.<tenant>.DOMAIN
     #[arg(long, default_value = DEFAULT_DOMAIN, value_parser = parse_domain)]
-    domain: String,
+    pub domain: String,
     #[command(flatten)]
-    sizing: Sizing,
+    pub sizing: Sizing,
 }
 
-fn parse_domain(text: &str) -> anyhow::Result<String> {
+pub fn parse_domain(text: &str) -> anyhow::Result<String> {
     let labels: Result<Vec<Name>, _> =
         text.trim_end_matches('.').split('.').map(str::parse).collect();
     Ok(labels?.iter().map(Name::as_str).collect::<Vec<_>>().join("."))
 }
 
 pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    found(arguments, None, settings)
+}
+
+pub fn found(
+    arguments: Arguments,
+    backup: Option<Arc<Restoring>>,
+    settings: &Settings,
+) -> anyhow::Result<()> {
     let (founding, nodes) = arguments.plan()?;
+    let founding = Founding { backup, ..founding };
     let out = &arguments.out;
     if fs::read_dir(out).is_ok_and(|mut entries| entries.next().is_some()) {
         bail!("{} is not empty: give another folder with --out", out.display());
@@ -83,7 +94,7 @@ impl Arguments {
             nodes.push(listed);
         }
         let Sizing { cores, cells } = self.sizing;
-        Ok((Founding { members, domain: self.domain.clone(), cores, cells }, nodes))
+        Ok((Founding { members, domain: self.domain.clone(), cores, cells, backup: None }, nodes))
     }
 }
 

@@ -16,7 +16,7 @@ use crate::exit::{Exit, Stop};
 pub struct Listening {
     /// A node takes calls on PORT, control requests on PORT+1 and its peers on PORT+2
     #[arg(long, default_value_t = 3000)]
-    port: u16,
+    pub port: u16,
     /// The address that a node listens on
     #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::UNSPECIFIED.into())]
     listen: IpAddr,

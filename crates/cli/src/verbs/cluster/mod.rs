@@ -1,7 +1,9 @@
 //! `torpor cluster`.
 
+mod backup;
 mod init;
 mod member;
+mod restore;
 mod rotate;
 mod status;
 
@@ -42,6 +44,14 @@ pub enum Verb {
     Status,
     /// Replace the certificates or the operator's token, while the cluster serves
     Rotate(rotate::Arguments),
+    /// Copy all that the cluster holds into a folder, while it serves
+    Backup(backup::Arguments),
+    /// Found a new cluster, of any size, from a backup
+    Restore(restore::Arguments),
+}
+
+fn unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
@@ -49,5 +59,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Init(arguments) => init::run(arguments, settings),
         Verb::Rotate(arguments) => rotate::run(arguments, settings).await,
         Verb::Status => status::run(settings).await,
+        Verb::Backup(arguments) => backup::run(arguments, settings).await,
+        Verb::Restore(arguments) => restore::run(arguments, settings),
     }
 }

@@ -19,6 +19,7 @@ use torpor_model::{
 
 use self::progress::Progress;
 use self::timeline::Timeline;
+use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::{Found, catalog};
 use crate::planted::{Bug, Planted};
@@ -262,15 +263,19 @@ fn claim(
 ) -> Result<Vec<Due>, DiskError> {
     batch.last().into_iter().for_each(|last| timeline.move_cursor(last.place, now_ms));
     let mut claimed = Vec::with_capacity(batch.len());
+    let resumed_ms = Resumed::load(rows)?.tick_ms;
     for due in batch {
-        let barred_until_ms = timeline.barred_until_ms(due.tick_ms);
-        if barred_until_ms.is_none() && now_ms <= due.expires_ms {
+        let set_back =
+            timeline.barred_until_ms(due.tick_ms).map(|it| (it, MissCause::ClockSetBack));
+        let barred =
+            set_back.or((due.tick_ms <= resumed_ms).then_some((resumed_ms, MissCause::Restored)));
+        if barred.is_none() && now_ms <= due.expires_ms {
             claimed.push(due);
             continue;
         }
         let mut progress = Progress::load(rows, &due.service, due.place.id)?;
-        match barred_until_ms {
-            Some(until_ms) => progress.miss(until_ms, MissCause::ClockSetBack),
+        match barred {
+            Some((until_ms, cause)) => progress.miss(until_ms, cause),
             None => progress.miss(progress.expired_until_ms(now_ms), MissCause::TooLate),
         }
         progress.advance(rows, timeline)?;

@@ -8,6 +8,7 @@ mod download;
 mod members;
 mod parse;
 mod render;
+mod rescue;
 mod route;
 mod secrets;
 mod tenants;
@@ -147,6 +148,7 @@ impl ControlEdge {
             }
             Route::Credentials => return Ok(self.holder()),
             Route::UpdateCredentials => return self.update_credentials(seat, body).await,
+            Route::Rescue(route) => return self.rescue(route, seat, body).await,
             Route::Node => ControlRequest::Node,
             Route::Cluster => ControlRequest::Cluster,
             Route::List(tenant) => {

@@ -66,7 +66,11 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         ControlReply::Node(status) => json(OK, &status),
         ControlReply::Cluster(status) => json(OK, &status),
         ControlReply::Map(map) => json(OK, &serde_json::json!({"map_epoch": map.epoch})),
-        ControlReply::Stored { .. } | ControlReply::Component { .. } | ControlReply::Authorized => {
+        ControlReply::Page(_)
+        | ControlReply::Replicas(_)
+        | ControlReply::Stored { .. }
+        | ControlReply::Component { .. }
+        | ControlReply::Authorized => {
             unreachable!("{reply:?}")
         }
     }

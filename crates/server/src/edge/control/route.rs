@@ -7,6 +7,7 @@ use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, Se
 use super::console::ConsoleRoute;
 use super::members::MemberRoute;
 use super::parse;
+use super::rescue::RescueRoute;
 use super::tenants::TenantRoute;
 use crate::edge::invalid;
 
@@ -23,6 +24,7 @@ pub(super) enum Route {
     UpdateCredentials,
     Cluster,
     Member(MemberRoute),
+    Rescue(RescueRoute),
     Tenants,
     Tenant(Name, TenantRoute),
     List(Name),
@@ -119,6 +121,8 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         (_, ["v1", "cluster", "members", name, rest @ ..]) => {
             return Ok(MemberRoute::find(method, name, rest)?.map(Route::Member));
         }
+        ("POST", ["v1", "cluster", "backup", "rows"]) => Route::Rescue(RescueRoute::Rows),
+        ("POST", ["v1", "cluster", "backup", "code"]) => Route::Rescue(RescueRoute::Code),
         ("GET", ["v1", "tenants"]) => Route::Tenants,
         ("GET", ["v1", "tenants", tenant, "services"]) => Route::List(tenant.parse()?),
         (_, ["v1", "tenants", tenant, "services", service, rest @ ..]) => {

@@ -1,0 +1,42 @@
+//! `torpor cluster backup`.
+
+use std::cell::Cell;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use torpor_model::Size;
+use torpor_server::backup::{Tally, back_up};
+
+use crate::output;
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A new folder, or that of an earlier backup, which is replaced once this one is whole
+    dir: PathBuf,
+}
+
+pub async fn run(Arguments { dir }: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let (client, tally) = (settings.client()?, Cell::new(Tally::default()));
+    let post = async |path, body| client.post_bytes(path, body).await;
+    let work = back_up(&dir, super::unix_ms(), post, |it| tally.set(it));
+    let copied = |tally: Tally| {
+        format!("{}, and copied {} of code", counts(tally), Size(tally.code_bytes_copied))
+    };
+    let done = output::waiting(|| format!("read {}", copied(tally.get())), work).await;
+    let (manifest, tally) =
+        done.with_context(|| format!("no backup was made in {}", dir.display()))?;
+    let text = format!(
+        "{} holds all that was acknowledged before {}.\nRead {}.\n\
+         It lacks the key of its secrets: keep the cluster's ca.key or secrets.key too.",
+        dir.display(),
+        output::time(manifest.started_unix_ms),
+        copied(tally),
+    );
+    let value = serde_json::json!({"backup": dir, "started_unix_ms": manifest.started_unix_ms, "read": tally});
+    output::result(settings, &value, text)
+}
+
+pub fn counts(Tally { shards, rows, components, .. }: Tally) -> String {
+    format!("{shards} shards with {rows} rows and {components} components")
+}

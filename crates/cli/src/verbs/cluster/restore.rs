@@ -1,0 +1,92 @@
+//! `torpor cluster restore`: a founding, as by `cluster init` or `up`, whose stores start from a backup.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::bail;
+use torpor_server::backup::Restoring;
+
+use super::backup::counts;
+use super::{Listening, Member, init};
+use crate::exit::Exit;
+use crate::local::{Folder, Shape, Sizing};
+use crate::output;
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+#[group(id = "target", required = true, multiple = false, args = ["members", "data", "check"])]
+pub struct Arguments {
+    /// The folder that `torpor cluster backup` wrote
+    backup: PathBuf,
+    /// NAME=HOST[:PORT][@ZONE] for each node of the new cluster, as for `cluster init`
+    #[arg(value_name = "MEMBER")]
+    members: Vec<Member>,
+    /// The folder to create for those members
+    #[arg(long, value_name = "DIR", default_value = "cluster", conflicts_with_all = ["data", "check"])]
+    out: PathBuf,
+    /// Make a cluster for `torpor up --data DIR` instead
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// How many nodes that one has [default: 3]
+    #[arg(long, value_name = "N", requires = "data", value_parser = Shape::nodes_parser())]
+    nodes: Option<u16>,
+    /// Only read the whole backup, to see that it is sound
+    #[arg(long)]
+    check: bool,
+    /// The old cluster's ca.key or secrets.key, or the folder that has one
+    #[arg(long, value_name = "PATH")]
+    key: Option<PathBuf>,
+    /// Go on without that key. A service with secrets refuses calls until they are set again
+    #[arg(long, conflicts_with = "key")]
+    key_is_lost: bool,
+    #[command(flatten)]
+    listening: Listening,
+    /// Services answer at <service>.<tenant>.DOMAIN [default: the old cluster's]
+    #[arg(long, value_parser = init::parse_domain)]
+    domain: Option<String>,
+    #[command(flatten)]
+    sizing: Sizing,
+}
+
+pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let Arguments { backup, members, out, data, nodes, check, key, listening, sizing, .. } =
+        arguments;
+    let restoring = Arc::new(Restoring::open(&backup, key.as_deref())?);
+    let (tally, locked) = restoring.check(check)?;
+    match (locked, &key) {
+        (Some(service), Some(key)) => {
+            bail!("{} does not open the secrets of {service}", key.display())
+        }
+        (Some(service), None) if !check && !arguments.key_is_lost => {
+            bail!(Exit::Usage.because(format_args!(
+                "{service} has secrets: give the old cluster's ca.key or secrets.key with --key"
+            )))
+        }
+        _ => {}
+    }
+    let started_unix_ms = restoring.manifest.started_unix_ms;
+    let holds = format!("{}, as of {}", counts(tally), output::time(started_unix_ms));
+    if check {
+        let value = serde_json::json!({"started_unix_ms": started_unix_ms, "read": tally});
+        return output::result(settings, &value, format_args!("The backup is sound: {holds}."));
+    }
+    output::progress(format_args!(
+        "Restoring {holds}.\n\
+         Whatever came later is lost: changes, key-value writes, revoked tokens and recorded outcomes."
+    ));
+    if !restoring.fits_engine() {
+        output::progress(
+            "Its native code is for another engine, so the nodes will compile it all again. \
+             To avoid that, restore with the version that made the backup, and then upgrade.",
+        );
+    }
+    let domain = arguments.domain.unwrap_or(restoring.manifest.domain.clone());
+    let Some(data) = data else {
+        let arguments = init::Arguments { members, out, listening, domain, sizing };
+        return init::found(arguments, Some(restoring), settings);
+    };
+    let shape = Shape::restored(nodes, listening.port, sizing, (restoring, domain));
+    Folder::open(&data, &shape)?;
+    let text = format!("Restored a cluster. Start it with:\n  torpor up --data {}", data.display());
+    output::result(settings, &serde_json::json!({"data": data}), text)
+}

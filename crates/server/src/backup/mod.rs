@@ -1,0 +1,121 @@
+//! A backup's folder: a manifest, a file of rows for each shard, and packs of code.
+//!
+//! Writing the manifest is the commit. It names each file of rows with a checksum, those name the
+//! code, and each record of code has checksums of its own. So a backup that was interrupted does not
+//! exist, one that was there before stays whole, and no damage goes unnoticed.
+
+mod plant;
+mod rows;
+mod take;
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+use torpor_core::backup::Part;
+use torpor_model::{Digest, Name};
+
+pub use self::plant::Restoring;
+pub use self::take::back_up;
+pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
+use crate::durable::write_durably;
+
+/// Of the folder, and of the requests that fill it.
+const VERSION: u8 = 1;
+const MANIFEST_FILE: &str = "backup.json";
+const ROWS_PREFIX: &str = "rows-";
+const CODE_PREFIX: &str = "code-";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub cluster: Name,
+    pub domain: String,
+    /// It holds all that was acknowledged before this time.
+    pub started_unix_ms: u64,
+    /// Names the folder of rows.
+    id: u64,
+    /// The fingerprint of the native code, which names the folder of code.
+    engine: u64,
+    shards: Vec<ShardFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ShardFile {
+    #[serde(flatten)]
+    part: Part,
+    rows: u64,
+    checksum: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sealed {
+    version: u8,
+    checksum: Digest,
+    backup: Manifest,
+}
+
+/// How much was read so far.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Tally {
+    pub shards: u64,
+    pub rows: u64,
+    /// A component counts once for each service that has it.
+    pub components: u64,
+    pub code_bytes_copied: u64,
+}
+
+impl Manifest {
+    fn checksum(&self) -> Digest {
+        Digest::of(&serde_json::to_vec(self).expect("our types encode"))
+    }
+
+    /// None if no backup was ever finished in `dir`.
+    fn read(dir: &Path) -> anyhow::Result<Option<Manifest>> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u64,
+        }
+        let path = dir.join(MANIFEST_FILE);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let (bytes, damaged) = (fs::read(&path)?, || format!("{MANIFEST_FILE} is damaged"));
+        let Versioned { version } = serde_json::from_slice(&bytes).with_context(damaged)?;
+        ensure!(
+            version == u64::from(VERSION),
+            "it has version {version}, and this build reads {VERSION}"
+        );
+        let Sealed { checksum, backup, .. } =
+            serde_json::from_slice(&bytes).with_context(damaged)?;
+        ensure!(checksum == backup.checksum(), damaged());
+        Ok(Some(backup))
+    }
+
+    fn write(&self, dir: &Path) -> anyhow::Result<()> {
+        let sealed = Sealed { version: VERSION, checksum: self.checksum(), backup: self.clone() };
+        Ok(write_durably(&dir.join(MANIFEST_FILE), &serde_json::to_vec_pretty(&sealed)?)?)
+    }
+
+    fn rows_dir(&self, dir: &Path) -> PathBuf {
+        dir.join(format!("{ROWS_PREFIX}{:016x}", self.id))
+    }
+
+    fn rows_path(&self, dir: &Path, shard: usize) -> PathBuf {
+        self.rows_dir(dir).join(shard.to_string())
+    }
+
+    fn code_dir(&self, dir: &Path) -> PathBuf {
+        dir.join(format!("{CODE_PREFIX}{:016x}", self.engine))
+    }
+}
+
+/// Whoever writes a folder has it alone.
+fn lock(dir: &Path, take: fn(&File) -> Result<(), TryLockError>) -> anyhow::Result<File> {
+    let folder = File::open(dir)?;
+    match take(&folder) {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => bail!("another backup or restore is using it"),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}

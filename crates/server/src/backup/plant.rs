@@ -1,0 +1,156 @@
+//! Reading a backup into the data folder of a node that is not running. The backup is never written.
+
+use std::fs::File;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use torpor_cell::artifact;
+use torpor_core::backup::Part;
+use torpor_core::disk::GroupWrite;
+use torpor_core::map::{ClusterMap, GroupId, Hash, NodeId};
+use torpor_core::state::Row;
+use torpor_model::Digest;
+use torpor_model::secret::SecretKey;
+use torpor_packs::{Packs, Reader, Record};
+use torpor_store::Store;
+
+use super::{MANIFEST_FILE, Manifest, Tally, lock, rows};
+use crate::code::CodeFiles;
+use crate::setup::secret_key;
+
+/// Code that is written with one sync.
+const BATCH_BYTES: usize = 32 << 20;
+
+/// A backup that was finished, open for reading.
+#[derive(Debug)]
+pub struct Restoring {
+    dir: PathBuf,
+    pub manifest: Manifest,
+    code: Reader,
+    /// The file that has the key of its secrets.
+    pub(crate) key_file: Option<Vec<u8>>,
+    /// When it was opened. All replicas must be given the same time.
+    unix_ms: u64,
+    _lock: File,
+}
+
+impl Restoring {
+    /// `key` is the old cluster's `ca.key` or `secrets.key`, or a folder with one.
+    pub fn open(dir: &Path, key: Option<&Path>) -> anyhow::Result<Restoring> {
+        let key_file = key.map(secret_key::file_from).transpose()?;
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let open = || {
+            let _lock = lock(dir, File::try_lock_shared)?;
+            let manifest = Manifest::read(dir)?.with_context(|| {
+                format!("it has no {MANIFEST_FILE}, so no backup was ever finished there")
+            })?;
+            let code = Reader::new(manifest.code_dir(dir));
+            anyhow::Ok(Restoring { dir: dir.into(), manifest, code, key_file, unix_ms, _lock })
+        };
+        open().with_context(|| format!("cannot read a backup in {}", dir.display()))
+    }
+
+    /// Whether this build can run its native code. If not, nodes compile it again.
+    pub fn fits_engine(&self) -> bool {
+        self.manifest.engine == artifact::fingerprint()
+    }
+
+    pub(crate) fn starts(&self) -> Vec<Hash> {
+        self.parts().map(|part| part.start).collect()
+    }
+
+    fn parts(&self) -> impl Iterator<Item = Part> {
+        self.manifest.shards.iter().map(|shard| shard.part)
+    }
+
+    fn rows(&self, shard: usize) -> impl Iterator<Item = anyhow::Result<Row>> {
+        rows::read(self.manifest.rows_path(&self.dir, shard), &self.manifest.shards[shard])
+    }
+
+    fn record(&self, name: Digest) -> anyhow::Result<Record> {
+        let dir = self.manifest.code_dir(&self.dir);
+        self.code.record(name).with_context(|| format!("{name} is damaged in {}", dir.display()))
+    }
+
+    /// Reads all rows, and all code if `with_code`. Also returns a service, if there is any, with a secret
+    /// that the key does not open.
+    pub fn check(
+        &self,
+        with_code: bool,
+    ) -> anyhow::Result<(Tally, Option<torpor_model::ServiceId>)> {
+        let key: Option<SecretKey> = self.key_file.as_deref().map(secret_key::parse).transpose()?;
+        let (mut tally, mut locked) = (Tally::default(), None);
+        let mut shared = std::collections::BTreeSet::new();
+        for shard in 0..self.manifest.shards.len() {
+            tally.shards += 1;
+            for row in self.rows(shard) {
+                let row = row?;
+                tally.rows += 1;
+                locked = locked.or_else(|| row.locked_service(key.as_ref()));
+                tally.components += u64::from(row.code().is_some());
+                if let Some((_, component)) = row.code().filter(|_| with_code) {
+                    shared.extend(&self.record(component)?.header().needs);
+                }
+            }
+        }
+        shared.into_iter().try_for_each(|name| self.record(name).map(drop))?;
+        Ok((tally, locked))
+    }
+
+    /// Fills the store of a founder, whose `map` has a shard at each of [`Restoring::starts`].
+    pub(crate) fn restore(
+        &self,
+        (store, data): (&Store, &Path),
+        map: &ClusterMap,
+        node: NodeId,
+    ) -> anyhow::Result<()> {
+        let files = CodeFiles::new(data);
+        files.open()?;
+        for group in map.groups_of(node).filter(|group| !group.is_root()) {
+            self.plant((store, &files), group, map.range(group), |part| {
+                part.restore(self.unix_ms)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Gives a group the code and then the rows of `range`.
+    pub(crate) fn plant(
+        &self,
+        (store, packs): (&Store, &Packs),
+        group: GroupId,
+        range: RangeInclusive<Hash>,
+        install: impl FnOnce(Part) -> GroupWrite,
+    ) -> anyhow::Result<()> {
+        let shard = Part::place_of(self.parts(), *range.start());
+        if Part::place_of(self.parts(), *range.end()) != shard {
+            bail!("{group} is wider than the backup's shards, so the backup is of a later cluster");
+        }
+        let (mut batch, mut bytes) = (Vec::<Record>::new(), 0);
+        let mut batched = std::collections::BTreeSet::new();
+        for row in self.rows(shard) {
+            let Some((_, name)) = row?.code().filter(|(hash, _)| range.contains(hash)) else {
+                continue;
+            };
+            if packs.has(name) || !batched.insert(name) {
+                continue;
+            }
+            let record = self.record(name)?;
+            for &need in &record.header().needs {
+                if !packs.has(need) && batched.insert(need) {
+                    packs.adopt(vec![self.record(need)?])?;
+                }
+            }
+            bytes += record.bytes().len();
+            batch.push(record);
+            if bytes >= BATCH_BYTES {
+                packs.adopt(std::mem::take(&mut batch))?;
+                (bytes, batched) = Default::default();
+            }
+        }
+        packs.adopt(batch)?;
+        packs.checkpoint()?;
+        store.plant(group, &range, self.rows(shard), install(self.manifest.shards[shard].part))
+    }
+}

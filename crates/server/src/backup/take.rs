@@ -1,0 +1,192 @@
+//! Making a backup, as a client of any node. It holds one page of rows and one load of code at a time.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use torpor_core::backup::{Page, Step, Walk};
+use torpor_core::map::Hash;
+use torpor_model::{Digest, Name};
+use torpor_packs::{Options, Packs, PutError, Record};
+
+use super::{CODE_PREFIX, MANIFEST_FILE, Manifest, ROWS_PREFIX, Tally, VERSION, lock, rows};
+use crate::durable::{create_folder, remove_folder, sync_folder};
+use crate::setup::token;
+
+const ROWS_PATH: &str = "/v1/cluster/backup/rows";
+const CODE_PATH: &str = "/v1/cluster/backup/code";
+const BATCH_COMPONENTS: usize = 1024;
+/// For one shard. Each is caused by an election or a handover.
+const RESTARTS_MAX: u32 = 20;
+const RESTART_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RowsAnswer {
+    pub cluster: Name,
+    pub domain: String,
+    pub engine: u64,
+    pub page: Page,
+}
+
+/// Gets the first of `names` and a few more, end to end, from a replica of the shard with `hash`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CodeAsk {
+    pub hash: Hash,
+    pub names: Vec<Digest>,
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![VERSION]).expect("our types encode")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let fields = bytes.strip_prefix(&[VERSION]);
+    Ok(postcard::from_bytes(
+        fields.with_context(|| format!("it is not of backup format {VERSION}"))?,
+    )?)
+}
+
+/// Posts a body to a path of the control API, until it is answered or that is hopeless.
+pub trait Post: AsyncFn(&'static str, Vec<u8>) -> anyhow::Result<Bytes> {}
+impl<T: AsyncFn(&'static str, Vec<u8>) -> anyhow::Result<Bytes>> Post for T {}
+
+/// Makes a backup in `dir`, in place of any that is there. Code that is there is not copied again.
+pub async fn back_up(
+    dir: &Path,
+    started_unix_ms: u64,
+    post: impl Post,
+    progress: impl Fn(Tally),
+) -> anyhow::Result<(Manifest, Tally)> {
+    let mut walk = Walk::new(u64::from_le_bytes(token::random()));
+    let id = walk.cursor().expect("it has not begun").backup;
+    // Before the folder is touched, so that a wrong token or address leaves nothing behind.
+    let RowsAnswer { cluster, domain, engine, page } = ask_rows(&walk, &post).await?;
+    let mut manifest =
+        Manifest { cluster, domain, started_unix_ms, id, engine, shards: Vec::new() };
+    let _lock = prepare(dir, &manifest)?;
+    let packs = Packs::open(&manifest.code_dir(dir), Options::new(engine))?;
+    let (mut marks, mut tally, mut first) =
+        (packs.begin_collection()?, Tally::default(), Some(page));
+    while walk.cursor().is_some() {
+        let path = manifest.rows_path(dir, manifest.shards.len());
+        let (mut writer, mut restarts) = (rows::Writer::create(&path)?, 0);
+        let shard = loop {
+            let page = match first.take() {
+                Some(page) => page,
+                None => ask_rows(&walk, &post).await?.page,
+            };
+            let Step::Rows(rows, part) = walk.take(page) else {
+                restarts += 1;
+                ensure!(restarts <= RESTARTS_MAX, "a shard changes its leader again and again");
+                tokio::time::sleep(RESTART_PAUSE).await;
+                writer = rows::Writer::create(&path)?;
+                continue;
+            };
+            writer.append(&rows)?;
+            if let Some(part) = part {
+                break writer.finish(part)?;
+            }
+        };
+        (tally.shards, tally.rows) = (tally.shards + 1, tally.rows + shard.rows);
+        let mut lacking = Vec::new();
+        for row in rows::read(path, &shard) {
+            let Some((hash, component)) = row?.code() else { continue };
+            marks.add(component);
+            tally.components += 1;
+            // Reading it shows whether the copy of an earlier backup is still sound.
+            lacking.extend(packs.get(component).is_none().then_some((hash, component)));
+            if lacking.len() == BATCH_COMPONENTS {
+                tally.code_bytes_copied += copy_code(&mut lacking, &packs, &post).await?;
+                progress(tally);
+            }
+        }
+        tally.code_bytes_copied += copy_code(&mut lacking, &packs, &post).await?;
+        manifest.shards.push(shard);
+        progress(tally);
+    }
+    packs.checkpoint()?;
+    sync_folder(&manifest.rows_dir(dir))?;
+    manifest.write(dir)?;
+    // Only now is the earlier backup of no more use.
+    tidy(dir, &[&manifest])?;
+    packs.collect(marks)?;
+    packs.checkpoint()?;
+    Ok((manifest, tally))
+}
+
+async fn ask_rows(walk: &Walk, post: &impl Post) -> anyhow::Result<RowsAnswer> {
+    decode(&post(ROWS_PATH, encode(walk.cursor().expect("it is not done"))).await?)
+}
+
+fn prepare(dir: &Path, manifest: &Manifest) -> anyhow::Result<File> {
+    create_folder(dir)?;
+    let lock = lock(dir, File::try_lock)?;
+    let earlier = Manifest::read(dir).context("the backup that is there is left alone")?;
+    if let Some(earlier) = earlier.as_ref().filter(|it| it.cluster != manifest.cluster) {
+        bail!("it holds a backup of another cluster, {}: give another folder", earlier.cluster);
+    }
+    for entry in fs::read_dir(dir)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        let is_known = is_ours(&name) || name.starts_with('.') || name == "lost+found";
+        let has_backup = earlier.is_some() || name == MANIFEST_FILE;
+        ensure!(is_known || has_backup, "it holds {name:?} but no backup: give an empty folder");
+    }
+    tidy(dir, &earlier.iter().chain([manifest]).collect::<Vec<_>>())?;
+    create_folder(&manifest.rows_dir(dir))?;
+    Ok(lock)
+}
+
+fn is_ours(name: &str) -> bool {
+    let number = name.strip_prefix(ROWS_PREFIX).or(name.strip_prefix(CODE_PREFIX));
+    number.is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+}
+
+/// Removes what earlier backups left, but for those to be `kept`.
+fn tidy(dir: &Path, kept: &[&Manifest]) -> anyhow::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let uses = |it: &&Manifest| [it.rows_dir(dir), it.code_dir(dir)].contains(&entry.path());
+        if is_ours(&entry.file_name().to_string_lossy()) && !kept.iter().any(uses) {
+            remove_folder(&entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Empties `lacking`, and returns the bytes that it stored.
+async fn copy_code(
+    lacking: &mut Vec<(Hash, Digest)>,
+    packs: &Packs,
+    post: &impl Post,
+) -> anyhow::Result<u64> {
+    let mut copied = 0;
+    while let Some(&(hash, _)) = lacking.first() {
+        let mut seen = std::collections::BTreeSet::new();
+        let names = lacking.iter().map(|(_, name)| *name).filter(|name| seen.insert(*name));
+        let mut records = ask_code(CodeAsk { hash, names: names.collect() }, post).await?;
+        let mut stored = packs.put(&records);
+        if let Err(PutError::Needs(needs)) = stored {
+            for need in needs {
+                records.extend(ask_code(CodeAsk { hash, names: vec![need] }, post).await?);
+            }
+            stored = packs.put(&records);
+        }
+        stored.context("cannot keep the code that a node sent")?;
+        copied += records.iter().map(|record| record.bytes().len() as u64).sum::<u64>();
+        lacking.retain(|(_, name)| !packs.has(*name));
+    }
+    Ok(copied)
+}
+
+async fn ask_code(ask: CodeAsk, post: &impl Post) -> anyhow::Result<Vec<Record>> {
+    let (mut bytes, mut records) = (post(CODE_PATH, encode(&ask)).await?, Vec::new());
+    while !bytes.is_empty() {
+        records.push(Record::take(&mut bytes)?);
+    }
+    ensure!(records.first().map(Record::name) == Some(ask.names[0]), "a node sent other code");
+    Ok(records)
+}

@@ -1,0 +1,57 @@
+//! The operator's requests for a backup.
+
+use http::StatusCode;
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_model::{Code, Problem};
+
+use super::ControlEdge;
+use crate::backup::{CodeAsk, RowsAnswer, decode, encode};
+use crate::driver::ControlSeat;
+use crate::edge::{Answer, Body, answer_of, invalid};
+
+const BINARY: &str = "application/octet-stream";
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum RescueRoute {
+    Rows,
+    Code,
+}
+
+impl ControlEdge {
+    pub(super) async fn rescue(
+        &self,
+        route: RescueRoute,
+        seat: ControlSeat<'_>,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        let body = self.read_json(&seat, body).await?;
+        let malformed =
+            |error| invalid(format!("the body is not one that `torpor` sends: {error}"));
+        match route {
+            RescueRoute::Rows => {
+                let request = ControlRequest::Backup(decode(&body).map_err(malformed)?);
+                let ControlReply::Page(page) = seat.ask(request, None).await? else {
+                    unreachable!("a cursor gets a page");
+                };
+                let (cluster, domain) =
+                    (self.keyring.holder.cluster.clone(), self.health.domain.clone());
+                let engine = torpor_cell::artifact::fingerprint();
+                let answer = encode(&RowsAnswer { cluster, domain, engine, page });
+                Ok(answer_of(StatusCode::OK, BINARY, answer))
+            }
+            RescueRoute::Code => {
+                let CodeAsk { hash, names } = decode(&body).map_err(malformed)?;
+                let first = *names.first().ok_or_else(|| invalid("the body names no code"))?;
+                let ControlReply::Replicas(replicas) =
+                    seat.ask(ControlRequest::Replicas(hash), None).await?
+                else {
+                    unreachable!("a hash gets its replicas");
+                };
+                let absent = format!("no replica that answers has a sound copy of {first}");
+                let records = self.code.lend(&names, replicas).await;
+                let records = records.ok_or_else(|| Code::ShardUnavailable.because(absent))?;
+                Ok(answer_of(StatusCode::OK, BINARY, records))
+            }
+        }
+    }
+}

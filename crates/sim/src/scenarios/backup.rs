@@ -1,0 +1,197 @@
+//! A backup is made while anything may happen, and a cluster of another size is restored from it.
+//!
+//! What the new cluster holds enters the old one's history, as reads that began with the backup. So
+//! the usual checkers judge whether it lacks anything that was acknowledged by then.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use torpor_check::history::{self, Effect, Record};
+use torpor_core::backup::{Part, Step, Walk};
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::disk::{GroupWrite, Read, ReadResult};
+use torpor_core::map::{ClusterMap, GroupId, Hash, NodeId};
+use torpor_core::state::{Access, DiskError, Found, Query, Row};
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
+use torpor_model::{CallKey, Generation, Instant, ServiceId};
+use torpor_store::Store;
+
+use super::measure;
+use crate::churn::{self, Churn};
+use crate::clients::{KEYS, STORE};
+use crate::dice::{Dice, ms, secs};
+use crate::machine::store_options;
+use crate::observer::Observer;
+use crate::rare::Rare;
+use crate::setup::Setup;
+use crate::world::{Script, World, failure};
+
+pub struct Backup {
+    walk: Walk,
+    started: Instant,
+    /// The keys whose outcomes had been reported by then.
+    decided: Vec<(ServiceId, CallKey)>,
+    reading: Vec<Row>,
+    shards: Vec<(Part, Vec<Row>)>,
+}
+
+pub type Taking = Rc<RefCell<Option<Backup>>>;
+
+/// Pages are small, so that faults and handovers come between them.
+pub fn setup(mut setup: Setup, dice: &mut Dice) -> Setup {
+    let chunk_bytes = dice.pick(&[1, 300, 2000]);
+    setup.bounds.iter_mut().for_each(|bounds| bounds.chunk_bytes = chunk_bytes);
+    Setup { churn: dice.percent(50).then(|| Churn::draw(dice)), ..setup }
+}
+
+/// Begins a backup at some moment of the next `span`.
+pub fn plan(world: &mut World, span: std::time::Duration) -> Taking {
+    let (taking, delay) = (Taking::default(), world.dice.between(span / 4, span));
+    let shared = taking.clone();
+    world.after(delay, move |world| {
+        let decided = world.clients.keys.iter().filter(|(_, decided)| **decided);
+        let decided = decided.map(|(key, _)| key.clone()).collect();
+        let (walk, reading, shards) = (Walk::new(world.next_id()), Vec::new(), Vec::new());
+        *shared.borrow_mut() = Some(Backup { walk, started: world.now, decided, reading, shards });
+        ask_page(world, shared);
+    });
+    taking
+}
+
+fn ask_page(world: &mut World, taking: Taking) {
+    let Some(cursor) = taking.borrow().as_ref().and_then(|it| it.walk.cursor().cloned()) else {
+        return;
+    };
+    let Some(entry) = world.any_entry() else {
+        return world.after(ms(100), |world| ask_page(world, taking));
+    };
+    let then = move |world: &mut World, result| {
+        let Ok(ControlReply::Page(page)) = result else {
+            return world.after(ms(100), |world| ask_page(world, taking));
+        };
+        let mut backup = taking.borrow_mut().take().expect("it has begun");
+        match backup.walk.take(page) {
+            Step::Again => {
+                world.reach(Rare::BackupReadAgain);
+                backup.reading.clear();
+            }
+            Step::Rows(rows, part) => {
+                backup.reading.extend(rows);
+                backup.shards.extend(part.map(|part| (part, std::mem::take(&mut backup.reading))));
+            }
+        }
+        *taking.borrow_mut() = Some(backup);
+        ask_page(world, taking);
+    };
+    world.control(entry, ControlRequest::Backup(cursor), Box::new(then));
+}
+
+pub fn finish(world: &mut World, taking: &Taking) -> Script<Backup> {
+    let done = |_: &mut World| taking.borrow_mut().take_if(|it| it.walk.cursor().is_none());
+    world.wait_for("the backup", secs(120), done)
+}
+
+impl Backup {
+    /// What `torpor cluster restore` and `node seed` do to one group of a node that is down.
+    pub fn plant(
+        &self,
+        world: &World,
+        (node, store): (NodeId, &Store),
+        group: GroupId,
+        install: impl FnOnce(Part) -> GroupWrite,
+    ) {
+        let range = world.map.range(group);
+        let place = Part::place_of(self.shards.iter().map(|(part, _)| *part), *range.start());
+        let (part, rows) = &self.shards[place];
+        for (_, component) in rows.iter().filter_map(Row::code).filter(|it| range.contains(&it.0)) {
+            world.machines[node].disk.contents().code.store(component);
+        }
+        let rows = rows.iter().cloned().map(Ok::<_, DiskError>);
+        store.plant(group, &range, rows, install(*part)).expect("the disk is sound");
+    }
+}
+
+/// Comes after the old cluster's audit.
+pub fn restore(old: &mut World, backup: &Backup) -> Script {
+    let count = old.dice.pick(&[1, 3, 5, 11]);
+    let mut new = World::new(old.plan, Setup::calm(count), Dice::new(old.dice.any()), None);
+    let starts = backup.shards.iter().map(|(part, _)| part.start).collect();
+    let members = (1..=count.into()).map(churn::member).collect();
+    (new.map, new.observer) =
+        (Arc::new(ClusterMap::found_over(members, starts)), Observer::default());
+    new.observer.lineage.add(&new.map);
+    (new.now, new.clients.services) = (old.now, old.clients.services.clone());
+    new.ids = old.ids;
+    new.take_over_quotas(old);
+    std::mem::swap(&mut new.components, &mut old.components);
+    let unix_ms = new.machines[NodeId(1)].clock.unix_ms(new.now);
+    for node in new.nodes() {
+        (new.machines[node].charter, new.machines[node].starts) = (new.map.clone(), 1);
+        let (disk, options) =
+            (new.machines[node].disk.clone(), store_options(node, new.dice.any()));
+        let store = Store::found(Arc::new(disk), &options, &new.map).expect("it is new").store;
+        for group in new.map.groups_of(node).filter(|group| !group.is_root()) {
+            backup.plant(&new, (node, &store), group, |part| part.restore(unix_ms));
+        }
+        drop(store);
+        new.cut_power(node, ms(10));
+    }
+    let result = examine(&mut new, old, backup);
+    std::mem::swap(&mut new.components, &mut old.components);
+    new.report.failures.into_iter().for_each(|failure| old.add_failure(failure));
+    result
+}
+
+fn examine(new: &mut World, old: &mut World, backup: &Backup) -> Script {
+    new.wait_until_ready()?;
+    let (start, end) = (backup.started, old.now);
+    let mut live = BTreeMap::new();
+    for service in old.clients.services.clone() {
+        let reply = new.ask(None, &ControlRequest::Service { service: service.clone() })?;
+        live.extend(
+            reply.is_ok().then(|| (service.clone(), old.clients.acknowledged.get(&service))),
+        );
+        for (key, value) in KEYS.into_iter().zip(values(new, &service)) {
+            let (service, key, effect) = (service.clone(), key.into(), Effect::Get(value));
+            let (holder, deadline, end) = (u32::MAX, end, Some(end));
+            old.history.push(
+                history::Access { service, key, effect, holder, start, end, deadline }.into(),
+            );
+        }
+    }
+    let kept = end.0 < old.setup.workload.key_retention.as_nanos() as u64;
+    for (service, key) in backup.decided.iter().filter(|_| kept).cloned() {
+        let request = ControlRequest::Outcome { service, key };
+        let lost = |problem| failure("LostOutcome", format_args!("{request:?} got {problem}"));
+        new.ask(None, &request)?.map_err(lost)?;
+    }
+    old.history.extend(new.history.iter().filter_map(|record| match record.clone() {
+        Record::Read(read) => Some(history::Read { start, end, ..read }.into()),
+        Record::Lookup(lookup) => Some(history::Lookup { start, end, ..lookup }.into()),
+        _ => None,
+    }));
+    new.lift_quotas()?;
+    for (service, highest) in live {
+        new.nodes().try_for_each(|entry| new.call_until_success(entry, &service))?;
+        new.deploy(&service, None)?;
+        if new.clients.acknowledged.get(&service) <= highest {
+            return Err(failure("GenerationReused", format_args!("by the restored {service}")));
+        }
+    }
+    measure(new, "fetches of code", new.observer.work.fetches, 0)
+}
+
+fn values(world: &mut World, service: &ServiceId) -> Vec<Option<String>> {
+    let shard = world.map.shard_at(Hash::of_service(service)).clone();
+    let call =
+        KeyValueCall { store: STORE.into(), op: KeyValueOp::Get(KEYS.map(Into::into).into()) };
+    let access = Access { service: service.clone(), generation: Generation(u64::MAX), call };
+    let query = Query::KeyValue { access, bytes_max: usize::MAX };
+    let read =
+        world.process(shard.replicas[0]).store.read(&Read::Query { group: shard.group, query });
+    let Ok(ReadResult::Query(Found::KeyValue(accessed))) = read else { unreachable!("{read:?}") };
+    let KeyValueReply::Values(values) = accessed.reply else { unreachable!("they were asked for") };
+    values.iter().map(|it| it.as_ref().map(|it| String::from_utf8_lossy(it).into())).collect()
+}
