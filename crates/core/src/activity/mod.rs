@@ -2,6 +2,7 @@
 //!
 //! Nothing is sent or stored while nobody reads. A node is either in a reply once, or named as silent.
 
+mod allowance;
 mod history;
 
 use std::cmp::Reverse;
@@ -13,8 +14,9 @@ use torpor_model::activity::{
     Activity, NodeActivity, SLOT_SECONDS, Tally, TenantActivity, Traffic, Window,
 };
 use torpor_model::api::NodeStatus;
-use torpor_model::{Instant, Name};
+use torpor_model::{Code, Instant, Name};
 
+use self::allowance::Allowance;
 use self::history::History;
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
@@ -36,6 +38,8 @@ const NODE_BUSIEST_MAX: usize = 64;
 pub enum ActivityMessage {
     Read(RequestId, Question),
     Report(RequestId, Box<Report>),
+    /// The tenant has used up its allowance at the sender.
+    Refuse(RequestId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +61,7 @@ pub struct Report {
 pub(crate) struct Activities {
     started: Instant,
     history: History,
+    allowance: Allowance,
     /// Each holds one of the driver's bounded seats for control requests.
     readers: Timed<RequestId, Reader>,
 }
@@ -80,7 +85,8 @@ impl Question {
 
 impl Activities {
     pub fn new(started: Instant) -> Activities {
-        Activities { started, history: History::default(), readers: Timed::default() }
+        let (history, allowance, readers) = Default::default();
+        Activities { started, history, allowance, readers }
     }
 
     pub fn len(&self) -> usize {
@@ -120,8 +126,19 @@ impl Activities {
     ) {
         match message {
             ActivityMessage::Read(id, question) => {
-                let report = self.report(&question, status, io.now).into();
-                io.send_aside(from, Message::Activity(ActivityMessage::Report(id, report)));
+                let allows = |tenant| self.allowance.take(tenant, question.window, io.now);
+                let answer = match question.tenant.as_ref().is_none_or(allows) {
+                    true => {
+                        ActivityMessage::Report(id, self.report(&question, status, io.now).into())
+                    }
+                    false => ActivityMessage::Refuse(id),
+                };
+                io.send_aside(from, Message::Activity(answer));
+            }
+            ActivityMessage::Refuse(id) => {
+                let reply = Err(Code::Overloaded.because("activity is being read too often"));
+                io.effects
+                    .extend(self.readers.remove(id).map(|_| Effect::ControlReply { id, reply }));
             }
             ActivityMessage::Report(id, report) => {
                 let Some(reader) = self.readers.get_mut(id) else { return };

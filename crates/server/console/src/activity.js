@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { chart } from "./chart.js";
 import { fill, h } from "./dom.js";
-import { count, micros, percent, rate } from "./format.js";
+import { clock, count, micros, percent, rate } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
 import { card, figure, here, notice, remark, silence } from "./widgets.js";
 
@@ -75,33 +75,34 @@ const successes = (point) => point.calls - sum(Object.values(point.problems));
 /** @param {Point[]} points @param {number} step */
 function figures(points, step) {
   const [latest, calls] = [points[points.length - 1], sum(points.map((it) => it.calls))];
+  const minutes = `${(step * POINTS) / 60} min`;
   const good = sum(points.map(successes));
-  /** @param {string} label @param {Latency | null} it @param {string} none */
-  const latency = (label, it, none) =>
-    figure(label, it ? micros(it.p50_us) : "–", it ? `median · p99 ${micros(it.p99_us)}` : none);
+  /** @param {string} label @param {"warm" | "wake"} kind */
+  function latency(label, kind) {
+    const point = points.findLast((it) => it[kind]);
+    if (!point?.[kind]) return figure(label, "–", `none in ${minutes}`);
+    const when = point === latest ? "median" : clock(point.unix_ms);
+    return figure(label, micros(point[kind].p50_us), `${when} · p99 ${micros(point[kind].p99_us)}`);
+  }
   return [
-    figure("Calls", rate(latest.calls / step), `${count(calls)} in ${step} min`),
+    figure("Calls", rate(latest.calls / step), `${count(calls)} in ${minutes}`),
     figure(
       "Succeeded",
       calls ? percent(good, calls) : "–",
-      `${count(calls - good)} did not, in ${step} min`,
+      `${count(calls - good)} did not, in ${minutes}`,
       good < 0.99 * calls ? "warn" : "plain",
     ),
-    latency("Warm latency", latest.warm, "no warm call just now"),
-    latency("Wake latency", latest.wake, "no wake just now"),
+    latency("Warm latency", "warm"),
+    latency("Wake latency", "wake"),
   ];
 }
 
-/** The causes that occur, each with a colour of its own. @param {Point[]} points @param {number} step */
+/** The causes that occur. A colour stays with its cause. @param {Point[]} points @param {number} step */
 function causes(points, step) {
   const codes = new Set(points.flatMap((it) => Object.keys(it.problems)));
-  const ordered = [
-    ...REFUSALS.filter((it) => codes.has(it)),
-    ...[...codes].filter((it) => !REFUSALS.includes(it)).sort(),
-  ];
-  return ordered.map((name, at) => ({
+  return [...codes].sort().map((name) => ({
     name,
-    color: `var(--series-${at % 8})`,
+    color: `var(--${name}, var(--muted))`,
     values: points.map((it) => (it.problems[name] ?? 0) / step),
   }));
 }
@@ -151,12 +152,12 @@ export function activity(path, visit, more = () => []) {
     /** @param {"warm" | "wake"} kind */
     const percentiles = (kind) => [
       series("p50", "accent", (it) => it[kind]?.p50_us),
-      series("p99", "series-2", (it) => it[kind]?.p99_us),
+      series("p99", "tail", (it) => it[kind]?.p99_us),
     ];
     calls.show(times, [
       series("succeeded", "accent", (it) => successes(it) / step),
-      series("refused", "series-0", (it) => problems(it, true) / step),
-      series("failed", "series-1", (it) => problems(it, false) / step),
+      series("refused", "overloaded", (it) => problems(it, true) / step),
+      series("failed", "guest_trapped", (it) => problems(it, false) / step),
     ]);
     refusals.show(times, causes(points, step));
     warm.show(times, percentiles("warm"));

@@ -10,10 +10,12 @@ import { clock } from "./format.js";
 
 /** @param {number[]} values @returns {Scale} */
 function linear(values) {
-  const quarter = (Math.max(...values) || 1) / 4;
-  const unit = 10 ** Math.floor(Math.log10(quarter));
-  const step = unit * ([1, 2, 2.5, 5].find((it) => it * unit >= quarter) ?? 10);
-  return { ticks: [0, 1, 2, 3, 4].map((it) => it * step), height: (value) => (25 * value) / step };
+  const most = Math.max(...values);
+  const unit = 10 ** Math.floor(Math.log10(most / 4));
+  const step = unit * ([1, 2, 2.5, 5].find((it) => 4 * it * unit >= most) ?? 10);
+  const steps = Math.ceil(most / step);
+  const ticks = Array.from({ length: steps + 1 }, (_, at) => at * step);
+  return { ticks, height: (value) => (100 * value) / (steps * step) };
 }
 
 /** A median and a tail can be a thousand times apart. @param {number[]} values @returns {Scale} */

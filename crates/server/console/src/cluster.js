@@ -68,8 +68,8 @@ export function nodeTable(nodes, columns = Infinity) {
     "~>Leads",
     "~>Fetching",
     "~>Up",
-    "~Zone",
-    "~Peer address",
+    "~>Zone",
+    "~>Peer address",
   ];
   const rows = nodes.map(({ name, tone, state, report, groups, leads, zone, peer }) => [
     h("b", {}, name),

@@ -15,7 +15,8 @@ export const plural = (number, noun) =>
   `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 
 /** Rounds down, so that only all is 100%. @param {number} part @param {number} whole */
-export const percent = (part, whole) => `${Math.floor((part * 10_000) / whole) / 100}%`;
+export const percent = (part, whole) =>
+  part === whole ? "100%" : `${(Math.floor((part * 1000) / whole) / 10).toFixed(1)}%`;
 
 /** @param {number} us */
 export function micros(us) {

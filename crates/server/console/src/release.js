@@ -2,8 +2,6 @@
 
 import { visible, words } from "./format.js";
 
-/** @typedef {[string, string]} Setting */
-
 /** @param {string} digest */
 export const shortDigest = (digest) => digest.slice("sha256:".length).slice(0, 12);
 
@@ -11,8 +9,8 @@ export const shortDigest = (digest) => digest.slice("sha256:".length).slice(0, 1
 export const causeOf = ({ cause }) =>
   typeof cause === "string" ? words(cause) : `Rollback to ${cause.rollback_to}`;
 
-/** @param {Revision} revision @returns {string[][]} */
-const ofRevision = ({
+/** @param {Revision} revision @returns {Map<string, string>} */
+function ofRevision({
   routes,
   limits,
   variables,
@@ -20,33 +18,41 @@ const ofRevision = ({
   capabilities,
   schedules,
   sticky_header,
-}) => [
-  ...routes.map((it) => [`Route ${it.prefix}`, it.component]),
-  ...Object.entries(limits).map(([name, it]) => [`Limit ${name}`, it]),
-  ...Object.entries(variables).map(([name, it]) => [`Variable ${name}`, it || '""']),
-  ...secrets.map((name) => [`Secret ${name}`, "set"]),
-  ...Object.entries(capabilities).map(([name, it]) => [words(name), it.join(", ")]),
-  ...schedules.map((it, at) => [`Schedule ${at + 1}`, `${it.cron} → ${it.path}`]),
-  ["Sticky header", sticky_header ?? ""],
-];
-
-/** Each name comes once. @param {Release | null} release @returns {Setting[]} */
-export function settingsOf(release) {
-  if (!release) return [];
-  const stable = ofRevision(release.stable);
-  const canary = release.canary
-    ? [["share", `${release.canary.percent}%`], ...ofRevision(release.canary.revision)]
-    : [];
+}) {
   const all = [
-    ...stable,
-    ...canary.map(([name, it]) => [`Canary ${name[0].toLowerCase()}${name.slice(1)}`, it]),
+    ...routes.map((it) => [`Route ${it.prefix}`, it.component]),
+    [
+      "Limits",
+      Object.entries(limits)
+        .map((it) => it.join(" "))
+        .join(", "),
+    ],
+    ...Object.entries(variables).map(([name, it]) => [`Variable ${name}`, it || '""']),
+    ["Secrets", secrets.join(", ")],
+    ...Object.entries(capabilities).map(([name, it]) => [words(name), it.join(", ")]),
+    ...schedules.map((it, at) => [
+      `Schedule ${at + 1}`,
+      `${it.cron} → ${it.path}, jitter ${it.jitter}, grace ${it.grace}`,
+    ]),
+    ["Sticky header", sticky_header ?? ""],
   ];
-  return all.filter(([, it]) => it).map(([name, it]) => [visible(name), visible(it)]);
+  return new Map(all.filter(([, it]) => it).map(([name, it]) => [visible(name), visible(it)]));
 }
 
-/** Names with their old and new values, where those differ. @param {Release | null} from @param {Release | null} to */
-export function differences(from, to) {
-  const [before, after] = [from, to].map((it) => new Map(settingsOf(it)));
+/** Of a canary, only how it differs from the stable revision. @param {Release | null} release */
+export function settingsOf(release) {
+  if (!release) return new Map();
+  const settings = ofRevision(release.stable);
+  if (release.canary) {
+    const changed = differences(settings, ofRevision(release.canary.revision));
+    settings.set("Canary", `${release.canary.percent}% of the calls`);
+    changed.forEach(({ name, is }) => settings.set(`Canary · ${name}`, is ?? "(none)"));
+  }
+  return settings;
+}
+
+/** @param {Map<string, string>} before @param {Map<string, string>} after */
+export function differences(before, after) {
   const names = [...new Set([...before.keys(), ...after.keys()])];
   return names
     .map((name) => ({ name, was: before.get(name), is: after.get(name) }))

@@ -5,7 +5,7 @@
 
 import { Problem, request } from "./api.js";
 import { fill, h } from "./dom.js";
-import { differences } from "./release.js";
+import { differences, settingsOf } from "./release.js";
 import { facts, notice } from "./widgets.js";
 
 /** @param {Problem} problem @param {number} seen */
@@ -49,7 +49,9 @@ export function confirmRollback(path, signal, current, target, closed) {
     }
   }
 
-  const changed = differences(current.release, target.release);
+  const changed = differences(settingsOf(current.release), settingsOf(target.release));
+  const revisions = [target.release?.stable, target.release?.canary?.revision];
+  const hasSecrets = revisions.some((it) => it?.secrets.length);
   const trouble = h("div", { role: "alert" });
   const confirm = h("button", { class: "primary", click: send }, "Roll back");
   const cancel = h("button", { autofocus: true, click: () => dialog.close() }, "Cancel");
@@ -75,6 +77,8 @@ export function confirmRollback(path, signal, current, target, closed) {
           h("code", {}, was && h("del", {}, was), is && h("ins", {}, is)),
         ]),
       ),
+    hasSecrets &&
+      notice("warn", "Its secrets get their old values back. If one had leaked, set it again."),
     trouble,
     h("footer", {}, cancel, confirm),
   );

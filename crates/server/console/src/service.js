@@ -49,7 +49,7 @@ async function standing(path, { query, signal }) {
 
 /** @param {Generation} generation */
 function contents(generation) {
-  const settings = settingsOf(generation.release);
+  const settings = [...settingsOf(generation.release)];
   const body = settings.length
     ? facts(settings.map(([name, it]) => [name, h("code", {}, it)]))
     : empty("This generation deleted the service.");
@@ -72,7 +72,7 @@ function state(release) {
 export function servicePage(visit, tenant, service) {
   const path = `v1/${place(tenant, service)}`;
   const [news, body, address] = [
-    h("div", { role: "status" }),
+    h("div", { role: "status", tabindex: -1 }),
     h("div", {}),
     h("code", { class: "remark" }),
   ];
@@ -88,7 +88,9 @@ export function servicePage(visit, tenant, service) {
         made !== undefined &&
           notice("good", `Rolled back. Generation ${made} now takes the calls.`),
       );
-      if (made) read();
+      if (!made) return;
+      read();
+      news.focus();
     };
     const rows = page.items.map((it) => [
       h(

@@ -8,7 +8,7 @@ import { live } from "./live.js";
 import { card, empty, facts, heading, link, pager, remark, table } from "./widgets.js";
 
 const TENANTS_PER_PAGE = 120;
-const SERVICES_PER_PAGE = 25;
+const SERVICES_PER_PAGE = 20;
 const CHANGES_SHOWN = 8;
 
 /** @param {Visit} visit */

@@ -73,7 +73,7 @@ interface Revision {
   limits: Record<string, string>;
   variables: Record<string, string>;
   capabilities: Record<string, string[]>;
-  schedules: { cron: string; path: string }[];
+  schedules: { cron: string; path: string; jitter: string; grace: string }[];
   secrets: string[];
   sticky_header: string | null;
 }

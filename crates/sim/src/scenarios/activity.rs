@@ -40,6 +40,12 @@ pub fn play(world: &mut World) -> Script {
     world.setup.weather = Weather { duplicate_percent: 30, ..world.setup.weather };
     read(world, reader, None)?;
 
+    let window = Window { step_seconds: 60, points: 60 };
+    let greedy = ControlRequest::Activity { tenant: Some(name("busy")), window };
+    let answered = (0..20).filter(|_| ask(world, reader, greedy.clone()).is_ok()).count();
+    measure(world, "of 20 quick reads of an hour answered", answered as u64, 8)?;
+    read(world, reader, None)?;
+
     let logs = ControlRequest::Logs { service: services[0].clone(), after: None, limit: 1 };
     world.run_for(secs(5));
     let ControlReply::Logs(page) = ask(world, reader, logs)? else { unreachable!("it was logs") };
