@@ -11,6 +11,7 @@ mod capabilities;
 mod changes;
 mod client;
 mod code;
+mod console;
 mod contexts;
 mod disks;
 mod founding;

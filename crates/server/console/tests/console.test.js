@@ -97,7 +97,7 @@ visit(
     await shows(page, "Succeeded", "48.0%");
     await shows(page, "Nodes", "3 of 3");
     await shows(page, "Busy cells", "of 48");
-    await shows(page, "Refusals and failures", /service_not_found.*guest_trapped/);
+    await shows(page, "Refusals and failures", /guest_trapped.*service_not_found/);
     await shows(page, "Busiest tenants", /rival.*0%acme.*100%/);
     await shows(page, "Shards", /\d+ healthy/);
     for (const chart of ["Warm latency", "Wake latency"]) {
@@ -160,7 +160,7 @@ visit(
     await signIn(page);
     const dialog = page.getByRole("dialog");
     const begin = (/** @type {number} */ to) =>
-      page.getByLabel(`Roll back to generation ${to}`).press("Enter");
+      page.getByRole("button", { name: `Roll back to generation ${to}` }).press("Enter");
     await begin(1);
     assert.match(await dialog.innerText(), /Variable price\s+two\s+one.*old values/s);
     await page.keyboard.press("Enter");
