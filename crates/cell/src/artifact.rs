@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 use crate::engine;
 
 pub const BYTES_MAX: usize = 1 << 30;
-pub(crate) const HEADER_BYTES: usize = 76;
+pub const HEADER_BYTES: usize = 76;
 
 const MAGIC: [u8; 8] = *b"torpor\0a";
 const VERSION: u32 = 1;

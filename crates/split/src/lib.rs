@@ -17,6 +17,7 @@ mod base;
 mod blocks;
 pub mod glue;
 mod image;
+pub mod peel;
 mod recipe;
 mod rewrite;
 mod scan;

@@ -18,9 +18,14 @@ pub(crate) mod component {
 pub(crate) mod module {
     pub const TYPES: u8 = 1;
     pub const IMPORTS: u8 = 2;
+    pub const FUNCTIONS: u8 = 3;
     pub const TABLES: u8 = 4;
     pub const MEMORIES: u8 = 5;
     pub const GLOBALS: u8 = 6;
+    pub const EXPORTS: u8 = 7;
+    pub const START: u8 = 8;
+    pub const ELEMENTS: u8 = 9;
+    pub const CODE: u8 = 10;
     pub const DATA: u8 = 11;
     pub const DATA_COUNT: u8 = 12;
 }

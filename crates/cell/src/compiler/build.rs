@@ -12,10 +12,12 @@ use wasmtime::component::Component;
 use wasmtime::error::Context;
 use wasmtime::{Engine, Result, bail, ensure};
 use wasmtime_environ::component::{
-    ComponentTypesBuilder, GlobalInitializer, InstantiateModule, Translator,
+    ComponentTranslation, ComponentTypesBuilder, GlobalInitializer, InstantiateModule, Translator,
 };
 use wasmtime_environ::wasmparser::{BinaryReader, Parser, Validator};
-use wasmtime_environ::{Module, ScopeVec, Tunables};
+use wasmtime_environ::{
+    Module, ModuleTranslation, PrimaryMap, ScopeVec, StaticModuleIndex, Tunables,
+};
 
 use crate::detail::plain;
 use crate::engine::{
@@ -106,6 +108,27 @@ fn sections_are_whole(bytes: &[u8]) -> bool {
     true
 }
 
+/// A component as Wasmtime reads it. Its functions' instructions have not been validated.
+pub(super) struct Translated<'a> {
+    pub translation: ComponentTranslation,
+    pub modules: PrimaryMap<StaticModuleIndex, ModuleTranslation<'a>>,
+    pub types: ComponentTypesBuilder,
+}
+
+pub(super) fn translate<T>(
+    engine: &Engine,
+    bytes: &[u8],
+    read: impl FnOnce(Translated) -> T,
+) -> Result<T> {
+    let (tunables, scope) = (Tunables::default_u64(), ScopeVec::new());
+    let mut validator = Validator::new_with_features(engine.get_wasm_features());
+    let mut types = ComponentTypesBuilder::new(&validator);
+    let (translation, modules) = Translator::new(&tunables, &mut validator, &mut types, &scope)
+        .translate(bytes)
+        .context("the component is not valid")?;
+    Ok(read(Translated { translation, modules, types }))
+}
+
 /// What instantiating a component takes, counting each module as often as it is instantiated.
 #[derive(Default)]
 struct Needs {
@@ -120,13 +143,10 @@ struct Needs {
 impl Needs {
     /// Wasmtime's own summary gives the largest memory, not their sum, and only after compiling.
     fn of(engine: &Engine, bytes: &[u8]) -> Result<Needs> {
-        let (tunables, scope) = (Tunables::default_u64(), ScopeVec::new());
-        let mut validator = Validator::new_with_features(engine.get_wasm_features());
-        let mut types = ComponentTypesBuilder::new(&validator);
-        let (translation, modules) = Translator::new(&tunables, &mut validator, &mut types, &scope)
-            .translate(bytes)
-            .context("the component is not valid")?;
+        translate(engine, bytes, Needs::add_up)?
+    }
 
+    fn add_up(Translated { translation, modules, .. }: Translated) -> Result<Needs> {
         let mut needs = Needs::default();
         let mut owners = BTreeSet::new();
         for initializer in &translation.component.initializers {

@@ -3,6 +3,7 @@
 //! A compiler takes one job at a time, so when one dies, the job that killed it is known.
 
 pub(crate) mod build;
+mod direct;
 mod process;
 
 use std::io;

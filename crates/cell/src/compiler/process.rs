@@ -4,7 +4,7 @@ use rustix::process::{Resource, Rlimit};
 use serde::{Deserialize, Serialize};
 use torpor_model::{Code, Digest, Size};
 
-use super::{Compiled, Source, Verdict, build};
+use super::{Compiled, Source, Verdict, build, direct};
 use crate::engine::Profile;
 use crate::guest::Linker;
 use crate::wall;
@@ -71,18 +71,22 @@ fn compile(source: &Source, parallel: bool) -> Verdict {
     };
     // Only the memory cap can be the cause, and the node reports that for a compiler that ends.
     let linker = linker(profile, parallel).expect("there is room for one cell");
-    let (name, built) = match source {
-        Source::Component(bytes) => (Digest::of(bytes), build::build(&linker, bytes)?),
+    let whole = |built: build::Built| (built.component.serialize(), built.facts);
+    let (name, (code, facts)) = match source {
+        Source::Component(bytes) => match direct::compile(&linker, bytes) {
+            Some((module, facts)) => (Digest::of(bytes), (module.serialize(), facts)),
+            None => (Digest::of(bytes), whole(build::build(&linker, bytes)?)),
+        },
         Source::Skeleton(bytes) => {
-            (parts::engine_name(bytes), build::build_engine(&linker, bytes)?)
+            (parts::engine_name(bytes), whole(build::build_engine(&linker, bytes)?))
         }
     };
-    let mut code = built.component.serialize().map_err(build::invalid)?;
+    let mut code = code.map_err(build::invalid)?;
     profile.stamp(&mut code);
     if artifact::HEADER_BYTES + code.len() > artifact::BYTES_MAX {
         let limit = Size(artifact::BYTES_MAX as u64);
         let detail = format!("the component's native code is over the limit of {limit}");
         return Err(Code::InvalidComponent.because(detail));
     }
-    Ok(Compiled { artifact: artifact::seal(&code, name).into(), facts: built.facts })
+    Ok(Compiled { artifact: artifact::seal(&code, name).into(), facts })
 }

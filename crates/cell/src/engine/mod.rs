@@ -3,6 +3,7 @@
 //! A pool holds the whole shape for each of its cells, and the compiler accepts only components
 //! that fit the shape. So a host that runs at most `cells` calls never runs out of slots.
 
+mod executable;
 mod mapping;
 mod memories;
 mod profile;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use torpor_model::limits::MEMORY_MAX;
 use wasmtime::{Config, CustomCodeMemory, Enabled, Engine, PoolingAllocationConfig};
 
+pub(crate) use self::executable::Executable;
 pub(crate) use self::mapping::{Mapping, READ_WRITE};
 use self::memories::Memories;
 pub(crate) use self::profile::Profile;

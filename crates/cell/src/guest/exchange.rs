@@ -12,11 +12,11 @@ use http_body_util::{BodyExt, Full};
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{Code, Problem, Size};
+use wasmtime::component::Resource;
 use wasmtime::error::Context;
 use wasmtime::{Result, Store, bail, ensure, format_err};
 use wasmtime_wasi_http::WasiHttpView;
-use wasmtime_wasi_http::p2::bindings::ProxyPre;
-use wasmtime_wasi_http::p2::bindings::http::types::Scheme;
+use wasmtime_wasi_http::p2::bindings::http::types::{IncomingRequest, ResponseOutparam, Scheme};
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
 use super::linker::Export;
@@ -50,13 +50,29 @@ impl<'a> Exchange<'a> {
 
     pub async fn run(self, store: &mut Store<State>, handler: &Handler) -> Result<Response> {
         match &handler.export {
-            Export::P2(proxy) => self.run_p2(store, proxy).await,
+            Export::P2(proxy) => {
+                let proxy = proxy.instantiate_async(&mut *store).await?;
+                let handler = proxy.wasi_http_incoming_handler();
+                self.run_p2(store, |store, request, out| handler.call_handle(store, request, out))
+                    .await
+            }
+            Export::Direct(linked) => {
+                let instance = linked.instantiate(store).await?;
+                self.run_p2(store, |store, request, out| instance.handle(store, request, out)).await
+            }
             Export::P3(service) => self.run_p3(store, service).await,
         }
     }
 
-    async fn run_p2(self, store: &mut Store<State>, proxy: &ProxyPre<State>) -> Result<Response> {
-        let proxy = proxy.instantiate_async(&mut *store).await?;
+    async fn run_p2<'s, F: Future<Output = Result<()>>>(
+        self,
+        store: &'s mut Store<State>,
+        handle: impl FnOnce(
+            &'s mut Store<State>,
+            Resource<IncomingRequest>,
+            Resource<ResponseOutparam>,
+        ) -> F,
+    ) -> Result<Response> {
         let (sender, head) = tokio::sync::oneshot::channel();
         let request = store.data_mut().http().new_incoming_request(Scheme::Http, self.request)?;
         let out = store.data_mut().http().new_response_outparam(sender)?;
@@ -67,7 +83,7 @@ impl<'a> Exchange<'a> {
         });
         let ended = tokio::select! {
             biased;
-            ended = proxy.wasi_http_incoming_handler().call_handle(store, request, out) => ended,
+            ended = handle(store, request, out) => ended,
             response = &mut response => return response,
         };
         // The store is still alive, so a body that the guest left open is pending, not at its end.

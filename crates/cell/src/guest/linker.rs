@@ -9,11 +9,17 @@ use wasmtime::{Engine, Module, Result, bail};
 use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
+use super::direct::{self, Provider};
 use super::image::{self, Filling};
 use super::memory::Initial;
 use super::{State, clocks, config, key_value};
 
-pub(crate) struct Linker(wasmtime::component::Linker<State>);
+pub(crate) struct Linker {
+    components: ComponentLinker,
+    modules: Provider,
+}
+
+type ComponentLinker = wasmtime::component::Linker<State>;
 
 /// A linked component, ready to be instantiated any number of times.
 #[derive(Clone)]
@@ -27,11 +33,12 @@ pub(crate) struct Handler {
 pub(super) enum Export {
     P2(ProxyPre<State>),
     P3(ServicePre<State>),
+    Direct(Arc<direct::Linked>),
 }
 
 impl Linker {
     pub fn new(engine: &Engine) -> Result<Linker> {
-        let mut linker = wasmtime::component::Linker::new(engine);
+        let mut linker = ComponentLinker::new(engine);
         wasmtime_wasi::p2::add_to_linker_async(&mut linker)?;
         wasmtime_wasi_http::p2::add_only_http_to_linker_async(&mut linker)?;
         if engine.get_concurrency_support() {
@@ -41,17 +48,29 @@ impl Linker {
         clocks::link(&mut linker)?;
         config::link(&mut linker)?;
         key_value::link(&mut linker)?;
-        Ok(Linker(linker))
+        Ok(Linker { components: linker, modules: Provider::new(engine)? })
     }
 
     pub fn engine(&self) -> &Engine {
-        self.0.engine()
+        self.components.engine()
     }
 
     /// Imports and exports match by semver, so any 0.2.x and any 0.3.x will do.
     pub fn link(&self, component: &Component) -> Result<Handler> {
-        let export = self.export(component)?;
-        let initial = Initial::of(component).context("the component imports a core module")?;
+        let export = export(&self.components, component)?;
+        let needs =
+            component.resources_required().context("the component imports a core module")?;
+        Ok(Handler { export, initial: Initial::of(needs), filling: Filling::default() })
+    }
+
+    pub fn has_directly(&self, module: &str, name: &str) -> bool {
+        self.modules.has(module, name)
+    }
+
+    /// For a module that was peeled out of its component.
+    pub fn link_module(&self, module: &Module) -> Result<Handler> {
+        let export = Export::Direct(direct::Linked::new(&self.modules, module)?.into());
+        let initial = Initial::of(module.resources_required());
         Ok(Handler { export, initial, filling: Filling::default() })
     }
 
@@ -63,26 +82,26 @@ impl Linker {
         pages: u32,
         table_elements: u64,
     ) -> Result<Handler> {
-        let mut linker = Linker(self.0.clone());
-        image::link(&mut linker.0, memory, |state| &mut state.filling)?;
+        let mut linker = self.components.clone();
+        image::link(&mut linker, memory, |state| &mut state.filling)?;
         let (initial, filling) = (Initial::new(pages, table_elements), Filling::new(pages));
-        Ok(Handler { export: linker.export(engine)?, initial, filling })
+        Ok(Handler { export: export(&linker, engine)?, initial, filling })
     }
+}
 
-    fn export(&self, component: &Component) -> Result<Export> {
-        let linked = self.0.instantiate_pre(component);
-        let linked = linked.context("the component has an import that Torpor does not provide")?;
-        if let Ok(proxy) = ProxyPre::new(linked.clone()) {
-            return Ok(Export::P2(proxy));
-        }
-        if let Ok(service) = ServicePre::new(linked) {
-            return Ok(Export::P3(service));
-        }
-        bail!(
-            "the component has no HTTP handler: it must export wasi:http/incoming-handler@0.2 \
-             or wasi:http/handler@0.3"
-        )
+fn export(linker: &ComponentLinker, component: &Component) -> Result<Export> {
+    let linked = linker.instantiate_pre(component);
+    let linked = linked.context("the component has an import that Torpor does not provide")?;
+    if let Ok(proxy) = ProxyPre::new(linked.clone()) {
+        return Ok(Export::P2(proxy));
     }
+    if let Ok(service) = ServicePre::new(linked) {
+        return Ok(Export::P3(service));
+    }
+    bail!(
+        "the component has no HTTP handler: it must export wasi:http/incoming-handler@0.2 \
+             or wasi:http/handler@0.3"
+    )
 }
 
 impl Handler {
@@ -96,6 +115,7 @@ impl Handler {
         match &self.export {
             Export::P2(proxy) => proxy.engine(),
             Export::P3(service) => service.engine(),
+            Export::Direct(linked) => linked.module().engine(),
         }
     }
 }

@@ -8,8 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use torpor_model::activation::{Activation, ActivationId};
 use torpor_model::{Code, Problem, Size};
 use torpor_turns::Memory;
-use wasmtime::ResourceLimiter;
-use wasmtime::component::Component;
+use wasmtime::{ResourceLimiter, ResourcesRequired};
 
 use crate::engine::TABLE_ELEMENTS_MAX;
 
@@ -73,14 +72,10 @@ impl Initial {
         Initial { table_bytes: self.table_bytes, ..Initial::new(pages, 0) }
     }
 
-    pub fn of(component: &Component) -> Option<Initial> {
-        let needs = component.resources_required()?;
+    pub fn of(needs: ResourcesRequired) -> Initial {
         let pages = u64::from(needs.num_memories) * needs.max_initial_memory_size.unwrap_or(0);
         let elements = u64::from(needs.num_tables) * needs.max_initial_table_size.unwrap_or(0);
-        Some(Initial {
-            memory_bytes: pages * PAGE_BYTES,
-            table_bytes: elements * TABLE_ELEMENT_BYTES,
-        })
+        Initial { memory_bytes: pages * PAGE_BYTES, table_bytes: elements * TABLE_ELEMENT_BYTES }
     }
 }
 

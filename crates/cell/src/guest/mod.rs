@@ -6,6 +6,7 @@ mod cell;
 mod clocks;
 mod config;
 mod console;
+pub(crate) mod direct;
 mod exchange;
 mod image;
 mod key_value;

@@ -16,6 +16,7 @@ use wasmtime_wasi_http::{Error, WasiHttpCtx, WasiHttpCtxView, WasiHttpView};
 use super::Machine;
 use super::clocks::Clocks;
 use super::console::Printer;
+use super::direct::Exports;
 use super::image::Filling;
 use super::line::Line;
 use super::memory::Limiter;
@@ -26,7 +27,7 @@ const RESOURCES_MAX: usize = 256;
 /// Handles of all kinds, and Wasmtime's records of tasks, futures and streams.
 const HANDLES_MAX: usize = 4096;
 /// What one host call may copy out of the guest, or be asked to make up.
-const HOST_CALL_BYTES_MAX: usize = 1 << 20;
+pub(super) const HOST_CALL_BYTES_MAX: usize = 1 << 20;
 /// Wasmtime adds its own overhead to each field, so the exact limit is checked on the response.
 const FIELDS_BYTES_MAX: usize = 2 * HEADER_BYTES_MAX;
 
@@ -39,6 +40,8 @@ pub(crate) struct State {
     pub(super) line: Arc<Line>,
     pub(super) limiter: Limiter,
     pub(super) filling: Filling,
+    /// Only a guest that runs directly has them.
+    pub(super) exports: Option<Exports>,
 }
 
 impl State {
@@ -58,6 +61,7 @@ impl State {
             line,
             limiter,
             filling: Filling::default(),
+            exports: None,
         };
         state.table.set_max_capacity(RESOURCES_MAX);
         state.http.set_field_size_limit(FIELDS_BYTES_MAX);

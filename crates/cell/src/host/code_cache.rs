@@ -23,7 +23,7 @@ use super::code_file::{Loader, Native};
 use super::code_pages::CodePages;
 use super::images::{Service, SharedEngine, Stem};
 use super::process::Settings;
-use crate::engine::{self, Profile};
+use crate::engine::{self, Executable, Profile};
 use crate::guest::{Handler, Linker};
 use crate::now;
 use crate::parts::Needs;
@@ -245,18 +245,20 @@ impl CodeCache {
             return Ok((Loaded::Service(Arc::new(service)), bytes));
         }
         let is_engine = run.header().shared;
-        let Native { component, profile, bytes } = self.loader.native(run).await?;
+        let Native { code, profile, bytes } = self.loader.native(run).await?;
         let bytes = bytes.max(match profile {
             Profile::Mapped => self.mapped_entry_bytes_min,
             Profile::Copied | Profile::Plain => self.entry_bytes_min,
         });
-        match is_engine {
-            true => Ok((
-                Loaded::Engine(SharedEngine { component, profile, linkers: self.linkers.clone() }),
-                bytes,
-            )),
-            false => Ok((Loaded::Ready(self.linkers[profile as usize].link(&component)?), bytes)),
-        }
+        let linker = &self.linkers[profile as usize];
+        let loaded = match code {
+            Executable::Component(component) if is_engine => {
+                Loaded::Engine(SharedEngine { component, profile, linkers: self.linkers.clone() })
+            }
+            Executable::Component(component) => Loaded::Ready(linker.link(&component)?),
+            Executable::Module(module) => Loaded::Ready(linker.link_module(&module)?),
+        };
+        Ok((loaded, bytes))
     }
 
     async fn read_stem(&self, needs: Needs) -> Weighed {

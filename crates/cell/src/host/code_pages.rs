@@ -12,7 +12,7 @@ use wasmtime::component::Component;
 use wasmtime::{CustomCodeMemory, Engine, Result};
 
 use crate::artifact::HEADER_BYTES;
-use crate::engine::{Mapping, READ_WRITE};
+use crate::engine::{Executable, Mapping, READ_WRITE};
 
 /// Free pages may be this much larger than the code that takes them.
 const SLACK_BYTES_MAX: usize = 32 << 10;
@@ -82,21 +82,21 @@ impl CodePages {
     /// # Safety
     ///
     /// The pages must hold a verified artifact, and `self` must be the engine's code memory.
-    pub unsafe fn deserialize(&self, engine: &Engine, mut pages: Pages) -> Result<Component> {
+    pub unsafe fn deserialize(&self, engine: &Engine, mut pages: Pages) -> Result<Executable> {
         let (address, code) =
             (pages.mapping.at(0).addr(), NonNull::from(&pages.as_mut()[HEADER_BYTES..]));
         let loan = self.stock().lend(address, pages.mapping);
         // SAFETY: nothing writes or unmaps lent pages until Wasmtime has dropped their code.
-        let component = unsafe { Component::deserialize_raw(engine, code) };
-        if component.as_ref().is_ok_and(|component| !component.text().is_empty()) {
-            return component;
+        let loaded = unsafe { Executable::in_place(engine, code) };
+        if loaded.as_ref().is_ok_and(Executable::has_instructions) {
+            return loaded;
         }
         // Nothing would say when code without instructions is gone, so it gets a copy of its own.
         // SAFETY: the pages are still lent, and as verified.
-        let copy = component.and_then(|_| unsafe { Component::deserialize(engine, code.as_ref()) });
+        let copy = loaded.and_then(|_| unsafe { Component::deserialize(engine, code.as_ref()) });
         // Code that failed late has ended its loan, and another thread may have the pages by now.
         self.stock().lent.extract_if(address..=address, |_, it| it.1 == loan).for_each(drop);
-        copy
+        copy.map(Executable::Component)
     }
 
     fn stock(&self) -> MutexGuard<'_, Stock> {

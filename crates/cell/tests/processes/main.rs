@@ -4,6 +4,7 @@ mod answers;
 mod code;
 mod compiler;
 mod deterministic;
+mod direct;
 mod fixture;
 mod lifecycle;
 mod limits;

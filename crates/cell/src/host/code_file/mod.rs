@@ -16,12 +16,11 @@ use tokio::task::spawn_blocking;
 use torpor_model::Digest;
 use torpor_packs::{Found, ReadError, Reader, Run, Wait};
 use wasmtime::Engine;
-use wasmtime::component::Component;
 
 use self::ring::Ring;
 use super::code_pages::CodePages;
 use crate::artifact::{self, HEADER_BYTES};
-use crate::engine::Profile;
+use crate::engine::{Executable, Profile};
 
 /// Reading or expanding this much takes about a slice.
 const STORED_BYTES_PER_TURN: usize = 1 << 20;
@@ -40,7 +39,7 @@ pub(super) struct Loader {
 }
 
 pub(super) struct Native {
-    pub component: Component,
+    pub code: Executable,
     pub profile: Profile,
     pub bytes: u64,
 }
@@ -92,7 +91,7 @@ impl Loader {
         let (engines, pages) = (self.engines.clone(), self.pages.clone());
         let large = move || {
             let native = native(&engines, &pages, &run)?;
-            native.component.initialize_copy_on_write_image()?;
+            native.code.map_images()?;
             Ok(native)
         };
         spawn_blocking(large).await?
@@ -106,8 +105,8 @@ fn native(engines: &[Engine], stock: &CodePages, run: &Run) -> Result<Native> {
     let profile = Profile::of_code(&pages.as_mut()[HEADER_BYTES..]);
     let profile = profile.context("it is for an unknown engine")?;
     // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
-    let component = unsafe { stock.deserialize(&engines[profile as usize], pages) }?;
-    Ok(Native { component, profile, bytes: run.plain_bytes() as u64 })
+    let code = unsafe { stock.deserialize(&engines[profile as usize], pages) }?;
+    Ok(Native { code, profile, bytes: run.plain_bytes() as u64 })
 }
 
 /// The wall lets a host read the folder that was there at its start, and not one that the node has

@@ -1,0 +1,144 @@
+//! Turns functions on WASI's own types into imports for a core module.
+
+use std::collections::BTreeSet;
+use std::pin::Pin;
+
+use wasmtime::{
+    Caller, Engine, FuncType, InstancePre, Linker, Module, Result, Val, ValRaw, ValType,
+};
+
+use super::Exports;
+use super::abi::{self, Place, Reader, SLOTS_MAX, Shape, Slots, Value, Writer};
+use crate::guest::State;
+use crate::guest::state::HOST_CALL_BYTES_MAX;
+
+pub(super) type Waiting<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
+
+/// What a host function returns: a value for the guest, or a trap.
+pub(super) trait Outcome: Send + 'static {
+    type Value: Value;
+
+    fn settle(self, state: &mut State) -> Result<Self::Value>;
+}
+
+#[derive(Clone)]
+pub(in crate::guest) struct Provider {
+    linker: Linker<State>,
+    names: BTreeSet<(&'static str, &'static str)>,
+}
+
+impl Provider {
+    pub fn new(engine: &Engine) -> Result<Provider> {
+        let mut provider = Provider { linker: Linker::new(engine), names: BTreeSet::new() };
+        super::imports::provide(&mut provider)?;
+        Ok(provider)
+    }
+
+    pub fn has(&self, module: &str, name: &str) -> bool {
+        self.names.iter().any(|it| *it == (module, name))
+    }
+
+    pub(super) fn link(&self, module: &Module) -> Result<InstancePre<State>> {
+        self.linker.instantiate_pre(module)
+    }
+
+    pub(super) fn prompt<A: Value, O: Outcome>(
+        &mut self,
+        (module, name): (&'static str, &'static str),
+        function: impl Fn(&mut State, A) -> O + Send + Sync + 'static,
+    ) -> Result<()> {
+        let ty = self.declare::<A, O>(module, name);
+        let call = move |mut caller: Caller<State>,
+                         values: &mut [std::mem::MaybeUninit<ValRaw>]| {
+            let (arguments, result) = const { signature::<A, O>() };
+            let mut slots = Slots::default();
+            for index in 0..arguments.slots {
+                // SAFETY: Wasmtime has set every argument that the type declares.
+                let value = unsafe { values[index].assume_init_ref() };
+                let is_wide = arguments.wide >> index & 1 == 1;
+                slots[index] = if is_wide { value.get_u64() } else { value.get_u32().into() };
+            }
+            let arguments = lift(&caller, &slots)?;
+            let outcome = function(caller.data_mut(), arguments);
+            let slot = lower::<A, O>(&mut caller, &slots, outcome)?;
+            if result.slots == 1 {
+                values[0].write(ValRaw::u64(slot));
+            }
+            Ok(())
+        };
+        // SAFETY: it reads and writes the numbers that the type declares, and no references.
+        unsafe { self.linker.func_new_unchecked(module, name, ty, call) }.map(drop)
+    }
+
+    /// The result must hold no list but those from [`Exports::give`].
+    pub(super) fn waiting<A: Value, O: Outcome>(
+        &mut self,
+        (module, name): (&'static str, &'static str),
+        function: for<'a> fn(&'a mut Caller<'_, State>, A) -> Waiting<'a, O>,
+    ) -> Result<()> {
+        let ty = self.declare::<A, O>(module, name);
+        self.linker.func_new_async(module, name, ty, move |mut caller, values, results| {
+            Box::new(async move {
+                let mut slots = Slots::default();
+                for (slot, value) in slots.iter_mut().zip(values) {
+                    *slot = value
+                        .i64()
+                        .map_or_else(|| (value.unwrap_i32() as u32).into(), |it| it as u64);
+                }
+                let arguments = lift(&caller, &slots)?;
+                let outcome = function(&mut caller, arguments).await;
+                let slot = lower::<A, O>(&mut caller, &slots, outcome)?;
+                let is_wide = O::Value::SHAPE.wide == 1;
+                results.fill(if is_wide { Val::I64(slot as i64) } else { Val::I32(slot as i32) });
+                Ok(())
+            })
+        })?;
+        Ok(())
+    }
+
+    fn declare<A: Value, O: Outcome>(
+        &mut self,
+        module: &'static str,
+        name: &'static str,
+    ) -> FuncType {
+        let types = |Shape { slots, wide, .. }| {
+            (0..slots).map(move |it| if wide >> it & 1 == 1 { ValType::I64 } else { ValType::I32 })
+        };
+        let (arguments, result) = signature::<A, O>();
+        self.names.insert((module, name));
+        FuncType::new(self.linker.engine(), types(arguments), types(result))
+    }
+}
+
+/// A result of more than one slot goes to an address, which the guest passes last.
+const fn signature<A: Value, O: Outcome>() -> (Shape, Shape) {
+    assert!(A::SHAPE.slots < SLOTS_MAX);
+    match O::Value::SHAPE.slots {
+        0 | 1 => (A::SHAPE, O::Value::SHAPE),
+        _ => (<(A, u32)>::SHAPE, <()>::SHAPE),
+    }
+}
+
+fn lift<A: Value>(caller: &Caller<State>, slots: &Slots) -> Result<A> {
+    let memory = Exports::of(caller)?.memory.data(caller);
+    A::lift(&mut Reader { memory, slots, bytes_left: HOST_CALL_BYTES_MAX }, Place::Slot(0))
+}
+
+/// Returns the result's one slot, if it has one.
+fn lower<A: Value, O: Outcome>(
+    caller: &mut Caller<State>,
+    slots: &Slots,
+    outcome: O,
+) -> Result<u64> {
+    let (value, exports) = (outcome.settle(caller.data_mut())?, Exports::of(caller)?);
+    let place = match O::Value::SHAPE.slots {
+        0 | 1 => Place::Slot(0),
+        _ => {
+            let (bytes, address) = (exports.memory.data(&*caller).len(), slots[A::SHAPE.slots]);
+            Place::Address(abi::span(bytes, address as u32, 1, O::Value::SHAPE)?.start)
+        }
+    };
+    let mut writer = Writer { caller, exports, slot: 0 };
+    value.lower(&mut writer, place)?;
+    Ok(writer.slot)
+}

@@ -1,0 +1,116 @@
+//! A module that runs directly must behave as its component does under Wasmtime.
+//!
+//! The deterministic runner always runs the whole component, so it is the reference.
+
+use std::time::Duration;
+
+use torpor_cell::{Compiler, DeterministicRunner, HostEvent, artifact, now};
+use torpor_model::activation::{Activation, Ending};
+use torpor_model::call::Response;
+use torpor_model::host_call::{FromGuest, HostCall, HostReply};
+use torpor_model::{Code, Span};
+use wasmtime::{Engine, Precompiled};
+
+use crate::fixture::*;
+
+const TOUR: &[u8] = include_bytes!("../../../../guests/tour.wasm");
+
+async fn runs_directly(component: &[u8]) -> bool {
+    let artifact = compiled(component).await.artifact;
+    Engine::detect_precompiled(&artifact[artifact::HEADER_BYTES..]) == Some(Precompiled::Module)
+}
+
+/// How each call ends in a host, and as a whole component.
+async fn both_ways(calls: Vec<Activation>) -> Vec<(Ending, Ending)> {
+    assert!(runs_directly(TOUR).await);
+    let (mut node, mut direct) = (Node::start(&[TOUR]).await, Vec::new());
+    for call in &calls {
+        direct.push(node.call(call.clone()).await);
+    }
+    let whole = std::thread::spawn(move || {
+        let mut runner = DeterministicRunner::new();
+        calls.iter().map(|call| runner.run(TOUR, call, now(), 1).0).collect::<Vec<_>>()
+    });
+    direct.into_iter().zip(whole.join().unwrap()).collect()
+}
+
+fn tour() -> Activation {
+    let mut call = get(TOUR, "/tour?q=1");
+    call.variables.insert("name".into(), "é".into());
+    call.request.method = "PURGE".into();
+    call.request.headers = vec![("x-a".into(), "1".into()), ("x-a".into(), "é".into())];
+    call.request.body = "0123456789".into();
+    call
+}
+
+#[tokio::test]
+async fn only_components_with_no_other_imports_run_directly() {
+    assert!(runs_directly(HELLO).await);
+    assert!(!runs_directly(PROBE).await && !runs_directly(HELLO_P3).await);
+}
+
+#[tokio::test]
+async fn every_import_gives_what_it_gives_a_component() {
+    let errors = (0..5).map(|index| get(TOUR, &format!("/error/{index}")));
+    let endings = both_ways([tour()].into_iter().chain(errors).collect()).await;
+    for (direct, whole) in &endings {
+        assert_eq!(direct, whole);
+    }
+    let Response { status, body, .. } = response(endings[0].0.clone());
+    assert!(status == 201 && body.starts_with(b"6789environment::"), "{body:?}");
+    assert_failed(endings[3].0.clone(), Code::GuestTrapped, "Some(18446744073709551614)");
+}
+
+#[tokio::test]
+async fn what_the_abi_forbids_is_a_trap() {
+    let misuses = "no-handle unknown-handle other-handle dropped-handle outside too-much not-text \
+        result-outside result-misaligned no-case exit exit-with-code";
+    let call = |what| {
+        let mut call = get(TOUR, &format!("/misuse/{what}"));
+        call.lease.deadline = now() + PATIENCE;
+        call
+    };
+    for (direct, whole) in both_ways(misuses.split(' ').map(call).collect()).await {
+        assert_failed(direct, Code::GuestTrapped, "");
+        assert_failed(whole, Code::GuestTrapped, "");
+    }
+}
+
+#[tokio::test]
+async fn a_request_goes_out_and_its_response_comes_back() {
+    let mut node = Node::start(&[TOUR]).await;
+    node.run(tour());
+    let (id, outbound) = loop {
+        let event = node.events.recv().await.unwrap();
+        if let HostEvent::Guest(FromGuest::Call(id, HostCall::Outbound(outbound))) = event {
+            break (id, outbound);
+        }
+    };
+    assert_eq!((&*outbound.request.method, &*outbound.request.body), ("PURGE", &b"asked"[..]));
+    assert_eq!(outbound.connect_timeout, Some(Duration::from_nanos(1 << 40)));
+    let answer =
+        Response { status: 418, headers: vec![("a".into(), "b".into())], body: "c".into() };
+    node.hosts.answer(HOST, id, Ok(HostReply::Outbound(answer)));
+    let log = String::from_utf8(response(node.finished().await.ending).body.into()).unwrap();
+    assert!(log.contains(r#"response = Ok((418, [("a", [98])], Ok([99])))"#), "{log}");
+}
+
+#[tokio::test]
+async fn a_spinner_is_stopped() {
+    let (mut node, mut call) = (Node::start(&[TOUR]).await, get(TOUR, "/spin"));
+    call.limits.cpu = Span(Duration::from_millis(20));
+    assert_failed(node.call(call).await, Code::CpuExceeded, "20ms");
+}
+
+#[tokio::test]
+async fn an_import_of_the_wrong_type_is_still_refused() {
+    // A field of a record, which no core signature shows.
+    let mut wrong = HELLO.to_vec();
+    let places = wrong.windows(9).enumerate().filter(|(_, it)| it == b"info-code");
+    for at in places.map(|(at, _)| at).collect::<Vec<_>>() {
+        wrong[at] = b'o';
+    }
+    let compiler = Compiler::start(compiler_config()).unwrap();
+    let problem = compiler.compile(wrong.into()).await.unwrap_err();
+    assert!(problem.detail.contains("an import that Torpor does not provide"), "{problem}");
+}

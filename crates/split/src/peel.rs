@@ -1,0 +1,185 @@
+//! Peels a component's one real core module out of it, so that it can run by itself.
+//!
+//! Toolchains wrap that module in two more. A *shim* forwards calls through a table, and a *fixup*
+//! fills the table with the imports that need the module's own memory. Whoever wires the imports
+//! directly needs neither. These functions expect valid modules, and give None for any other shape.
+
+use wasm_encoder::{
+    CodeSection, Encode, EntityType, ExportKind, ExportSection, Function, ImportSection, Section,
+};
+use wasmparser::{
+    CodeSectionReader, ElementItems, ElementKind, ElementSectionReader, FunctionBody,
+    FunctionSectionReader, ImportSectionReader, Operator, TypeRef,
+};
+
+use crate::sections::{self, CUSTOM, PREAMBLE_BYTES, component, constant, module, sections};
+
+/// Whether all it does is to forward each function's calls to the same place in its first table.
+pub fn is_shim(shim: &[u8]) -> bool {
+    let (mut types, mut bodies) = (Vec::new(), Vec::new());
+    let mut read = || {
+        for section in sections(shim) {
+            let section = section.ok()?;
+            match section.id {
+                CUSTOM | module::TYPES | module::TABLES | module::EXPORTS => {}
+                module::FUNCTIONS => {
+                    types.extend(FunctionSectionReader::new(section.reader()).ok()?);
+                }
+                module::CODE => bodies.extend(CodeSectionReader::new(section.reader()).ok()?),
+                _ => return None,
+            }
+        }
+        let mut functions = (0..).zip(types.drain(..).zip(bodies.drain(..)));
+        functions.try_for_each(|(place, (ty, body))| forwards(&body.ok()?, ty.ok()?, place))
+    };
+    read().is_some()
+}
+
+fn forwards(body: &FunctionBody, ty: u32, place: i32) -> Option<()> {
+    let operators = body.get_operators_reader().ok()?.into_iter();
+    let operators = operators.collect::<Result<Vec<_>, _>>().ok()?;
+    let (arguments, call) = operators.split_last_chunk()?;
+    let in_order = (0..).map(|local_index| Operator::LocalGet { local_index });
+    let expected = [
+        Operator::I32Const { value: place },
+        Operator::CallIndirect { type_index: ty, table_index: 0 },
+        Operator::End,
+    ];
+    let forwards = arguments.iter().cloned().eq(in_order.take(arguments.len()));
+    (forwards && *call == expected && body.get_locals_reader().ok()?.get_count() == 0).then_some(())
+}
+
+/// Whether all it does is to put its first `count` functions, in order, into its first table.
+pub fn is_fixup(fixup: &[u8], count: usize) -> bool {
+    let mut segments = Vec::new();
+    let mut read = || {
+        for section in sections(fixup) {
+            let section = section.ok()?;
+            match section.id {
+                CUSTOM | module::TYPES | module::IMPORTS => {}
+                module::ELEMENTS => {
+                    segments.extend(ElementSectionReader::new(section.reader()).ok()?);
+                }
+                _ => return None,
+            }
+        }
+        let [Ok(segment)] = &segments[..] else { return None };
+        let (ElementKind::Active { table_index, offset_expr }, ElementItems::Functions(functions)) =
+            (&segment.kind, &segment.items)
+        else {
+            return None;
+        };
+        let functions = functions.clone().into_iter().map(Result::ok);
+        let at_start = table_index.unwrap_or(0) == 0 && constant(offset_expr) == Some(0);
+        Some(at_start && functions.eq((0..count as u32).map(Some)))
+    };
+    read().unwrap_or(false)
+}
+
+/// The names by which a peeled module imports and exports.
+pub struct Names<'a> {
+    /// For each of its imports, in order.
+    pub imports: &'a [(String, String)],
+    pub memory: (&'a str, u32),
+    pub functions: &'a [(&'a str, u32)],
+}
+
+/// It must import only functions, and have no start function, which would run before the fixup.
+pub fn rename(module: &[u8], names: &Names) -> Option<Vec<u8>> {
+    rebuild(module, |section, out| {
+        match section.id {
+            module::IMPORTS => {
+                let mut renamed = ImportSection::new();
+                let imports = ImportSectionReader::new(section.reader()).ok()?.into_imports();
+                for (import, (module, name)) in imports.zip(names.imports) {
+                    let TypeRef::Func(ty) = import.ok()?.ty else { return None };
+                    renamed.import(module, name, EntityType::Function(ty));
+                }
+                renamed.append_to(out);
+            }
+            module::EXPORTS => {
+                let mut exports = ExportSection::new();
+                exports.export(names.memory.0, ExportKind::Memory, names.memory.1);
+                for (name, index) in names.functions {
+                    exports.export(name, ExportKind::Func, *index);
+                }
+                exports.append_to(out);
+            }
+            module::START => return None,
+            _ => out.extend(section.bytes),
+        }
+        Some(())
+    })
+}
+
+/// The component with no instructions in `module`, which is a slice of it. That compiles quickly,
+/// and links exactly if the component does.
+pub fn hollow(component: &[u8], module: &[u8]) -> Option<Vec<u8>> {
+    let mut trap = Function::new([]);
+    trap.instructions().unreachable().end();
+    let hollow = rebuild(module, |section, out| {
+        if section.id != module::CODE {
+            out.extend(section.bytes);
+            return Some(());
+        }
+        let mut code = CodeSection::new();
+        for _ in 0..CodeSectionReader::new(section.reader()).ok()?.count() {
+            code.function(&trap);
+        }
+        code.append_to(out);
+        Some(())
+    })?;
+    rebuild(component, |section, out| {
+        if section.id == component::MODULE && std::ptr::eq(section.content, module) {
+            out.push(component::MODULE);
+            hollow.encode(out);
+        } else {
+            out.extend(section.bytes);
+        }
+        Some(())
+    })
+}
+
+fn rebuild(
+    binary: &[u8],
+    mut write: impl FnMut(sections::Section, &mut Vec<u8>) -> Option<()>,
+) -> Option<Vec<u8>> {
+    let mut out = binary.get(..PREAMBLE_BYTES)?.to_vec();
+    sections(binary).try_for_each(|section| write(section.ok()?, &mut out))?;
+    Some(out)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn module(fields: &str) -> Vec<u8> {
+        wat::parse_str(format!("(module (type $t (func (param i32 i32))) {fields})")).unwrap()
+    }
+
+    #[test]
+    fn a_shim_does_nothing_but_forward() {
+        let shim = |arguments, place, rest| {
+            let call = format!("{arguments} i32.const {place} call_indirect (type $t)");
+            is_shim(&module(&format!("(table 2 funcref) (func (type $t) {call}) {rest}")))
+        };
+        let in_order = "local.get 0 local.get 1";
+        assert!(shim(in_order, 0, ""));
+        assert!(!shim(in_order, 1, ""));
+        assert!(!shim("local.get 1 local.get 0", 0, ""));
+        assert!(!shim("local.get 0 i32.const 7", 0, ""));
+        assert!(!shim(in_order, 0, "(elem (i32.const 0) func 0)"));
+    }
+
+    #[test]
+    fn a_fixup_does_nothing_but_fill_the_table_in_order() {
+        let imports = r#"(import "" "0" (func)) (import "" "1" (func))
+            (import "" "table" (table 3 funcref))"#;
+        let fixup = |rest| is_fixup(&module(&format!("{imports} {rest}")), 2);
+        assert!(fixup("(elem (i32.const 0) func 0 1)"));
+        assert!(!fixup("(elem (i32.const 0) func 1 0)"));
+        assert!(!fixup("(elem (i32.const 0) func 0)"));
+        assert!(!fixup("(elem (i32.const 1) func 0 1)"));
+        assert!(!fixup("(elem (i32.const 0) func 0 1) (start 0)"));
+    }
+}
