@@ -82,6 +82,7 @@ async fn a_request_goes_out_and_its_response_comes_back() {
     node.run(tour());
     let (id, outbound) = loop {
         let event = node.events.recv().await.unwrap();
+        assert!(!matches!(event, HostEvent::Finished(..)), "{event:?}");
         if let HostEvent::Guest(FromGuest::Call(id, HostCall::Outbound(outbound))) = event {
             break (id, outbound);
         }

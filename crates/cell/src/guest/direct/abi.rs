@@ -100,6 +100,8 @@ pub(super) struct Reader<'a> {
     pub slots: &'a Slots,
     /// What this call of the host may still copy out of the guest.
     pub bytes_left: usize,
+    /// Whether the function takes over its handles, or borrows them. None of ours does both.
+    pub consumes: bool,
 }
 
 pub(super) struct Writer<'a, 'b> {
@@ -219,8 +221,8 @@ impl<T: Value> Value for Vec<T> {
 
 /// A type that passes as another.
 macro_rules! passes_as {
-    ($type:ty $([$generic:ident])?, $plain:ty, $lift:expr, $lower:expr) => {
-        impl$(<$generic: Send + 'static>)? Value for $type {
+    ($type:ty, $plain:ty, $lift:expr, $lower:expr) => {
+        impl Value for $type {
             const SHAPE: Shape = <$plain>::SHAPE;
 
             fn lift(from: &mut Reader, at: Place) -> Result<Self> {
@@ -237,12 +239,19 @@ pub(super) use passes_as;
 
 passes_as!(bool, u8, |it| Ok(it != 0), u8::from);
 passes_as!(String, Vec<u8>, |it| Ok(String::from_utf8(it)?), String::into_bytes);
-passes_as!(
-    Resource<T>[T],
-    u32,
-    |handle| Ok(Resource::new_own(handle.checked_sub(1).context("0 is no handle")?)),
-    handle
-);
+
+impl<T: Send + 'static> Value for Resource<T> {
+    const SHAPE: Shape = u32::SHAPE;
+
+    fn lift(from: &mut Reader, at: Place) -> Result<Self> {
+        let place = u32::lift(from, at)?.checked_sub(1).context("0 is no handle")?;
+        Ok(if from.consumes { Resource::new_own(place) } else { Resource::new_borrow(place) })
+    }
+
+    fn lower(self, to: &mut Writer, at: Place) -> Result<()> {
+        handle(self).lower(to, at)
+    }
+}
 
 /// Guests' bindings take 0 for no handle.
 pub(super) fn handle<T>(resource: Resource<T>) -> u32 {

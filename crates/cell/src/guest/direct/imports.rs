@@ -82,6 +82,11 @@ pub(super) fn provide(to: &mut Provider) -> Result<()> {
     Ok(())
 }
 
+/// Whether a function's handles are owned, and not borrowed.
+pub(super) fn consumes(module: &str, name: &str) -> bool {
+    matches!(name, "new" | "drop" | "finish" | "handle") || module.ends_with(".response-outparam")
+}
+
 fn table(state: &mut State) -> &mut ResourceTable {
     &mut state.table
 }

@@ -7,8 +7,8 @@ use wasmtime::{
     Caller, Engine, FuncType, InstancePre, Linker, Module, Result, Val, ValRaw, ValType,
 };
 
-use super::Exports;
 use super::abi::{self, Place, Reader, SLOTS_MAX, Shape, Slots, Value, Writer};
+use super::{Exports, imports};
 use crate::guest::State;
 use crate::guest::state::HOST_CALL_BYTES_MAX;
 
@@ -30,7 +30,7 @@ pub(in crate::guest) struct Provider {
 impl Provider {
     pub fn new(engine: &Engine) -> Result<Provider> {
         let mut provider = Provider { linker: Linker::new(engine), names: BTreeSet::new() };
-        super::imports::provide(&mut provider)?;
+        imports::provide(&mut provider)?;
         Ok(provider)
     }
 
@@ -47,7 +47,7 @@ impl Provider {
         (module, name): (&'static str, &'static str),
         function: impl Fn(&mut State, A) -> O + Send + Sync + 'static,
     ) -> Result<()> {
-        let ty = self.declare::<A, O>(module, name);
+        let (ty, consumes) = (self.declare::<A, O>(module, name), imports::consumes(module, name));
         let call = move |mut caller: Caller<State>,
                          values: &mut [std::mem::MaybeUninit<ValRaw>]| {
             let (arguments, result) = const { signature::<A, O>() };
@@ -58,7 +58,7 @@ impl Provider {
                 let is_wide = arguments.wide >> index & 1 == 1;
                 slots[index] = if is_wide { value.get_u64() } else { value.get_u32().into() };
             }
-            let arguments = lift(&caller, &slots)?;
+            let arguments = lift(&caller, &slots, consumes)?;
             let outcome = function(caller.data_mut(), arguments);
             let slot = lower::<A, O>(&mut caller, &slots, outcome)?;
             if result.slots == 1 {
@@ -76,7 +76,7 @@ impl Provider {
         (module, name): (&'static str, &'static str),
         function: for<'a> fn(&'a mut Caller<'_, State>, A) -> Waiting<'a, O>,
     ) -> Result<()> {
-        let ty = self.declare::<A, O>(module, name);
+        let (ty, consumes) = (self.declare::<A, O>(module, name), imports::consumes(module, name));
         self.linker.func_new_async(module, name, ty, move |mut caller, values, results| {
             Box::new(async move {
                 let mut slots = Slots::default();
@@ -85,7 +85,7 @@ impl Provider {
                         .i64()
                         .map_or_else(|| (value.unwrap_i32() as u32).into(), |it| it as u64);
                 }
-                let arguments = lift(&caller, &slots)?;
+                let arguments = lift(&caller, &slots, consumes)?;
                 let outcome = function(&mut caller, arguments).await;
                 let slot = lower::<A, O>(&mut caller, &slots, outcome)?;
                 let is_wide = O::Value::SHAPE.wide == 1;
@@ -119,9 +119,12 @@ const fn signature<A: Value, O: Outcome>() -> (Shape, Shape) {
     }
 }
 
-fn lift<A: Value>(caller: &Caller<State>, slots: &Slots) -> Result<A> {
+fn lift<A: Value>(caller: &Caller<State>, slots: &Slots, consumes: bool) -> Result<A> {
     let memory = Exports::of(caller)?.memory.data(caller);
-    A::lift(&mut Reader { memory, slots, bytes_left: HOST_CALL_BYTES_MAX }, Place::Slot(0))
+    A::lift(
+        &mut Reader { memory, slots, bytes_left: HOST_CALL_BYTES_MAX, consumes },
+        Place::Slot(0),
+    )
 }
 
 /// Returns the result's one slot, if it has one.
