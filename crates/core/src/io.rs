@@ -125,6 +125,10 @@ impl Io {
         Token { boot: self.config.boot, number: self.number() }
     }
 
+    pub fn shard_of(&self, service: &ServiceId) -> GroupId {
+        self.config.map.shard_of(Hash::of_service(service))
+    }
+
     /// A number that is as good as random, and the same in each replay.
     pub fn lot(&mut self) -> u64 {
         Hash(self.config.boot.0).mix(self.number())

@@ -17,7 +17,7 @@ use crate::disk::ReadId;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
 use crate::lease::{LeaseRun, RouteLeases};
-use crate::map::{GroupId, Hash, NodeId};
+use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
@@ -28,10 +28,6 @@ pub(crate) struct Resolver {
     cache: RouteCache,
     lookups: Lookups,
     waiting: Shared<CallId, Held>,
-}
-
-fn shard_of(service: &ServiceId, io: &Io) -> GroupId {
-    io.config.map.shard_of(Hash::of_service(service))
 }
 
 impl Resolver {
@@ -59,7 +55,7 @@ impl Resolver {
             return held.reject(problem, io);
         }
         let service = &held.call.service;
-        let Some(lease) = leases.current(shard_of(service, io), io.now) else {
+        let Some(lease) = leases.current(io.shard_of(service), io.now) else {
             return match leases.outposts.route(service, io.now) {
                 Some((lease, record)) => pin(held, Some(record.clone()), lease, io),
                 None => held.send_back(io),
@@ -101,7 +97,7 @@ impl Resolver {
         leases: &RouteLeases,
         io: &mut Io,
     ) -> Option<(Arc<GenerationRecord>, Instant)> {
-        let lease_ends = leases.ends(leases.current(shard_of(service, io), io.now)?, io.now)?;
+        let lease_ends = leases.ends(leases.current(io.shard_of(service), io.now)?, io.now)?;
         Some((self.at_hand(service, io)?, lease_ends))
     }
 
@@ -168,7 +164,7 @@ impl Resolver {
         self.cache.put(service, route.clone(), io.config.bounds.route_cache_bytes);
         let calls = self.lookups.end(service, io.now);
         for held in calls.into_iter().filter_map(|id| self.waiting.remove(id)) {
-            match leases.current(shard_of(service, io), io.now) {
+            match leases.current(io.shard_of(service), io.now) {
                 Some(lease) => pin(held, route.clone(), lease, io),
                 None => held.send_back(io),
             }

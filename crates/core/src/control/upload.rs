@@ -13,7 +13,7 @@ use super::ControlRequest;
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
-use crate::map::{GroupId, Hash, NodeId};
+use crate::map::{GroupId, NodeId};
 use crate::planted::Bug;
 use crate::state::{CodeCommand, Command};
 use crate::wire::{Guard, Op};
@@ -47,7 +47,7 @@ impl Upload {
         facts: ComponentFacts,
         io: &mut Io,
     ) -> Upload {
-        let group = io.config.map.shard_of(Hash::of_service(&service));
+        let group = io.shard_of(&service);
         io.want(group);
         let present = |&node: &NodeId| {
             io.peers

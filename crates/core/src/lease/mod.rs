@@ -22,7 +22,6 @@ use torpor_model::ServiceId;
 
 use crate::call::Resolver;
 use crate::io::Io;
-use crate::map::Hash;
 use crate::wire::SubleaseMessage;
 
 /// How long an outpost can do without replicas, and how long a change waits for a silent outpost.
@@ -37,7 +36,7 @@ pub(crate) fn receive_sublease(
     resolver: &mut Resolver,
     io: &mut Io,
 ) {
-    let group = io.config.map.shard_of(Hash::of_service(&service));
+    let group = io.shard_of(&service);
     if let SubleaseMessage::Renew { floor, .. } | SubleaseMessage::Confirm { floor } = message
         && leases.sublessor.confirm(stay, floor)
         && let Some((leader, _)) = io.leader(group)

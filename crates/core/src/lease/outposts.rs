@@ -13,7 +13,7 @@ use torpor_model::{Digest, Generation, GenerationRecord, Instant, ServiceId};
 use super::{LeaseRun, SUBLEASE};
 use crate::call::home;
 use crate::io::{Io, Signal};
-use crate::map::{GroupId, Hash};
+use crate::map::Hash;
 use crate::note::Note;
 use crate::shares::Tally;
 use crate::wire::{Message, SubleaseMessage};
@@ -53,10 +53,6 @@ struct Outpost {
 struct Sublease {
     record: Arc<GenerationRecord>,
     until: Instant,
-}
-
-fn shard_of(service: &ServiceId, io: &Io) -> GroupId {
-    io.config.map.shard_of(Hash::of_service(service))
 }
 
 impl Outposts {
@@ -109,7 +105,7 @@ impl Outposts {
         outpost.unanswered = 0;
         outpost.end_lapsed_run(&mut self.runs, io);
         if io.now < until {
-            let start = || LeaseRun::sublet(shard_of(service, io), io.number());
+            let start = || LeaseRun::sublet(io.shard_of(service), io.number());
             let ends = self.runs.entry(*outpost.run.get_or_insert_with(start)).or_default();
             *ends = until.max(*ends);
         }
@@ -199,7 +195,7 @@ impl Outpost {
 
     /// Moves on to the next generation when it can or must, and confirms a floor above `floor`.
     fn advance(&mut self, service: &ServiceId, floor: Generation, io: &mut Io) {
-        let (group, ready) = (shard_of(service, io), self.lacking.is_empty());
+        let (group, ready) = (io.shard_of(service), self.lacking.is_empty());
         if self.next.is_some() {
             let over = self.serving.take_if(|serving| ready || io.now >= serving.until);
             if over.is_some() {
@@ -233,7 +229,7 @@ impl Outpost {
 
     /// Asks the service's home first, which is sure to have its route at hand.
     fn renew(&mut self, service: &ServiceId, io: &mut Io) {
-        let (hash, group) = (Hash::of_service(service), shard_of(service, io));
+        let (hash, group) = (Hash::of_service(service), io.shard_of(service));
         io.want(group);
         // A move can make this node a replica, whose cache would keep a shared record in use.
         let mut replicas = io.holders(group);
