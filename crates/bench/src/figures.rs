@@ -199,6 +199,13 @@ pub fn failures_by_second(start: Instant, graded: &[Graded]) -> BTreeMap<u64, BT
     seconds
 }
 
+/// Prints one line of a table of times.
+pub fn show(name: &str, times: impl Iterator<Item = Ms>) {
+    if let Some(Percentiles { p50: Ms(p50), p99: Ms(p99), .. }) = Percentiles::of(times) {
+        println!("{name}: p50 {p50:.2} ms, p99 {p99:.2} ms");
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use torpor_check::history::Answer;

@@ -28,6 +28,7 @@ mod tenancy;
 mod timeline;
 mod trace;
 mod versus;
+mod waits;
 mod watch;
 
 use std::process::ExitCode;
@@ -57,6 +58,8 @@ enum Command {
     Interpreter(interpreter::Options),
     /// Measure key-value operations, and the requests about tenants and secrets
     Tenancy(tenancy::Options),
+    /// Measure how long one user waits for each command and each kind of call
+    Waits(waits::Options),
 }
 
 fn main() -> ExitCode {
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
         Command::Scenario(options) => scenario::run(&options),
         Command::Scale(options) => scale::run(&options).map(|()| true),
         Command::Tenancy(options) => tenancy::run(&options).map(|()| true),
+        Command::Waits(options) => waits::run(&options).map(|()| true),
         Command::Versus(options) => versus::run(&options).map(|()| true),
     };
     match held {

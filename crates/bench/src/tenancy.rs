@@ -21,7 +21,7 @@ use torpor_model::Digest;
 use crate::clock::{self, PreciseTimer};
 use crate::cluster::Cluster;
 use crate::control::{Ask, Control};
-use crate::figures::{Ms, Percentiles};
+use crate::figures::{Ms, show};
 use crate::pool::{Pool, Protocol};
 use crate::replay;
 
@@ -196,10 +196,4 @@ async fn time_requests(control: &Control, nodes: usize, revision: &Value) -> Res
         ask(Method::DELETE, &format!("/tokens/{}", tokens[turn]["id"].as_str().unwrap_or("")), "")
     };
     timed("revoke a token", 200, &revoke).await.map(drop)
-}
-
-fn show(name: &str, times: impl Iterator<Item = Ms>) {
-    if let Some(Percentiles { p50: Ms(p50), p99: Ms(p99), .. }) = Percentiles::of(times) {
-        println!("{name}: p50 {p50:.2} ms, p99 {p99:.2} ms");
-    }
 }

@@ -79,6 +79,7 @@ pub(crate) struct Metrics {
     successes: Counter,
     overloads: Counter,
     overloads_logged: Throttle,
+    pub activations: Counter,
     notes: Family<[(&'static str, String); 1], Counter>,
     /// The members of `notes`, in the order of `Note::ALL`.
     note_counters: Vec<(Counter, Throttle)>,
@@ -104,6 +105,7 @@ impl Metrics {
                 .map(|it| (note_counter(it), Throttle::default()))
                 .collect(),
             overloads_logged: Throttle::default(),
+            activations: Counter::default(),
             calls,
             notes,
             queue: Histogram::default(),
@@ -169,6 +171,7 @@ impl Metrics {
     ) -> String {
         let mut registry = Registry::with_prefix("torpor");
         registry.register("calls", "Calls that this node answered", self.calls.clone());
+        registry.register("activations", "Calls given to its own cells", self.activations.clone());
         registry.register("notes", "Rare states that this node met", self.notes.clone());
         registry.register("call_queue_seconds", "Waits of calls that ran", self.queue.clone());
         registry.register("call_wake_seconds", "Times to load code", self.wake.clone());

@@ -4,6 +4,7 @@
 //! target as met or missed. A missed target is a figure; only a broken promise fails the command.
 
 mod capacity;
+mod forwarded;
 mod in_flight;
 mod keyed;
 mod many;
@@ -39,6 +40,9 @@ pub struct Options {
     /// The size of each component
     #[arg(long, default_value_t = 72, value_parser = clap::value_parser!(u32).range(..=100_000))]
     size_kb: u32,
+    /// Give only about one service in this many code of its own, which makes a large set-up quick
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    own_code_every: u32,
     /// Play only these noises of `noisy` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     noises: Option<Vec<noisy::Noise>>,
@@ -80,6 +84,8 @@ enum Scenario {
     Many,
     /// Calls with keys, at rising rates
     Keyed,
+    /// The CPU that a forwarded call takes, against a local one. It needs ten nodes or more
+    Forwarded,
 }
 
 /// The number of services for which the targets are stated.
@@ -130,6 +136,7 @@ pub fn run(options: &Options) -> Result<bool> {
                 Scenario::Schedules => scheduled::play(&setting, &mut summary).await?,
                 Scenario::Overload => overload::play(&setting, &mut summary).await?,
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
+                Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
                 Scenario::Wake => wake::play(&setting, &mut summary).await?,
                 Scenario::Many => many::play(&setting, &mut summary).await?,

@@ -42,8 +42,8 @@ pub struct Shape {
 
 pub struct Stage<'a> {
     options: &'a Options,
-    cluster: Cluster,
-    entries: Arc<Entries>,
+    pub cluster: Cluster,
+    pub entries: Arc<Entries>,
     pub control: Arc<Control>,
     changer: Changer,
     node_cores: CpuSet,
@@ -90,7 +90,8 @@ impl<'a> Stage<'a> {
         let entries = described.entries()?;
         let control = Arc::new(Control::new(entries.clone(), described.token));
         control.settle().await?;
-        let changer = Changer::new(control.clone());
+        let mut changer = Changer::new(control.clone());
+        changer.own_code_every = options.own_code_every;
         Ok(Stage {
             options,
             cluster,
@@ -183,6 +184,14 @@ impl<'a> Stage<'a> {
         }
         summary.problems.extend(observed.problems.iter().map(|it| format!("{name}: {it:#}")));
         Ok(played)
+    }
+
+    /// What the nodes use in a second with no calls.
+    pub async fn idle_cpu_per_s(&self) -> Result<Duration> {
+        const SECONDS: u32 = 3;
+        let before = self.cpu()?;
+        tokio::time::sleep(Duration::from_secs(SECONDS.into())).await;
+        Ok(self.cpu()?.saturating_sub(before) / SECONDS)
     }
 
     fn cpu(&self) -> Result<Duration> {

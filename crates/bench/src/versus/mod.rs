@@ -3,7 +3,7 @@
 //! Each server has the same cores for all its processes, and the clients have the others. Every
 //! answer must equal the first that Torpor gave.
 
-mod press;
+pub mod press;
 mod servers;
 
 use std::io::Write;

@@ -204,7 +204,10 @@ impl Driver {
             }
             Effect::Code(effect) => self.report(code.clone().carry_out(effect, disk.store.clone())),
             Effect::ReadCodeAhead(components) => self.outputs.read_ahead.ask(components),
-            Effect::Run { host, activation } => hosts.run(host, activation),
+            Effect::Run { host, activation } => {
+                self.outputs.metrics.activations.inc();
+                hosts.run(host, activation);
+            }
             Effect::Cancel { host, id } => hosts.cancel(host, id),
             Effect::KillHost(host) => hosts.kill(host),
             Effect::Answer { host, id, result } => hosts.answer(host, id, result),
