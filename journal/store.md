@@ -112,6 +112,10 @@ A store is never closed. Dropping it writes nothing, so every start is a recover
 Ten safeguards of this store were removed in the same way, among them three syncs, the second root and the keeping of
 deletions. The store's own tests caught all ten.
 
+*A failed sync is reported to whoever needs to know.* Linux reports it once for each open file. A merge and a commit shared
+one, so the merge could take the commit's error, and the commit be reported though it was lost. Each kind of sync now has an
+open file of its own, which it uses in turns and never after a failure.
+
 Failed syncs and a full disk are tested on the in-memory disk only. That opening drops what Linux cached after a failed
 sync has no test on a real device.
 

@@ -4,12 +4,13 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
+use std::sync::Mutex;
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use torpor_model::Digest;
 
-use crate::disk::{self, Disk, Part, failed};
+use crate::disk::{self, Disk, Part, failed, lock};
 use crate::open::OpenError;
 
 const DATABASE_NAME: &str = "store";
@@ -59,8 +60,7 @@ impl Disk for RealDisk {
             Part::Draft => self.data.join(DRAFT_NAME),
             Part::Witness => self.witness.clone(),
         };
-        let file = open_durable(&path).map_err(|error| at(&path, error))?;
-        Ok(Box::new(RealFile { file, path }))
+        Ok(Box::new(RealFile::open(&path).map_err(|error| at(&path, error))?))
     }
 
     fn set_aside(&self) -> io::Result<()> {
@@ -119,9 +119,35 @@ fn at(path: &Path, error: io::Error) -> io::Error {
 struct RealFile {
     file: File,
     path: PathBuf,
+    /// Apart, so that a commit does not wait for the sync of a merge.
+    for_ranges: Syncer,
+    for_all: Syncer,
+}
+
+/// Linux reports a failed writeback only once for each open file, to whoever syncs first. Threads that
+/// shared one could take each other's errors, and call durable what is lost.
+struct Syncer(Mutex<Option<File>>);
+
+impl Syncer {
+    fn open(path: &Path) -> io::Result<Syncer> {
+        Ok(Syncer(Mutex::new(Some(File::options().write(true).open(path)?))))
+    }
+
+    /// One at a time, and none after a failure.
+    fn sync<T>(&self, sync: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        let mut held = lock(&self.0);
+        let file = held.take().ok_or_else(|| io::Error::other("an earlier sync failed"))?;
+        sync(&file).inspect(|_| *held = Some(file))
+    }
 }
 
 impl RealFile {
+    fn open(path: &Path) -> io::Result<RealFile> {
+        let file = open_durable(path)?;
+        let (for_ranges, for_all) = (Syncer::open(path)?, Syncer::open(path)?);
+        Ok(RealFile { file, path: path.to_owned(), for_ranges, for_all })
+    }
+
     fn named<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| at(&self.path, error))
     }
@@ -146,9 +172,9 @@ impl disk::File for RealFile {
 
     fn write_durably(&self, mut offset: u64, mut data: &[u8]) -> io::Result<()> {
         while !data.is_empty() {
-            let written =
-                pwritev2(&self.file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC);
-            let written = self.named(written.map_err(io::Error::from))?;
+            let written = self.named(self.for_ranges.sync(|file| {
+                Ok(pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC)?)
+            }))?;
             (offset, data) = (offset + written as u64, &data[written..]);
         }
         Ok(())
@@ -160,6 +186,23 @@ impl disk::File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.named(self.file.sync_data())
+        self.named(self.for_all.sync(File::sync_data))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::File as _;
+
+    #[test]
+    fn no_sync_succeeds_because_another_took_its_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = RealFile::open(&folder.path().join("file")).unwrap();
+        let fail = |_: &File| Err::<(), _>(io::Error::other("the writeback failed"));
+        file.for_all.sync(fail).unwrap_err();
+        assert!(file.sync().is_err() && file.write_durably(0, b"data").is_ok());
+        file.for_ranges.sync(fail).unwrap_err();
+        assert!(file.write_durably(0, b"data").is_err());
     }
 }
