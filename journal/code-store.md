@@ -46,6 +46,14 @@ Two things follow from tenants choosing the bytes. Names are hashed with a secre
 and make the table double without end. And a pack is never searched for the next header after damage, because a component
 can contain what looks like a record of native code.
 
+Reading the code against Linux's promises found three ways to lose a record, none of which a crash test reaches:
+
+- A failed sync of the index was simply tried again, which succeeds without the lost pages. The slots since the last
+  checkpoint are now written again first.
+- Compaction took any failure to read for damage, and deleted the pack. It now keeps the pack, and has the record repaired.
+- A new engine makes the index again by walking the packs, so one damaged header hid all records behind it. The scrub now has
+  such a pack compacted while the old index still knows them.
+
 ## How many replicas keep native code
 
 All of them, and the other way was not built. Native code is about 100 KB for a small component, and making it

@@ -112,10 +112,11 @@ impl Packs {
         })
     }
 
-    /// Moves what is in use out of the packs that are wasteful, and deletes those.
+    /// Moves what is in use out of the packs that are wasteful or broken, and deletes those.
     fn compact(&self) -> io::Result<u64> {
-        let (lengths, pack_bytes) =
-            self.write(|writer| Ok((writer.packs.clone(), u64::from(writer.options.pack_bytes))))?;
+        let (lengths, broken, pack_bytes) = self.write(|writer| {
+            Ok((writer.packs.clone(), writer.broken.clone(), u64::from(writer.options.pack_bytes)))
+        })?;
         let mut live: BTreeMap<u32, (u64, u64)> = BTreeMap::new();
         self.index().walk(|slots| {
             for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)) {
@@ -130,7 +131,8 @@ impl Packs {
         let (mut freed_bytes, mut batch, mut batch_slots) = (0, Vec::new(), 0);
         for (&pack, &length) in &lengths {
             let (count, bytes) = live.get(&pack).copied().unwrap_or_default();
-            if bytes * 100 < length * LIVE_PERCENT_MIN || (joining && is_short(length)) {
+            let is_wasteful = bytes * 100 < length * LIVE_PERCENT_MIN;
+            if is_wasteful || (joining && is_short(length)) || broken.contains(&pack) {
                 batch.push(pack);
                 batch_slots += count;
                 freed_bytes += length.saturating_sub(bytes);
@@ -164,9 +166,12 @@ impl Packs {
         });
         for (pack, mut slots) in held {
             slots.sort_by_key(|slot| (slot.is(Slot::SHAPE), slot.offset));
-            self.move_out(pack, slots)?;
+            if !self.move_out(pack, slots)? {
+                continue;
+            }
             self.write(|writer| {
                 writer.changed = true;
+                writer.broken.remove(&pack);
                 Ok(writer.packs.remove(&pack))
             })?;
             self.checkpoint()?;
@@ -175,16 +180,24 @@ impl Packs {
         Ok(())
     }
 
-    fn move_out(&self, pack: u32, slots: Vec<Slot>) -> io::Result<()> {
-        // A pack that cannot even be opened is left alone, as the cause may pass.
+    /// Returns whether the pack may go. A failure to read may pass, so a record that was thought sound
+    /// stays where it is until the next collection, for a repair to start from.
+    fn move_out(&self, pack: u32, slots: Vec<Slot>) -> io::Result<bool> {
         let file = fs::File::open(layout::pack_path(&self.dir, pack))?;
-        let mut slots = slots.into_iter().peekable();
+        let (mut slots, mut is_emptied) = (slots.into_iter().peekable(), true);
         while slots.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::<(Slot, Option<Record>)>::new(), 0);
             while let Some(slot) = slots.next_if(|_| bytes < MOVE_BYTES) {
                 let (offset, length) = (slot.offset.into(), slot.record_bytes as usize);
                 let read = || layout::read_record(&file, offset, length);
-                batch.push((slot, (!slot.is(Slot::SHAPE)).then(read).flatten()));
+                let record = (!slot.is(Slot::SHAPE)).then(read).flatten();
+                let is_sound = record.as_ref().is_some_and(|record| record.verify().is_ok());
+                if is_sound || slot.is(Slot::SHAPE) || slot.is(Slot::UNUSABLE) {
+                    batch.push((slot, record));
+                } else {
+                    self.condemn(slot);
+                    is_emptied = false;
+                }
                 bytes += length;
             }
             self.write(|writer| {
@@ -197,6 +210,6 @@ impl Packs {
                 batch.iter().try_for_each(|(slot, _)| writer.index.remove(*slot).map(drop))
             })?;
         }
-        Ok(())
+        Ok(is_emptied)
     }
 }

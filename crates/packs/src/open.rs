@@ -3,13 +3,14 @@
 //! A checkpoint says how much of each pack the synced index covers, so a start reads only what was
 //! written after it. If it does not fit the files or the engine, the index is made again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -89,8 +90,17 @@ pub(crate) fn open(dir: &Path, options: Options, seed: u64) -> io::Result<(Write
     };
     let rebuilt = known.is_empty() && !notes.complete;
     let newest = lengths.keys().fold(last.newest, |newest, pack| newest.max(*pack));
-    let (dir, index, packs) = (dir.to_owned(), Arc::new(index), BTreeMap::new());
-    let mut writer = Writer { dir, options, index, packs, newest, tail: None, changed: rebuilt };
+    let mut writer = Writer {
+        dir: dir.to_owned(),
+        options,
+        index: Arc::new(index),
+        packs: BTreeMap::new(),
+        newest,
+        tail: None,
+        changed: rebuilt,
+        doubts_index: false,
+        broken: BTreeSet::new(),
+    };
     for (&pack, &length) in &lengths {
         if !rebuilt && pack <= last.newest && !known.contains_key(&pack) {
             // Compaction had emptied it.
@@ -107,11 +117,25 @@ pub(crate) fn open(dir: &Path, options: Options, seed: u64) -> io::Result<(Write
     Ok((writer, notes))
 }
 
+/// Writes the slots of all records since the last checkpoint again, as a start would.
+pub(crate) fn index_again(writer: &mut Writer) -> io::Result<()> {
+    let known = Checkpoint::load(&writer.dir)?.unwrap_or_default().packs;
+    for (pack, length) in writer.packs.clone() {
+        let start = known.get(&pack).copied().unwrap_or(0);
+        if start < length {
+            replay(writer, pack, start, start)?;
+        }
+    }
+    Ok(())
+}
+
 /// Indexes the records of a pack from `end` on. Those that end after `synced` may be torn.
 fn replay(writer: &mut Writer, pack: u32, mut end: u64, synced: u64) -> io::Result<()> {
     let file = File::open(layout::pack_path(&writer.dir, pack))?;
-    // The last process may have died between its write and its sync.
+    // The last process may have died between its write and its sync. If that sync failed, the page
+    // cache holds what the disk lacks.
     file.sync_data()?;
+    fadvise(&file, 0, None, Advice::DontNeed)?;
     while let Some((offset, header)) = layout::next_header(&file, end) {
         end = offset + header.record_bytes() as u64;
         let read = || layout::read_record(&file, offset, header.record_bytes());

@@ -229,12 +229,16 @@ impl Packs {
     pub fn checkpoint(&self) -> io::Result<()> {
         let mut stored_notes = lock(&self.stored_notes);
         let (checkpoint, index, changed) = self.write(|writer| {
+            if writer.doubts_index {
+                open::index_again(writer)?;
+                (writer.doubts_index, writer.changed) = (false, true);
+            }
             let checkpoint = Checkpoint::of(writer, *lock(&self.notes));
             Ok((checkpoint, writer.index.clone(), std::mem::take(&mut writer.changed)))
         })?;
         if changed || checkpoint.notes != *stored_notes {
             let stored = index.file.sync_data().and_then(|()| checkpoint.store(&self.dir));
-            stored.inspect_err(|_| lock(&self.writer).changed = true)?;
+            stored.inspect_err(|_| lock(&self.writer).doubts_index = true)?;
             *stored_notes = checkpoint.notes;
         }
         Ok(())

@@ -88,12 +88,17 @@ impl Packs {
     /// After a header that is damaged, only the index knows where the pack's records are.
     fn scrub_by_index(&self, pack: u32, from: u64) -> io::Result<u64> {
         let after = |it: &&Slot| it.pack == pack && u64::from(it.offset) >= from;
-        let mut damaged = 0;
+        let (mut damaged, mut hides_records) = (0, false);
         self.index().walk(|slots| {
-            let slots = slots.iter().filter(after).filter(|slot| !slot.is(Slot::SHAPE));
-            damaged += slots.filter(|slot| self.scrub_slot(**slot)).count() as u64;
+            for slot in slots.iter().filter(after).filter(|slot| !slot.is(Slot::SHAPE)) {
+                hides_records = true;
+                damaged += u64::from(self.scrub_slot(*slot));
+            }
             Ok(())
         })?;
+        if hides_records {
+            self.write(|writer| Ok(writer.broken.insert(pack)))?;
+        }
         Ok(damaged)
     }
 }

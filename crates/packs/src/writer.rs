@@ -3,7 +3,7 @@
 //! A slot is written only after its record is synced. No pack is written again after a restart or a
 //! failure, because nobody knows what its end holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
@@ -28,6 +28,11 @@ pub(crate) struct Writer {
     pub tail: Option<File>,
     /// Whether the last checkpoint is out of date.
     pub changed: bool,
+    /// A checkpoint failed. Linux may have dropped the slots that it could not write, and a later sync
+    /// would not say so.
+    pub doubts_index: bool,
+    /// Packs with records behind a damaged header. A new index would miss those, so they must move.
+    pub broken: BTreeSet<u32>,
 }
 
 impl Writer {

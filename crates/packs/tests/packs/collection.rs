@@ -1,5 +1,7 @@
 //! A collection drops exactly what nobody names, and gives the room back.
 
+use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use torpor_packs::{Collected, Packs};
@@ -70,4 +72,35 @@ fn the_short_packs_of_many_starts_are_joined() {
     collect(&open(dir.path()), 0..20, || {});
     assert_eq!(pack_files(dir.path()).len(), 1);
     assert!((0..20).all(|number| loads(dir.path(), number)));
+}
+
+#[test]
+fn a_pack_outlasts_a_failure_to_read_what_is_in_use() {
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    put(&packs, 0..50);
+    let path = &pack_files(dir.path())[0];
+    let bytes = fs::read(path).unwrap();
+    collect(&packs, [40], || fs::write(path, []).unwrap());
+    assert!(packs.take_damage() && path.exists());
+
+    fs::write(path, bytes).unwrap();
+    packs.put(&[packs.salvage(name(40)).unwrap()]).unwrap();
+    collect(&packs, [40], || {});
+    assert!(loads(dir.path(), 40) && !path.exists());
+}
+
+#[test]
+fn what_lies_behind_a_damaged_header_is_moved_to_where_a_new_index_finds_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    put(&packs, 0..50);
+    let first = fs::File::options().write(true).open(&pack_files(dir.path())[0]).unwrap();
+    first.write_all_at(b"rot", 3).unwrap();
+    assert_eq!(packs.scrub(u64::MAX).unwrap().damaged, 1);
+    put(&packs, 0..1);
+    collect(&packs, 0..50, || {});
+    drop(packs);
+    let packs = open_for(dir.path(), ENGINE + 1);
+    assert!((0..50).all(|number| packs.salvage(name(number)) == Some(record(number))));
 }

@@ -61,6 +61,26 @@ fn a_power_cut_loses_only_the_write_that_it_tore() {
 }
 
 #[test]
+fn slots_that_a_failed_checkpoint_may_have_lost_are_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let [index, obstacle] = ["index", "checkpoint.new"].map(|it| dir.path().join(it));
+    let packs = open(dir.path());
+    put(&packs, 0..10);
+    packs.checkpoint().unwrap();
+    let synced_index = fs::read(&index).unwrap();
+    put(&packs, 10..20);
+    fs::create_dir(&obstacle).unwrap();
+    packs.checkpoint().unwrap_err();
+    // Linux calls the pages of a failed sync clean, so the next sync succeeds without them.
+    fs::write(index, synced_index).unwrap();
+    fs::remove_dir(obstacle).unwrap();
+    packs.checkpoint().unwrap();
+    drop(packs);
+    let packs = open(dir.path());
+    assert!((0..20).all(|number| packs.has(name(number)) && loads(dir.path(), number)));
+}
+
+#[test]
 fn a_lost_index_is_made_again_and_a_lost_pack_is_admitted() {
     let dir = tempfile::tempdir().unwrap();
     let reopen = |lost: &std::path::Path| {
