@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use http::Method;
 use procfs::process::{FDTarget, Process};
 use procfs::{Current, Meminfo};
@@ -16,6 +16,9 @@ use crate::control::{Ask, Control};
 
 pub const MEMORY: &str = "MiB of memory";
 const IDLE_SPAN: Duration = Duration::from_secs(10);
+/// A store is checked once after a start, at more than this. The endless scrub of code stays below it.
+const SETTLED_READ_BYTES_PER_S: u64 = 3 << 20;
+const SETTLING_SPANS_MAX: usize = 100;
 const MIB: f64 = (1 << 20) as f64;
 
 /// Without the page cache, which the kernel takes back when it needs to.
@@ -35,9 +38,8 @@ pub async fn measure(cluster: &Cluster, control: Arc<Control>) -> Result<Vec<Row
         cells += status.json::<NodeStatus>()?.cells.total;
     }
     drop(control);
-    let before = cluster.cpu()?.unwrap_or_default();
-    tokio::time::sleep(IDLE_SPAN).await;
-    let busy = cluster.cpu()?.unwrap_or_default().saturating_sub(before);
+    let (at_first, _) = idle(cluster).await?;
+    let settled = settled(cluster).await?;
     let (all, mut threads, mut sockets) = (processes(cluster)?, 0, 0);
     for process in &all {
         threads += process.stat()?.num_threads;
@@ -56,8 +58,33 @@ pub async fn measure(cluster: &Cluster, control: Arc<Control>) -> Result<Vec<Row
         (MEMORY, memory_mib(cluster)?),
         ("MiB of the machine's kernel", kernel.iter().flatten().sum::<u64>() as f64 / MIB),
         ("MiB of disk", disk as f64 / MIB),
-        ("idle CPU, % of a core", 100.0 * busy.as_secs_f64() / IDLE_SPAN.as_secs_f64()),
+        ("% of a core, just started", at_first),
+        ("% of a core, settled", settled),
     ])
+}
+
+async fn settled(cluster: &Cluster) -> Result<f64> {
+    for _ in 0..SETTLING_SPANS_MAX {
+        // The reading may have ended within that span.
+        if let (_, true) = idle(cluster).await? {
+            return Ok(idle(cluster).await?.0);
+        }
+    }
+    bail!("the idle nodes go on reading their disks")
+}
+
+/// The CPU that the cluster takes for one span in percent of a core, and whether it read little.
+async fn idle(cluster: &Cluster) -> Result<(f64, bool)> {
+    let sample = || -> Result<(Duration, u64)> {
+        let read = processes(cluster)?.into_iter().map(|it| Ok(it.io()?.rchar));
+        Ok((cluster.cpu()?.unwrap_or_default(), read.sum::<Result<_>>()?))
+    };
+    let before = sample()?;
+    tokio::time::sleep(IDLE_SPAN).await;
+    let (cpu, read) = sample()?;
+    let little = SETTLED_READ_BYTES_PER_S * IDLE_SPAN.as_secs() * cluster.nodes.len() as u64;
+    let percent = 100.0 * cpu.saturating_sub(before.0).as_secs_f64() / IDLE_SPAN.as_secs_f64();
+    Ok((percent, read.saturating_sub(before.1) < little))
 }
 
 fn processes(cluster: &Cluster) -> Result<Vec<Process>> {

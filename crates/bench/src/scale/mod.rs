@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
@@ -18,7 +19,9 @@ use crate::cluster::Cluster;
 use crate::control::Control;
 use crate::replay;
 
-const LIVE_MEMORY: &str = "MiB of memory, no restart";
+const LIVE_MEMORY: &str = "MiB of memory, imported";
+const RESTED_MEMORY: &str = "MiB of memory, 20 s later";
+const REST: Duration = Duration::from_secs(20);
 const FIRST_STEP: u32 = 1000;
 /// Times are compared with those at this size.
 const BASE_STEP: u32 = 10_000;
@@ -82,10 +85,14 @@ async fn grow(options: &Options, steps: &mut Vec<Step>) -> Result<()> {
         let before = steps.last().map_or(0, |step| step.services);
         let mut imports = catalog.import(control(), before..services, options.parallel).await?;
         imports.push((LIVE_MEMORY, footprint::memory_mib(&cluster)?));
+        tokio::time::sleep(REST).await;
+        imports.push((RESTED_MEMORY, footprint::memory_mib(&cluster)?));
         let mut times = times::restarts(&mut cluster, control()).await?;
         // Before any call, so that every service is dormant.
         let footprint = footprint::measure(&cluster, control()).await?;
         times.extend(times::requests(&entries, control(), &catalog, services).await?);
+        // The code that those calls loaded is not of dormant services.
+        times::restart(&mut cluster, options.nodes.into(), &control()).await?;
         let step = Step { services, imports, footprint, times };
         eprintln!("{services} services: {:.1?}", [&step.imports, &step.footprint, &step.times]);
         steps.push(step);
@@ -114,8 +121,9 @@ fn report(steps: &[Step]) -> Result<()> {
     let mut target = |met, text| writeln!(out, "{} {text}", if met { "met   " } else { "MISSED" });
     let rate = value(last, catalog::TEMPLATE_RATE);
     target(rate >= IMPORTS_PER_S_MIN, format!("{rate:.0} imports a second"))?;
-    for name in
-        [footprint::MEMORY, LIVE_MEMORY].into_iter().filter(|_| last.services > first.services)
+    for name in [footprint::MEMORY, LIVE_MEMORY, RESTED_MEMORY]
+        .into_iter()
+        .filter(|_| last.services > first.services)
     {
         let grown = value(last, name) - value(first, name);
         let slope = grown * f64::from(1 << 20) / f64::from(last.services - first.services);

@@ -19,6 +19,7 @@ use crate::pool::{Pool, Protocol};
 use crate::{clock, disk};
 
 const WAKES: usize = 2000;
+const RESTARTS: usize = 7;
 const CHANGES: usize = 200;
 const DEADLINE_MS: u32 = 5000;
 
@@ -43,11 +44,20 @@ impl Waits {
     }
 }
 
+/// Ends with a restart of all nodes.
 pub async fn restarts(cluster: &mut Cluster, control: Arc<Control>) -> Result<Vec<Row>> {
-    Ok(vec![
-        ("ms restart, one node", restart(cluster, 1, &control).await?),
-        ("ms restart, all", restart(cluster, cluster.nodes.len(), &control).await?),
-    ])
+    let mut rows = Vec::new();
+    for (count, names) in [
+        (1, ["ms restart p50, one node", "ms restart max, one node"]),
+        (cluster.nodes.len(), ["ms restart p50, all", "ms restart max, all"]),
+    ] {
+        let mut waits = Waits::default();
+        for _ in 0..RESTARTS {
+            waits.0.push(restart(cluster, count, &control).await?);
+        }
+        rows.extend([(names[0], waits.ms(50)), (names[1], waits.ms(99))]);
+    }
+    Ok(rows)
 }
 
 /// No service has been called since every node started with a cold page cache.
@@ -86,14 +96,14 @@ pub async fn requests(
 }
 
 /// Kills the first `count` nodes, and times them from a cold page cache until they are ready.
-async fn restart(cluster: &mut Cluster, count: usize, control: &Control) -> Result<f64> {
+pub async fn restart(cluster: &mut Cluster, count: usize, control: &Control) -> Result<Duration> {
     let nodes = &mut cluster.nodes[..count];
     nodes.iter_mut().try_for_each(|node| node.kill())?;
     nodes.iter().try_for_each(|node| disk::evict(&node.data))?;
     let began = clock::now();
     nodes.iter_mut().try_for_each(|node| node.start())?;
     control.settle().await?;
-    Ok((clock::now() - began).as_secs_f64() * 1e3)
+    Ok(clock::now() - began)
 }
 
 impl Client<'_> {
