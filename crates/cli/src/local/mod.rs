@@ -5,17 +5,18 @@ pub mod nodes;
 mod ports;
 pub mod readiness;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use torpor_model::ServiceId;
 use torpor_model::cluster_file::{ClusterFile, FILE_NAME};
 use torpor_server::backup::Restoring;
-use torpor_server::{Cluster, DEFAULT_DOMAIN, Founder, Founding, IpNet, NodeConfig};
+use torpor_server::{CONFIG_FILE, Cluster, DEFAULT_DOMAIN, Founder, Founding, IpNet, NodeConfig};
 
 use self::ports::Claim;
 use crate::exit::Exit;
@@ -105,7 +106,7 @@ impl Folder {
                 let _ = existed || fs::remove_dir(&dir).is_ok();
             })?,
         };
-        let mut nodes = load(&cluster)?;
+        let mut nodes = load(&dir, &cluster)?;
         if !shape.allow_network.is_empty() {
             for FolderNode { path, config } in &mut nodes {
                 config.outbound.allowed_networks = shape.allow_network.clone();
@@ -150,10 +151,15 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     }
 }
 
-fn load(cluster: &Cluster) -> anyhow::Result<Vec<FolderNode>> {
-    let load =
-        |path: &PathBuf| Ok(FolderNode { path: path.clone(), config: NodeConfig::load(path)? });
-    cluster.configs.iter().map(load).collect()
+/// The founders whose files are left, and then the members that have joined in folders inside `dir`.
+fn load(dir: &Path, cluster: &Cluster) -> anyhow::Result<Vec<FolderNode>> {
+    let joined = fs::read_dir(dir)?.map(|entry| Ok(entry?.path().join(CONFIG_FILE)));
+    let joined = joined.collect::<anyhow::Result<BTreeSet<_>>>()?;
+    let paths = cluster.configs.iter().cloned().chain(joined).filter(|path| path.is_file());
+    let load = |path: PathBuf| Ok(FolderNode { config: NodeConfig::load(&path)?, path });
+    let nodes = paths.map(load).collect::<anyhow::Result<Vec<_>>>()?;
+    ensure!(!nodes.is_empty(), "{} has no node's file left", dir.display());
+    Ok(nodes)
 }
 
 fn found(dir: &Path, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
@@ -191,13 +197,13 @@ fn found(dir: &Path, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
 }
 
 fn reopen(dir: &Path, cluster: Cluster, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
-    let nodes = load(&cluster)?;
+    let (nodes, founders) = (load(dir, &cluster)?, cluster.configs.len());
     let conflict = |what: String| {
         let advice = "reopen it with a plain `torpor up`, or give another folder with --data";
         Exit::Usage.because(format_args!("the cluster in {} {what}: {advice}", dir.display()))
     };
-    if let Some(asked) = shape.nodes.filter(|asked| usize::from(*asked) != nodes.len()) {
-        bail!(conflict(format!("was founded with --nodes {}, not {asked}", nodes.len())));
+    if let Some(asked) = shape.nodes.filter(|asked| usize::from(*asked) != founders) {
+        bail!(conflict(format!("was founded with --nodes {founders}, not {asked}")));
     }
     let first = &nodes[0].config.calls_listen;
     if let Some(asked) = shape.port.filter(|port| *port != 0 && *first != ports::address(*port)) {

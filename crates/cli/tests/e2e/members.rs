@@ -61,6 +61,24 @@ fn a_new_member_takes_over_everything_from_the_founder() {
 }
 
 #[test]
+fn up_starts_the_members_that_joined_in_its_folder_and_none_that_was_deleted() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy_hello("kept");
+    fs::write(cluster.path("token"), invite(&cluster, "later", "127.0.0.2")).unwrap();
+    cluster.cli(&["node", "join", "token", "--out", ".torpor/later"]).ok();
+    cluster.down();
+    cluster.up(&["--nodes", "1"]);
+    cluster.assert_hello(0..2, 1, "kept");
+
+    cluster.cli(&["node", "remove", "n1"]).ok();
+    cluster.down();
+    fs::remove_file(cluster.path(".torpor/n1.toml")).unwrap();
+    cluster.up(&[]);
+    assert_eq!(cluster.file.nodes[0].name, "later");
+    cluster.assert_hello(0..1, 1, "kept");
+}
+
+#[test]
 fn a_member_that_stays_dead_is_replaced() {
     let mut cluster = Cluster::start(10);
     cluster.deploy_hello("kept");
