@@ -15,6 +15,14 @@ pub(crate) const PLAIN_VARIABLE: &CStr = c"TORPOR_PLAIN_HEAP";
 
 pub struct Heap;
 
+impl Heap {
+    /// Gives the kernel back what has been free for a while. The allocator does that only as it frees
+    /// more, so a process that falls idle would keep all that its last burst took.
+    pub fn trim() {
+        mimalloc::collect(false);
+    }
+}
+
 #[inline]
 fn is_plain() -> bool {
     static PLAIN: OnceLock<bool> = OnceLock::new();

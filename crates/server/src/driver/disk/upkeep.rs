@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use torpor_cell::now;
+use torpor_cell::{Heap, now};
 use torpor_core::state::DiskError;
 use torpor_store::Store;
 
@@ -25,6 +25,7 @@ pub(super) fn run(store: &Store) -> Result<std::convert::Infallible, DiskError> 
             busy_at = now();
         } else if now() - busy_at >= REST_AFTER {
             store.rest()?;
+            Heap::trim();
             busy_at = now();
         } else if !store.is_scrubbed() {
             store.scrub(SCRUB_STEP_BYTES)?;
