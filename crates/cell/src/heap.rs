@@ -16,10 +16,10 @@ pub(crate) const PLAIN_VARIABLE: &CStr = c"TORPOR_PLAIN_HEAP";
 pub struct Heap;
 
 impl Heap {
-    /// Gives the kernel back what has been free for a while. The allocator does that only as it frees
+    /// Gives the kernel back what is free. The allocator does that only as it frees
     /// more, so a process that falls idle would keep all that its last burst took.
     pub fn trim() {
-        mimalloc::collect(false);
+        mimalloc::collect(true);
     }
 }
 

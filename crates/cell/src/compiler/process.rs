@@ -1,5 +1,7 @@
 //! A compiler process: it caps itself, then turns components into artifacts one at a time.
 
+use std::time::Duration;
+
 use rustix::process::{Resource, Rlimit};
 use serde::{Deserialize, Serialize};
 use torpor_model::{Code, Digest, Size};
@@ -15,6 +17,8 @@ use crate::{Role, artifact, ask_for_slices, child, engine, parts};
 const NICENESS: i32 = 15;
 /// Uploads smaller than this are many, and fill the processes better than they would the threads.
 const PARALLEL_BYTES_MIN: usize = 512 << 10;
+/// Until then, a compiler keeps the memory of a small compile for the next.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Settings {
@@ -42,7 +46,13 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     wall::confine_system_calls()?;
     wire.queue(&());
     loop {
-        let mut source: Source = wire.next().await?;
+        let mut source: Source = match tokio::time::timeout(IDLE_AFTER, wire.next()).await {
+            Ok(source) => source?,
+            Err(_) => {
+                return_freed_memory();
+                wire.next().await?
+            }
+        };
         let is_large = source.bytes().len() >= PARALLEL_BYTES_MIN;
         wire.queue(&compile(&source, is_large));
         if is_large {
@@ -51,7 +61,7 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     }
 }
 
-/// Otherwise glibc keeps the hundreds of megabytes that a large compile took.
+/// Otherwise glibc keeps all that a compile took, which for a large one is hundreds of megabytes.
 fn return_freed_memory() {
     // SAFETY: `malloc_trim` has no preconditions, and touches only memory that is free.
     unsafe { libc::malloc_trim(0) };

@@ -11,6 +11,8 @@ use torpor_store::Store;
 const STEP_PAUSE: Duration = Duration::from_micros(50);
 /// A store that has had no work for this long is told to rest.
 const REST_AFTER: Duration = Duration::from_secs(2);
+/// Calls may want that memory again, so it is not given back at every rest.
+const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 /// About 5 MB a second, in reads so small that a wake hardly waits behind one.
 const SCRUB_STEP_BYTES: u64 = 100 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_millis(20);
@@ -18,14 +20,17 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 /// Unpark the thread when [`Store::needs_upkeep`].
 pub(super) fn run(store: &Store) -> Result<std::convert::Infallible, DiskError> {
-    let (mut busy_at, mut scrub_began) = (now(), now());
+    let [mut busy_at, mut scrub_began, mut trimmed_at] = [now(); 3];
     loop {
         if store.upkeep()? {
             thread::sleep(STEP_PAUSE);
             busy_at = now();
         } else if now() - busy_at >= REST_AFTER {
             store.rest()?;
-            Heap::trim();
+            if now() - trimmed_at >= TRIM_INTERVAL {
+                Heap::trim();
+                trimmed_at = now();
+            }
             busy_at = now();
         } else if !store.is_scrubbed() {
             store.scrub(SCRUB_STEP_BYTES)?;
