@@ -97,7 +97,7 @@ fn a_cluster_stays_spread_and_even_as_it_grows_node_by_node_and_shrinks() {
 }
 
 #[test]
-fn one_tenant_with_a_tenth_of_the_catalog_leaves_homes_and_disks_even() {
+fn one_tenant_with_a_tenth_of_the_catalog_leaves_leaders_homes_and_disks_even() {
     let mut map = map_of(5);
     (6..=60).for_each(|id| join(&mut map, id % 3, id));
     run(&mut map);
@@ -111,8 +111,9 @@ fn one_tenant_with_a_tenth_of_the_catalog_leaves_homes_and_disks_even() {
     let disks = peak_percent(&map, hashes.iter().flat_map(replicas).map(|node| (*node, 1)));
     let homes =
         peak_percent(&map, hashes.iter().map(|it| (home(*it, 0, replicas(it)).unwrap(), 1)));
-    println!("peaks: disks {disks}%, homes {homes}%");
-    assert!(disks <= 125 && homes <= 135);
+    let leaders = peak_percent(&map, hashes.iter().map(|hash| (replicas(hash)[0], 1)));
+    println!("peaks: disks {disks}%, homes {homes}%, leaders {leaders}%");
+    assert!(disks <= 125 && homes <= 135 && leaders <= 200);
 }
 
 #[test]
