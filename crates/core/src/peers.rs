@@ -27,8 +27,10 @@ const LATE_MAX: Duration = Duration::from_millis(150);
 const QUIET_TICKS: u8 = 5;
 /// The beats on one tick to peers that share no group, until the slowest pace no longer holds them.
 const BEATS_PER_TICK: usize = 25;
-/// How long a pair beats eagerly after its last work.
-const EAGER_FOR: Duration = Duration::from_secs(30);
+/// How long a pair beats eagerly after its last work, and after a call, of which the next should not
+/// wait for a greeting. Keys and usage go to any shard, so the longer time would rouse all pairs.
+const EAGER_FOR: Duration = Duration::from_secs(1);
+const EXPECTANT_FOR: Duration = Duration::from_secs(30);
 
 /// Long enough for two nodes that have never met to hear each other, with a loss or two.
 const GREETING_LASTS: Duration = Duration::from_millis(500);
@@ -272,6 +274,11 @@ impl Peers {
     /// Says that there is work for `node`, and greets it if the pair was quiet.
     pub fn want(&mut self, node: NodeId, now: Instant) {
         self.want_until(node, now + EAGER_FOR, now);
+    }
+
+    /// Like [`Peers::want`], for nodes that are likely to get calls.
+    pub fn expect(&mut self, nodes: &[NodeId], now: Instant) {
+        nodes.iter().for_each(|node| self.want_until(*node, now + EXPECTANT_FOR, now));
     }
 
     /// Makes the node heard, if it is up and the pair was silent. Returns whether it was.

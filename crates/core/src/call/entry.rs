@@ -27,7 +27,8 @@ const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
 const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
 pub(super) const TRANSIT_MAX: Duration = Duration::from_secs(1);
-const REDIRECTS_MAX: u8 = 3;
+/// With the pauses between them, enough for a heir to get its lease or an advert to arrive.
+const REDIRECTS_MAX: u8 = 12;
 /// A call that its holder refused, or kept waiting for this long, heats its service more. So one
 /// whose calls are few and heavy spreads too.
 const STRAINED_WAIT: Duration = Duration::from_millis(25);
@@ -146,7 +147,7 @@ impl Entry {
         let leased_here = leases.current(group, io.now).is_some()
             || leases.outposts.route(&call.service, io.now).is_some();
         if !leased_here {
-            io.want(group);
+            io.peers.expect(io.config.map.replicas(group), io.now);
         }
         let look = |holder: NodeId, load: Load| {
             let given = self.at_holders.entry(holder).or_default();

@@ -81,7 +81,8 @@ impl Upload {
         self.synced.len() >= io.config.map.quorum(self.group)
     }
 
-    pub fn advance(&mut self, io: &Io) -> Push {
+    pub fn advance(&mut self, io: &mut Io) -> Push {
+        io.want(self.group);
         if io.planted(Bug::CodeWithoutQuorum) && !self.synced.is_empty() {
             return Push::Durable;
         }
