@@ -43,7 +43,14 @@ scenario of its own.
 - A replica could want code for ever, if its row was deleted and every peer had collected it. A failed fetch now has the
   store look whether the row is still there.
 
-## What is left open
+## A group that the node has not heard of
 
-A node that has not yet heard of a group at all, not even as a learner, commits no fence in it. An upload can count on
-such a node only if it stays without the new map for a whole round while it exchanges messages with the entry.
+A node commits no fence in such a group. We first thought that this needed a whole round without the new map. But a member
+that joined later and then loses its disk starts from a map in which it holds *nothing*, so its round has nothing to wait for.
+`unaware-replica` has an upload count on such a node, and showed it dropping one of the only three copies.
+
+A node now collects only once it [knows all its groups](placement.md#the-root). After that it cannot become a replica
+unawares, since each future replica must first report to the parent's leader. The planted bug is `CollectUnawares`.
+
+An audit also found that the simulator excused missing code from one retention period after the *run's* start, which was nearly
+always. It now counts from the start of that component's last acknowledged upload, and for a history from the delete. No seed failed.

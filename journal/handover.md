@@ -58,15 +58,38 @@ the higher ID is the later group. So any two maps merge, and a handover that has
 carries one number that grows with every merge. A node pulls one map per tick, and four more for shards that do not answer,
 and serves at most 16.
 
+## Splitting without a long pause
+
+A split first copied its rows after the release, and the shard refused calls once that outlasted a lease.
+
+| Option | Verdict |
+|---|---|
+| Heirs share the parent's sorted runs, and drop foreign rows as they merge | Not built. Four indexes are not ordered by hash and would need a filter on every read, the ledger's totals need a scan anyway, and the store's format changes. |
+| Copy a snapshot ahead, and apply the log since then to each heir | Not built. Sweeps and schedules are entries about the whole group, and would not have the same effect on a part. |
+| Copy ahead behind a cursor, and pass on each change to a row before it (chosen) | The heirs get the very rows that a copy at the end would give, so each replica can go at its own pace, and nothing new is stored. |
+
+A replica says that it is still copying, and the leader does not pause until none that answers does. What is left in the
+pause is one checkpoint, which the store's 32 MiB of recent changes bound.
+
+## Where the CPU went
+
+Growth to 100 nodes failed 2.5% of its calls, and we blamed the moves. A profile of 5 to 50 to 12 nodes on eight cores
+showed that the cores were simply full, and of other things:
+
+| Cause | Cores | Change |
+|---|---|---|
+| Handshakes of new members. Both TLS libraries default to P-384, and a pair has six connections. | 3 | P-256 and X25519: 0.4 cores, for half as long |
+| Removed nodes, which dialled every member 25 times a second and were refused after the handshake | 4 to 5 | A refusal is tried again after up to 10 s: 0.2 cores |
+| Heartbeats. A key goes to any shard, so 20 keyed calls a second kept all pairs beating, for 30 s each time. | 2.9 | Only calls keep a pair beating for over a second: HB cores |
+
+We first guessed that the heartbeats were Raft's, where each lease renewal had a round of its own. Those now share the
+tick's round, which helps a node with many shards, but the figure at 50 nodes only fell to 2.6.
+
 ## The price
 
 - A handover pauses writes for a few commits, and changes to that shard are then acknowledged up to 2 s late.
 - A firing that is running at a handover is recorded as lost, as at any change of leader. The leader waits up to 3 s for a
   moment without one.
-- A move renames its rows, but a split copies them, after the release. For a large shard that
-  outlasts a lease, and calls are refused meanwhile. We have not measured from which size. Heirs could share their parent's
-  sorted runs and drop foreign rows when they merge them, but the indexes that are not ordered by hash would need a filter on
-  each read until then.
 - Shards never merge. A cluster that shrinks from 100 nodes to 20 keeps its 100 shards.
 
 ## What we got wrong

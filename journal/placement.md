@@ -47,7 +47,7 @@ the sum of squared loads by a margin. The limits per zone and per machine are ne
 | Case | Result |
 |---|---|
 | From 5 nodes to 100, one at a time | 1,578 replicas copied, and 20 distinct sets at the end. The fullest node held at most 140% of an even share on the way, and 100% at the end. None was first in more than two shards. |
-| 60 nodes, 60,000 services, a tenth of them one tenant's | The fullest disk has 107% of an even share, and the busiest home 111%. |
+| 60 nodes, 60,000 services, a tenth of them one tenant's | The fullest disk has 107% of an even share, the busiest home 111%, and the busiest leader LEADERS%. |
 
 Our first brake only counted the silent members when one was overdue. The simulator showed it letting go just as a
 partition healed: the first nodes to answer took the count under the limit, and the rest were declared dead. Time under
@@ -74,7 +74,17 @@ nothing to agree on.
 The root group holds the members and plans the moves; [handover.md](handover.md) has the protocol. Each node caches the map
 in its store, and has the one that it began with beside its credentials. So a node with an empty disk learns its groups from
 any peer, and calls and deploys never touch the root at all. Such a node first called itself ready by its old map, in which
-it had no groups yet, and so invited the loss of the next disk. It now waits until its map is as new as its peers'.
+it had no groups yet, and so invited the loss of the next disk. Waiting until its map is as new as its peers' was not enough
+either: `stale-peer` lets it hear only a node that missed the same moves, and it was ready without its code.
+
+| Who vouches for the map | Verdict |
+|---|---|
+| A majority of members | A greeting to 500 nodes at each start, and they too may all have missed one plan |
+| The root, at every start | No restart would be ready while the root is down. |
+| The root, unless the disk is whole and the root has answered since it last was not (chosen) | That mark is the store's trust in one more group, `GroupId::MAP`, so each way to lose a disk already takes it away. |
+
+A move in the root's map may be over, so the node also waits until each leader that it learns from has committed an entry
+since its start. A machine that is put back together with its witness still goes by its peers.
 
 The root's leader probes 20 members a second in turn, whatever their number. Having nodes report their neighbours would
 notice a death sooner at 1,000 nodes than the 50 s of one round, but a node is replaced only after five minutes anyway.
