@@ -21,6 +21,9 @@ const SETTLED_READ_BYTES_PER_S: u64 = 3 << 20;
 const SETTLING_SPANS_MAX: usize = 100;
 const MIB: f64 = (1 << 20) as f64;
 
+/// Gives a client with no connection yet.
+type Connect<'a> = &'a dyn Fn() -> Arc<Control>;
+
 /// Without the page cache, which the kernel takes back when it needs to.
 pub fn memory_mib(cluster: &Cluster) -> Result<f64> {
     let mut kib = 0;
@@ -31,15 +34,10 @@ pub fn memory_mib(cluster: &Cluster) -> Result<f64> {
     Ok(kib as f64 / 1024.0)
 }
 
-pub async fn measure(cluster: &Cluster, control: Arc<Control>) -> Result<Vec<Row>> {
-    let mut cells = 0;
-    for node in &cluster.nodes {
-        let status = control.attempt(node.index, &Ask::new(Method::GET, "/v1/node".into())).await;
-        cells += status.json::<NodeStatus>()?.cells.total;
-    }
-    drop(control);
-    let (at_first, _) = idle(cluster).await?;
-    let settled = settled(cluster).await?;
+pub async fn measure(cluster: &Cluster, control: Connect<'_>) -> Result<Vec<Row>> {
+    let cells: u64 = statuses(cluster, &control()).await?.iter().map(|it| it.cells.total).sum();
+    let (at_first, _) = idle(cluster, control).await?;
+    let settled = settled(cluster, control).await?;
     let (all, mut threads, mut sockets) = (processes(cluster)?, 0, 0);
     for process in &all {
         threads += process.stat()?.num_threads;
@@ -63,28 +61,43 @@ pub async fn measure(cluster: &Cluster, control: Arc<Control>) -> Result<Vec<Row
     ])
 }
 
-async fn settled(cluster: &Cluster) -> Result<f64> {
-    for _ in 0..SETTLING_SPANS_MAX {
-        // The reading may have ended within that span.
-        if let (_, true) = idle(cluster).await? {
-            return Ok(idle(cluster).await?.0);
-        }
+async fn statuses(cluster: &Cluster, control: &Control) -> Result<Vec<NodeStatus>> {
+    let (ask, mut statuses) = (Ask::new(Method::GET, "/v1/node".into()), Vec::new());
+    for node in &cluster.nodes {
+        statuses.push(control.attempt(node.index, &ask).await.json()?);
     }
-    bail!("the idle nodes go on reading their disks")
+    Ok(statuses)
 }
 
-/// The CPU that the cluster takes for one span in percent of a core, and whether it read little.
-async fn idle(cluster: &Cluster) -> Result<(f64, bool)> {
-    let sample = || -> Result<(Duration, u64)> {
+/// The second quiet span in a row, as the work may have ended within the first.
+async fn settled(cluster: &Cluster, control: Connect<'_>) -> Result<f64> {
+    let mut was_quiet = false;
+    for _ in 0..SETTLING_SPANS_MAX {
+        match idle(cluster, control).await? {
+            (percent, true) if was_quiet => return Ok(percent),
+            (_, is_quiet) => was_quiet = is_quiet,
+        }
+    }
+    bail!("the idle nodes go on reading or writing")
+}
+
+/// The CPU that the cluster takes for one span in percent of a core, and whether the span was quiet:
+/// the nodes read little, and applied nothing, as they do when an import's receipts expire.
+async fn idle(cluster: &Cluster, control: Connect<'_>) -> Result<(f64, bool)> {
+    let sample = async || -> Result<(Duration, u64, u64)> {
         let read = processes(cluster)?.into_iter().map(|it| Ok(it.io()?.rchar));
-        Ok((cluster.cpu()?.unwrap_or_default(), read.sum::<Result<_>>()?))
+        let replicas = statuses(cluster, &control()).await?.into_iter().flat_map(|it| it.replicas);
+        let applied = replicas.map(|replica| replica.applied).sum();
+        Ok((cluster.cpu()?.unwrap_or_default(), read.sum::<Result<_>>()?, applied))
     };
-    let before = sample()?;
+    let before = sample().await?;
     tokio::time::sleep(IDLE_SPAN).await;
-    let (cpu, read) = sample()?;
+    let (cpu, read, applied) = sample().await?;
     let little = SETTLED_READ_BYTES_PER_S * IDLE_SPAN.as_secs() * cluster.nodes.len() as u64;
     let percent = 100.0 * cpu.saturating_sub(before.0).as_secs_f64() / IDLE_SPAN.as_secs_f64();
-    Ok((percent, read.saturating_sub(before.1) < little))
+    // The sockets of that sample are closed by the time that anybody counts them.
+    tokio::time::sleep(IDLE_SPAN / 100).await;
+    Ok((percent, read.saturating_sub(before.1) < little && applied == before.2))
 }
 
 fn processes(cluster: &Cluster) -> Result<Vec<Process>> {

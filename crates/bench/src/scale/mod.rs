@@ -89,7 +89,7 @@ async fn grow(options: &Options, steps: &mut Vec<Step>) -> Result<()> {
         imports.push((RESTED_MEMORY, footprint::memory_mib(&cluster)?));
         let mut times = times::restarts(&mut cluster, control()).await?;
         // Before any call, so that every service is dormant.
-        let footprint = footprint::measure(&cluster, control()).await?;
+        let footprint = footprint::measure(&cluster, &control).await?;
         times.extend(times::requests(&entries, control(), &catalog, services).await?);
         // The code that those calls loaded is not of dormant services.
         times::restart(&mut cluster, options.nodes.into(), &control()).await?;
