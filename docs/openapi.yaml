@@ -490,13 +490,15 @@ components:
         domain: {type: string}
     Node:
       type: object
-      required: [name, ready, cells, queued_calls, wanted_components, replicas]
+      required: [name, ready, cells, queued_calls, wanted_components, engine, stopping, replicas]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         ready: {type: boolean}
         cells: {$ref: "#/components/schemas/Cells"}
         queued_calls: {type: integer, minimum: 0}
         wanted_components: {type: integer, minimum: 0}
+        engine: {type: string, description: Nodes with the same fingerprint can run each other's native code}
+        stopping: {type: boolean}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
     Cells:
       type: object

@@ -21,11 +21,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::artifact;
 use crate::wire::Wire;
+use crate::{CpuBaseline, artifact};
 
 /// Covers every message on a child's socket. The executable may be replaced while a node runs.
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 const START_TIME_MAX: Duration = Duration::from_secs(60);
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
@@ -152,7 +152,8 @@ impl Place {
         let output = process.stderr.take().expect("it is piped");
         tokio::spawn(relay_output(output, self.command.role(), process.id()));
         let mut child = Child { wire, process };
-        child.wire.queue(&(PROTOCOL_VERSION, artifact::fingerprint()));
+        child.wire.queue(&PROTOCOL_VERSION);
+        child.wire.queue(&(CpuBaseline::chosen(), artifact::fingerprint()));
         child.wire.queue(settings);
         let ready = tokio::time::timeout(START_TIME_MAX, child.wire.next::<()>());
         let ready = self.unless_closed(ready).await;
@@ -210,6 +211,11 @@ pub(crate) fn run<Settings: DeserializeOwned>(
 ) -> anyhow::Result<()> {
     // If the parent is gone already, the socket says so.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // A terminal or a supervisor may signal all of a node's processes, and its calls must still finish.
+    for signal in [libc::SIGINT, libc::SIGTERM] {
+        // SAFETY: no handler is installed.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
     // A dump would hold tenants' data, and writing it would delay the replacement.
     rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -221,10 +227,11 @@ pub(crate) fn run<Settings: DeserializeOwned>(
         .build()?;
     let served = runtime.block_on(async {
         let mut wire = Wire::accept(socket)?;
-        ensure!(
-            wire.next::<(u32, u64)>().await? == (PROTOCOL_VERSION, artifact::fingerprint()),
-            "the executable has changed since the node started: restart the node"
-        );
+        const CHANGED: &str = "the executable has changed since the node started: restart the node";
+        ensure!(wire.next::<u32>().await? == PROTOCOL_VERSION, CHANGED);
+        let (baseline, fingerprint): (CpuBaseline, u64) = wire.next().await?;
+        baseline.choose()?;
+        ensure!(fingerprint == artifact::fingerprint(), CHANGED);
         let settings = wire.next().await?;
         serve(wire, settings).await
     });

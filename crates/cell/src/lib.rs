@@ -10,6 +10,7 @@
 )]
 
 pub mod artifact;
+mod baseline;
 mod baton;
 mod child;
 mod clock;
@@ -25,6 +26,7 @@ mod slices;
 pub mod wall;
 mod wire;
 
+pub use baseline::CpuBaseline;
 pub use baton::Baton;
 pub use child::ChildCommand;
 pub use clock::now;

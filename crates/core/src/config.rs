@@ -49,6 +49,8 @@ pub struct Boot(pub u64);
 pub struct Config {
     pub node: NodeId,
     pub boot: Boot,
+    /// Nodes can run each other's native code exactly if this is equal.
+    pub engine: u64,
     /// A driver gives the one that the node began with. The node keeps here the one in force.
     pub map: Arc<ClusterMap>,
     pub bounds: Bounds,

@@ -90,6 +90,17 @@ pub enum Event {
         id: HostCallId,
         result: HostResult,
     },
+
+    /// The process is to end. It may do so at any time, and costs no call once `Node::has_left`.
+    Stop(Stop),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Clients may still come.
+    Announced,
+    /// No further `Event::Call` comes.
+    Closed,
 }
 
 #[derive(Debug)]

@@ -87,6 +87,26 @@ impl Group {
         self.follow_role(io);
         self.leader.iter_mut().for_each(|leader| leader.tick(self.replica.applied(), io));
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
+        let successor = self.successor(io);
+        if let Some(leader) = &mut self.leader
+            && leader.retire(successor.is_some(), io)
+            && let Some(successor) = successor
+        {
+            self.replica.yield_to(successor);
+        }
+    }
+
+    /// Who should lead in place of this node, if it is stopping. One that does not take over within a
+    /// second gives way to the next.
+    pub fn successor(&self, io: &Io) -> Option<NodeId> {
+        let turn = (io.now - io.stopping.since?).as_secs() as usize;
+        let is_fit = |node: &&NodeId| {
+            io.peers.is_responsive(**node, io.now)
+                && io.peers.advert(**node, io.now).is_some_and(|advert| advert.ready)
+        };
+        let others = io.config.map.replicas(self.id).iter().filter(|it| **it != io.config.node);
+        let fit: Vec<_> = others.filter(is_fit).collect();
+        Some(*fit[turn.checked_rem(fit.len())?])
     }
 
     /// `wanted` counts the components that this node has yet to fetch, and `copied` has the heirs of

@@ -20,6 +20,7 @@ use crate::disk::{Read, ReadId};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::leader::Requester;
 use crate::map::{GroupId, Hash, NodeId};
+use crate::node::Stopping;
 use crate::note::Note;
 use crate::peers::Peers;
 use crate::placement::Gossip;
@@ -90,6 +91,7 @@ pub(crate) struct Io {
     pub asks: Asks,
     pub accounts: Accounts,
     pub exports: Exports,
+    pub stopping: Stopping,
     pub effects: Vec<Effect>,
     pub signals: VecDeque<Signal>,
     pub reads: BTreeMap<ReadId, Reader>,
@@ -107,6 +109,7 @@ impl Io {
             asks: Asks::default(),
             accounts: Accounts::default(),
             exports: Exports::default(),
+            stopping: Stopping::default(),
             effects: Vec::new(),
             signals: VecDeque::new(),
             reads: BTreeMap::new(),

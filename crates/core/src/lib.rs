@@ -5,6 +5,7 @@
 
 mod accounts;
 mod activity;
+mod arrears;
 mod asks;
 pub mod backup;
 mod call;

@@ -2,6 +2,7 @@
 
 mod bearings;
 mod reshape;
+mod stop;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use torpor_model::host_call::FromGuest;
 
 use self::bearings::Bearings;
 use self::reshape::Reshape;
+pub(crate) use self::stop::Stopping;
 use self::writes::Writes;
 use crate::accounts;
 use crate::activity::Activities;
@@ -140,6 +142,7 @@ impl Node {
             }
             Event::Guest(FromGuest::Output(output)) => self.logs.add(*output, io),
             Event::Outbound { id, result } => self.host_calls.answer(id, result, io),
+            Event::Stop(stop) => io.stopping.advance(stop, io.now),
         }
         self.settle();
     }
@@ -173,6 +176,8 @@ impl Node {
                 .values_mut()
                 .for_each(|group| group.poll(self.repair.wanted_count, &self.reshape.copied, io));
             let closed_some = self.follow_map();
+            self.cells.stands_aside =
+                self.io.stopping.has_begun() || self.repair.stands_aside(&self.io);
             if self.io.peers.advertise(self.advert(), now) {
                 self.io.resend_asks();
             }
@@ -229,13 +234,13 @@ impl Node {
                 .collector
                 .tick(shards.map(|(id, group)| (*id, group.replica.applied())), io);
         }
-        self.cells.stands_aside = self.repair.stands_aside(io);
         io.resend_asks();
         io.peers.beat(io.now);
         io.share_wall_clock();
         for peer in io.peers.take_departed(io.now) {
             self.part_with(peer);
         }
+        self.tick_stop();
     }
 
     /// Hands each signal to its protocol, until none is left.
@@ -278,6 +283,7 @@ impl Node {
                     other => unreachable!("{other:?} does not ask every node"),
                 },
                 Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
+                Signal::Warm { .. } if io.stopping.has_begun() => {}
                 Signal::Warm { service, hot } => self.leases.outposts.warm(service, hot, io),
                 Signal::CodeUnusable(component, group) => self.repair.hurry(component, group, io),
                 Signal::CodeRepaired { component, whole } => {
@@ -357,6 +363,8 @@ impl Node {
                 let status = self.status(self.io.now);
                 self.activities.receive(from, message, status, &mut self.io);
             }
+            Message::Leaving => self.say_farewell(from),
+            Message::Farewell => _ = io.stopping.farewells.insert(from),
             Message::PullMap => io.serve_map(from),
             Message::Map(map) => io.gossip.learn(&map),
             Message::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),
@@ -439,6 +447,7 @@ impl Node {
         let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
             && self.bearings.found
+            && !self.cells.stands_aside
             && !self.repair.is_stuck()
             && !self.repair.census.is_unready(now)
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
@@ -454,6 +463,9 @@ impl Node {
             ready: self.is_ready(now),
             map: self.io.gossip.version(),
             lingers: self.leases.lingers(),
+            stopping: self.io.stopping.has_begun(),
+            engine: Some(self.io.config.engine),
+            lacks_code: self.repair.is_behind(&self.io),
             load: self.cells.load(),
         }
     }
@@ -475,6 +487,8 @@ impl Node {
             cells: self.cells.counts(),
             queued_calls: self.cells.queued() as u64,
             wanted_components: self.repair.wanted_count,
+            engine: format!("{:016x}", self.io.config.engine),
+            stopping: self.io.stopping.has_begun(),
             replicas: self.replicas().map(replica).collect(),
         }
     }

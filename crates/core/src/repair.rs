@@ -7,17 +7,20 @@ use std::collections::{BTreeMap, VecDeque};
 
 use torpor_model::Digest;
 
+use crate::arrears::{self, Arrears};
 use crate::census::Census;
 use crate::collector::Collector;
 use crate::disk::Read;
 use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 
 const URGENT_FETCHES_MAX: usize = 16;
 const BATCHES_MAX: usize = 2;
 const BATCH_COMPONENTS: usize = 512;
+/// A batch that has to be compiled is cut to this. For the rest, the peers are asked again first.
+const COMPILED_COMPONENTS: usize = 32;
 const PAGE_COMPONENTS: usize = 4096;
 /// What one count reports as missing. If there is more, a later one finds it.
 pub const MISSING_MAX: usize = 1 << 16;
@@ -63,6 +66,7 @@ pub(crate) struct Repair {
     pub obtained: Vec<Digest>,
     pub collector: Collector,
     pub census: Census,
+    arrears: Arrears,
     full: bool,
     /// Where the pass over that table goes on, while one is under way.
     cursor: Option<Digest>,
@@ -77,6 +81,7 @@ pub(crate) struct Repair {
 }
 
 struct Batch {
+    group: GroupId,
     components: Vec<Digest>,
     /// Those left to try, last first.
     sources: Vec<NodeId>,
@@ -89,6 +94,7 @@ impl Repair {
             obtained: Vec::new(),
             collector: Collector::new(io),
             census: Census::default(),
+            arrears: Arrears::new(io.now),
             full: false,
             cursor: None,
             reading: false,
@@ -110,13 +116,23 @@ impl Repair {
         let ready = |peer: &NodeId| {
             *peer != node && io.peers.advert(*peer, io.now).is_some_and(|advert| advert.ready)
         };
-        self.is_stuck() && map.groups_of(node).all(|group| map.replicas(group).iter().any(ready))
+        (self.is_stuck() && map.groups_of(node).all(|group| map.replicas(group).iter().any(ready)))
+            || (self.is_behind(io) && arrears::others_can_stand_in(io))
+    }
+
+    pub fn is_behind(&self, io: &Io) -> bool {
+        self.arrears.is_behind(self.wanted_count, io)
     }
 
     /// Starts a pass. What the last one could not get is tried again.
     pub fn tick(&mut self, io: &mut Io) {
         self.census.tick(io);
-        if self.wanted_count > 0 && self.batches.is_empty() && self.obtained.is_empty() {
+        self.arrears.tick(self.wanted_count);
+        let is_idle = self.batches.is_empty() && self.obtained.is_empty() && !self.reading;
+        if self.wanted_count > 0 && is_idle && self.arrears.may_fetch(io) {
+            if self.cursor.is_none() {
+                self.arrears.begin_pass(self.wanted_count);
+            }
             self.read_page(io);
         }
     }
@@ -162,7 +178,9 @@ impl Repair {
     }
 
     fn enqueue(&mut self, mut wanted: Vec<(Digest, GroupId)>, io: &mut Io) {
-        wanted.sort_by_key(|(component, group)| (*group, *component));
+        // In an order of this node's own, so that replicas which compile at once share the work.
+        let place = |component: &Digest| Hash(component.prefix()).mix(io.config.node.0.into());
+        wanted.sort_by_key(|(component, group)| (*group, place(component), *component));
         wanted.dedup();
         for of_group in wanted.chunk_by(|one, next| one.1 == next.1) {
             let batches = of_group.chunks(BATCH_COMPONENTS);
@@ -176,7 +194,7 @@ impl Repair {
             && let Some((group, components)) = self.queue.pop_front()
         {
             let sources = sources(components[0], group, io);
-            self.try_batch(Batch { components, sources }, io);
+            self.try_batch(Batch { group, components, sources }, io);
         }
         if self.queue.is_empty() && self.cursor.is_some() && !self.full {
             self.read_page(io);
@@ -185,6 +203,10 @@ impl Repair {
 
     fn try_batch(&mut self, mut batch: Batch, io: &mut Io) {
         if let Some(from) = batch.sources.pop().filter(|_| !batch.components.is_empty()) {
+            if from == io.config.node && batch.components.len() > COMPILED_COMPONENTS {
+                self.queue
+                    .push_front((batch.group, batch.components.split_off(COMPILED_COMPONENTS)));
+            }
             let (number, components) = (io.number(), batch.components.clone());
             io.effects.push(Effect::Code(CodeEffect::Fetch { batch: number, components, from }));
             self.batches.insert(number, batch);
@@ -196,6 +218,7 @@ impl Repair {
     fn batch_fetched(&mut self, number: u64, mut obtained: Vec<Digest>, io: &mut Io) {
         let mut batch = self.batches.remove(&number).expect("each fetch is answered once");
         if !obtained.is_empty() {
+            self.arrears.obtained_some();
             io.note(Note::CodeRepaired, None);
         }
         obtained.sort();
@@ -246,7 +269,8 @@ impl Repair {
     }
 }
 
-/// This node comes last, because rebuilding from its own copy means compiling.
+/// This node comes after the peers with its engine, because rebuilding from its own copy means compiling.
+/// So does a copy from any other peer.
 fn sources(component: Digest, group: GroupId, io: &Io) -> Vec<NodeId> {
     let (node, map) = (io.config.node, &io.config.map);
     let mut sources = map.replicas(group).to_vec();
@@ -259,6 +283,6 @@ fn sources(component: Digest, group: GroupId, io: &Io) -> Vec<NodeId> {
     sources.retain(|peer| *peer != node && io.peers.is_responsive(*peer, io.now));
     let turn = component.prefix() % sources.len().max(1) as u64;
     sources.rotate_left(turn as usize);
-    sources.insert(0, node);
-    sources
+    let (others, same): (Vec<_>, _) = sources.iter().partition(|peer| io.has_other_engine(**peer));
+    [others, vec![node], same].concat()
 }

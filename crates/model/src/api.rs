@@ -168,6 +168,11 @@ pub struct NodeStatus {
     pub queued_calls: u64,
     /// Components that this node should have, and is fetching from its peers.
     pub wanted_components: u64,
+    /// The fingerprint of its engine. Nodes with the same one can run each other's native code.
+    #[serde(default)]
+    pub engine: String,
+    #[serde(default)]
+    pub stopping: bool,
     pub replicas: Vec<ReplicaStatus>,
 }
 

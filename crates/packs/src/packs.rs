@@ -63,7 +63,7 @@ type Answer = Arc<OnceLock<Result<(), PutError>>>;
 /// Its locks are taken in the order of its fields.
 pub struct Packs {
     pub(crate) dir: PathBuf,
-    options: Options,
+    pub(crate) options: Options,
     /// As the last checkpoint has them. Held while one is written.
     stored_notes: Mutex<Notes>,
     writer: Mutex<Writer>,

@@ -10,7 +10,7 @@ use torpor_model::Digest;
 use crate::index::Slot;
 use crate::layout;
 use crate::packs::{Packs, lock};
-use crate::record::Header;
+use crate::record::{Header, Record};
 
 /// What a record counts for at least, because a small one costs more than its bytes.
 const RECORD_COST_BYTES_MIN: u64 = 16 << 10;
@@ -58,18 +58,24 @@ impl Packs {
     /// Gives a test of whether a record must be obtained again. For each shared record that is unusable,
     /// it also picks one that needs it, since obtaining that one brings the shared one too.
     pub fn lacking(&self) -> io::Result<impl FnMut(Digest) -> bool> {
+        let mut lacks = self.detached_lacking()?;
+        Ok(move |name| lacks(self, name))
+    }
+
+    /// The same, for a caller that cannot keep the packs borrowed.
+    pub fn detached_lacking(&self) -> io::Result<impl FnMut(&Packs, Digest) -> bool + use<>> {
         let (index, mut shared) = (self.index(), HashSet::new());
         index.walk(|slots| {
             let unusable = slots.iter().filter(|it| it.is(Slot::SHARED) && it.is(Slot::UNUSABLE));
             shared.extend(unusable.map(|slot| slot.key));
             Ok(())
         })?;
-        Ok(move |name| {
-            let Some(slot) = self.slot(name) else { return true };
-            let header = (slot.is(Slot::NEEDS) && !shared.is_empty()).then(|| self.header(slot));
+        Ok(move |packs: &Packs, name| {
+            let Some(slot) = packs.slot(name) else { return true };
+            let header = (slot.is(Slot::NEEDS) && !shared.is_empty()).then(|| packs.header(slot));
             let needs = header.flatten().map_or(Vec::new(), |header| header.needs);
             let picked = needs.iter().filter(|it| shared.remove(&index.table.key(**it))).count();
-            (picked > 0 && self.condemn(slot)) || slot.is(Slot::UNUSABLE)
+            (picked > 0 && packs.condemn(slot)) || slot.is(Slot::UNUSABLE)
         })
     }
 
@@ -81,8 +87,16 @@ impl Packs {
         here.is_some_and(|slot| self.scrub_slot(slot))
     }
 
+    /// Shared code for another engine is replaced once, and not for each record that needs it.
     fn scrub_slot(&self, slot: Slot) -> bool {
-        !self.record(slot).is_some_and(|record| self.is_whole(&record)) && self.condemn(slot)
+        let is_foreign = |need| {
+            self.slot(need).and_then(|it| self.header(it)).is_some_and(|it| !self.options.runs(&it))
+        };
+        let is_sound = |record: Record| {
+            let mut needs = record.header().needs.iter();
+            record.verify().is_ok() && needs.all(|it| self.has(*it) || is_foreign(*it))
+        };
+        !self.record(slot).is_some_and(is_sound) && self.condemn(slot)
     }
 
     /// After a header that is damaged, only the index knows where the pack's records are.

@@ -19,6 +19,7 @@ mod process;
 mod responses;
 mod setup;
 mod shares;
+mod stop;
 mod traffic;
 mod workers;
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Hosts, HostsConfig};
 use torpor_core::config::{Boot, Config};
 use torpor_core::planted::Planted;
@@ -31,6 +30,7 @@ use crate::setup::credentials::Credentials;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
 use crate::shares::Shares;
+use crate::stop::{self, Serving, Signals};
 use crate::traffic::Tallies;
 use crate::workers::Workers;
 
@@ -40,6 +40,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     torpor_cell::ask_for_slices(torpor_cell::Role::Front);
     log::name_node(config.name.as_str());
     config.validate()?;
+    config.cpu_baseline.unwrap_or_default().choose().context("cpu_baseline")?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;
     let files = Arc::new(CodeFiles::new(&config.data));
     let opened = disk::open_store(&config, &credentials.charter, credentials.node, files.clone())?;
@@ -78,7 +79,7 @@ fn serve(
     let peer_listener = inside(&peers, || net::listen("peer_listen", &config.peer_listen))?;
     let control_listener =
         inside(&control, || net::listen("control_listen", &config.control_listen))?;
-    let stopped = inside(&control, stop_signal)?;
+    let signals = inside(&control, Signals::listen)?;
 
     let secret_key = secret_key::load(&config.credentials)?;
     let core_config = core_config(&config, &credentials, sizing, secret_key.clone());
@@ -151,17 +152,25 @@ fn serve(
         without_tls: config.control_without_tls,
         secret_key,
         health,
-        inputs,
+        inputs: inputs.clone(),
         code,
         uploads,
         watched,
     };
-    accepting.spawn(call_listener.serve(call_edge, workers));
-    control.spawn(control_listener.serve(control_edge, Workers::of([control.handle().clone()])));
+    let control_workers = Workers::of([control.handle().clone()]);
+    let listeners = [
+        Serving(
+            call_listener.occupancy(),
+            accepting.spawn(call_listener.serve(call_edge, workers)),
+        ),
+        Serving(
+            control_listener.occupancy(),
+            control.spawn(control_listener.serve(control_edge, control_workers)),
+        ),
+    ];
     announce(&config, sizing);
 
-    control.block_on(stopped);
-    tracing::info!(event = "Stopping", "stopping");
+    control.block_on(stop::when_told(signals, &config, &inputs, listeners));
     drop((accepting, call_threads, control, peers, heartbeats));
     core.stop();
     Ok(())
@@ -179,6 +188,7 @@ fn core_config(
     Config {
         node: credentials.node,
         boot: Boot(u64::from_le_bytes(token::random())),
+        engine: torpor_cell::artifact::fingerprint(),
         map: credentials.charter.map.clone(),
         bounds,
         planted: Planted::default(),
@@ -243,17 +253,6 @@ fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
 fn inside<T>(runtime: &Runtime, work: impl FnOnce() -> T) -> T {
     let _context = runtime.enter();
     work()
-}
-
-fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
 }
 
 /// Tokio would catch a task's panic, and the node would limp on without that task.

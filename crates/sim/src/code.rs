@@ -1,6 +1,7 @@
 //! A node's code: its transfers and its collection. Each takes time, and happens at one moment of it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use torpor_core::event::{Event, RequestId};
 use torpor_core::map::{GroupId, NodeId};
@@ -12,6 +13,9 @@ use crate::dice::{ms, secs, us};
 use crate::rare::Rare;
 use crate::trace::trace;
 use crate::world::World;
+
+/// For one component, on a node that compiles several at once.
+const COMPILE_TIME: Duration = ms(20);
 
 impl World {
     pub fn push_code(&mut self, node: NodeId, upload: RequestId, to: NodeId) {
@@ -82,7 +86,10 @@ impl World {
         from: NodeId,
         report: impl FnOnce(Vec<Digest>) -> Event + 'static,
     ) {
-        components.retain(|it| self.machines[from].disk.contents().code.is_whole(*it));
+        let code = self.machines[from].disk.contents();
+        components
+            .retain(|it| code.code.can_give(*it) || (from == node && code.code.is_whole(*it)));
+        drop(code);
         if components.is_empty() {
             let delay = self.link_delay();
             return self.tell_after(node, delay, report(components));
@@ -102,6 +109,8 @@ impl World {
         report: impl FnOnce(Vec<Digest>) -> Event + 'static,
     ) {
         let delay = self.setup.code_time + self.link_delay() + self.disk_delay(receiver, true) * 2;
+        let source = if receiver == node { peer } else { node };
+        let delay = delay + self.compile(&components, source, receiver);
         self.after_in(node, delay, move |world| {
             // An upload comes from its client, and anything else from a disk that must last as long.
             if receiver == node && peer != node {
@@ -118,6 +127,22 @@ impl World {
             let delay = if synced { world.link_delay() } else { world.dice.scale(ms(1), secs(1)) };
             world.tell_after(node, delay, report(if synced { components } else { Vec::new() }));
         });
+    }
+
+    /// How long the receiver takes to make native code for its engine.
+    fn compile(&mut self, components: &[Digest], source: NodeId, receiver: NodeId) -> Duration {
+        let engine = self.machines[source].disk.contents().code.engine;
+        let contents = self.machines[receiver].disk.contents();
+        let (code, is_own) = (&contents.code, source == receiver);
+        let is_compiled = |it: &&Digest| match is_own {
+            true => code.foreign.contains(it),
+            false => engine != code.engine && !code.can_give(**it),
+        };
+        let count = components.iter().filter(is_compiled).count() as u32;
+        drop(contents);
+        let rare = if is_own { Rare::OwnCopyCompiled } else { Rare::ForeignCopyCompiled };
+        (0..count).for_each(|_| self.reach(rare));
+        COMPILE_TIME * count
     }
 
     /// Whether the node's disk takes code. The node learns that too.

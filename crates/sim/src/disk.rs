@@ -40,6 +40,10 @@ pub struct Code {
     pub present: BTreeSet<Digest>,
     /// Their native code is unusable, and can be compiled again.
     pub uncompiled: BTreeSet<Digest>,
+    /// One of two.
+    pub engine: u64,
+    /// Their native code is for the other.
+    pub foreign: BTreeSet<Digest>,
     /// A fault removed or damaged all that was here of these.
     pub spoiled: BTreeSet<Digest>,
     /// Stored or asked about since a collection began.
@@ -162,12 +166,23 @@ impl Code {
     }
 
     pub fn can_run(&self, component: Digest) -> bool {
-        self.is_whole(component) && !self.uncompiled.contains(&component)
+        self.can_give(component) && !self.uncompiled.contains(&component)
+    }
+
+    pub fn can_give(&self, component: Digest) -> bool {
+        self.is_whole(component) && !self.foreign.contains(&component)
+    }
+
+    pub fn open_with(&mut self, engine: u64) {
+        if std::mem::replace(&mut self.engine, engine) != engine {
+            self.foreign = &self.present - &self.foreign;
+        }
     }
 
     pub fn store(&mut self, component: Digest) {
         self.present.insert(component);
         self.uncompiled.remove(&component);
+        self.foreign.remove(&component);
         self.spoiled.remove(&component);
         self.claimed.insert(component);
     }
@@ -235,7 +250,7 @@ impl torpor_store::Disk for Disk {
     fn has_code(&self, component: Digest) -> bool {
         let code = &mut self.contents().code;
         code.claimed.insert(component);
-        code.present.contains(&component)
+        code.present.contains(&component) && !code.foreign.contains(&component)
     }
 }
 

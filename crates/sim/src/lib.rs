@@ -23,6 +23,7 @@ mod plan;
 mod process;
 mod rare;
 mod report;
+mod restart;
 mod run;
 mod scenarios;
 mod schedules;

@@ -38,6 +38,10 @@ pub struct Machine {
     pub starts: u64,
     /// The start whose store is at its background work.
     pub upkeep_of: Option<u64>,
+    /// The engine of the next process. The disk has that of the last.
+    pub next_engine: u64,
+    /// Its process is stopping, and takes no more connections.
+    pub is_closed: bool,
     restart_at: Instant,
 }
 
@@ -83,6 +87,8 @@ impl Machine {
             process: None,
             starts: 0,
             upkeep_of: None,
+            next_engine: 0,
+            is_closed: false,
             restart_at: Instant(0),
         }
     }
@@ -109,7 +115,9 @@ impl World {
 
     /// Includes frozen nodes, which a client cannot tell from others.
     pub fn up_nodes(&self) -> Vec<NodeId> {
-        let is_up = |node: &NodeId| self.machines[*node].process.is_some();
+        let is_up = |node: &NodeId| {
+            self.machines[*node].process.is_some() && !self.machines[*node].is_closed
+        };
         self.nodes().filter(|node| is_up(node) && !self.shunned.contains(node)).collect()
     }
 
@@ -141,6 +149,9 @@ impl World {
         if self.machines[node].process.is_some() {
             return;
         }
+        let engine = self.machines[node].next_engine;
+        self.machines[node].disk.contents().code.open_with(engine);
+        self.machines[node].is_closed = false;
         let Opened { store, recovered, condition } = match self.open_store(node) {
             Ok(opened) => opened,
             Err(OpenError::Disk(error)) => return self.disk_failed(node, &error),
@@ -166,6 +177,7 @@ impl World {
         let config = Config {
             node,
             boot,
+            engine,
             map: self.machines[node].charter.clone(),
             bounds,
             planted: self.plan.planted,

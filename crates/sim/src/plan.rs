@@ -51,6 +51,8 @@ scenarios! {
     RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",
     KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",
+    RollingRestart  "rolling-restart"   3 "Every node is stopped and started in turn under load, with no failed call",
+    RollingUpgrade  "rolling-upgrade"   3 "The same with another engine, and back again, and no call waits for code",
     FreezeUnderLoad "freeze-under-load" 10 "One node freezes under load, and gets no new calls after 300 ms",
     QuorumLost      "quorum-lost"       1 "Most disks of a shard are wiped, and it refuses instead of going back in time",
     ReplacedHost    "replaced-host"     1 "A cell host dies and is replaced within one step of its node",

@@ -37,6 +37,12 @@ rare! {
     CodeUnusable,
     CodeFetchedFromPeer,
     CodeCollected,
+    /// A node made native code for its new engine from its own copy.
+    OwnCopyCompiled,
+    /// The same from a copy that came from a node with another engine.
+    ForeignCopyCompiled,
+    StoppedGently,
+    StopTimedOut,
     PowerLostInCommit,
     UnsyncedWritesLost,
     WriteFailed,

@@ -74,7 +74,7 @@ pub(crate) fn native_config() -> Config {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: Wasmtime refuses to load code that needs a feature which the CPU lacks.
     unsafe {
-        config.cranelift_flag_enable("x86-64-v2");
+        config.cranelift_flag_enable(crate::CpuBaseline::chosen().preset());
     }
     config
 }

@@ -106,8 +106,8 @@ impl Nodes {
     }
 
     pub async fn stop(mut self) {
-        // A frozen node takes its SIGTERM only after a SIGCONT.
-        for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        // Two signals stop a node at once, and a frozen one takes them only after a SIGCONT.
+        for signals in [&[Signal::TERM, Signal::INT, Signal::CONT][..], &[Signal::KILL]] {
             for node in self.running.iter().map(|index| &self.nodes[*index]) {
                 let pid = Pid::from_raw(node.entry.pid as i32).expect("a child's ID is positive");
                 for signal in signals {

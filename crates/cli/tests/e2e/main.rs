@@ -28,6 +28,7 @@ mod overload;
 mod processes;
 mod registry;
 mod released;
+mod rolling;
 mod rotation;
 mod schedules;
 mod secrets;

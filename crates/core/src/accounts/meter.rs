@@ -45,6 +45,10 @@ pub(super) struct Tab {
 }
 
 impl Meter {
+    pub fn is_empty(&self) -> bool {
+        self.tabs.is_empty() && self.reporting == 0
+    }
+
     fn tab(&mut self, tenant: &Name, now: Instant) -> &mut Tab {
         self.tabs.entry(tenant.clone()).or_insert_with(|| {
             self.oldest_first.push_back((now, tenant.clone()));
@@ -98,6 +102,7 @@ pub(super) fn report(io: &mut Io) {
         let meter = &mut io.accounts.meter;
         let hurried = sent == 0 || meter.services >= SERVICES_MAX / 2;
         let age = if hurried { REPORT_AFTER_MIN } else { REPORT_AFTER_MAX };
+        let age = if io.stopping.has_begun() { Duration::ZERO } else { age };
         let may_send = meter.reporting < REPORTS_IN_FLIGHT_MAX;
         let is_due = |(opened, _): &mut (Instant, Name)| may_send && io.now - *opened >= age;
         let Some((opened, tenant)) = meter.oldest_first.pop_front_if(is_due) else { return };

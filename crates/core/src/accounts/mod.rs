@@ -29,6 +29,13 @@ pub(crate) struct Accounts {
     asks: Timed<AskId, Purpose>,
 }
 
+impl Accounts {
+    /// Whether all usage has reached its shards.
+    pub fn are_settled(&self) -> bool {
+        self.meter.is_empty()
+    }
+}
+
 enum Purpose {
     Standing(Name),
     Report(Name, Tab),

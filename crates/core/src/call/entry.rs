@@ -255,6 +255,10 @@ impl Entry {
         self.at_holders.keys().for_each(|holder| io.peers.want(*holder, io.now));
     }
 
+    pub fn has_calls_at(&self, holder: NodeId) -> bool {
+        self.at_holders.get(&holder).is_some_and(|given| given.calls > 0)
+    }
+
     /// Gives up on the calls at `holder`, whose results may never come.
     pub fn holder_lost(&mut self, holder: NodeId, io: &mut Io) {
         for id in self.dispatched.keys_where(|_, dispatched| dispatched.holder == holder) {

@@ -330,6 +330,11 @@ impl Replica {
         self.propose(entries).inspect(|_| self.announce_to = announce_to)
     }
 
+    /// Proposals are dropped until the successor is elected, or Raft gives up on it.
+    pub fn yield_to(&mut self, successor: NodeId) {
+        self.raft.transfer_leader(successor.0.into());
+    }
+
     /// Asks a quorum whether this replica still leads. `round` must never be used again.
     pub fn confirm_leadership(&mut self, round: u64) {
         assert!(self.leads(), "a follower would forward the question");

@@ -93,7 +93,12 @@ impl Upload {
         if !self.has_quorum(io) {
             return Push::Waiting;
         }
-        let patient = io.now - *self.quorum_at.get_or_insert(io.now) < STRAGGLER_WAIT;
+        // A replica with another engine has to compile, and would stand aside until it is done.
+        let compiles = |node: &NodeId| {
+            io.has_other_engine(*node) && io.peers.offer(*node, self.group, io.now).is_some()
+        };
+        let patient = io.now - *self.quorum_at.get_or_insert(io.now) < STRAGGLER_WAIT
+            || self.pushing.keys().any(compiles);
         let coming = self.pushing.keys().any(|node| io.peers.is_responsive(*node, io.now));
         if patient && coming { Push::Waiting } else { Push::Durable }
     }

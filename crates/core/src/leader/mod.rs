@@ -8,6 +8,7 @@ mod clock;
 mod demands;
 mod handover;
 mod requests;
+mod retire;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -141,6 +142,8 @@ impl Leader {
             LeaderMessage::RenewLingering { ancestor, asked } => {
                 self.confirm_first(Confirmable::Lingering { holder: from, boot, ancestor, asked });
             }
+            LeaderMessage::GiveBack { term } if term == self.term => self.grantor.take_back(from),
+            LeaderMessage::GiveBack { .. } => {}
             LeaderMessage::Heir(report) => self.hear_heir(from, report, io.now),
             LeaderMessage::RenewClaims(tokens) => {
                 tokens.into_iter().for_each(|token| self.claims.renew(token, io.now));

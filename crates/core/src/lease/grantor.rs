@@ -43,9 +43,17 @@ impl Grantor {
         *confirmed = applied.max(*confirmed);
     }
 
+    /// The holder's present boot uses none of its grants any more.
+    pub fn take_back(&mut self, holder: NodeId) {
+        self.confirm(holder, u64::MAX);
+    }
+
     /// Applying is not durable, so a holder's next boot may be behind what its last confirmed.
     pub fn forget(&mut self, holder: NodeId) {
-        self.holders.entry(holder).and_modify(|holder| holder.confirmed = 0);
+        let holder = self.holders.entry(holder).or_default();
+        if std::mem::take(&mut holder.confirmed) == u64::MAX {
+            holder.grants.clear();
+        }
     }
 
     /// Changes up to this index are in force on every node that may answer.
@@ -78,6 +86,18 @@ mod tests {
         grantor.grant(quick, 5, granted + LEASE);
         assert_eq!(grantor.settled(granted + LEASE), 5);
         assert_eq!(grantor.settled(granted + stretch(LEASE)), 9);
+    }
+
+    #[test]
+    fn a_lease_that_was_given_back_holds_up_nothing_and_the_next_boots_does() {
+        let (holder, now) = (NodeId(1), Instant(0));
+        let mut grantor = Grantor::new(&[holder], now);
+        grantor.take_back(holder);
+        assert_eq!(grantor.settled(now), u64::MAX);
+        grantor.forget(holder);
+        assert_eq!(grantor.settled(now), u64::MAX);
+        grantor.grant(holder, 4, now);
+        assert_eq!(grantor.settled(now), 4);
     }
 
     #[test]

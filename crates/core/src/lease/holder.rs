@@ -39,6 +39,7 @@ pub(crate) struct RouteLeases {
     /// Shards that were handed over, each with its start and when its last call must have ended. No
     /// call can start under their leases, because the map leads to none of them.
     lingering: BTreeMap<GroupId, (Hash, Instant)>,
+    given_back: bool,
     pub sublessor: Sublessor,
     pub outposts: Outposts,
 }
@@ -60,6 +61,7 @@ impl RouteLeases {
         RouteLeases {
             leases: BTreeMap::new(),
             lingering: BTreeMap::new(),
+            given_back: false,
             sublessor: Sublessor::new(now),
             outposts: Outposts::default(),
         }
@@ -106,7 +108,7 @@ impl RouteLeases {
     }
 
     pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {
-        let lease = self.leases.get(&group)?;
+        let lease = self.leases.get(&group).filter(|_| !self.given_back)?;
         (now < lease.ends?).then_some(LeaseRun { group, number: lease.runs, sublet: false })
     }
 
@@ -135,6 +137,19 @@ impl RouteLeases {
     pub fn confirm(&self, group: GroupId, leader: NodeId, io: &mut Io) {
         let applied = self.confirmable(group, io);
         io.send_to_leader(leader, group, LeaderMessage::Confirm { applied });
+    }
+
+    /// Starts no call from now on, and tells the leaders so, unless an outpost under it still may.
+    pub fn give_back(&mut self, io: &mut Io) {
+        self.given_back = true;
+        for &group in self.leases.keys() {
+            if self.sublessor.len() == 0
+                && self.sublessor.ceiling(group, io.now) == u64::MAX
+                && let Some((leader, term)) = io.leader(group)
+            {
+                io.send_to_leader(leader, group, LeaderMessage::GiveBack { term });
+            }
+        }
     }
 
     fn confirmable(&self, group: GroupId, io: &Io) -> u64 {

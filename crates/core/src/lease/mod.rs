@@ -37,10 +37,14 @@ pub(crate) fn receive_sublease(
     io: &mut Io,
 ) {
     let group = io.shard_of(&service);
-    if let SubleaseMessage::Renew { floor, .. } | SubleaseMessage::Confirm { floor } = message
-        && leases.sublessor.confirm(stay, floor)
-        && let Some((leader, _)) = io.leader(group)
-    {
+    let ends_holdup = match message {
+        SubleaseMessage::Renew { floor, .. } | SubleaseMessage::Confirm { floor } => {
+            leases.sublessor.confirm(stay, floor)
+        }
+        SubleaseMessage::End => leases.sublessor.end(&service, stay),
+        SubleaseMessage::Grant { .. } => false,
+    };
+    if ends_holdup && let Some((leader, _)) = io.leader(group) {
         leases.confirm(group, leader, io);
     }
     match message {
@@ -49,7 +53,7 @@ pub(crate) fn receive_sublease(
                 leases.sublessor.grant(service, stay, known, &record, lease_ends, io);
             }
         }
-        SubleaseMessage::Confirm { .. } => {}
+        SubleaseMessage::Confirm { .. } | SubleaseMessage::End => {}
         SubleaseMessage::Grant { generation, record, until } => {
             leases.outposts.granted(&service, stay.number, generation, record, until, io);
         }

@@ -134,7 +134,9 @@ impl Outposts {
             outpost.end_lapsed_run(&mut self.runs, io);
             outpost.retired.retain(is_in_use);
             let mut records = outpost.serving.iter().map(|it| &it.record).chain(&outpost.retired);
-            if io.now >= outpost.warm_until && !records.any(is_in_use) {
+            let is_cold = io.now >= outpost.warm_until || io.stopping.has_begun();
+            if is_cold && !records.any(is_in_use) {
+                outpost.tell_replicas(service, SubleaseMessage::End, io);
                 outpost.run.iter().for_each(|run| _ = self.runs.remove(run));
                 self.tenants.remove(&service.tenant);
                 return false;
@@ -212,10 +214,13 @@ impl Outpost {
             }
         }
         if floor > Generation(0) && self.floor() > floor {
-            for replica in io.config.map.clone().replicas(group) {
-                let confirm = SubleaseMessage::Confirm { floor: self.floor() };
-                io.send(*replica, Message::Sublease(service.clone(), self.stay, confirm));
-            }
+            self.tell_replicas(service, SubleaseMessage::Confirm { floor: self.floor() }, io);
+        }
+    }
+
+    fn tell_replicas(&self, service: &ServiceId, message: SubleaseMessage, io: &mut Io) {
+        for replica in io.config.map.clone().replicas(io.shard_of(service)) {
+            io.send(*replica, Message::Sublease(service.clone(), self.stay, message.clone()));
         }
     }
 

@@ -123,6 +123,13 @@ impl Sublessor {
         self.holdups.len() < before
     }
 
+    /// The outpost starts nothing at all in this stay any more. Returns whether that ended a holdup.
+    pub fn end(&mut self, service: &ServiceId, stay: Stay) -> bool {
+        let ended = self.services.get_mut(service).and_then(|stays| stays.remove(&stay));
+        self.count -= usize::from(ended.is_some());
+        self.confirm(stay, Generation(u64::MAX))
+    }
+
     pub fn tick(&mut self, io: &mut Io) {
         let now = io.now;
         let expire = |stays: &mut BTreeMap<Stay, Instant>| {

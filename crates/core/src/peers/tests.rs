@@ -32,7 +32,7 @@ impl Crowd {
         let peers = map.members.iter().map(|member| {
             let (node, boot, bounds) = (member.id, Boot(member.id.0.into()), Bounds::new(1, 1));
             let (map, planted) = (map.clone(), Default::default());
-            Peers::new(&Config { node, boot, map, bounds, planted, secret_key: None })
+            Peers::new(&Config { node, boot, engine: 0, map, bounds, planted, secret_key: None })
         });
         Crowd(peers.collect(), Instant(0))
     }

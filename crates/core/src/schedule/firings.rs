@@ -105,7 +105,9 @@ impl Firings {
             self.turns.extend(line.is_empty().then(|| tenant.clone()));
             line.push_back((id, claimed));
         }
-        let holders = io.holders(group);
+        let mut holders = io.holders(group);
+        // A stopping node offers nothing, but may be the only one.
+        holders.extend((holders.is_empty() && io.stopping.has_begun()).then_some(io.config.node));
         while self.window.len() < WINDOW_CALLS
             && let Some((id, mut claimed)) = self.next_in_turn()
         {
@@ -155,6 +157,10 @@ impl Firings {
         let lined = self.lines.values_mut().flatten().map(|(_, claimed)| claimed);
         let due = lined.chain(self.calling.values_mut());
         due.filter(|it| it.due.place == place).for_each(|it| it.expires_at = Instant(0));
+    }
+
+    pub fn any_called_before(&self, time: Instant) -> bool {
+        self.calling.values().any(|claimed| claimed.called_at < time)
     }
 
     pub fn is_calling(&self, id: RequestId) -> bool {

@@ -63,6 +63,8 @@ pub(crate) struct Scheduler {
     record_at: Instant,
     /// How many of the ended firings are in the record that was last proposed.
     recording: usize,
+    /// It claims nothing, because its node is stopping.
+    pub paused: bool,
     pub firings: Firings,
     pub read_ahead: ReadAhead,
 }
@@ -80,6 +82,7 @@ impl Scheduler {
             claimed_at: None,
             record_at: Instant::NEVER,
             recording: 0,
+            paused: false,
             firings: Firings::default(),
             read_ahead: ReadAhead::default(),
         }
@@ -132,7 +135,7 @@ impl Scheduler {
         if !self.recovered {
             return Some(ScheduleCommand::Recover);
         }
-        let time = WallTime::of(self.group, io)?;
+        let time = WallTime::of(self.group, io).filter(|_| !self.paused)?;
         if self.outlook.rewinding || self.behind_ticks >= SET_BACK_TICKS {
             if self.outlook.has_claims {
                 return None;

@@ -136,6 +136,10 @@ pub enum Message {
     },
     /// With the number of the service's stay at the outpost.
     Sublease(ServiceId, u64, SubleaseMessage),
+    /// The sender is stopping, and repeats this until it gets a `Farewell`.
+    Leaving,
+    /// The sender waits for no result from the receiver, and will send it no call.
+    Farewell,
     Activity(ActivityMessage),
 }
 
@@ -156,6 +160,8 @@ pub enum SubleaseMessage {
         record: Option<Arc<GenerationRecord>>,
         until: Instant,
     },
+    /// The stay is over, so no change need wait for its sublease.
+    End,
 }
 
 /// A message for one replica.
@@ -199,6 +205,11 @@ pub enum LeaderMessage {
         asked: Instant,
     },
     Heir(HeirReport),
+    /// The sender's boot will start no call again. That it knows of `term` shows that no later boot has a
+    /// lease from an earlier leader.
+    GiveBack {
+        term: u64,
+    },
 }
 
 /// How far a future replica of a heir has come. Only one whose disk counts as whole says.
@@ -223,6 +234,10 @@ pub struct Advert {
     pub map: MapVersion,
     /// Calls may still run here for shards that it has handed over.
     pub lingers: bool,
+    pub stopping: bool,
+    pub engine: Option<u64>,
+    /// It is behind with its code, whether or not others can take its calls.
+    pub lacks_code: bool,
     pub load: Load,
 }
 

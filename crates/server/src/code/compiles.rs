@@ -4,6 +4,7 @@
 //! ones, however many uploads another tenant has sent.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use torpor_cell::{Compiled, Compiler, Source};
@@ -27,6 +28,9 @@ pub(crate) struct Compiles {
     all: Shares,
     large: Shares,
     artifacts: Shares,
+    pub(super) processes: usize,
+    /// Those for no tenant: after damage, or for a change of engine.
+    recompiled: AtomicU64,
 }
 
 impl Compiles {
@@ -37,6 +41,8 @@ impl Compiles {
             all: Shares::new(processes),
             large: Shares::new(LARGE_COMPILES_MAX.min(processes - 1)),
             artifacts: Shares::new(ARTIFACT_BYTES_MAX),
+            processes,
+            recompiled: AtomicU64::new(0),
         }
     }
 
@@ -45,6 +51,7 @@ impl Compiles {
         // A job that has started keeps the turn, even if its client hangs up.
         *source.bytes() = tie(source.bytes().clone(), turn.clone());
         let compiled = self.compiler.compile_source(source).await?;
+        self.recompiled.fetch_add(tenant.is_none().into(), Ordering::Relaxed);
         let room = patiently(self.artifacts.claim(tenant, compiled.artifact.len())).await?;
         Ok(Compiled { artifact: tie(compiled.artifact, room), ..compiled })
     }
@@ -55,6 +62,10 @@ impl Compiles {
             false => None,
         };
         (large, self.all.claim(tenant.clone(), 1).await)
+    }
+
+    pub fn recompiled(&self) -> u64 {
+        self.recompiled.load(Ordering::Relaxed)
     }
 
     pub fn levels(&self) -> [Level; 3] {

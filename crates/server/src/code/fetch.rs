@@ -21,7 +21,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 const BACKGROUND_BYTES_PER_SECOND: f64 = 64e6;
 const LEND_BYTES_PER_SECOND: f64 = 256e6;
 const LEND_TIMEOUT: Duration = Duration::from_secs(60);
-const BACKGROUND_COMPILES_MAX: usize = 8;
 
 impl CodeService {
     /// Whether this node's copy is now whole and durable.
@@ -46,7 +45,7 @@ impl CodeService {
             let one = async |name| self.clone().fetch(from, name).await.then_some(name);
             let compiles: Vec<_> = lacking.into_iter().map(one).collect();
             let done =
-                futures_util::stream::iter(compiles).buffer_unordered(BACKGROUND_COMPILES_MAX);
+                futures_util::stream::iter(compiles).buffer_unordered(self.compiles.processes);
             here.extend(done.collect::<Vec<_>>().await.into_iter().flatten());
             return here;
         }
@@ -120,7 +119,9 @@ impl CodeService {
 
     /// Stores the first few of `names` that the peer has, and returns their names and sizes.
     async fn copy(&self, peer: &Client, names: &[Digest]) -> anyhow::Result<Vec<(Digest, usize)>> {
-        let mut records = peer.get(names, &self.incoming).await?;
+        let records = peer.get(names, &self.incoming).await?;
+        let mut copied: Vec<_> = records.iter().map(|it| (it.name(), it.bytes().len())).collect();
+        let mut records = self.without_foreign(records).await?;
         if let Err(error) = self.store(records.clone()).await {
             let PutError::Needs(needs) = error else { return Err(error.into()) };
             // They are small beside what they need, and must not hold room while that waits for it.
@@ -129,12 +130,14 @@ impl CodeService {
             for need in needs {
                 let shared = peer.get(&[need], &self.incoming).await?;
                 absent.extend(shared.is_empty().then_some(need));
-                self.store(shared).await?;
+                self.store(self.without_foreign(shared).await?).await?;
             }
-            records.retain(|it| !it.header().needs.iter().any(|need| absent.contains(need)));
-            self.store(records.clone()).await?;
+            let lacks = |it: &mut Record| it.header().needs.iter().any(|it| absent.contains(it));
+            let dropped: BTreeSet<_> = records.extract_if(.., lacks).map(|it| it.name()).collect();
+            copied.retain(|(name, _)| !dropped.contains(name));
+            self.store(records).await?;
         }
-        Ok(records.iter().map(|record| (record.name(), record.bytes().len())).collect())
+        Ok(copied)
     }
 
     async fn compile_again(&self, name: Digest) -> anyhow::Result<bool> {
@@ -142,14 +145,10 @@ impl CodeService {
         let Some(record) = self.pool.run(move || files.salvage(name)).await else {
             return Ok(false);
         };
-        if let Some(needs) = Needs::of(record.header()) {
-            return self.restore_engine(record, needs).await.map(|()| true);
+        match Needs::of(record.header()) {
+            Some(needs) => self.restore_engine(record, needs).await?,
+            None => self.compile_from(record).await?,
         }
-        let files = self.files.clone();
-        let Some(bytes) = self.pool.run(move || files.original(name)).await else {
-            return Ok(false);
-        };
-        self.store(vec![self.build(None, name, bytes).await?]).await?;
         Ok(true)
     }
 }

@@ -5,23 +5,28 @@
 use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 
 use bytes::Bytes;
 use torpor_cell::{artifact, parts};
 use torpor_model::Digest;
 use torpor_packs::{Codec, Draft, Options, Packs, Record};
 
-use super::released;
+use super::{lock, released};
+
+type Lacks = Box<dyn FnMut(&Packs, Digest) -> bool + Send>;
 
 pub(crate) struct CodeFiles {
     dir: PathBuf,
     packs: OnceLock<Packs>,
+    /// While the store compares its rows with the packs. After a change of engine, only this finds that
+    /// a service which has just an image lacks its shared native code.
+    check: Mutex<Option<Lacks>>,
 }
 
 impl CodeFiles {
     pub fn new(data: &Path) -> CodeFiles {
-        CodeFiles { dir: data.join("code"), packs: OnceLock::new() }
+        CodeFiles { dir: data.join("code"), packs: OnceLock::new(), check: Mutex::default() }
     }
 
     pub fn dir(&self) -> &Path {
@@ -32,8 +37,22 @@ impl CodeFiles {
     pub fn open(&self) -> io::Result<()> {
         let packs = Packs::open(&self.dir, Options::new(artifact::fingerprint()))?;
         released::migrate(&packs)?;
+        if !packs.is_complete() {
+            *lock(&self.check) = Some(Box::new(packs.detached_lacking()?));
+        }
         assert!(self.packs.set(packs).is_ok(), "it is opened once");
         Ok(())
+    }
+
+    /// The store's question. A collection that is under way keeps what it asks about.
+    pub fn is_here(&self, component: Digest) -> bool {
+        self.claim(component) && lock(&self.check).as_mut().is_none_or(|it| !it(self, component))
+    }
+
+    /// The store has listed all that its rows name and the packs lack.
+    pub fn checked(&self) {
+        *lock(&self.check) = None;
+        self.set_complete();
     }
 
     /// The bytes that were uploaded, if enough is left of them. They do not depend on the engine.

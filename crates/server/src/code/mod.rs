@@ -8,6 +8,7 @@ mod collect;
 mod compiles;
 mod fetch;
 mod files;
+mod foreign;
 mod read_ahead;
 mod released;
 mod sharing;
@@ -132,6 +133,10 @@ impl CodeService {
             held(record.with_note(compiled.facts.memory_bytes_min + 1), compiled.artifact)
         };
         Ok(self.pool.run(seal).await)
+    }
+
+    pub fn recompiled(&self) -> u64 {
+        self.compiles.recompiled()
     }
 
     pub fn levels(&self) -> impl Iterator<Item = Level> {

@@ -24,7 +24,7 @@ const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Sharing {
     packer: Arc<Packer>,
-    /// At most one for each upload under way.
+    /// At most one for each upload or repair under way.
     obtaining: Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>,
 }
 
@@ -64,7 +64,7 @@ impl CodeService {
         Ok(self.store(vec![service]).await?)
     }
 
-    async fn obtain_engine(
+    pub(super) async fn obtain_engine(
         &self,
         tenant: Tenant,
         name: Digest,
@@ -107,7 +107,7 @@ impl CodeService {
 }
 
 impl Sharing {
-    fn turn(&self, engine: Digest) -> Arc<tokio::sync::Mutex<()>> {
+    pub(super) fn turn(&self, engine: Digest) -> Arc<tokio::sync::Mutex<()>> {
         let mut obtaining = lock(&self.obtaining);
         obtaining.retain(|_, turn| turn.strong_count() > 0);
         let turn = obtaining.get(&engine).and_then(Weak::upgrade).unwrap_or_default();

@@ -110,7 +110,8 @@ impl CodeService {
     }
 
     async fn take(&self, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
-        match self.store(receive_records(body, &self.incoming).await?).await {
+        let records = receive_records(body, &self.incoming).await?;
+        match self.store(self.without_foreign(records).await?).await {
             Ok(()) => Ok((StatusCode::OK, Bytes::new())),
             Err(PutError::Needs(needs)) => Ok((StatusCode::CONFLICT, join_names(&needs))),
             Err(error) => Err(error.into()),

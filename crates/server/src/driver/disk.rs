@@ -38,12 +38,12 @@ pub(crate) fn open_store(
 ) -> anyhow::Result<Opened> {
     let (place, held) = (config.data.display(), files.clone());
     let cannot_open = || format!("cannot open the store in {place}");
-    let mut disk = RealDisk::new(&config.data, &config.witness, move |digest| held.claim(digest))
+    let mut disk = RealDisk::new(&config.data, &config.witness, move |digest| held.is_here(digest))
         .with_context(cannot_open)?;
     files.open().with_context(|| format!("cannot keep code in {place}"))?;
     disk.code_needs_check = !files.is_complete();
     let opened = Store::open(Arc::new(disk), &options(charter, node)).with_context(cannot_open)?;
-    files.set_complete();
+    files.checked();
     Ok(opened)
 }
 

@@ -38,6 +38,7 @@ pub(super) type ControlResult = Result<ControlReply, Problem>;
 pub(crate) struct Inspection {
     pub status: NodeStatus,
     pub cluster: ClusterStatus,
+    pub has_left: bool,
     /// The size of each of the core's tables.
     pub tables: Vec<(&'static str, usize)>,
     pub levels: Vec<Level>,

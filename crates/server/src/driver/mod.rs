@@ -160,6 +160,7 @@ impl Driver {
                 let _client_left = reply.send(Inspection {
                     status: self.node.status(now()),
                     cluster: self.node.cluster_status(),
+                    has_left: self.node.has_left(),
                     tables: self.node.gauges().into(),
                     levels: self.outputs.disk.levels(&self.bounds).into(),
                 });

@@ -1,7 +1,8 @@
 //! A client's connection, and how long it may dawdle.
 //!
 //! It is closed when it has had no whole request head for `PATIENCE`, or has left an answer untaken
-//! for as long.
+//! for as long. When its listener closes, its next answer says that it is the last, and one that stays
+//! idle for `GRACE` is closed.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -89,7 +90,7 @@ pub(super) async fn serve(
     };
     let opened_by = Instant::now() + if occupant.is_unwelcome() { GRACE } else { PATIENCE };
     let mut first = [0];
-    let Ok(Ok(1)) = timeout_at(opened_by, socket.peek(&mut first)).await else { return };
+    let Some(1) = opening(&occupant, opened_by, socket.peek(&mut first)).await else { return };
     let tls = certificates.filter(|_| first == [HANDSHAKE_RECORD]);
     let is_local = |peer: SocketAddr| peer.ip().to_canonical().is_loopback();
     occupant.private = tls.is_some() || socket.peer_addr().is_ok_and(is_local);
@@ -98,11 +99,28 @@ pub(super) async fn serve(
     let Some(tls) = tls else { return connection.run(http, socket).await };
     // Boxed, so that a plain connection does not pay for the room that TLS takes.
     Box::pin(async {
-        if let Ok(Ok(stream)) = timeout_at(opened_by, tls.accept(socket)).await {
+        if let Some(stream) = opening(&connection.occupant, opened_by, tls.accept(socket)).await {
             connection.run(http, stream).await;
         }
     })
     .await;
+}
+
+async fn opening<T>(
+    occupant: &Occupant,
+    by: Instant,
+    step: impl Future<Output = std::io::Result<T>>,
+) -> Option<T> {
+    tokio::select! {
+        biased;
+        done = timeout_at(by, step) => done.ok()?.ok(),
+        () = dismissed(occupant) => None,
+    }
+}
+
+async fn dismissed(occupant: &Occupant) {
+    occupant.closing.begun().await;
+    tokio::time::sleep(GRACE).await;
 }
 
 struct Connection<E> {
@@ -142,12 +160,14 @@ impl<E: Edge> Connection<E> {
             biased;
             _ = self.uncorked(served.as_mut()) => return,
             () = overstayed() => served.as_mut().graceful_shutdown(),
+            () = dismissed(&self.occupant) => served.as_mut().graceful_shutdown(),
         }
         let mut served = self.uncorked(served);
         if tokio::time::timeout(GRACE, &mut served).await.is_err() {
             tokio::select! {
                 _ = served => {}
                 () = overstayed() => {}
+                () = self.finished() => {}
             }
         }
     }
@@ -169,6 +189,14 @@ impl<E: Edge> Connection<E> {
                 return;
             }
             tokio::time::sleep_until(deadline).await;
+        }
+    }
+
+    /// A stopping node does not wait for a client that has its answers, and is slow to hang up.
+    async fn finished(&self) {
+        self.occupant.closing.begun().await;
+        while !self.activity().has_delivered_all() {
+            tokio::time::sleep(GRACE).await;
         }
     }
 
@@ -197,6 +225,11 @@ impl Activity {
             None if self.requests > self.ready => Instant::now(),
             None => self.idle_since,
         }
+    }
+
+    fn has_delivered_all(&mut self) -> bool {
+        self.forget_taken();
+        self.requests == 0 && self.untaken.is_empty() && self.idle_since.elapsed() >= GRACE
     }
 
     fn forget_taken(&mut self) {

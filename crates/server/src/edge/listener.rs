@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use torpor_model::{Name, Problem};
 
+use super::closing::{Closing, HANDSHAKES_END_WITHIN, ignore_new_connections};
 use super::{Certificates, Edge, connection};
 use crate::metrics::Level;
 use crate::net::{self, Backlog};
@@ -33,6 +34,7 @@ pub(crate) struct Occupancy {
     serving: Arc<Semaphore>,
     serving_max: usize,
     tenants: Shares,
+    closing: Arc<Closing>,
 }
 
 /// One connection's place.
@@ -41,6 +43,7 @@ pub(crate) struct Occupant {
     unwelcome: bool,
     /// Whether what it carries is hidden from the network.
     pub(super) private: bool,
+    pub(super) closing: Arc<Closing>,
     tenants: Shares,
     charge: Mutex<Charge>,
 }
@@ -60,6 +63,7 @@ impl Listener {
             serving: Arc::new(Semaphore::new(serving_max)),
             serving_max,
             tenants: Shares::new(serving_max),
+            closing: Arc::default(),
         });
         let refusing = Arc::new(Semaphore::new(refusing_max));
         Ok(Listener { socket, refusing, occupancy, certificates: None })
@@ -74,7 +78,26 @@ impl Listener {
         self.occupancy.clone()
     }
 
+    /// Returns after [`Occupancy::close`], once its connections have ended.
     pub async fn serve(self, edge: impl Edge, workers: Workers) {
+        let closed = async {
+            self.occupancy.closing.begun().await;
+            if let Err(error) = ignore_new_connections(&self.socket) {
+                tracing::warn!(event = "ListenerClosesAbruptly", %error, "connections may be reset as the listener closes");
+            }
+            tokio::time::sleep(HANDSHAKES_END_WITHIN).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.accept(edge, workers) => {}
+            () = closed => {}
+        }
+        drop(self.socket);
+        let Occupancy { serving, serving_max, .. } = &*self.occupancy;
+        let _all_places = serving.acquire_many(*serving_max as u32).await;
+    }
+
+    async fn accept(&self, edge: impl Edge, workers: Workers) {
         let (edge, http) = (Arc::new(edge), Arc::new(connection::protocols()));
         loop {
             let socket = net::accept(&self.socket).await.into_std();
@@ -100,6 +123,7 @@ impl Listener {
             _permit,
             unwelcome,
             private: false,
+            closing: self.occupancy.closing.clone(),
             tenants,
             charge: Mutex::new(Charge::Nobody),
         })
@@ -107,6 +131,10 @@ impl Listener {
 }
 
 impl Occupancy {
+    pub fn close(&self) {
+        self.closing.begin();
+    }
+
     pub fn levels(
         &self,
         backlog: &'static str,
@@ -138,7 +166,7 @@ impl Occupant {
     }
 
     pub(super) fn must_leave(&self) -> bool {
-        self.unwelcome || matches!(*self.charge(), Charge::OverShare)
+        self.unwelcome || self.closing.has_begun() || matches!(*self.charge(), Charge::OverShare)
     }
 
     fn charge(&self) -> MutexGuard<'_, Charge> {

@@ -2,6 +2,7 @@
 
 mod body;
 mod call;
+mod closing;
 mod connection;
 mod control;
 mod headers;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use torpor_cell::CpuBaseline;
 use torpor_model::{Name, Span};
 
 use super::collection::CollectionConfig;
@@ -41,6 +42,11 @@ pub struct NodeConfig {
     pub cells: Option<u32>,
     /// How long a member may be silent before it is replaced. That of the root's leader counts.
     pub replace_after: Option<Span>,
+    /// How long a stopping node still takes connections, so that load balancers can notice.
+    pub stop_notice: Option<Span>,
+    /// How long it then waits for work in flight.
+    pub stop_timeout: Option<Span>,
+    pub cpu_baseline: Option<CpuBaseline>,
     #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
     pub outbound: OutboundConfig,
     #[serde(default, skip_serializing_if = "CollectionConfig::is_default")]

@@ -163,6 +163,9 @@ impl Founder {
             cells,
             collection: Default::default(),
             replace_after: None,
+            stop_notice: None,
+            stop_timeout: None,
+            cpu_baseline: None,
             outbound: Default::default(),
             peers: BTreeMap::new(),
         };

@@ -17,6 +17,7 @@ use crate::disk::{Contents, Trouble};
 use crate::machine::Lag;
 use crate::network::Barrier;
 use crate::rare::State;
+use crate::restart::Restart;
 use crate::trace::trace;
 use crate::world::World;
 
@@ -78,6 +79,10 @@ faults! {
     OldMachine 2,
     LoseWitness 1,
     DamageCode 2,
+    /// The node is asked to stop, and is killed if that takes too long.
+    Stop 5,
+    /// The same, and it comes back with the other engine.
+    Upgrade 3,
 }
 
 #[derive(Default)]
@@ -133,6 +138,12 @@ impl World {
         let others: Vec<NodeId> = self.nodes().filter(|other| *other != node).collect();
         match fault {
             Fault::Crash => self.stop(node, span),
+            Fault::Stop | Fault::Upgrade => {
+                let [notice, timeout] = [secs(1), secs(8)].map(|it| self.dice.scale(ms(20), it));
+                let (downtime, changes_engine) = (span, fault == Fault::Upgrade);
+                return self
+                    .restart_gently(node, Restart { notice, timeout, downtime, changes_engine });
+            }
             Fault::PowerLoss => self.cut_power(node, span),
             Fault::Blackout => self.nodes().for_each(|node| {
                 let downtime = self.dice.between(span / 4, span);
@@ -224,6 +235,7 @@ impl World {
         trace!(self, "faults heal");
         self.faults.ambushes.clear();
         self.lift_all();
+        self.hasten_stops();
         for node in self.nodes() {
             self.machines[node].disk.contents().trouble = None;
             self.machines[node].disk_lag = Lag::default();

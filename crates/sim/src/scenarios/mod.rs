@@ -11,6 +11,7 @@ mod nested;
 mod outages;
 mod paused_holder;
 mod placement;
+mod rolling;
 mod schedules;
 mod slowness;
 mod unaware;
@@ -61,6 +62,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Activity => calm(&[25]),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
+        Scenario::RollingRestart | Scenario::RollingUpgrade => rolling::setup(calm(&[3, 5, 10])),
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
         | Scenario::StalledDisk
@@ -108,6 +110,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::HotService => hot::play(world)?,
         Scenario::FrozenTimeout => paused_holder::timeout(world)?,
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,
+        Scenario::RollingRestart => rolling::restart(world)?,
+        Scenario::RollingUpgrade => rolling::upgrade(world)?,
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,
         Scenario::ReplacedHost => outages::replaced_host(world)?,

@@ -227,8 +227,13 @@ impl ControlEdge {
     }
 
     async fn ready(&self) -> Result<Answer, Problem> {
-        if !self.inputs.inspect().await.status.ready {
-            let detail = "this node does not serve and vote in all its groups";
+        let status = self.inputs.inspect().await.status;
+        if !status.ready {
+            let detail = match status.wanted_components {
+                _ if status.stopping => "this node is stopping".into(),
+                0 => "this node does not serve and vote in all its groups".into(),
+                wanted => format!("this node has yet to fetch or compile {wanted} components"),
+            };
             return Err(Code::ShardUnavailable.because(detail));
         }
         Ok(render::json(StatusCode::OK, &self.health))

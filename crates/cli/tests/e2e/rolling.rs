@@ -1,0 +1,235 @@
+//! Stopping a node costs no call, and neither does giving every node another engine.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread;
+
+use http::Version;
+use torpor_model::Digest;
+
+use crate::harness::process::{self, Signal};
+use crate::harness::{Answer, Ask, Cluster, HELLO, PROBE, repo, wait_for, wait_until};
+
+/// Sets a key of a node's file, for its next start.
+fn configure(cluster: &Cluster, node: usize, key: &str, value: &str) {
+    let path = cluster.file.nodes[node].command.last().unwrap();
+    let mut file: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    file.insert(key.into(), value.into());
+    fs::write(path, file.to_string()).unwrap();
+}
+
+fn start(nodes: usize, notice: &str) -> Cluster {
+    let mut cluster = Cluster::start(nodes);
+    cluster.nodes().for_each(|node| configure(&cluster, node, "stop_notice", notice));
+    cluster.power_cut();
+    cluster.deploy("probe", PROBE, "limits.timeout = '15m'");
+    cluster
+}
+
+fn wait_stopping(cluster: &Cluster, node: usize) {
+    wait_until("the node to say that it stops", || {
+        let answer = cluster.control(node, "/readyz").once().unwrap();
+        answer.status == 503 && answer.problem(503, "shard_unavailable").contains("is stopping")
+    });
+}
+
+/// The clients of a rolling restart. They go to the next node only if a connection is refused.
+struct Clients {
+    nodes: Vec<(String, String)>,
+    token: String,
+    /// A node that is starting, to which a load balancer would send nothing.
+    starting: AtomicU64,
+    turns: AtomicU64,
+    done: AtomicBool,
+}
+
+impl Clients {
+    fn send(&self, ask: impl Fn(&str, &str) -> Ask) -> Answer {
+        wait_for("a node that takes the request", || {
+            let node = self.turns.fetch_add(1, SeqCst) % self.nodes.len() as u64;
+            let (calls, control) = &self.nodes[node as usize];
+            let is_refused = |error: &anyhow::Error| {
+                error.downcast_ref().map(std::io::Error::kind)
+                    == Some(std::io::ErrorKind::ConnectionRefused)
+            };
+            match (node != self.starting.load(SeqCst)).then(|| ask(calls, control).once())? {
+                Err(error) if is_refused(&error) => None,
+                // A machine that is busy with other tests may cause this, and a stop must not.
+                Ok(answer) if answer.status == 503 && answer.json(503)["code"] == "overloaded" => {
+                    None
+                }
+                answer => Some(answer.unwrap()),
+            }
+        })
+    }
+
+    fn call(&self, service: &str, path: &str, adapt: impl Fn(Ask) -> Ask) -> Answer {
+        self.send(|calls, _| adapt(Ask::new(calls, &format!("{service}.default.localhost"), path)))
+    }
+
+    fn change(&self, method: &str, path: &str, body: Vec<u8>) -> Answer {
+        let path = format!("/v1/tenants/default/services/{path}");
+        let ask = |to: &str| Ask::new(to, to, &path).token(&self.token).post(body.clone());
+        let answer = self.send(|_, control| ask(control).method(method));
+        assert!(answer.status < 300, "{answer:?}");
+        answer
+    }
+
+    /// A version of `hello` with bytes of its own, which must answer as soon as it is acknowledged.
+    fn deploy_hello(&self, service: &str, number: u64) {
+        let mut bytes = fs::read(repo(HELLO)).unwrap();
+        bytes.extend([0, 10, 1, b'n'].into_iter().chain(number.to_le_bytes()));
+        let digest = Digest::of(&bytes);
+        self.change("PUT", &format!("{service}/components/{digest}"), bytes);
+        let body = format!(r#"{{"component":"{digest}","variables":{{"greeting":"{number}"}}}}"#);
+        self.change("POST", &format!("{service}/generations"), body.into());
+        assert_eq!(self.call(service, "/", |ask| ask).text().trim(), number.to_string());
+    }
+
+    fn repeat(&self, work: impl Fn(u64)) {
+        (0..).take_while(|turn| *turn == 0 || !self.done.load(SeqCst)).for_each(work);
+    }
+}
+
+struct EndsClients<'a>(&'a Clients);
+
+impl Drop for EndsClients<'_> {
+    fn drop(&mut self) {
+        self.0.done.store(true, SeqCst);
+    }
+}
+
+fn under_load(cluster: &mut Cluster, operate: impl FnOnce(&mut Cluster, &Clients)) {
+    let nodes = cluster.file.nodes.iter().map(|it| (it.calls.clone(), it.control.clone()));
+    let clients = Clients {
+        nodes: nodes.collect(),
+        token: cluster.file.token.clone(),
+        starting: u64::MAX.into(),
+        turns: 0.into(),
+        done: false.into(),
+    };
+    let sleep = |adapt: &dyn Fn(Ask) -> Ask| {
+        assert_eq!(clients.call("probe", "/sleep/150", adapt).text(), "slept");
+    };
+    let key = || format!("k{}", clients.turns.fetch_add(1, SeqCst));
+    thread::scope(|scope| {
+        let _ends = EndsClients(&clients);
+        scope.spawn(|| clients.repeat(|_| sleep(&|ask| ask)));
+        scope.spawn(|| clients.repeat(|_| sleep(&|ask| ask.version(Version::HTTP_2))));
+        scope.spawn(|| clients.repeat(|_| sleep(&|ask| ask.key(&key()))));
+        scope.spawn(|| {
+            clients.repeat(|turn| {
+                clients.deploy_hello("hello", turn);
+                thread::sleep(std::time::Duration::from_millis(300));
+            });
+        });
+        operate(cluster, &clients);
+    });
+}
+
+fn restart(cluster: &mut Cluster, clients: &Clients, node: usize) {
+    process::signal(cluster.pid(node), Signal::TERM);
+    process::wait_gone(&[cluster.pid(node)]);
+    let log = fs::read_to_string(cluster.path(&format!("restarted-{node}.log"))).unwrap();
+    assert!(log.contains("all its work done") && !log.contains("StopTimedOut"), "{log}");
+    clients.starting.store(node as u64, SeqCst);
+    cluster.restart(node);
+    cluster.wait_ready(node);
+    clients.starting.store(u64::MAX, SeqCst);
+}
+
+#[test]
+fn a_rolling_restart_fails_no_call_no_deploy_and_no_firing() {
+    for nodes in [3, 5] {
+        let mut cluster = start(nodes, "0s");
+        cluster.deploy("ticks", PROBE, "[[schedules]]\ncron = '* * * * * *'\npath = '/sleep/400'");
+        under_load(&mut cluster, |cluster, clients| {
+            cluster.nodes().for_each(|node| restart(cluster, clients, node));
+        });
+        let page = cluster.control(0, "S/ticks/schedules").send().json(200);
+        let status = &page["items"][0];
+        assert!(status["fired"].as_u64() > Some(0) && status["missed"] == 0, "{status}");
+        assert!(!status.to_string().contains("lease_lost"), "{status}");
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_change_of_engine_is_compiled_once_and_no_call_waits_for_it() {
+    let mut cluster = start(3, "0s");
+    let status = |cluster: &Cluster, node| cluster.control(node, "/v1/node").send().json(200);
+    let recompiled = |cluster: &Cluster, node| {
+        let metrics = cluster.control(node, "/metrics").send().body;
+        let mut lines = str::from_utf8(&metrics).unwrap().lines();
+        let count = lines.find_map(|line| line.strip_prefix("torpor_components_recompiled "));
+        count.unwrap().parse::<u64>().unwrap()
+    };
+    let first = status(&cluster, 0)["engine"].clone();
+    under_load(&mut cluster, |cluster, clients| {
+        // From the second on, these have only an image, and share their native code.
+        (0..6)
+            .for_each(|number| clients.deploy_hello(&format!("dormant{number}"), 1 << 32 | number));
+        for (baseline, is_first) in [("x86-64-v3", false), ("x86-64-v2", true)] {
+            for node in cluster.nodes() {
+                configure(cluster, node, "cpu_baseline", baseline);
+                restart(cluster, clients, node);
+                assert_eq!(status(cluster, node)["engine"] == first, is_first);
+                assert_eq!(recompiled(cluster, node) > 0, node == 0 && !is_first, "on {node}");
+                assert!(has_native_code(cluster, node, PROBE));
+            }
+            for number in 0..6 {
+                let answer = clients.call(&format!("dormant{number}"), "/", |ask| ask);
+                assert_eq!(answer.text().trim(), (1_u64 << 32 | number).to_string());
+            }
+        }
+    });
+}
+
+#[test]
+fn a_stopping_node_finishes_its_calls_and_closes_connections_after_an_answer() {
+    let cluster = start(1, "10m");
+    let mut kept = TcpStream::connect(&cluster.file.nodes[0].calls).unwrap();
+    process::signal(cluster.pid(0), Signal::TERM);
+    wait_stopping(&cluster, 0);
+    assert_eq!(cluster.call(0, "probe", "/sleep/1").send().text(), "slept");
+    process::signal(cluster.pid(0), Signal::INT);
+    process::wait_gone(&[cluster.pid(0)]);
+    assert!(!matches!(kept.read(&mut [0]), Ok(1..)));
+
+    let mut cluster = cluster;
+    configure(&cluster, 0, "stop_notice", "0s");
+    cluster.restart(0);
+    cluster.wait_ready(0);
+    let mut busy = TcpStream::connect(&cluster.file.nodes[0].calls).unwrap();
+    busy.write_all(b"GET /sleep/3000 HTTP/1.1\r\nHost: probe.default.localhost\r\n\r\n").unwrap();
+    cluster.wait_busy(0, 1);
+    // As a terminal's Ctrl-C does.
+    for pid in process::children(cluster.pid(0), "internal").into_iter().chain([cluster.pid(0)]) {
+        process::signal(pid, Signal::INT);
+    }
+    let mut answer = String::new();
+    busy.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains("connection: close") && answer.ends_with("slept"), "{answer}");
+    process::wait_gone(&[cluster.pid(0)]);
+}
+
+#[test]
+fn a_stop_waits_no_longer_than_its_timeout() {
+    let mut cluster = start(1, "0s");
+    configure(&cluster, 0, "stop_timeout", "1s");
+    cluster.power_cut();
+    let _endless = wait_for("a call to run", || cluster.hold_cell(0, None));
+    process::signal(cluster.pid(0), Signal::TERM);
+    process::wait_gone(&[cluster.pid(0)]);
+    let log = fs::read_to_string(cluster.path("restarted-0.log")).unwrap();
+    assert!(log.contains("stop_timeout is over"), "{log}");
+}
+
+#[cfg(target_arch = "x86_64")]
+fn has_native_code(cluster: &Cluster, node: usize, component: &str) -> bool {
+    let digest = Digest::of(&fs::read(repo(component)).unwrap());
+    let reader = torpor_packs::Reader::new(cluster.data(node).join("code"));
+    reader.find(digest, torpor_packs::Wait::Yes).is_ok()
+}

@@ -1,0 +1,37 @@
+# Changing the engine under load
+
+## The problem
+
+Reading the code showed what a start with another fingerprint did. The node marked its native code unusable, and was
+ready after at most 10 s, so each call waited for a compile. Services with only an image did not count as lacking
+anything, so their interpreter was compiled by its first call. The node's first batches were compiled before it had heard
+a peer. And a replica refused a push from another engine, so uploads failed once no engine had a quorum.
+
+## Options
+
+They were compared by argument, and only the last was built.
+
+| Option | Catch |
+|---|---|
+| The old node runs the new binary's compiler ahead of the restart | Every release must drive the next one's compiler and store its records. The index needs two entries for a name. The operator gets a new step, and deploys between that step and the restart still need the third option. |
+| The root announces the next engine, and every upload is compiled for both | The same, and a state in the map that can get stuck. |
+| A node with a new engine stands aside until it has its code (chosen) | A shard does without one replica's cells meanwhile, and its first node compiles alone. A cluster of one gains nothing. |
+
+The choice needs no new format, no new command and no knowledge of another build. The store's table of wanted code is
+already durable, paged and counted, which makes the work restartable and visible. Going back is the same change.
+
+*Once for the cluster* follows from the order of sources: replicas with the same engine, then the node's own copy, then
+the others. A node compiles only 32 components before it asks its peers again, and goes through them in an order of its
+own, so replicas that are upgraded together divide the work without agreeing on anything.
+
+An upload in a mixed cluster is compiled by each replica with the other engine. Having one of them compile for the rest
+would save little: it concerns only the deploys of those hours.
+
+## Who may stand aside
+
+"Stand aside if another replica is ready" oscillates when all lack code, because standing aside makes a node unready. So
+the advert says whether a node *lacks code*, which depends on no other node. One that lacks code stands aside only for one
+that does not.
+
+Code that a whole pass could not obtain stops counting. Otherwise one component that is lost, or that the new engine
+rejects, would keep all its replicas unready for ever.
