@@ -166,6 +166,11 @@ impl Control {
         self.attempt(node, &Ask::new(Method::GET, "/healthz".into())).await.response.is_ok()
     }
 
+    pub async fn is_ready(&self, node: usize) -> bool {
+        let ready = self.attempt(node, &Ask::new(Method::GET, "/readyz".into())).await;
+        ready.status() == Some(StatusCode::OK)
+    }
+
     /// Waits until every node serves, votes and has all its code.
     pub async fn settle(&self) -> Result<()> {
         let give_up = clock::now() + PATIENCE;

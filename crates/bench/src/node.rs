@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use tempfile::{NamedTempFile, TempDir};
 use torpor_check::history::{Fault, FaultKind};
 use torpor_model::Instant;
@@ -19,6 +19,13 @@ use crate::trace::FaultAction;
 use crate::{clock, disk};
 
 const LOG_LINES_SHOWN: usize = 12;
+/// How long a load balancer takes to see that a node is no longer ready.
+const HEALTH_CHECK_DELAY: Duration = Duration::from_secs(2);
+/// A node may have much to compile before it is ready.
+const ROLL_TIME_MAX: Duration = Duration::from_secs(3600);
+
+/// Held by the node whose turn it is in a rolling restart.
+static ROLLING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 pub struct Node {
     pub index: usize,
@@ -93,7 +100,10 @@ impl Node {
         for &(at, action) in actions {
             self.watch_start(start + at, around).await;
             clock::sleep_until(start + at).await;
-            self.apply(action, around)?;
+            match action {
+                FaultAction::Roll => self.roll(around).await?,
+                action => self.apply(action, around)?,
+            }
         }
         self.watch_start(end, around).await;
         clock::sleep_until(end).await;
@@ -101,6 +111,35 @@ impl Node {
         self.apply(FaultAction::Heal, around)?;
         self.apply(revival, around)?;
         self.watch_start(clock::now() + PATIENCE, around).await;
+        Ok(())
+    }
+
+    /// It is recorded as no fault, so it excuses no call.
+    async fn roll(&mut self, around: &Surroundings<'_>) -> Result<()> {
+        let (_turn, began) = (ROLLING.lock().await, clock::now());
+        let pause = async || {
+            ensure!(clock::now() - began < ROLL_TIME_MAX, "a node did not come back");
+            tokio::time::sleep(POLL_INTERVAL).await;
+            Ok(())
+        };
+        let Some(process) = self.process.take() else { return Ok(()) };
+        process.terminate();
+        tokio::time::sleep(HEALTH_CHECK_DELAY).await;
+        around.entries.set_down(self.index, true);
+        self.cpu_of_killed += process.cpu()?;
+        while !process.has_exited() {
+            pause().await?;
+        }
+        process.kill()?;
+        let stopped = clock::now();
+        self.start()?;
+        while !around.control.is_ready(self.index).await {
+            ensure!(self.is_running(), "{} did not start:\n{}", self.name, tail(&self.log));
+            pause().await?;
+        }
+        around.entries.set_down(self.index, false);
+        let (stop, start) = (stopped - began, clock::now() - stopped);
+        eprintln!("{} stopped in {stop:.1?}, and was ready {start:.1?} later", self.name);
         Ok(())
     }
 
@@ -152,7 +191,7 @@ impl Node {
                 self.finish(FaultKind::Cut);
                 around.network.set_cut(self.index, false);
             }
-            FaultAction::Freeze | FaultAction::Thaw | FaultAction::Cut => {}
+            FaultAction::Freeze | FaultAction::Thaw | FaultAction::Cut | FaultAction::Roll => {}
         }
         Ok(())
     }

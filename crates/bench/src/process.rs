@@ -83,6 +83,11 @@ impl Process {
         Ok(tree)
     }
 
+    /// Asks only this process to end.
+    pub fn terminate(&self) {
+        let _has_exited = pidfd_send_signal(&self.handle, Signal::TERM);
+    }
+
     pub fn freeze(&self) -> Result<()> {
         self.signal_tree(Signal::STOP).map(drop)
     }

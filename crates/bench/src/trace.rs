@@ -107,6 +107,7 @@ pub enum FaultAction {
     Thaw,
     Cut,
     Heal,
+    Roll,
 }
 
 /// Hands over every line of the file, from its start. Any error gets its line's number.
