@@ -80,10 +80,11 @@ showed that the cores were simply full, and of other things:
 |---|---|---|
 | Handshakes of new members. Both TLS libraries default to P-384, and a pair has six connections. | 3 | P-256 and X25519: 0.4 cores, for half as long |
 | Removed nodes, which dialled every member 25 times a second and were refused after the handshake | 4 to 5 | A refusal is tried again after up to 10 s: 0.2 cores |
-| Heartbeats. A key goes to any shard, so 20 keyed calls a second kept all pairs beating, for 30 s each time. | 2.9 | Only calls keep a pair beating for over a second: HB cores |
+| Heartbeats. A key goes to any shard, so 20 keyed calls a second kept all pairs beating, for 30 s each time. | 2.9 | Only calls keep a pair beating for over a second, and beats slow down in a crowd: 2.0 cores |
 
 We first guessed that the heartbeats were Raft's, where each lease renewal had a round of its own. Those now share the
-tick's round, which helps a node with many shards, but the figure at 50 nodes only fell to 2.6.
+tick's round, but the figure only fell to 2.6. The slower beats then gave 2.0, and the shorter time no gain that a run of
+constant moves could show. A node there sends 330 envelopes a second on that lane, and each costs it 120 µs on so crowded a machine.
 
 ## The price
 

@@ -47,7 +47,7 @@ the sum of squared loads by a margin. The limits per zone and per machine are ne
 | Case | Result |
 |---|---|
 | From 5 nodes to 100, one at a time | 1,578 replicas copied, and 20 distinct sets at the end. The fullest node held at most 140% of an even share on the way, and 100% at the end. None was first in more than two shards. |
-| 60 nodes, 60,000 services, a tenth of them one tenant's | The fullest disk has 107% of an even share, the busiest home 111%, and the busiest leader LEADERS%. |
+| 60 nodes, 60,000 services, a tenth of them one tenant's | The fullest disk has 107% of an even share, the busiest home 111%, and the busiest leader 157%, because shards differ in width by a factor of two. |
 
 Our first brake only counted the silent members when one was overdue. The simulator showed it letting go just as a
 partition healed: the first nodes to answer took the count under the limit, and the rest were declared dead. Time under
