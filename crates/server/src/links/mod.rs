@@ -9,6 +9,7 @@
 
 mod handshake;
 mod lane;
+mod redial;
 #[cfg(test)]
 mod tests;
 
@@ -37,6 +38,7 @@ pub(crate) use self::handshake::Stream;
 use self::handshake::{CHANNELS, Channel};
 use self::lane::Outbox;
 pub(crate) use self::lane::Wakes;
+use self::redial::Redial;
 use crate::code::CodeService;
 use crate::driver::Inputs;
 use crate::metrics::Level;
@@ -45,11 +47,6 @@ use crate::pool::Pool;
 use crate::setup::credentials::Credentials;
 use crate::workers::Workers;
 
-const REDIAL_PAUSE: Duration = Duration::from_millis(40);
-/// A peer that stays away is dialled less often, down to about so many dials a second if all are.
-const DIALS_PER_S: u32 = 500;
-/// A peer that refuses this node, as all do once it is removed, pays for a handshake each time.
-const REFUSED_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// How often the log says why a peer cannot be reached.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Handshakes beyond those that all peers together need.
@@ -204,7 +201,7 @@ impl Links {
     }
 
     async fn keep_dialling(self: Arc<Self>, peer: Arc<Peer>, name: Name, address: String) {
-        let (mut next_complaint, mut lost_at) = (Instant::now(), Instant::now());
+        let (mut next_complaint, mut redial) = (Instant::now(), Redial::default());
         loop {
             let dialled = self.dial_all(&name, &address).await;
             let refused = dialled.as_ref().is_err_and(|it| it.kind() == handshake::REFUSED);
@@ -212,7 +209,7 @@ impl Links {
                 Ok(streams) => {
                     let Err(error) = self.session(&peer, streams).await;
                     self.report_end(peer.id, error).await;
-                    lost_at = Instant::now();
+                    redial = Redial::default();
                 }
                 Err(_) if Instant::now() < next_complaint => {}
                 Err(error) => {
@@ -220,12 +217,7 @@ impl Links {
                     tracing::info!(event = "PeerUnreachable", peer = %name, address, cause = %error, "cannot reach a peer");
                 }
             }
-            let members = self.map().members.len() as u64;
-            let pause = match refused {
-                true => (lost_at.elapsed() * 4).min(REFUSED_PAUSE_MAX),
-                false => (lost_at.elapsed() / 4).min(Duration::from_secs(members) / DIALS_PER_S),
-            };
-            tokio::time::sleep(pause.max(REDIAL_PAUSE)).await;
+            tokio::time::sleep(redial.pause(refused, self.map().members.len())).await;
         }
     }
 
