@@ -103,6 +103,23 @@ paths:
       responses:
         "200": *backupBody
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/recover:
+    post:
+      operationId: recover
+      summary: Plan, or carry out, the recovery of groups that lost their quorum (operator only)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                confirm: {type: [string, "null"], description: "The `code` of a plan. Without it, nothing changes."}
+                without_survivor: {enum: [empty, backup, null]}
+      responses:
+        "200":
+          description: The plan
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/members/{member}:
     parameters:
       - $ref: "#/components/parameters/member"
@@ -516,6 +533,34 @@ components:
         holds_route_lease: {type: boolean}
         term: {type: integer, minimum: 0}
         applied: {type: integer, minimum: 0}
+    Recovery:
+      type: object
+      required: [code, done, silent, groups, components_lost]
+      properties:
+        code: {type: string}
+        done: {type: boolean}
+        silent: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        components_lost: {type: integer}
+        groups:
+          type: array
+          items:
+            type: object
+            properties:
+              group: {type: integer}
+              root: {type: boolean}
+              permille: {type: integer, description: "Its share of all services, tenants and keys"}
+              source: {enum: [survivor, map, empty, backup, nothing]}
+              node: {$ref: "#/components/schemas/Name"}
+              may_lose: {type: boolean}
+              replicas:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    name: {$ref: "#/components/schemas/Name"}
+                    disk: {enum: [silent, empty, old, unwitnessed, whole]}
+                    term: {type: integer}
+                    index: {type: integer}
     Cluster:
       type: object
       required: [map_epoch, members, groups, moves]

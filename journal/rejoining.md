@@ -49,4 +49,5 @@ rolled back, witness included, while every peer that knows better stays away for
 ## The price
 
 The witness is a second sync in each durable commit; [store.md](store.md) says why. A group that
-loses a quorum of its disks refuses for ever, because nothing can say what the survivors missed.
+loses a quorum of its disks refuses, because nothing can say what the survivors missed. Only the operator can
+[overrule that](backup-and-recovery.md).

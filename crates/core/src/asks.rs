@@ -97,7 +97,14 @@ impl Asks {
         if let Op::Command(_, Guard::Fence(valid_until)) = &mut op {
             *valid_until = peers.translate(leader, *valid_until, now);
         }
-        Some(Ask { id, term, expires: peers.translate(leader, pending.expires, now), op })
+        let expires = peers.translate(leader, pending.expires, now);
+        Some(Ask { id, term, era: Default::default(), expires, op })
+    }
+
+    /// No command that is pending is sent any more.
+    pub fn expire_commands(&mut self, now: Instant) {
+        let commands = self.pending.values_mut().filter(|it| matches!(it.op, Op::Command(..)));
+        commands.for_each(|pending| pending.expires = now);
     }
 
     /// Ends an ask whose answer came from `term`, if that answer counts.

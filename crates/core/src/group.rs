@@ -56,7 +56,7 @@ impl Group {
     }
 
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, io: &mut Io) {
-        if self.is_closed() {
+        if self.is_closed() || io.config.map.is_sealed(self.id) {
             return;
         }
         match (message, &mut self.leader) {
@@ -83,7 +83,7 @@ impl Group {
             return leases.tick(self.id, None, io);
         }
         self.reported = None;
-        self.replica.tick(disk_stalled, io);
+        self.replica.tick(disk_stalled || io.config.map.is_sealed(self.id), io);
         self.follow_role(io);
         self.leader.iter_mut().for_each(|leader| leader.tick(self.replica.applied(), io));
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);

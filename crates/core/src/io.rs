@@ -19,7 +19,7 @@ use crate::control::ControlRequest;
 use crate::disk::{Read, ReadId};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::leader::Requester;
-use crate::map::{GroupId, Hash, NodeId};
+use crate::map::{Era, GroupId, Hash, NodeId};
 use crate::node::Stopping;
 use crate::note::Note;
 use crate::peers::Peers;
@@ -27,7 +27,7 @@ use crate::placement::Gossip;
 use crate::planted::Bug;
 use crate::schedule::WallClocks;
 use crate::state::Token;
-use crate::wire::{AskId, GroupMessage, LeaderMessage, Message, Op};
+use crate::wire::{Ask, AskId, GroupMessage, LeaderMessage, Message, Op};
 
 pub(crate) enum Signal {
     /// A message from this node to itself.
@@ -85,6 +85,8 @@ pub(crate) enum Reader {
 pub(crate) struct Io {
     pub now: Instant,
     pub config: Config,
+    /// Of the map in force.
+    pub era: Era,
     pub peers: Peers,
     pub gossip: Gossip,
     pub wall_clocks: WallClocks,
@@ -102,6 +104,7 @@ impl Io {
     pub fn new(config: Config, now: Instant) -> Io {
         Io {
             now,
+            era: config.map.era(),
             peers: Peers::new(&config),
             gossip: Gossip::new(config.map.clone()),
             config,
@@ -220,7 +223,11 @@ impl Io {
         let group = self.asks.group(id);
         let Some((leader, term)) = self.leader(group) else { return self.chase(group) };
         if let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now) {
-            self.send_to_leader(leader, group, LeaderMessage::Ask(Box::new(ask)));
+            self.send_to_leader(
+                leader,
+                group,
+                LeaderMessage::Ask(Box::new(Ask { era: self.era, ..ask })),
+            );
         }
     }
 }

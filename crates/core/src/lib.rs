@@ -27,6 +27,7 @@ pub mod note;
 mod peers;
 mod placement;
 pub mod planted;
+pub mod recovery;
 pub mod repair;
 mod schedule;
 mod shares;

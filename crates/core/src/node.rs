@@ -1,6 +1,7 @@
 //! A node: every protocol in one place, and the routing between them. It decides nothing itself.
 
 mod bearings;
+mod rescue;
 mod reshape;
 mod stop;
 mod writes;
@@ -12,6 +13,7 @@ use torpor_model::api::{ClusterStatus, NodeStatus, ReplicaStatus};
 use torpor_model::host_call::FromGuest;
 
 use self::bearings::Bearings;
+use self::rescue::Rescue;
 use self::reshape::Reshape;
 pub(crate) use self::stop::Stopping;
 use self::writes::Writes;
@@ -53,6 +55,7 @@ pub struct Node {
     activities: Activities,
     repair: Repair,
     reshape: Reshape,
+    rescue: Rescue,
     bearings: Bearings,
 }
 
@@ -78,6 +81,7 @@ impl Node {
             activities: Activities::new(now),
             repair: Repair::new(recovered.wanted_count, &io),
             reshape: Reshape::default(),
+            rescue: Rescue::default(),
             bearings: Bearings::new(
                 recovered.groups.remove(&GroupId::MAP).unwrap_or_default().trust,
             ),
@@ -111,6 +115,9 @@ impl Node {
             Event::Control { id, request: ControlRequest::Node } => {
                 let reply = Ok(ControlReply::Node(self.status(now)));
                 self.io.effects.push(Effect::ControlReply { id, reply });
+            }
+            Event::Control { id, request: ControlRequest::Recover { body, unix_ms } } => {
+                self.recover(id, body, unix_ms);
             }
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
@@ -218,6 +225,7 @@ impl Node {
     fn tick(&mut self) {
         let stalled = self.writes.tick();
         self.tick_map();
+        self.tick_rescue();
         let io = &mut self.io;
         self.entry.tick(io);
         self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));
@@ -328,6 +336,8 @@ impl Node {
                     group.receive(from, message, io);
                 }
             }
+            Message::Order(round, order) => self.obey(from, round, order),
+            Message::Report(round, report) => self.hear_report(from, round, report),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
             Message::Answer { ask, term, found } => {
                 if let Some(asker) = io.asks.answer(ask, term) {

@@ -35,6 +35,7 @@ notes! {
     MoveGivenUp "gave up a move whose nodes stayed away or are leaving",
     MemberDead "replaces a member that stays silent",
     RepairBraked "replaces no member, because too many are silent at once",
+    Recovered "recovered groups that had lost their quorum",
     LeaseLapsed "the route lease lapsed",
     HolderOutlived "acknowledged a change after a holder's lease ran out",
     OutpostOutlived "confirmed a change after an outpost's sublease ran out",

@@ -70,6 +70,8 @@ bugs! {
     WriteWithoutReceipt,
     /// A leader takes a key-value write however long ago its activation lease ended.
     UnfencedWrite,
+    /// A leader takes asks from a node that has missed a recovery.
+    NoEraFence,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -3,7 +3,7 @@
 //! Code is lacking after a missed upload, a lost disk, damage or an upgrade, and on a learner. What a
 //! call waits for is fetched alone and at once. The rest comes in batches, which the driver paces.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use torpor_model::Digest;
 
@@ -22,6 +22,8 @@ const BATCH_COMPONENTS: usize = 512;
 /// A batch that has to be compiled is cut to this. For the rest, the peers are asked again first.
 const COMPILED_COMPONENTS: usize = 32;
 const PAGE_COMPONENTS: usize = 4096;
+const HOPELESS_PASSES: u8 = 20;
+const FAILURES_MAX: usize = 1 << 20;
 /// What one count reports as missing. If there is more, a later one finds it.
 pub const MISSING_MAX: usize = 1 << 16;
 
@@ -67,6 +69,8 @@ pub(crate) struct Repair {
     pub collector: Collector,
     pub census: Census,
     arrears: Arrears,
+    /// Kept only during a recovery.
+    pub failures: Option<Failures>,
     full: bool,
     /// Where the pass over that table goes on, while one is under way.
     cursor: Option<Digest>,
@@ -78,6 +82,27 @@ pub(crate) struct Repair {
     urgent: VecDeque<(Digest, GroupId)>,
     /// For each of those being fetched, the sources left to try, last first.
     fetching: BTreeMap<Digest, Vec<NodeId>>,
+}
+
+/// The code that no source had.
+#[derive(Default)]
+pub(crate) struct Failures {
+    passes: BTreeMap<Digest, u8>,
+    /// Rises until each component is hopeless.
+    pub count: u64,
+    pub hopeless: BTreeSet<Digest>,
+}
+
+impl Failures {
+    fn add(&mut self, components: &[Digest]) {
+        for component in components.iter().take(FAILURES_MAX.saturating_sub(self.passes.len())) {
+            let passes = self.passes.entry(*component).or_default();
+            if *passes < HOPELESS_PASSES {
+                (*passes, self.count) = (*passes + 1, self.count + 1);
+                self.hopeless.extend((*passes == HOPELESS_PASSES).then_some(*component));
+            }
+        }
+    }
 }
 
 struct Batch {
@@ -95,6 +120,7 @@ impl Repair {
             collector: Collector::new(io),
             census: Census::default(),
             arrears: Arrears::new(io.now),
+            failures: None,
             full: false,
             cursor: None,
             reading: false,
@@ -211,6 +237,7 @@ impl Repair {
             io.effects.push(Effect::Code(CodeEffect::Fetch { batch: number, components, from }));
             self.batches.insert(number, batch);
         } else {
+            self.failures.iter_mut().for_each(|failures| failures.add(&batch.components));
             self.obtained.extend(batch.components);
         }
     }

@@ -18,6 +18,7 @@ pub mod limits;
 pub mod logs;
 mod name;
 mod outcome;
+pub mod recovery;
 mod revision_format;
 pub mod schedule;
 pub mod secret;

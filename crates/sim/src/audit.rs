@@ -148,7 +148,8 @@ impl World {
             _ => BTreeSet::new(),
         };
         let newest = kept.last().map_or(0, |it| it.0).max(acknowledged.0);
-        let mut due = (1..=newest)
+        let oldest = self.clients.resumed_at.get(service).map_or(1, |first| first.0);
+        let mut due = (oldest..=newest)
             .rev()
             .take(if self.may_have_expired(service) { 1 } else { self.history_kept() as usize })
             .map(Generation);

@@ -104,6 +104,7 @@ impl World {
         if merged.root.group != self.map.root.group {
             self.reach(Rare::RootMoved);
         }
+        self.observer.sealed.extend(merged.groups().filter(|group| merged.is_sealed(*group)));
         self.map = merged;
         self.observe_heirs();
         while self.machines.0.len() < usize::from(self.map.last_node().0) {

@@ -86,6 +86,10 @@ impl World {
                 self.record_fault(node, kind, false);
             }
         }
+        self.check_history();
+    }
+
+    pub fn check_history(&mut self) {
         self.close_data_use();
         let rules = Rules {
             lease: longest(LEASE),

@@ -17,6 +17,7 @@ fn assert_caught(bug: Bug) {
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,
         Bug::NoOutpostWait => Scenario::HotFaults,
+        Bug::NoEraFence => Scenario::Recover,
         Bug::NoParentWait => Scenario::LeftBehind,
         Bug::TrustStalePeers => Scenario::StalePeer,
         Bug::CollectUnawares => Scenario::UnawareReplica,
@@ -25,7 +26,11 @@ fn assert_caught(bug: Bug) {
     };
     let caught = (0..SEEDS_MAX).find_map(|seed| {
         let larger = [Scenario::HotFaults, Scenario::StalePeer, Scenario::UnawareReplica];
-        let nodes = (!larger.contains(&scenario)).then_some(3);
+        // Only there do healthy shards lie beside a lost one.
+        let nodes = match scenario {
+            Scenario::Recover => Some(10),
+            _ => (!larger.contains(&scenario)).then_some(3),
+        };
         let plan = Plan { seed, scenario, nodes, planted: Planted::with(bug) };
         let failures = run(&plan, None).unwrap().failures;
         let found = failures.into_iter().find(|it| !NOT_CHECKERS.contains(&it.rule.as_str()))?;

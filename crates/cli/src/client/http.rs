@@ -59,6 +59,10 @@ impl Address {
         Address { authority: authority.expect("the host was valid before"), ..self.clone() }
     }
 
+    pub fn issuer(&self) -> &Issuer {
+        &self.issuer
+    }
+
     pub fn trusting(self, issuer: &Issuer) -> Address {
         Address { issuer: issuer.clone(), ..self }
     }

@@ -26,6 +26,7 @@ mod metrics;
 mod openapi;
 mod overload;
 mod processes;
+mod recover;
 mod registry;
 mod released;
 mod rolling;

@@ -1,5 +1,6 @@
 //! Drives one `RawNode`: lets through only what is safe for it to see, and carries out its `Ready`.
 
+mod salvage;
 mod succession;
 
 use bytes::Bytes;

@@ -7,6 +7,7 @@ use torpor_model::activity::{Activity, Window};
 use torpor_model::api::{Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary};
 use torpor_model::call::Reply;
 use torpor_model::logs::{Cursor, LogPage};
+use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::TokenId;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
@@ -95,6 +96,11 @@ pub enum ControlRequest {
     Cluster,
     /// `Map`, as the root has it after the change.
     Member(MemberChange),
+    /// `Recovery`.
+    Recover {
+        body: RecoverBody,
+        unix_ms: u64,
+    },
     /// `Page`.
     Backup(backup::Cursor),
     /// `Replicas`: of the shard with this hash, as far as this node knows.
@@ -120,5 +126,6 @@ pub enum ControlReply {
     Map(Arc<ClusterMap>),
     Tenant(TenantReply),
     Page(backup::Page),
+    Recovery(RecoveryPlan),
     Replicas(Vec<crate::map::NodeId>),
 }

@@ -81,6 +81,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Upload { .. }
         | ControlRequest::Tenant(_)
         | ControlRequest::Replicas(_)
+        | ControlRequest::Recover { .. }
         | ControlRequest::Node
         | ControlRequest::Activity { .. }
         | ControlRequest::Logs { .. } => {

@@ -130,7 +130,8 @@ impl Leader {
     pub(super) fn take(&mut self, node: NodeId, boot: Boot, mut ask: Ask, io: &mut Io) {
         let requester = Requester { node, boot, ask: ask.id };
         let repeat = self.requests.open.contains_key(&requester);
-        if repeat || ask.term != self.term || io.now >= ask.expires {
+        let is_stranded = ask.era < io.era && !io.planted(Bug::NoEraFence);
+        if repeat || is_stranded || ask.term != self.term || io.now >= ask.expires {
             return;
         }
         if let Some(Rejection { problem, .. }) = self.requests.rejected.get(requester) {

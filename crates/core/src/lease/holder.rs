@@ -52,6 +52,7 @@ struct RouteLease {
     /// The end of the newest grant, whether it is in use or still waits.
     granted_until: Instant,
     applied: u64,
+    revoked: bool,
     /// The index and the end of each grant whose index is not applied yet.
     waiting: VecDeque<(u64, Instant)>,
 }
@@ -83,6 +84,15 @@ impl RouteLeases {
             lease.waiting.clear();
             self.lingering.insert(shard.group, (shard.start, now + TIMEOUT_MAX.0));
         }
+    }
+
+    /// Ends a lease at once and for good. Returns whether there was one.
+    pub fn revoke(&mut self, group: GroupId, io: &mut Io) -> bool {
+        let Some(lease) = self.leases.get_mut(&group) else { return false };
+        (lease.ends, lease.revoked) = (lease.ends.map(|_| io.now), true);
+        lease.waiting.clear();
+        lease.advance(group, io);
+        true
     }
 
     pub fn lingers(&self) -> bool {
@@ -159,7 +169,7 @@ impl RouteLeases {
     }
 
     pub fn granted(&mut self, group: GroupId, asked: Instant, index: u64, io: &mut Io) {
-        let Some(lease) = self.leases.get_mut(&group) else { return };
+        let Some(lease) = self.leases.get_mut(&group).filter(|it| !it.revoked) else { return };
         let ends = if io.planted(Bug::LeaseFromReceipt) { io.now } else { asked } + LEASE;
         lease.granted_until = ends.max(lease.granted_until);
         if lease.waiting.len() == WAITING_GRANTS_MAX {

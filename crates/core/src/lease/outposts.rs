@@ -129,6 +129,19 @@ impl Outposts {
         }
     }
 
+    /// Forgets the services whose hashes are `void`, and ends their calls. Returns whether there were any.
+    pub fn revoke(&mut self, void: impl Fn(Hash) -> bool, io: &mut Io) -> bool {
+        let before = self.len();
+        for (service, outpost) in self.services.extract_if(.., |it, _| void(Hash::of_service(it))) {
+            self.tenants.remove(&service.tenant);
+            if let Some(run) = outpost.run {
+                self.runs.remove(&run);
+                io.signal(Signal::LeaseLapsed(run.group));
+            }
+        }
+        self.len() < before
+    }
+
     pub fn tick(&mut self, io: &mut Io) {
         self.services.retain(|service, outpost| {
             outpost.end_lapsed_run(&mut self.runs, io);

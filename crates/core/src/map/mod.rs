@@ -4,6 +4,7 @@
 //! changes by handing a group over to *heirs* with new IDs. So a message that names a group names its
 //! range and its epoch too, and a stale map can only lead to a group that no longer answers.
 
+mod eras;
 mod founding;
 mod merge;
 
@@ -16,6 +17,7 @@ use torpor_model::api::Membership;
 use torpor_model::{CallKey, Name, ServiceId};
 use xxhash_rust::xxh3::Xxh3Default;
 
+pub use self::eras::Era;
 pub use self::founding::FoundingMap;
 pub use self::merge::{MapVersion, Verdict};
 use crate::disk::LogPosition;
@@ -307,12 +309,6 @@ impl ClusterMap {
     pub fn last_node(&self) -> NodeId {
         let ids = self.members.last().into_iter().chain(&self.removed).map(|member| member.id);
         ids.max().expect("a cluster has a member")
-    }
-
-    /// An ID for a heir of `parent`.
-    pub(crate) fn name_heir(&mut self, parent: GroupId) -> GroupId {
-        self.groups_named += 1;
-        GroupId(self.groups_named | if parent.is_root() { GroupId::ROOT_HEIR_BIT } else { 0 })
     }
 }
 

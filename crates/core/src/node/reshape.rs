@@ -32,6 +32,9 @@ pub(super) struct Reshape {
     writing: Option<(Arc<ClusterMap>, Vec<Handover>)>,
     /// Set while the store's map is older than the one in force.
     store_at: Option<Instant>,
+    storing: Option<Arc<ClusterMap>>,
+    /// The last map that this boot has written.
+    pub stored: Option<Arc<ClusterMap>>,
     /// The splits that the store was last told of, and the heirs whose rows it has copied.
     splits: Vec<Split>,
     pub copied: BTreeSet<GroupId>,
@@ -107,6 +110,7 @@ impl Node {
                 (write.splits, self.reshape.splits) = (Some(splits.clone()), splits);
             }
         }
+        self.reshape.storing = write.map.clone();
         write
     }
 
@@ -153,6 +157,7 @@ impl Node {
 
     /// Brings the map of a finished write into force, if it changed the groups.
     pub(super) fn map_written(&mut self) {
+        self.reshape.stored = self.reshape.storing.take();
         let Some((map, handovers)) = self.reshape.writing.take() else { return };
         let earlier = self.io.config.map.clone();
         self.adopt(map.clone());
@@ -193,6 +198,7 @@ impl Node {
         let earlier = std::mem::replace(&mut self.io.config.map, map.clone());
         self.io.effects.push(Effect::Map(map.clone()));
         self.io.peers.follow(&map).into_iter().for_each(|removed| self.part_with(removed));
+        self.follow_era(&earlier);
         self.io.asks.redirect(&earlier, &map);
         while let Some((ask, asker)) = self.io.asks.take_stranded(&map) {
             let problem = Code::ShardUnavailable.because("a shard was split during the request");

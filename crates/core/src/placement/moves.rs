@@ -139,7 +139,10 @@ impl Board<'_> {
         let has_quorum = |set: &Vec<NodeId>| {
             set.iter().filter(|node| !self.silent.contains(node)).count() * 2 > set.len()
         };
-        if !all().all(has_quorum) || !all().flatten().all(|node| self.is_free(*node)) {
+        if self.map.is_sealed(parent.group)
+            || !all().all(has_quorum)
+            || !all().flatten().all(|node| self.is_free(*node))
+        {
             return false;
         }
         let starts = [parent.start, Hash(parent.start.0.midpoint(part.last.0) + 1)];

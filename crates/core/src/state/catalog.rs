@@ -216,7 +216,10 @@ impl ChangeCommand {
                 (Cause::Secret, Some(secrets::change(live?, name, value.as_ref())?))
             }
             Change::Rollback { to } if current.is_some() => {
-                (Cause::RollbackTo(*to), Some(self.release_of(rows, *to)?))
+                let release = self.release_of(rows, *to)?;
+                // A recovery may have found no copy of its code.
+                release.revisions().try_for_each(|revision| self.check_code(rows, revision))?;
+                (Cause::RollbackTo(*to), Some(release))
             }
             Change::Rollback { .. } | Change::Delete => live.map(|_| (Cause::Delete, None))?,
         };

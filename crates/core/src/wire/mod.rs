@@ -17,7 +17,8 @@ use crate::config::Boot;
 use crate::disk::{Chunk, LogPosition};
 use crate::event::RequestId;
 use crate::logs::LogMessage;
-use crate::map::{ClusterMap, GroupId, Hash, MapVersion, NodeId};
+use crate::map::{ClusterMap, Era, GroupId, Hash, MapVersion, NodeId};
+use crate::recovery::{Order, Report, Round};
 use crate::state::{Command, Found, Query, Token};
 
 /// The first byte of every encoded envelope.
@@ -140,6 +141,8 @@ pub enum Message {
     Leaving,
     /// The sender waits for no result from the receiver, and will send it no call.
     Farewell,
+    Order(Round, Order),
+    Report(Round, Report),
     Activity(ActivityMessage),
 }
 
@@ -265,6 +268,8 @@ pub struct AskId(pub u64);
 pub struct Ask {
     pub id: AskId,
     pub term: u64,
+    /// An asker that has missed a recovery may act on what old replicas told it.
+    pub era: Era,
     /// The asker has given up by then.
     pub expires: Instant,
     pub op: Op,
@@ -330,6 +335,7 @@ impl Message {
             }
             Message::Activity(_) => Lane::Log,
             Message::Sublease(_, _, SubleaseMessage::Grant { record: Some(_), .. }) => Lane::Log,
+            Message::Order(..) | Message::Report(..) => Lane::Log,
             _ => Lane::Control,
         }
     }

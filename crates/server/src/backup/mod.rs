@@ -6,6 +6,7 @@
 
 mod plant;
 mod rows;
+mod seed;
 mod take;
 
 use std::fs::{self, File, TryLockError};

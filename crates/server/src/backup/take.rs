@@ -175,7 +175,7 @@ async fn copy_code(
             }
             stored = packs.put(&records);
         }
-        stored.context("cannot keep the code that a node sent")?;
+        stored.context("cannot keep the code that a node sent; finish any upgrade first")?;
         copied += records.iter().map(|record| record.bytes().len() as u64).sum::<u64>();
         lacking.retain(|(_, name)| !packs.has(*name));
     }

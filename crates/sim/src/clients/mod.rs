@@ -34,6 +34,8 @@ pub struct Clients {
     pub services: Vec<ServiceId>,
     /// The highest generation that each service was acknowledged to have.
     pub acknowledged: BTreeMap<ServiceId, Generation>,
+    /// The first generation of each service after a recovery, before which numbers may have a gap.
+    pub resumed_at: BTreeMap<ServiceId, Generation>,
     /// Whether each key's outcome was reported.
     pub keys: BTreeMap<(ServiceId, CallKey), bool>,
     pub host_calls: crate::host_calls::HostCalls,
@@ -52,6 +54,12 @@ pub struct Clients {
 }
 
 impl Clients {
+    /// After a recovery, a key may run again, and a token may or may not work.
+    pub fn forget_keys(&mut self) {
+        self.tokens.iter_mut().for_each(tenants::Token::doubt);
+        (self.keys, self.keyed) = Default::default();
+    }
+
     pub fn are_idle(&self) -> bool {
         self.calls.is_empty() && self.requests.is_empty()
     }

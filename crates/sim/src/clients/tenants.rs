@@ -27,6 +27,12 @@ enum Stage {
     Revoked,
 }
 
+impl Token {
+    pub(super) fn doubt(&mut self) {
+        self.stage = Stage::Revoking;
+    }
+}
+
 pub(super) fn act(tenant: Name, action: TenantAction) -> ControlRequest {
     ControlRequest::Tenant(TenantRequest::Act { tenant, action })
 }

@@ -85,6 +85,16 @@ impl World {
         }
     }
 
+    /// So does this, for a quorum. With `old`, the node gets its copy in place of an empty disk.
+    pub fn destroy(&mut self, node: NodeId, old: bool) {
+        self.faults.victims.insert(node, self.machines[node].starts);
+        self.watch(node);
+        self.stop(node, ms(100));
+        let copy = self.faults.copies.remove(&node).filter(|_| old).unwrap_or_default();
+        let mut contents = self.machines[node].disk.contents();
+        (contents.database, contents.code) = (copy.database, copy.code);
+    }
+
     /// Keeps a copy of a disk, unless it is harmed.
     pub fn copy_disk(&mut self, node: NodeId) {
         let mut copy = Contents { trouble: None, ..self.machines[node].disk.contents().clone() };

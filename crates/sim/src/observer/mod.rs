@@ -48,6 +48,11 @@ pub struct Observer {
     pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub dispatches: Vec<Dispatch>,
     pub lineage: lineage::Lineage,
+    /// Old replicas that have yet to hear of a recovery, and since when they are up again.
+    pub stranded: BTreeSet<NodeId>,
+    pub stranded_since: Instant,
+    /// A survivor takes its whole log for committed.
+    pub sealed: BTreeSet<GroupId>,
     /// Every upload that was acknowledged, with its service's hash.
     pub uploads: BTreeSet<(Hash, Digest)>,
     /// When the last of those began, for each component.
@@ -206,6 +211,9 @@ impl World {
 
     fn observe_write(&mut self, node: NodeId, write: &Write) {
         for (&group, write) in &write.groups {
+            if self.observer.sealed.contains(&group) {
+                continue;
+            }
             for entry in &write.apply {
                 let place = self.observer.committed.entry((group, entry.position.index));
                 let first = place.or_insert_with(|| entry.clone());

@@ -11,6 +11,7 @@ mod nested;
 mod outages;
 mod paused_holder;
 mod placement;
+mod recovery;
 mod rolling;
 mod schedules;
 mod slowness;
@@ -44,6 +45,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::HotService => load::setup(calm(&[15, 20, 30])),
         Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
         Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
+        Scenario::Recover => recovery::setup(calm(&[1, 2, 3, 3, 3, 4, 5, 5, 10, 12]), dice),
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
@@ -84,6 +86,7 @@ pub fn play(world: &mut World) -> Script {
     let taking = backs_up.then(|| backup::plan(world, world.setup.duration));
     match world.plan.scenario {
         Scenario::Backup => random(world),
+        Scenario::Recover => return recovery::play(world),
         Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),
         Scenario::Churn => random(world),
         // The audit would read every row of every replica, and call through every node in turn.
@@ -133,6 +136,7 @@ pub fn play(world: &mut World) -> Script {
     let random = world.plan.scenario == Scenario::Random;
     if world.plan.scenario == Scenario::QuorumLost || (random && world.dice.percent(1)) {
         outages::lose_quorum(world)?;
+        recovery::after_wipe(world)?;
     }
     Ok(())
 }

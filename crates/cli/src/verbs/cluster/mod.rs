@@ -3,6 +3,7 @@
 mod backup;
 mod init;
 mod member;
+mod recover;
 mod restore;
 mod rotate;
 mod status;
@@ -48,6 +49,8 @@ pub enum Verb {
     Backup(backup::Arguments),
     /// Found a new cluster, of any size, from a backup
     Restore(restore::Arguments),
+    /// Bring back the groups that have lost their quorum for good. It first only shows its plan
+    Recover(recover::Arguments),
 }
 
 fn unix_ms() -> u64 {
@@ -60,6 +63,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Rotate(arguments) => rotate::run(arguments, settings).await,
         Verb::Status => status::run(settings).await,
         Verb::Backup(arguments) => backup::run(arguments, settings).await,
+        Verb::Recover(arguments) => recover::run(arguments, settings).await,
         Verb::Restore(arguments) => restore::run(arguments, settings),
     }
 }

@@ -3,6 +3,7 @@
 mod invite;
 mod join;
 mod leave;
+mod seed;
 
 use std::path::PathBuf;
 
@@ -27,6 +28,8 @@ pub enum Verb {
     Drain(leave::Arguments),
     /// Drain a member, dead or alive, and then shut it out for good
     Remove(leave::Arguments),
+    /// Give a stopped node the shards that `cluster recover --from-backup` left waiting there
+    Seed(seed::Arguments),
 }
 
 pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
@@ -36,6 +39,7 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             torpor_server::logged(|| torpor_server::run(NodeConfig::load(&config)?))
         }
         Verb::Invite(arguments) => block_on(invite::run(arguments, settings)),
+        Verb::Seed(arguments) => seed::run(arguments, settings),
         Verb::Join(arguments) => join::run(arguments, settings),
         Verb::Drain(arguments) => block_on(leave::drain(arguments, settings)),
         Verb::Remove(arguments) => block_on(leave::remove(arguments, settings)),

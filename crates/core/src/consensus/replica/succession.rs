@@ -11,7 +11,7 @@ use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry,
 use super::{ELECTION_TICKS, Replica};
 use crate::consensus::node_of;
 use crate::consensus::rejoin::Rejoin;
-use crate::disk::{LogEntry, LogPosition, RecoveredGroup, Trust};
+use crate::disk::{LogEntry, LogPosition, RecoveredGroup};
 use crate::io::Io;
 use crate::map::{GroupId, Origin, Verdict};
 use crate::state::placement::released_to;
@@ -134,8 +134,7 @@ impl Replica {
 
     /// This node's replica of a heir, which has this one's rows if it has a `base`.
     pub fn heir(&self, group: GroupId, base: Option<LogPosition>, io: &mut Io) -> Replica {
-        let trust = self.rejoin.as_ref().map_or(Trust::Whole, Rejoin::trust);
-        let mut heir = Replica::new(group, RecoveredGroup::of_heir(trust, base), io);
+        let mut heir = Replica::new(group, RecoveredGroup::of_heir(self.trust(), base), io);
         // A ready parent was not released before this boot, so no earlier boot was in the heir.
         if let Some(base) = base.filter(|_| self.is_ready()) {
             heir.rejoin = None;

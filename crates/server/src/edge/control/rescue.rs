@@ -1,10 +1,10 @@
-//! The operator's requests for a backup.
+//! The operator's requests for a backup or a recovery.
 
 use http::StatusCode;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::{Code, Problem};
 
-use super::ControlEdge;
+use super::{ControlEdge, parse, render, unix_ms};
 use crate::backup::{CodeAsk, RowsAnswer, decode, encode};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, answer_of, invalid};
@@ -15,6 +15,7 @@ const BINARY: &str = "application/octet-stream";
 pub(super) enum RescueRoute {
     Rows,
     Code,
+    Recover,
 }
 
 impl ControlEdge {
@@ -28,6 +29,11 @@ impl ControlEdge {
         let malformed =
             |error| invalid(format!("the body is not one that `torpor` sends: {error}"));
         match route {
+            RescueRoute::Recover => {
+                let request =
+                    ControlRequest::Recover { body: parse::settings(&body)?, unix_ms: unix_ms() };
+                Ok(render::reply(seat.ask(request, None).await?, None, &http::Method::POST))
+            }
             RescueRoute::Rows => {
                 let request = ControlRequest::Backup(decode(&body).map_err(malformed)?);
                 let ControlReply::Page(page) = seat.ask(request, None).await? else {

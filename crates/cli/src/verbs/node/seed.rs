@@ -1,0 +1,31 @@
+//! `torpor node seed`.
+
+use std::path::PathBuf;
+
+use torpor_server::NodeConfig;
+use torpor_server::backup::Restoring;
+
+use crate::output;
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The folder that `torpor cluster backup` wrote
+    backup: PathBuf,
+    /// The node's configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(Arguments { backup, config }: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let (backup, config) = (Restoring::open(&backup, None)?, NodeConfig::load(&config)?);
+    let (shards, started_unix_ms) = (backup.seed(&config)?, backup.manifest.started_unix_ms);
+    let text = format!(
+        "Gave {} the data of {} shards, as of {}.\nStart it, and run `torpor cluster recover` again.",
+        config.name,
+        shards.len(),
+        output::time(started_unix_ms),
+    );
+    let value = serde_json::json!({"shards": shards, "started_unix_ms": started_unix_ms});
+    output::result(settings, &value, text)
+}

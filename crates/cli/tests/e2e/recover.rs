@@ -1,0 +1,126 @@
+//! `torpor cluster recover` and `torpor node seed`.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::backup::deploy_with_secret;
+use crate::harness::{Cluster, wait_for, wait_until};
+use crate::key_value::guest;
+
+/// Looks at the plan, and carries it out.
+fn recover(cluster: &Cluster, flags: &[&str]) -> Value {
+    let command = [&["cluster", "recover", "--json"], flags].concat();
+    let shown = cluster.cli(&command);
+    assert!(shown.code == Some(3) && shown.stderr.contains("nothing was changed"), "{shown:?}");
+    let plan: Value = serde_json::from_str(&shown.stdout).unwrap();
+    let done =
+        cluster.cli(&[&command[..], &["--confirm", plan["code"].as_str().unwrap()]].concat());
+    let done = done.json();
+    assert_eq!(done["done"], true);
+    done
+}
+
+fn sources(plan: &Value) -> Vec<&str> {
+    plan["groups"].as_array().unwrap().iter().map(|it| it["source"].as_str().unwrap()).collect()
+}
+
+fn wait_replicas(cluster: &Cluster, count: usize) {
+    wait_until("each group to have its replicas", || {
+        let status = cluster.cli(&["cluster", "status", "--json"]).json();
+        let has_all = |group: &Value| group["replicas"].as_array().unwrap().len() == count;
+        status["groups"].as_array().unwrap().iter().all(has_all)
+    });
+}
+
+fn start_again(cluster: &mut Cluster, node: usize) {
+    cluster.restart(node);
+    wait_for("a node to answer", || cluster.control(node, "/v1/node").once().ok());
+}
+
+#[test]
+fn one_survivor_goes_on_and_the_old_majority_comes_back_to_it() {
+    let mut cluster = Cluster::start(3);
+    deploy_with_secret(&cluster);
+    guest(&cluster, 2, "app", "kv default set k\nkept");
+    cluster.deploy_hello("first");
+    assert!(!cluster.call(2, "hello", "/").key("once").send().replayed());
+    wait_until("the survivor to have it all", || {
+        let applied = |node| {
+            let status = cluster.control(node, "/v1/node").send().json(200);
+            let replicas = status["replicas"].as_array().unwrap().iter();
+            replicas.map(|it| it["applied"].clone()).collect::<Vec<_>>()
+        };
+        applied(2) == applied(0) && applied(2) == applied(1)
+    });
+    cluster.kill(2);
+    assert!(cluster.cli(&["cluster", "recover"]).ok().contains("nothing to recover"));
+    cluster.cli(&["cluster", "recover", "--confirm", "0"]).fails(4, "every group has a quorum");
+    assert_eq!(cluster.deploy_hello("lost"), 2);
+    (0..2).for_each(|node| cluster.kill(node));
+    start_again(&mut cluster, 2);
+
+    cluster.cli(&["cluster", "recover", "--confirm", "0"]).fails(4, "look at the plan again");
+    let plan = recover(&cluster, &[]);
+    assert_eq!(sources(&plan), ["map", "survivor", "survivor", "survivor"]);
+    assert_eq!((&plan["silent"][1], &plan["groups"][1]["may_lose"]), (&"n2".into(), &true.into()));
+    cluster.wait_ready(2);
+    cluster.assert_hello(2..3, 1, "first");
+    assert!(cluster.call(2, "hello", "/").key("once").send().replayed());
+    let next = cluster.deploy_hello("later");
+    assert!(next > 2);
+
+    (0..2).for_each(|node| cluster.restart(node));
+    (0..2).for_each(|node| cluster.wait_ready(node));
+    cluster.assert_hello(0..3, next, "later");
+    wait_replicas(&cluster, 3);
+    cluster.nodes().for_each(|node| cluster.wait_ready(node));
+    cluster.kill(2);
+    cluster.assert_hello(0..2, next, "later");
+    assert_eq!(guest(&cluster, 0, "app", "kv default get k"), "kept");
+    assert_eq!(guest(&cluster, 1, "app", "env KEY"), "hush");
+}
+
+#[test]
+fn a_lone_node_goes_on_from_an_old_disk_a_backup_or_nothing() {
+    let mut cluster = Cluster::start(1);
+    let (data, copy) = (cluster.data(0).to_owned(), cluster.path("copy"));
+    cluster.deploy_hello("copied");
+    cluster.kill(0);
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    cluster.restart(0);
+    cluster.wait_ready(0);
+    cluster.deploy_hello("lost");
+    cluster.kill(0);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&copy, &data).unwrap();
+    start_again(&mut cluster, 0);
+    assert_eq!(recover(&cluster, &[])["groups"][1]["replicas"][0]["disk"], "old");
+    cluster.assert_hello(0..1, 1, "copied");
+    let saved = cluster.deploy_hello("saved");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let highest = cluster.deploy_hello("lost too");
+
+    let wipe = |cluster: &mut Cluster| {
+        cluster.kill(0);
+        fs::remove_dir_all(&data).unwrap();
+        start_again(cluster, 0);
+    };
+    let seed = ["node", "seed", "saved", "--config", ".torpor/n1.toml"];
+    wipe(&mut cluster);
+    assert_eq!(sources(&recover(&cluster, &["--from-backup"])), ["map", "backup"]);
+    cluster.cli(&seed).fails(1, "in use");
+    cluster.kill(0);
+    cluster.cli(&seed).ok();
+    cluster.cli(&seed).fails(1, "no shard waits");
+    start_again(&mut cluster, 0);
+    assert_eq!(sources(&recover(&cluster, &[])), ["survivor"]);
+    cluster.assert_hello(0..1, saved, "saved");
+    assert!(cluster.deploy_hello("after") > highest);
+
+    wipe(&mut cluster);
+    assert_eq!(sources(&recover(&cluster, &["--empty"])), ["map", "empty"]);
+    assert_eq!(cluster.call(0, "hello", "/").send().status, 404);
+    assert!(cluster.deploy_hello("anew") > highest);
+}

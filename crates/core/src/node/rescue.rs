@@ -1,0 +1,151 @@
+//! A node's part in a recovery (see [`crate::recovery`]), and how it leaves an era behind.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use torpor_model::recovery::RecoverBody;
+use torpor_model::{Code, Instant};
+
+use super::Node;
+use crate::event::{Effect, RequestId};
+use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::recovery::{Order, Recovery, Remains, Report, Round, Survey};
+use crate::state::RescueCommand;
+use crate::wire::Message;
+
+/// A late survey of one of so many earlier recoveries cannot bring that one back to life.
+const SUPERSEDED_MAX: usize = 64;
+/// A salvage waits this long for more of the node's missing code, which may be that of other groups.
+const CODE_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Rescue {
+    /// The recovery that this node leads.
+    leading: Option<Recovery>,
+    /// The recoveries that it has been bound to. It serves only the first, which is the latest.
+    attempts: VecDeque<u64>,
+    salvage: Option<Salvage>,
+}
+
+struct Salvage {
+    /// The components that were wanted and the fetches that had failed, when either last changed.
+    progress: ((u64, u64), Instant),
+    components_lost: u64,
+}
+
+impl Node {
+    pub(super) fn recover(&mut self, id: RequestId, body: RecoverBody, unix_ms: u64) {
+        if self.rescue.leading.is_some() {
+            let reply = Err(Code::Overloaded.because("this node is at a recovery already"));
+            return self.io.effects.push(Effect::ControlReply { id, reply });
+        }
+        self.rescue.leading = Some(Recovery::start(id, body, unix_ms, &mut self.io));
+    }
+
+    pub(super) fn tick_rescue(&mut self) {
+        self.rescue.leading.take_if(|recovery| recovery.tick(&mut self.io));
+    }
+
+    pub(super) fn hear_report(&mut self, from: NodeId, round: Round, report: Report) {
+        self.rescue.leading.take_if(|recovery| recovery.receive(from, round, report, &mut self.io));
+    }
+
+    pub(super) fn obey(&mut self, from: NodeId, round: Round, order: Order) {
+        let Rescue { attempts, salvage, .. } = &mut self.rescue;
+        if order == (Order::Survey { binding: true }) && !attempts.contains(&round.attempt) {
+            attempts.push_front(round.attempt);
+            attempts.truncate(SUPERSEDED_MAX);
+            (*salvage, self.repair.failures) = (None, None);
+        }
+        let is_bound = attempts.front() == Some(&round.attempt);
+        let report = match order {
+            Order::Survey { binding } if is_bound || !binding => Report::Surveyed(self.survey()),
+            Order::Store(map) if is_bound => {
+                self.io.gossip.learn(&map);
+                self.repair.failures = None;
+                let has_it =
+                    |stored: &ClusterMap| stored.merged(&map).version() == stored.version();
+                if self.reshape.stored.as_deref().is_some_and(has_it) {
+                    Report::Stored
+                } else {
+                    Report::Working
+                }
+            }
+            Order::Salvage { groups, unix_ms } if is_bound => self.salvage(&groups, unix_ms),
+            _ => Report::Refused,
+        };
+        self.io.send(from, Message::Report(round, report));
+    }
+
+    fn survey(&self) -> Survey {
+        let (io, map) = (&self.io, self.io.gossip.known().clone());
+        let members = map.members.iter().map(|member| member.id);
+        let hears = members.filter(|node| io.peers.is_present(*node, io.now)).collect();
+        let replicas = self.replicas().map(|(id, group)| {
+            let (trust, log) = (group.replica.trust(), group.replica.last());
+            (*id, Remains { trust, leads: group.leader.is_some(), log })
+        });
+        Survey { hears, replicas: replicas.collect(), map }
+    }
+
+    /// Takes one step for each time that it is ordered. Code that the groups lack must be fetched now,
+    /// while the other survivors still count as their replicas.
+    fn salvage(&mut self, groups: &[GroupId], unix_ms: u64) -> Report {
+        let io = &self.io;
+        if !groups.iter().all(|id| io.config.map.is_sealed(*id) && self.groups.contains_key(id)) {
+            return Report::Refused;
+        }
+        let mut replicas: Vec<_> =
+            self.groups.iter_mut().filter(|(id, _)| groups.contains(id)).collect();
+        if !replicas.iter().all(|(_, group)| group.replica.is_idle()) {
+            return Report::Working;
+        }
+        let failures = self.repair.failures.get_or_insert_default();
+        let progress = (self.repair.wanted_count, failures.count);
+        let Some(salvage) = &mut self.rescue.salvage else {
+            for (id, group) in replicas {
+                let map = RescueCommand::Map(io.config.map.clone());
+                group.replica.salvage(
+                    if id.is_root() { map } else { RescueCommand::Resume { unix_ms } },
+                    io,
+                );
+            }
+            self.rescue.salvage =
+                Some(Salvage { progress: (progress, io.now), components_lost: 0 });
+            return Report::Working;
+        };
+        if progress != salvage.progress.0 {
+            salvage.progress = (progress, io.now);
+        }
+        let lost = std::mem::take(&mut failures.hopeless);
+        replicas.retain(|(id, _)| !id.is_root() || lost.is_empty());
+        if !lost.is_empty() {
+            salvage.components_lost += lost.len() as u64;
+            let forget = RescueCommand::ForgetCode(lost);
+            replicas.into_iter().for_each(|(_, group)| group.replica.salvage(forget.clone(), io));
+            return Report::Working;
+        }
+        if progress.0 > 0 && io.now - salvage.progress.1 < CODE_WAIT {
+            return Report::Working;
+        }
+        let bases = replicas.iter().map(|(id, group)| (**id, group.replica.last())).collect();
+        Report::Salvaged { bases, components_lost: salvage.components_lost }
+    }
+
+    /// The map in force has just replaced `earlier`. If a recovery took place, this node may have gone on
+    /// among old replicas meanwhile. What it began under their leases must have no further effect.
+    pub(super) fn follow_era(&mut self, earlier: &ClusterMap) {
+        let (map, io) = (self.io.config.map.clone(), &mut self.io);
+        let before = std::mem::replace(&mut io.era, map.era());
+        if io.era <= before {
+            return;
+        }
+        let mut ended = self.leases.outposts.revoke(|hash| map.shard_at(hash).era() > before, io);
+        for shard in earlier.shards.iter().filter(|it| map.successor(it).era() > before) {
+            ended |= self.leases.revoke(shard.group, io);
+        }
+        if ended {
+            io.asks.expire_commands(io.now);
+        }
+    }
+}

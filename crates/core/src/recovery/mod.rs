@@ -1,0 +1,250 @@
+//! Recovery of the groups that have lost their quorum, led by the node that the operator asks.
+//!
+//! ```text
+//! survey ──► seal ──► place ──► salvage ──► hand over ──► outwait leases
+//! ```
+//!
+//! The members that answer the survey are its *participants*, and each stage ends only once all that it
+//! concerns have made it durable. So:
+//! - An era is known to all participants before any group is named in it. A later recovery that shares
+//!   a single participant takes a later era, and outranks whatever this one left half done.
+//! - On success every participant has stored the heirs, and none can be led to an old replica again.
+//!
+//! A participant serves only the last recovery that surveyed it (`node/rescue.rs`). If it restarts or is
+//! taken over, the recovery ends, and can be run again from wherever it stood.
+
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::recovery::{RecoverBody, Source};
+use torpor_model::{Code, Problem};
+
+use self::plan::Plan;
+use crate::config::{LEASE, TICK, stretch};
+use crate::control::ControlReply;
+use crate::disk::{LogPosition, Trust};
+use crate::event::{Effect, RequestId};
+use crate::io::Io;
+use crate::map::{ClusterMap, Era, GroupId, NodeId};
+use crate::note::Note;
+use crate::wire::Message;
+
+/// A member that has not answered by then is taken for gone.
+const SURVEY_TICKS: u32 = 30;
+const RESEND_TICKS: u32 = 3;
+/// A participant that is silent for this long ends the recovery.
+const SILENT_TICKS_MAX: u32 = 100;
+/// Fetching a survivor's missing code can take long.
+const STAGE_TICKS_MAX: u32 = 6000;
+
+/// Which stage of which recovery a message belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    pub attempt: u64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    Survey,
+    Seal,
+    /// A group with no survivor gets an empty stand-in, to be salvaged or seeded.
+    Place,
+    Salvage,
+    HandOver,
+    Outwait,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// `binding` if later stages will follow.
+    Survey {
+        binding: bool,
+    },
+    Store(Arc<ClusterMap>),
+    Salvage {
+        groups: Vec<GroupId>,
+        unix_ms: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// It serves another recovery, or has restarted.
+    Refused,
+    Working,
+    Surveyed(Survey),
+    Stored,
+    Salvaged {
+        bases: BTreeMap<GroupId, LogPosition>,
+        components_lost: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub map: Arc<ClusterMap>,
+    pub hears: BTreeSet<NodeId>,
+    pub replicas: BTreeMap<GroupId, Remains>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remains {
+    pub trust: Trust,
+    pub leads: bool,
+    pub log: LogPosition,
+}
+
+pub(crate) struct Recovery {
+    id: RequestId,
+    body: RecoverBody,
+    unix_ms: u64,
+    round: Round,
+    ticks: u32,
+    /// Whose report is awaited, with its order and its ticks of silence.
+    awaited: BTreeMap<NodeId, (Order, u32)>,
+    surveys: BTreeMap<NodeId, Survey>,
+    /// Made at the end of the survey.
+    plan: Option<(Plan, Era)>,
+    bases: BTreeMap<GroupId, LogPosition>,
+}
+
+fn broken_off(cause: impl std::fmt::Display) -> Problem {
+    Code::OutcomeUnavailable
+        .because(format_args!("the recovery was broken off, as {cause}; run it again"))
+}
+
+impl Recovery {
+    pub fn start(id: RequestId, body: RecoverBody, unix_ms: u64, io: &mut Io) -> Recovery {
+        let order = Order::Survey { binding: body.confirm.is_some() };
+        let awaited = io.config.map.members.iter().map(|it| (it.id, (order.clone(), 0))).collect();
+        let round = Round { attempt: io.lot(), stage: Stage::Survey };
+        let (surveys, bases) = Default::default();
+        Recovery { id, body, unix_ms, round, ticks: 0, awaited, surveys, plan: None, bases }
+    }
+
+    /// Returns whether it has ended.
+    pub fn receive(&mut self, from: NodeId, round: Round, report: Report, io: &mut Io) -> bool {
+        let Some((_, silence)) = self.awaited.get_mut(&from).filter(|_| round == self.round) else {
+            return false;
+        };
+        *silence = 0;
+        match report {
+            Report::Working => return false,
+            Report::Refused => {
+                return self
+                    .end(Err(broken_off("a member restarted, or another recovery began")), io);
+            }
+            Report::Surveyed(survey) => {
+                io.gossip.learn(&survey.map);
+                self.surveys.insert(from, Survey { map: io.gossip.known().clone(), ..survey });
+            }
+            Report::Stored => {}
+            Report::Salvaged { bases, components_lost } => {
+                self.bases.extend(bases);
+                self.plan
+                    .iter_mut()
+                    .for_each(|(it, _)| it.shown.components_lost += components_lost);
+            }
+        }
+        self.awaited.remove(&from);
+        false
+    }
+
+    /// Returns whether it has ended.
+    pub fn tick(&mut self, io: &mut Io) -> bool {
+        let is_over = match self.round.stage {
+            Stage::Survey => self.awaited.is_empty() || self.ticks >= SURVEY_TICKS,
+            Stage::Outwait => TICK * self.ticks > stretch(LEASE),
+            _ => self.awaited.is_empty(),
+        };
+        if is_over {
+            match self.advance(io) {
+                Ok(None) => {}
+                Ok(Some(reply)) => return self.end(Ok(reply), io),
+                Err(problem) => return self.end(Err(problem), io),
+            }
+        }
+        for (node, (order, silence)) in &mut self.awaited {
+            *silence += 1;
+            if self.ticks.is_multiple_of(RESEND_TICKS) {
+                io.send(*node, Message::Order(self.round, order.clone()));
+            }
+        }
+        self.ticks += 1;
+        let is_silent = self.awaited.values().any(|(_, silence)| *silence > SILENT_TICKS_MAX);
+        (is_silent || self.ticks > STAGE_TICKS_MAX)
+            && self.end(Err(broken_off("a member did not do its part in time")), io)
+    }
+
+    fn end(&self, reply: Result<ControlReply, Problem>, io: &mut Io) -> bool {
+        io.effects.push(Effect::ControlReply { id: self.id, reply });
+        true
+    }
+
+    /// Begins the next stage, or returns the reply.
+    fn advance(&mut self, io: &mut Io) -> Result<Option<ControlReply>, Problem> {
+        let mut map = ClusterMap::clone(io.gossip.known());
+        if self.plan.is_none() {
+            let plan = Plan::make(&map, &self.surveys, self.body.without_survivor)?;
+            let Some(code) = &self.body.confirm else {
+                return Ok(Some(ControlReply::Recovery(plan.shown)));
+            };
+            plan.confirm(code)?;
+            let spent =
+                || Code::Conflict.because("the cluster was recovered too often: restore it");
+            self.plan = Some((plan, map.next_era().ok_or_else(spent)?));
+        }
+        let (plan, era) = self.plan.as_mut().map(|(plan, era)| (plan, *era)).expect("it was made");
+        if plan.steps.iter().any(|step| map.group(step.group).is_none()) || map.era() > era {
+            return Err(broken_off("a group was handed over meanwhile"));
+        }
+        let mut salvages = BTreeMap::<NodeId, Vec<GroupId>>::new();
+        let steps = plan.steps.iter_mut().zip(0..);
+        let stage = match self.round.stage {
+            Stage::Survey => {
+                steps.for_each(|(step, _)| map.seal(step.group, era));
+                Stage::Seal
+            }
+            Stage::Seal => {
+                for (step, place) in steps.filter(|(step, _)| step.source != Source::Survivor) {
+                    step.group = map.replace(step.group, (era, place), step.node, None);
+                }
+                Stage::Place
+            }
+            Stage::Place => {
+                let salvaged = steps.filter(|(step, _)| step.source != Source::Backup);
+                salvaged.for_each(|(it, _)| salvages.entry(it.node).or_default().push(it.group));
+                Stage::Salvage
+            }
+            Stage::Salvage => {
+                for (step, place) in steps.filter(|(step, _)| step.source != Source::Backup) {
+                    let base = Some(self.bases[&step.group]);
+                    map.replace(step.group, (era, place), step.node, base);
+                }
+                plan.steps.clear();
+                Stage::HandOver
+            }
+            Stage::HandOver => Stage::Outwait,
+            Stage::Outwait => {
+                io.note(Note::Recovered, None);
+                plan.shown.done = true;
+                return Ok(Some(ControlReply::Recovery(plan.shown.clone())));
+            }
+        };
+        let (store, unix_ms) = (Order::Store(Arc::new(map)), self.unix_ms);
+        self.awaited = match stage {
+            Stage::Outwait => BTreeMap::new(),
+            Stage::Salvage => {
+                let order = |(node, groups)| (node, (Order::Salvage { groups, unix_ms }, 0));
+                salvages.into_iter().map(order).collect()
+            }
+            _ => self.surveys.keys().map(|node| (*node, (store.clone(), 0))).collect(),
+        };
+        (self.round.stage, self.ticks) = (stage, 0);
+        Ok(None)
+    }
+}

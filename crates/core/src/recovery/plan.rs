@@ -1,0 +1,152 @@
+//! Which groups are lost, and what each goes on from.
+
+use std::collections::BTreeMap;
+
+use torpor_model::api::Membership;
+use torpor_model::recovery::{Disk, LostGroup, LostReplica, RecoveryPlan, Refill, Source};
+use torpor_model::{Code, Digest, Name, Problem};
+
+use super::{Remains, Survey};
+use crate::disk::Trust;
+use crate::map::{ClusterMap, GroupId, NodeId, Shard};
+
+/// Of the digest of a plan, in hex. It guards against a slip, not against an attacker.
+const CODE_DIGITS: usize = 8;
+
+pub(super) struct Plan {
+    pub shown: RecoveryPlan,
+    pub steps: Vec<Step>,
+}
+
+pub(super) struct Step {
+    pub group: GroupId,
+    pub source: Source,
+    pub node: NodeId,
+}
+
+/// The replicas of one group that answered.
+type Answers = BTreeMap<NodeId, Remains>;
+
+/// Whether the group has a leader, or will get one by the rules of `consensus/rejoin.rs`.
+fn is_alive(shard: &Shard, answers: &Answers) -> bool {
+    let (all, quorum) = (shard.replicas.len(), shard.replicas.len() / 2 + 1);
+    let count = |trust| answers.values().filter(|it| it.trust == trust).count();
+    let clears =
+        count(Trust::Whole) >= quorum || (answers.len() == all && count(Trust::Lost) < quorum);
+    let can_stand = answers.values().any(|it| it.trust != Trust::Lost && it.log.index > 0);
+    answers.values().any(|it| it.leads) || (clears && can_stand)
+}
+
+fn disk(remains: Option<&Remains>) -> Disk {
+    match remains {
+        None => Disk::Silent,
+        Some(remains) if remains.log.index == 0 => Disk::Empty,
+        Some(Remains { trust: Trust::Lost, .. }) => Disk::Old,
+        Some(Remains { trust: Trust::Unwitnessed, .. }) => Disk::Unwitnessed,
+        Some(Remains { trust: Trust::Whole, .. }) => Disk::Whole,
+    }
+}
+
+fn name(map: &ClusterMap, node: NodeId) -> Name {
+    let mut members = map.members.iter().chain(&map.removed);
+    // A group's log can tell of a new member before the root's word has come.
+    let unknown = || format!("member-{}", node.0).parse().expect("it is a name");
+    members.find(|it| it.id == node).map_or_else(unknown, |member| member.name.clone())
+}
+
+impl Plan {
+    pub fn make(
+        map: &ClusterMap,
+        surveys: &BTreeMap<NodeId, Survey>,
+        refill: Option<Refill>,
+    ) -> Result<Plan, Problem> {
+        let members = || map.members.iter().map(|member| member.id);
+        let silent: Vec<_> = members().filter(|node| !surveys.contains_key(node)).collect();
+        for (node, survey) in surveys {
+            if let Some(heard) = silent.iter().find(|it| survey.hears.contains(it)) {
+                let (heard, node) = (name(map, *heard), name(map, *node));
+                let detail =
+                    format_args!("{heard} does not answer here, but {node} has just heard it");
+                return Err(Code::ShardUnavailable.because(detail));
+            }
+        }
+        let is_active = |node: &NodeId| map.seats[node].membership == Membership::Active;
+        let mut hosts: Vec<_> = members().filter(|node| surveys.contains_key(node)).collect();
+        if hosts.iter().any(is_active) {
+            hosts.retain(is_active);
+        }
+        let removed = || Code::Conflict.because("no member answers, and this node was removed");
+        hosts.first().ok_or_else(removed)?;
+        let (mut steps, mut groups) = (Vec::new(), Vec::new());
+        for (shard, host) in map.all().zip(hosts.iter().cycle()) {
+            let present = || shard.replicas.iter().filter(|node| surveys.contains_key(node));
+            let answer = |node: &NodeId| Some((*node, *surveys[node].replicas.get(&shard.group)?));
+            let answers: Answers = present().filter_map(answer).collect();
+            if is_alive(shard, &answers) && !map.is_sealed(shard.group) {
+                continue;
+            }
+            if answers.len() < present().count() {
+                let detail = format_args!("{} is just being handed over", shard.group);
+                return Err(Code::ShardUnavailable.because(detail));
+            }
+            let step = Step::choose(shard.group, &answers, *host, refill);
+            groups.push(step.show(map, shard, &answers));
+            steps.extend((step.source != Source::Nothing).then_some(step));
+        }
+        let silent: Vec<_> = silent.into_iter().map(|node| name(map, node)).collect();
+        let essence: Vec<_> = groups.iter().map(|it| (it.group, it.source, &it.node)).collect();
+        let essence = postcard::to_stdvec(&(&silent, essence)).expect("our types encode");
+        let code = Digest::of(&essence).hex()[..CODE_DIGITS].into();
+        Ok(Plan {
+            shown: RecoveryPlan { code, done: false, silent, groups, components_lost: 0 },
+            steps,
+        })
+    }
+
+    pub fn confirm(&self, code: &str) -> Result<(), Problem> {
+        Err(Code::Conflict.because(match code.eq_ignore_ascii_case(&self.shown.code) {
+            _ if self.shown.groups.is_empty() => {
+                "every group has a quorum, so nothing is recovered"
+            }
+            false => "that is not the code of the plan as it is now: look at the plan again",
+            true if self.steps.is_empty() => "no replica of the lost shards has anything",
+            true => return Ok(()),
+        }))
+    }
+}
+
+impl Step {
+    /// The best log by Raft's order has every committed entry that any of the others has.
+    fn choose(group: GroupId, answers: &Answers, host: NodeId, refill: Option<Refill>) -> Step {
+        let best = answers.iter().max_by_key(|(_, remains)| (remains.log, remains.trust));
+        let source = match (best, refill) {
+            _ if group.is_root() => Source::Map,
+            (Some((_, remains)), _) if remains.log.index > 0 => Source::Survivor,
+            (_, Some(Refill::Empty)) => Source::Empty,
+            (_, Some(Refill::Backup)) => Source::Backup,
+            (_, None) => Source::Nothing,
+        };
+        Step { group, source, node: best.map_or(host, |(node, _)| *node) }
+    }
+
+    fn show(&self, map: &ClusterMap, shard: &Shard, answers: &Answers) -> LostGroup {
+        let replica = |node: &NodeId| {
+            let log = answers.get(node).map(|it| it.log).unwrap_or_default();
+            let (name, disk) = (name(map, *node), disk(answers.get(node)));
+            LostReplica { name, disk, term: log.term, index: log.index }
+        };
+        let replicas: Vec<_> = shard.replicas.iter().map(replica).collect();
+        let unknown = replicas.iter().filter(|it| it.disk != Disk::Whole).count();
+        let range = map.range(shard.group);
+        LostGroup {
+            group: shard.group.0,
+            root: shard.group.is_root(),
+            permille: ((range.end().0 - range.start().0) / (u64::MAX / 1000)) as u16,
+            source: self.source,
+            node: name(map, self.node),
+            // A sealed group may have been salvaged from an old disk, which then counts as whole.
+            may_lose: unknown >= map.quorum(shard.group) || map.is_sealed(shard.group),
+            replicas,
+        }
+    }
+}

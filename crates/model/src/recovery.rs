@@ -1,0 +1,82 @@
+//! The bodies of `POST /v1/cluster/recover`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverBody {
+    /// The code of a plan that was shown before. Without it, nothing is changed.
+    pub confirm: Option<String>,
+    /// Without it, a shard of which no replica has anything is left as it is.
+    pub without_survivor: Option<Refill>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refill {
+    Empty,
+    Backup,
+}
+
+/// What a recovery would do, or has done.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    pub code: String,
+    pub done: bool,
+    /// The members that did not answer.
+    pub silent: Vec<Name>,
+    /// The groups that cannot get a quorum without those.
+    pub groups: Vec<LostGroup>,
+    /// Components that survivors named, and of which no copy was left. Known only once it is done.
+    pub components_lost: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostGroup {
+    pub group: u32,
+    pub root: bool,
+    /// Its share of all services, tenants and keys.
+    pub permille: u16,
+    pub replicas: Vec<LostReplica>,
+    pub source: Source,
+    /// The member on which it goes on.
+    pub node: Name,
+    /// False only where every quorum that the group ever had includes a whole disk that answered.
+    pub may_lose: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostReplica {
+    pub name: Name,
+    pub disk: Disk,
+    /// The last entry of its log.
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    Silent,
+    Empty,
+    Old,
+    Unwitnessed,
+    Whole,
+}
+
+/// What a group goes on from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// The most advanced replica that answered.
+    Survivor,
+    /// The root has no state but the map, which every member has.
+    Map,
+    Empty,
+    /// It waits for `torpor node seed`, and then for another recovery.
+    Backup,
+    /// It is left as it is.
+    Nothing,
+}

@@ -1,0 +1,35 @@
+//! Giving a stopped node the shards that a recovery has left waiting there for a backup.
+
+use std::sync::Arc;
+
+use anyhow::ensure;
+use torpor_core::backup::Part;
+
+use super::Restoring;
+use crate::code::CodeFiles;
+use crate::driver::disk::open_store;
+use crate::setup::config::NodeConfig;
+use crate::setup::credentials::Credentials;
+
+impl Restoring {
+    /// Returns the shards. Only those that are sealed and empty are touched, so nothing is overwritten.
+    pub fn seed(&self, config: &NodeConfig) -> anyhow::Result<Vec<u32>> {
+        let Credentials { charter, node, .. } =
+            Credentials::load(&config.credentials, &config.name)?;
+        ensure!(charter.cluster_id == self.manifest.cluster, "the backup is of another cluster");
+        let files = Arc::new(CodeFiles::new(&config.data));
+        let opened = open_store(config, &charter, node, files.clone())?;
+        let map = opened.recovered.map.unwrap_or(charter.map);
+        let mut waiting: Vec<_> = map.groups_of(node).filter(|it| map.is_sealed(*it)).collect();
+        waiting.retain(|group| {
+            let kept = opened.recovered.groups.get(group);
+            !group.is_root() && kept.is_none_or(|it| it.applied.index == 0 && it.log.is_empty())
+        });
+        let advice = "run `torpor cluster recover --from-backup` first";
+        ensure!(!waiting.is_empty(), "no shard waits for a backup on {}: {advice}", config.name);
+        for &group in &waiting {
+            self.plant((&opened.store, &files), group, map.range(group), Part::install)?;
+        }
+        Ok(waiting.into_iter().map(|group| group.0).collect())
+    }
+}

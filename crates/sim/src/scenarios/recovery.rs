@@ -1,0 +1,340 @@
+//! A shard loses its quorum, and is recovered while more faults strike. Then the old replicas come back.
+//!
+//! They come back together, and first serve among themselves, out of the others' reach. A recovery may
+//! lose what came before it, so the history is judged twice: up to the loss, and then in whole, less
+//! what was reported as lost and what the old replicas did among themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use torpor_check::history::{Change as Changed, ChangeResult, FaultKind, Record};
+use torpor_core::backup::Part;
+use torpor_core::config::{LEASE, ROLL_CALL_WAIT};
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::map::{GroupId, Hash, NodeId};
+use torpor_model::api::Change;
+use torpor_model::recovery::{RecoverBody, RecoveryPlan, Refill};
+use torpor_model::{CallKey, Code, Generation, Instant, ServiceId};
+use torpor_store::Store;
+
+use super::backup::{self, Backup};
+use super::prepare;
+use crate::clients::{CallDraft, ControlResult};
+use crate::dice::{Dice, ms, secs};
+use crate::faults::Fault;
+use crate::machine::store_options;
+use crate::network::Barrier;
+use crate::rare::Rare;
+use crate::setup::Setup;
+use crate::world::{Script, World, failure};
+
+const FOR_GOOD: Duration = secs(3600);
+const ATTEMPTS_MAX: usize = 20;
+const RECOVERY_TIME_MAX: Duration = secs(90);
+
+/// What a recovery has made of the history.
+pub struct Break {
+    at: Instant,
+    /// For each service: the last generation that it kept, and the first that it got afterwards.
+    gaps: BTreeMap<ServiceId, (Generation, Generation)>,
+    /// The calls that old replicas took, by number.
+    stranded: BTreeMap<u64, (ServiceId, CallKey)>,
+}
+
+pub fn setup(mut setup: Setup, dice: &mut Dice) -> Setup {
+    setup.workload.scheduled_percent = dice.pick(&[0, 30]);
+    setup
+}
+
+pub fn play(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    let taking = backup::plan(world, secs(1));
+    world.start_workload(world.now + secs(2));
+    world.run_for(secs(1));
+    let backup = backup::finish(world, &taking)?;
+    let shard = world.shard_of(&services[0]);
+    let mut replicas = world.map.replicas(shard).to_vec();
+    world.dice.shuffle(&mut replicas);
+    let count = world.dice.number(replicas.len().div_ceil(2) as u64..=replicas.len() as u64);
+    let (victims, survivors) = replicas.split_at(count as usize);
+    victims.iter().for_each(|node| world.copy_disk(*node));
+    // Half of the time, the best survivor lacks what was acknowledged last, or else its code.
+    let lacks_code = world.dice.percent(30);
+    let behind = survivors.iter().take(if world.dice.percent(50) { 1 } else { usize::MAX });
+    for node in behind.filter(|_| victims.len() * 2 > replicas.len()) {
+        match lacks_code {
+            true => world.machines[*node].disk.contents().code.no_room = true,
+            false => world.stop(*node, FOR_GOOD),
+        }
+    }
+    refuses_needlessly(world)?;
+    world.deploy(&services[0], None)?;
+    world.winding_down = true;
+    world.wait_for_answers()?;
+
+    let before = begin(world);
+    let wipes = victims.len() * 2 > replicas.len() && world.dice.percent(60);
+    let mut away = BTreeSet::new();
+    for &node in victims {
+        let is_last = away.len() + 1 == world.map.members.len();
+        match world.dice.number(0..=3) {
+            kind @ (0 | 1) if wipes => world.destroy(node, kind == 1),
+            _ if is_last => world.destroy(node, true),
+            _ => {
+                world.cut_power(node, FOR_GOOD);
+                away.insert(node);
+            }
+        }
+    }
+    for node in survivors {
+        world.machines[*node].disk.contents().code.no_room = false;
+        world.start(*node);
+    }
+    world.run_for(secs(1));
+    world.shunned.extend(&away);
+    let refill = world.dice.pick(&[Refill::Empty, Refill::Backup]);
+    let plans = recover(world, refill, Some(&backup))?;
+
+    let mut gap = take_stock(world, before, &plans)?;
+    world.winding_down = false;
+    world.start_workload(world.now + FOR_GOOD);
+    come_back(world, &away, &services, &mut gap)?;
+    world.audit()?;
+    gap.cut_out(world);
+    Ok(())
+}
+
+/// For a run in which most disks of a shard were wiped.
+pub fn after_wipe(world: &mut World) -> Script {
+    let before = begin(world);
+    let plans = recover(world, Refill::Empty, None)?;
+    take_stock(world, before, &plans).map(|gap| gap.cut_out(world))
+}
+
+/// Judges the history so far, and returns the generations that it has acknowledged.
+fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
+    let down: Vec<_> = world.nodes().filter(|it| world.machines[*it].process.is_none()).collect();
+    for going_on in [false, true] {
+        down.iter().for_each(|node| world.record_fault(*node, FaultKind::Down, going_on));
+    }
+    world.check_history();
+    world.observer.uploads.clear();
+    world.clients.forget_keys();
+    world.clients.acknowledged.clone()
+}
+
+fn ask(world: &mut World, body: RecoverBody) -> Script<ControlResult> {
+    let entry = world.wait_for("a node", RECOVERY_TIME_MAX, World::any_entry)?;
+    let unix_ms = world.machines[entry].clock.unix_ms(world.now);
+    let request = ControlRequest::Recover { body, unix_ms };
+    world.wait_on(RECOVERY_TIME_MAX, |world, then| world.control(entry, request, then))
+}
+
+fn refuses_needlessly(world: &mut World) -> Script {
+    let Ok(ControlReply::Recovery(plan)) = ask(world, RecoverBody::default())? else {
+        return Ok(());
+    };
+    let body = RecoverBody { confirm: Some(plan.code), without_survivor: None };
+    match ask(world, body)? {
+        Err(problem) if plan.groups.is_empty() && problem.code != Code::OutcomeUnavailable => {
+            Ok(())
+        }
+        other => Err(failure("Scenario", format_args!("a cluster with all quorums got {other:?}"))),
+    }
+}
+
+/// Does what an operator would, until nothing is left to recover. Returns each plan that was confirmed.
+fn recover(
+    world: &mut World,
+    refill: Refill,
+    backup: Option<&Backup>,
+) -> Script<Vec<RecoveryPlan>> {
+    let (mut plans, mut faults) = (Vec::new(), world.dice.pick(&[0, 1, 3]));
+    let mut body = RecoverBody { confirm: None, without_survivor: Some(refill) };
+    for _ in 0..ATTEMPTS_MAX {
+        body.confirm = None;
+        let Ok(ControlReply::Recovery(plan)) = ask(world, body.clone())? else { continue };
+        if plan.silent.len() > world.shunned.len() {
+            continue;
+        }
+        if plan.groups.is_empty() {
+            world.run_for(LEASE * 2);
+            return Ok(plans);
+        }
+        if faults > 0 {
+            faults -= 1;
+            strike_soon(world);
+        }
+        body.confirm = Some(plan.code.clone());
+        plans.push(plan);
+        match ask(world, body.clone())? {
+            Ok(ControlReply::Recovery(done)) => {
+                (0..done.components_lost).for_each(|_| tally(world, "components lost"));
+                seed(world, backup);
+            }
+            _ => world.reach(Rare::RecoveryBrokenOff),
+        }
+        world.run_for(secs(3));
+    }
+    Err(failure("NoProgress", format_args!("recovery stands at {:?}", plans.last())))
+}
+
+fn strike_soon(world: &mut World) {
+    let delay = world.dice.between(ms(1), secs(7));
+    world.after(delay, |world| {
+        let Some(node) = world.any_entry() else { return };
+        let fault =
+            world.dice.pick(&[Fault::Crash, Fault::PowerLoss, Fault::Freeze, Fault::Isolate]);
+        let (span, winding_down) = (world.dice.scale(ms(10), secs(2)), world.winding_down);
+        world.winding_down = false;
+        world.strike(fault, node, span);
+        world.winding_down = winding_down;
+    });
+}
+
+fn seed(world: &mut World, backup: Option<&Backup>) {
+    let (Some(backup), map) = (backup, world.map.clone()) else { return };
+    for shard in map.shards.iter().filter(|shard| map.is_sealed(shard.group)) {
+        let node = shard.replicas[0];
+        world.stop(node, ms(10));
+        let (disk, options) =
+            (world.machines[node].disk.clone(), store_options(node, world.dice.any()));
+        let store =
+            Store::open(std::sync::Arc::new(disk), &options).expect("it was just open").store;
+        backup.plant(world, (node, &store), shard.group, Part::install);
+        tally(world, "shards seeded");
+    }
+}
+
+/// Checks what is left against the plans, and then gives each service a known state to go on from.
+fn take_stock(
+    world: &mut World,
+    before: BTreeMap<ServiceId, Generation>,
+    plans: &[RecoveryPlan],
+) -> Script<Break> {
+    let lossy = plans.iter().flat_map(|plan| &plan.groups).filter(|group| group.may_lose);
+    let lossy: BTreeSet<_> = lossy.map(|it| GroupId(it.group)).collect();
+    let mut gap = Break { at: world.now, gaps: BTreeMap::new(), stranded: BTreeMap::new() };
+    world.lift_quotas()?;
+    for service in world.clients.services.clone() {
+        let acknowledged = before.get(&service).copied().unwrap_or_default();
+        let request = ControlRequest::History { service: service.clone(), after: None, limit: 1 };
+        let kept = match world.ask(None, &request)? {
+            Ok(ControlReply::History(page)) => page.items[0].generation,
+            _ => Generation(0),
+        };
+        if kept < acknowledged {
+            tally(world, "services that lost changes");
+            let hash = Hash::of_service(&service);
+            if !world.observer.lineage.of(hash).any(|(group, _)| lossy.contains(&group)) {
+                return Err(failure(
+                    "LostGeneration",
+                    format_args!("{service}, despite {plans:?}"),
+                ));
+            }
+        }
+        world.clients.acknowledged.remove(&service);
+        world.deploy(&service, None)?;
+        let first = world.clients.acknowledged[&service];
+        if first <= acknowledged {
+            return Err(failure("GenerationReused", format_args!("{service} got {first} again")));
+        }
+        gap.gaps.insert(service.clone(), (kept, first));
+        world.clients.resumed_at.insert(service.clone(), first);
+        // Its key-value data is then known again.
+        let delete = world.keyed_change(service.clone(), Change::Delete);
+        world.ask(None, &delete)?.map_err(|problem| failure("NoProgress", problem))?;
+        world.deploy(&service, None)?;
+    }
+    Ok(gap)
+}
+
+impl Break {
+    fn cut_out(self, world: &mut World) {
+        world.close_data_use();
+        let is_lost = |service: &ServiceId, generation: Generation| {
+            self.gaps
+                .get(service)
+                .is_some_and(|(kept, first)| *kept < generation && generation < *first)
+        };
+        let back_at = world.observer.stranded_since;
+        world.history.retain(|record| match record {
+            Record::Change(Changed { service, result: ChangeResult::Acknowledged(it), .. }) => {
+                !is_lost(service, *it)
+            }
+            Record::Change(_) | Record::Fault(_) => true,
+            // No tick may fire again in the recovered cluster.
+            Record::FiringRun(it) => {
+                it.start < back_at || it.generation >= self.gaps[&it.service].1
+            }
+            Record::Call(it) => it.start > self.at && !self.stranded.contains_key(&it.id),
+            Record::Read(it) => it.start > self.at,
+            Record::Lookup(it) => {
+                it.start > self.at && !self.stranded.values().any(|(_, key)| *key == it.key)
+            }
+            Record::Run(it) => it.start > self.at && !self.stranded.contains_key(&it.call),
+            Record::ScheduleRead(it) => it.start > self.at,
+            Record::Access(it) => it.start > self.at,
+        });
+    }
+}
+
+fn come_back(
+    world: &mut World,
+    away: &BTreeSet<NodeId>,
+    services: &[ServiceId],
+    gap: &mut Break,
+) -> Script {
+    let to = world.nodes().filter(|node| !away.contains(node)).collect();
+    let apart = world.dice.weighted(&[(1, Duration::ZERO), (3, ROLL_CALL_WAIT + secs(6))]);
+    world.raise(
+        Barrier { from: away.clone(), to, both_ways: true, lane: None, holds: false },
+        apart,
+    );
+    (world.observer.stranded, world.observer.stranded_since) = (away.clone(), world.now);
+    away.iter().for_each(|node| world.start(*node));
+    world.run_for(apart.saturating_sub(secs(3)));
+    let shard = world.shard_of(&services[0]);
+    let serves = |node: &&NodeId| {
+        let replicas = world.status(**node).map(|it| it.replicas).unwrap_or_default();
+        replicas.iter().any(|it| it.holds_route_lease && it.group != shard.0)
+    };
+    if let Some(&entry) = away.iter().find(serves) {
+        tally(world, "old quorums that served");
+        // If this ever shows in the recovered cluster, no change explains it.
+        let change =
+            world.keyed_change(services[0].clone(), Change::Rollback { to: Generation(1) });
+        world.control(entry, change, Box::new(|_, _| {}));
+        // These claim their keys just as the ledgers of healthy shards come within reach again.
+        world.run_for(secs(3) - ms(400));
+        for _ in 0..40 {
+            let (service, key) = (world.dice.pick(services), world.new_key());
+            let draft = CallDraft { key: Some(key.clone()), ..CallDraft::plain(&service) };
+            let id = world.call(entry, draft, Box::new(|_, _| {}));
+            gap.stranded.insert(id.0, (service, key));
+            world.run_for(ms(10));
+        }
+    } else {
+        world.run_for(apart.min(secs(3)));
+    }
+    world.run_for(secs(1));
+    world.observer.stranded.clear();
+    world.shunned.clear();
+    world.run_for(secs(2));
+    for (service, key) in gap.stranded.values().cloned() {
+        let first = gap.gaps[&service].1;
+        let request = ControlRequest::Outcome { service, key };
+        if let Ok(ControlReply::Outcome(reply)) = world.ask(None, &request)?
+            && reply.generation.is_some_and(|generation| generation < first)
+        {
+            return Err(failure("StaleGeneration", format_args!("{request:?} got {reply:?}")));
+        }
+    }
+    world.clients.keys.retain(|key, _| !gap.stranded.values().any(|it| it == key));
+    services.iter().try_for_each(|service| world.deploy(service, None))
+}
+
+/// Counts what only this scenario reaches, among the endings of requests.
+fn tally(world: &mut World, what: &str) {
+    *world.report.endings.entry(format!("recovery: {what}")).or_default() += 1;
+}

@@ -1,0 +1,67 @@
+# Backup and recovery: going on from a state that may lack something
+
+## The problem
+
+A shard that lost a majority of its disks refused for ever, and there was no copy outside the cluster. Both remedies
+break the first rule of [rejoining](rejoining.md): they go on from a state that may lack what clients were told. So both
+need the same care afterwards, and share it: one log entry that skips generation numbers and bars past ticks.
+
+The options below were compared by argument. The chosen ones were then tested in the simulator and on real processes.
+
+## Backup
+
+| Option | Verdict |
+|---|---|
+| Copy data folders | Five times the bytes, needs every machine's file system, and a move between two copies can leave a shard in none |
+| Scan rows with ordinary queries | No state on the server. But rows of different moments do not fit: a total that is lower than its rows underflows. |
+| One cut through all shards | Nothing spans two shards but quotas, which are estimates anyway |
+| **The leader pins a snapshot, and the client walks the hashes** | Built. A page is a query, so it gets a confirmed leader, redirects and retries for nothing. |
+
+An election or a handover voids the pin, and the walk reads that one shard again. Reading from a follower would spare the
+leader, but would need a read index of its own. A backup's code is in [packs](code-store.md), which gave checksums,
+skipping what is there, and collection, with no new format.
+
+## Restore
+
+Loading a running cluster through its logs would need a state in which a shard takes rows but no calls, and would push all
+code through uploads. So restoring is founding, with stores that are filled beforehand. The price is that one machine writes
+every replica.
+
+The new map keeps the old boundaries, and only splits further. Joining two shards would mean joining two clocks and two
+schedule cursors, and nothing else in Torpor ever merges.
+
+The key of secrets comes from the authority's key. Keeping the old authority would have been simplest, but a restore often
+follows a break-in. So the authority is new, and the key is kept beside it as a file.
+
+## Recovery
+
+| Option | Verdict |
+|---|---|
+| Rewrite the survivor's store while it is stopped | Simple for three nodes. In a large cluster every other node must still learn of it, and nothing checks that the quorum is really gone. |
+| Back up the survivors, and restore | Stops 400 machines for the sake of five |
+| **A handover that the operator forces, to a heir with one replica** | Built. Maps already merge by the higher ID, nodes already turn a parent's rows into a heir's, heirs already outwait their parent's leases, and the root already mends a group with too few replicas. |
+
+Three things had to be added.
+
+- **Eras.** The heir's ID must outrank whatever the old majority names later, and whatever an earlier attempt left on a node that is
+  away now. So a recovery first *seals* the lost groups with an ID of the next million, and names heirs only once every
+  participant has stored that.
+- **Salvage.** The survivor takes its whole log for committed, as its tail may have been acknowledged. It must also forget
+  code of which no copy is left: a handover waits for all code, so the heir would stay at one replica for good.
+- **A fence.** A node that returns may be running calls under an old leader's lease, and those can write to the ledgers of healthy
+  shards. Each ask carries its sender's era, and a node that enters a new era revokes such leases.
+
+Other systems remove the absent members for good. We keep them. A removed node cannot be told anything, so two old nodes of
+three would serve old generations behind the load balancer for ever, and call themselves ready. A member is corrected by its
+first heartbeat. The price is that it then drops a copy that may have been the better one.
+
+## Generation numbers
+
+Adding a million to each service's number fails when one backup is restored twice, and for a shard that starts empty. Only the
+clock knows something that the lost state does not, so numbers go on from the time in milliseconds. They are ugly, and the
+history can no longer be trimmed by subtracting.
+
+## Keys
+
+A key whose record was lost runs again. The only way to keep "at most once" would be to refuse every unknown key for the longest
+`key_retention`, in a cluster that has just come back. We chose to say so instead.
