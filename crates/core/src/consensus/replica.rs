@@ -2,6 +2,8 @@
 
 mod salvage;
 mod succession;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, Entry, MessageType};
@@ -180,7 +182,7 @@ impl Replica {
 
         let term = self.term();
         self.pull.take_if(|pull| !pull.tick(term, io));
-        if self.pull.is_none() && self.raft.snap().is_none() {
+        if self.pull.is_none() && !self.is_restoring() {
             self.writer.drop_staged();
         }
         for follower in self.offers.tick(self.group, io) {
@@ -285,8 +287,7 @@ impl Replica {
                 }
             }
             MessageType::MsgSnapshot if self.needs_rows(&message) => {
-                if self.pull.is_none() && !self.writer.is_installing() && !self.writer.is_staging()
-                {
+                if self.pull.is_none() && !self.is_restoring() && !self.writer.is_staging() {
                     self.pull = Some(Pull::start(self.group, message, io));
                 }
                 return;
@@ -294,6 +295,12 @@ impl Replica {
             _ => {}
         }
         self.raft.step(message).expect("a replica of this group sent it");
+    }
+
+    /// From when Raft takes a snapshot until that is installed. Until then the staged rows must stay,
+    /// and Raft must not stand for election: it would look for the entries that the snapshot replaced.
+    fn is_restoring(&self) -> bool {
+        self.raft.snap().is_some() || self.writer.is_installing()
     }
 
     /// Whether Raft would restore from this offer, rather than find it outdated.

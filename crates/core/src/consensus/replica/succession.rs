@@ -82,7 +82,7 @@ impl Replica {
             message.commit *= u64::from(log.match_term(message.commit, message.term));
         }
         if message.msg_type == MessageType::MsgTimeoutNow {
-            return self.is_ready() && !self.stalled;
+            return self.is_ready() && !self.stalled && !self.is_restoring();
         }
         let from = node_of(message.from);
         if io.config.map.replicas(self.group).contains(&from) {
