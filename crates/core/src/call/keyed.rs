@@ -9,7 +9,7 @@ use torpor_model::call::{Reply, Standing};
 use torpor_model::{CallKey, Code, Digest, Instant, Name, OutcomeKind, Problem, ServiceId};
 
 use super::backlog::{Backlog, Place};
-use super::{CallId, Cells, Conclusion, Deadline, Held, Job, rejection};
+use super::{CallId, Cells, Conclusion, Deadline, Held, Job, never_started, rejection};
 use crate::asks::Asker;
 use crate::config::LEASE;
 use crate::io::{Io, Signal};
@@ -105,9 +105,7 @@ impl Keyed {
     pub fn claim(&mut self, mut job: Job, cells: &mut Cells, io: &mut Io) {
         let Some(mut call) = self.open(&job.held, io) else { return };
         let ledger = io.config.map.shard_of(call.ledger);
-        if self.backlog.is_behind(ledger, io.config.map.replicas(ledger).len(), io.now)
-            && self.calls.holds_much(call.tenant())
-        {
+        if self.is_behind(&call, io) && self.calls.holds_much(call.tenant()) {
             io.note(Note::LedgerBusy, ledger);
             return call.give_up(Code::Overloaded.because("the key's ledger is behind"), io);
         }
@@ -150,8 +148,26 @@ impl Keyed {
         // "It did not run" stays true, however late it is recorded.
         let refused = reply.outcome.kind() == OutcomeKind::Refusal;
         let guard = if refused { Guard::None } else { Guard::Fence(valid_until) };
+        self.finish(call, Recorded { outcome: reply.outcome, timing: reply.timing }, guard, io);
+    }
+
+    /// The deadline came before the claim, which may still commit. Left open, it would end as
+    /// `lease_lost`. That is also true, so a ledger that is behind is spared the entry.
+    fn withdraw(&mut self, mut call: KeyedCall, io: &mut Io) {
+        let was_sent = call.ask.take().is_some_and(|ask| io.asks.cancel(ask));
+        call.give_up(unavailable(), io);
+        if was_sent && !self.is_behind(&call, io) {
+            self.finish(call, never_started().into(), Guard::None, io);
+        }
+    }
+
+    fn is_behind(&self, call: &KeyedCall, io: &Io) -> bool {
+        let ledger = io.config.map.shard_of(call.ledger);
+        self.backlog.is_behind(ledger, io.config.map.replicas(ledger).len(), io.now)
+    }
+
+    fn finish(&mut self, mut call: KeyedCall, recorded: Recorded, guard: Guard, io: &mut Io) {
         let (service, key, token) = (call.service.clone(), call.key.clone(), call.token);
-        let recorded = Recorded { outcome: reply.outcome, timing: reply.timing };
         let until = io.now + RECORD_FOR;
         call.stage = Stage::Recording { until };
         call.ask(
@@ -254,8 +270,6 @@ impl Keyed {
             if let Some(place) = call.place.take() {
                 self.backlog.leave(place);
             }
-            let unavailable =
-                || Code::OutcomeUnavailable.because("the key's ledger did not answer");
             match &call.stage {
                 Stage::Watching if io.now < call.deadline.at() => {
                     call.look(io);
@@ -268,7 +282,8 @@ impl Keyed {
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
                 Stage::Recalling(problem) => call.give_up(problem.clone(), io),
-                Stage::Claiming(_) | Stage::Recording { .. } => call.give_up(unavailable(), io),
+                Stage::Claiming(_) => self.withdraw(call, io),
+                Stage::Recording { .. } => call.give_up(unavailable(), io),
                 Stage::Running => unreachable!("the cells time a running call"),
             }
         }
@@ -309,6 +324,10 @@ impl KeyedCall {
         self.cancel_ask(io);
         self.reply(rejection(problem, true, self.deadline, io), io);
     }
+}
+
+fn unavailable() -> Problem {
+    Code::OutcomeUnavailable.because("the key's ledger did not answer")
 }
 
 fn expired() -> Problem {

@@ -68,6 +68,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
         | Scenario::StalledDisk
+        | Scenario::ImpatientKey
         | Scenario::ReplacedHost
         | Scenario::QuorumLost => calm(&[1, 3, 5]),
         Scenario::SlowSnapshot | Scenario::BriefOutage | Scenario::ForgottenConfirm => calm(&[3]),
@@ -123,6 +124,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::MachineAfterMachine => outages::machine_after_machine(world)?,
         Scenario::SlowDisks => slowness::slow_disks(world)?,
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
+        Scenario::ImpatientKey => slowness::impatient_key(world)?,
         Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,
         Scenario::BriefOutage => slowness::brief_outage(world)?,
         Scenario::ForgottenConfirm => slowness::forgotten_confirm(world)?,

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use torpor_check::history::Answer;
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
 use torpor_core::wire::Lane;
-use torpor_model::{Instant, ServiceId};
+use torpor_model::{CallKey, Executed, Instant, ServiceId};
 
-use super::{measure_ms, prepare};
+use super::{forbid, measure_ms, prepare};
 use crate::audit::RECOVERY;
+use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
 use crate::faults::{Ambush, Fault, Moment, Topic};
 use crate::machine::Lag;
@@ -53,6 +55,27 @@ pub fn stalled_disk(world: &mut World) -> Script {
     world.machines[leader].disk_lag = Lag { by: secs(12), until: world.now + secs(12) };
     world.run_for(secs(20));
     world.deploy(&service, Some(leader))
+}
+
+/// The claim commits after its call's deadline, so its holder knows that the guest never ran.
+pub fn impatient_key(world: &mut World) -> Script {
+    let (service, leader) = one_service(world)?;
+    // The route is then in memory, so only the claim waits for a disk.
+    world.call(leader, CallDraft::plain(&service), Box::new(|_, _| {}));
+    world.run_for(secs(1));
+    for node in world.nodes() {
+        world.machines[node].disk_lag = Lag { by: ms(60), until: world.now + secs(1) };
+    }
+    let key = Some(CallKey::from_header("impatient").expect("it is a key"));
+    for (timeout, pause) in [(Some(ms(25)), ms(20)), (None, secs(4))] {
+        let draft = CallDraft { key: key.clone(), timeout, ..CallDraft::plain(&service) };
+        world.call(leader, draft, Box::new(|_, _| {}));
+        world.run_for(pause);
+    }
+    forbid(world, "the key does not say that nothing ran", |call| {
+        let says_so = |answer: &Answer| answer.replayed && answer.executed == Some(Executed::No);
+        call.key == key && call.timeout_ms > 100 && !call.answer().is_some_and(says_so)
+    })
 }
 
 pub fn slow_snapshot(world: &mut World) -> Script {
