@@ -475,7 +475,7 @@ components:
     ifMatch:
       name: If-Match
       in: header
-      description: The current generation in quotes, or else the answer is 412. "0" means that there is no service.
+      description: 'The current generation in quotes, or else the answer is 412. "0" means that there is no service, as does `If-None-Match: *`.'
       schema: {type: string}
   responses:
     Health:

@@ -38,7 +38,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const GRACE: Duration = Duration::from_secs(1);
 /// Hyper refuses a larger head unread. Below this, we can say exactly what is wrong.
 const HEAD_BYTES_PARSED_MAX: usize = 8 * HEADER_BYTES_MAX;
-pub(super) const HEADERS_PARSED_MAX: usize = 1024;
 const STREAMS_MAX: u32 = 4096;
 
 /// Starts an HTTP/2 stream within its connection's task, so that a refusal needs none of its own.
@@ -62,7 +61,7 @@ pub(super) fn spawn_unless_done(work: impl Future<Output: Send> + Send + 'static
 
 pub(super) fn protocols() -> Builder<Eager> {
     let mut http = Builder::new(Eager);
-    http.http1().max_buf_size(HEAD_BYTES_PARSED_MAX).max_headers(HEADERS_PARSED_MAX);
+    http.http1().max_buf_size(HEAD_BYTES_PARSED_MAX).max_headers(headers::HEADERS_PARSED_MAX);
     http.http2()
         .max_header_list_size(HEAD_BYTES_PARSED_MAX as u32)
         .max_concurrent_streams(STREAMS_MAX)
@@ -275,7 +274,7 @@ impl<E: Edge> Busy<E> {
         let mut body = Body::new(body);
         let admitted = match occupant.is_unwelcome() {
             true => Err(Code::Overloaded.because("this node has too many connections")),
-            false => headers::check_size(&head),
+            false => headers::check(&head),
         };
         let mut answer = match admitted {
             Ok(()) => edge.answer(&head, &mut body, occupant).await,

@@ -1,6 +1,6 @@
 //! Reading headers strictly, and keeping back those that belong to one hop or to Torpor.
 
-use http::header::HOST;
+use http::header::{HOST, TRANSFER_ENCODING};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Version};
 use torpor_model::call::{Headers, header};
@@ -16,6 +16,8 @@ pub(super) const REDIRECTS: HeaderName = HeaderName::from_static("torpor-redirec
 pub(super) const SERVER_TIMING: HeaderName = HeaderName::from_static(header::SERVER_TIMING);
 pub(super) const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 
+/// Hyper refuses a head with more, in either direction. Its own default is 100.
+pub(crate) const HEADERS_PARSED_MAX: usize = 1024;
 /// The colon, the space and the line end.
 const HEADER_FRAMING_BYTES: usize = 4;
 
@@ -36,7 +38,22 @@ const HOP_BY_HOP: [&str; 13] = [
     "upgrade",
 ];
 
-pub(super) fn check_size(head: &Parts) -> Result<(), Problem> {
+/// What hyper lets through, and no request may have.
+pub(super) fn check(head: &Parts) -> Result<(), Problem> {
+    if has_other_coding(&head.headers) {
+        return Err(invalid("the only transfer coding that a request may have is chunked"));
+    }
+    check_size(head)
+}
+
+/// Hyper undoes the last `chunked` and no other coding. The header does not cross, so whoever got
+/// the body would take its coded bytes for the content.
+fn has_other_coding(headers: &HeaderMap) -> bool {
+    let mut codings = headers.get_all(TRANSFER_ENCODING).iter().enumerate();
+    codings.any(|(index, coding)| index > 0 || !coding.as_bytes().eq_ignore_ascii_case(b"chunked"))
+}
+
+fn check_size(head: &Parts) -> Result<(), Problem> {
     let line = |(name, value): (&HeaderName, &http::HeaderValue)| {
         name.as_str().len() + value.len() + HEADER_FRAMING_BYTES
     };

@@ -23,7 +23,7 @@ use torpor_model::{Code, Problem};
 use self::body::Body;
 pub(crate) use self::call::CallEdge;
 pub(crate) use self::control::{ControlEdge, Health, Watched};
-pub(crate) use self::headers::strip as strip_hop_headers;
+pub(crate) use self::headers::{HEADERS_PARSED_MAX, strip as strip_hop_headers};
 use self::listener::Occupant;
 pub(crate) use self::listener::{Listener, Occupancy};
 pub(crate) use self::tls::Certificates;

@@ -48,13 +48,14 @@ fn cause(bare: &[u8]) -> Option<Problem> {
     Some(match bare.strip_prefix(b"HTTP/1.")?.get(2..5)? {
         b"414" | b"431" => invalid(format!(
             "the path and headers are over the limit of {limit}, or there are over {} headers",
-            super::connection::HEADERS_PARSED_MAX
+            super::HEADERS_PARSED_MAX
         )),
         _ => invalid("the request is not well-formed HTTP/1.1"),
     })
 }
 
-fn encode(answer: &Answer) -> Bytes {
+/// It keeps the date of the `bare` answer.
+fn encode(answer: &Answer, bare: &[u8]) -> Bytes {
     let (status, length) = (answer.status(), answer.body().len());
     let mut bytes =
         format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {length}\r\n")
@@ -62,7 +63,9 @@ fn encode(answer: &Answer) -> Bytes {
     for (name, value) in answer.headers() {
         bytes.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
     }
-    [&bytes[..], b"\r\n", answer.body()].concat().into()
+    let mut lines = bare.split_inclusive(|byte| *byte == b'\n');
+    let date = lines.find(|line| line.starts_with(b"date:")).unwrap_or_default();
+    [&bytes[..], date, b"\r\n", answer.body()].concat().into()
 }
 
 type Polled<T> = Poll<io::Result<T>>;
@@ -91,7 +94,7 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
         }
         if replacement.is_none() && answering.is_quiet() {
             let problem = bufs.first().and_then(|bare| cause(bare));
-            *replacement = problem.map(|problem| encode(&answering.refuse(problem)));
+            *replacement = problem.map(|problem| encode(&answering.refuse(problem), &bufs[0]));
         }
         let Some(ours) = replacement else { return Pin::new(stream).poll_write_vectored(cx, bufs) };
         while !ours.is_empty() {

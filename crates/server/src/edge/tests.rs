@@ -70,6 +70,23 @@ async fn a_client_that_is_still_sending_gets_its_refusal() {
 }
 
 #[tokio::test]
+async fn a_body_in_a_coding_that_nobody_would_undo_is_refused() {
+    let address = start(64, &Shares::new(4 * MIB)).await;
+    for (codings, expected) in [
+        ("Chunked", "got 3"),
+        ("gzip, chunked", "only transfer coding"),
+        ("chunked\r\ntransfer-encoding: chunked", "only transfer coding"),
+    ] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let head = format!("POST / HTTP/1.1\r\nconnection: close\r\ntransfer-encoding: {codings}");
+        stream.write_all(format!("{head}\r\n\r\n3\r\nabc\r\n0\r\n\r\n").as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.contains(expected), "{answer}");
+    }
+}
+
+#[tokio::test]
 async fn without_room_a_large_body_is_refused_and_a_small_one_is_not() {
     let budget = Shares::new(4 * MIB);
     let address = start(64, &budget).await;
@@ -148,6 +165,7 @@ async fn a_head_that_cannot_be_parsed_gets_a_problem_even_after_a_good_request()
             let (before, problem) = answers.split_once("HTTP/1.1 400 Bad Request").unwrap();
             assert_eq!(before.ends_with("got 0"), !first.is_empty());
             assert!(problem.contains(cause) && problem.ends_with("}\n"), "{problem}");
+            assert!(problem.contains("\r\ndate: "), "{problem}");
         }
     }
 }

@@ -26,6 +26,7 @@ use torpor_model::host_call::{NetworkFailure, Scheme};
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::{OutboundConfig, addresses};
+use crate::edge::HEADERS_PARSED_MAX;
 use crate::shares::Shares;
 
 /// Each takes a thread, and cannot be called off.
@@ -129,7 +130,8 @@ async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
 ) -> Result<Connection, NetworkFailure> {
     let mut builder = http1::Builder::new();
-    let handshake = builder.max_buf_size(HEADER_BYTES_MAX).handshake(TokioIo::new(stream));
+    builder.max_buf_size(HEADER_BYTES_MAX).max_headers(HEADERS_PARSED_MAX);
+    let handshake = builder.handshake(TokioIo::new(stream));
     let (sender, connection) = handshake.await.or(Err(NetworkFailure::ConnectionRefused))?;
     Ok(Connection { sender, task: tokio::spawn(connection).abort_handle() })
 }

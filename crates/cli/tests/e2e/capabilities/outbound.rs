@@ -26,6 +26,9 @@ fn a_request_reaches_its_granted_origin_and_no_other() {
         let (length, trace) = ("content-length: 3145728", format!("traceparent: {TRACEPARENT}"));
         assert_eq!(head, ["POST /a?b HTTP/1.1", &host, length, "x-mine: 1", &trace]);
 
+        let many = result(&cluster, service, &format!("fetch {}/headers/200", granted.url));
+        assert_eq!(many.matches("x-more: 1").count(), 200, "{many}");
+
         let denied = result(&cluster, service, &format!("fetch {}/", other.url));
         assert_eq!(denied, "error: ErrorCode::HttpRequestDenied");
         let reason = format!("denied: \"{}\" is not in the service's allowed_outbound", other.url);

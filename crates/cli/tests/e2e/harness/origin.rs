@@ -1,7 +1,7 @@
 //! A server on loopback for guests' outbound requests. It keeps each request that reaches it.
 //!
-//! `/bytes/N` answers with N bytes, `/silent` never, and `/hang-up` closes. Any other path echoes
-//! the request's body.
+//! `/bytes/N` answers with N bytes, `/headers/N` with N more headers, `/silent` never, and `/hang-up`
+//! closes. Any other path echoes the request's body.
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -98,13 +98,15 @@ fn serve(stream: impl Read + Write, seen: &Seen) -> io::Result<()> {
         let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
         stream.read_exact(&mut body)?;
         seen.requests.lock().unwrap().push(format!("{head}{}", String::from_utf8_lossy(&body)));
+        let mut more = String::new();
         match head.split(' ').nth(1).unwrap().split('/').collect::<Vec<_>>()[1..] {
             ["bytes", count] => body = vec![b'x'; count.parse().unwrap()],
+            ["headers", count] => more = "\r\nx-more: 1".repeat(count.parse().unwrap()),
             ["silent"] => continue,
             ["hang-up"] => return Ok(()),
             _ => {}
         }
         let head = format!("HTTP/1.1 200 OK\r\nx-origin: yes\r\ncontent-length: {}", body.len());
-        stream.get_mut().write_all(&[head.as_bytes(), b"\r\n\r\n", &body].concat())?;
+        stream.get_mut().write_all(&[(head + &more).as_bytes(), b"\r\n\r\n", &body].concat())?;
     }
 }

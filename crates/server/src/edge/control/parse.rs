@@ -1,5 +1,6 @@
 //! The bodies, headers and queries of control requests. A body is JSON whatever its content type.
 
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::request::Parts;
 use serde::de::DeserializeOwned;
 use torpor_model::activity::Window;
@@ -41,9 +42,16 @@ pub(super) fn generation(text: &str) -> Option<Generation> {
     headers::whole_number(text).map(Generation)
 }
 
+/// The generation that a change must find. No condition is ignored, because the change would be made.
 pub(super) fn if_match(head: &Parts) -> Result<Option<Generation>, Problem> {
-    let Some(tag) = headers::single(&head.headers, http::header::IF_MATCH)? else {
-        return Ok(None);
+    let header = |name| headers::single(&head.headers, name);
+    let tag = match (header(IF_MATCH)?, header(IF_NONE_MATCH)?) {
+        (None, None) => return Ok(None),
+        (Some(tag), None) => tag,
+        (None, Some("*")) => "0",
+        (_, Some(_)) => {
+            return Err(invalid("If-None-Match must be *, and cannot go with If-Match"));
+        }
     };
     let unquoted = tag.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
     let generation = generation(unquoted.unwrap_or(tag));
@@ -115,6 +123,17 @@ mod tests {
         for bad in ["*", "W/\"3\"", "\"3\", \"4\"", "\"3", ""] {
             assert!(if_match(&head("/", bad)).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn a_change_may_ask_that_there_is_no_service_yet() {
+        let unless = |tag, mut head: Parts| {
+            head.headers.insert(IF_NONE_MATCH, http::HeaderValue::from_static(tag));
+            if_match(&head)
+        };
+        let plain = || http::Request::new(()).into_parts().0;
+        assert_eq!(unless("*", plain()), Ok(Some(Generation(0))));
+        assert!(unless("\"3\"", plain()).is_err() && unless("*", head("/", "\"3\"")).is_err());
     }
 
     #[test]
