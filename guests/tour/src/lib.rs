@@ -83,6 +83,9 @@ fn misuse(what: &str, request: &IncomingRequest) {
             "no-handle" => _ = has(0, address, 1),
             "unknown-handle" => _ = has(999, address, 1),
             "other-handle" => _ = has(request.handle(), address, 1),
+            "wait-for-other" => {
+                wasip2::io::streams::InputStream::from_handle(own).subscribe().block()
+            }
             "dropped-handle" => {
                 drop(fields);
                 has(own, address, 1);

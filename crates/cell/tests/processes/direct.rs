@@ -64,7 +64,7 @@ async fn every_import_gives_what_it_gives_a_component() {
 #[tokio::test]
 async fn what_the_abi_forbids_is_a_trap() {
     let misuses = "no-handle unknown-handle other-handle dropped-handle outside too-much not-text \
-        result-outside result-misaligned no-case exit exit-with-code";
+        result-outside result-misaligned wait-for-other no-case exit exit-with-code";
     let call = |what| {
         let mut call = get(TOUR, &format!("/misuse/{what}"));
         call.lease.deadline = now() + PATIENCE;

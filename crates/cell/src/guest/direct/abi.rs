@@ -1,9 +1,10 @@
 //! The component model's canonical ABI, for the kinds of values that WASI 0.2 passes.
 //!
 //! Every access goes through a checked slice of the guest's memory, and whatever the ABI forbids is a
-//! trap. A handle is its resource's place in the call's own table, which checks the type at each use.
+//! trap. A handle is its resource's place in the call's own table, and its type is checked as it is
+//! lifted. Wasmtime's WASI relies on that: it would panic over a pollable of the wrong kind of resource.
 
-use wasmtime::component::Resource;
+use wasmtime::component::{Resource, ResourceTable};
 use wasmtime::error::Context;
 use wasmtime::{Caller, Result, ensure};
 
@@ -97,6 +98,7 @@ pub(super) fn span(
 
 pub(super) struct Reader<'a> {
     pub memory: &'a [u8],
+    pub table: &'a ResourceTable,
     pub slots: &'a Slots,
     /// What this call of the host may still copy out of the guest.
     pub bytes_left: usize,
@@ -245,7 +247,10 @@ impl<T: Send + 'static> Value for Resource<T> {
 
     fn lift(from: &mut Reader, at: Place) -> Result<Self> {
         let place = u32::lift(from, at)?.checked_sub(1).context("0 is no handle")?;
-        Ok(if from.consumes { Resource::new_own(place) } else { Resource::new_borrow(place) })
+        let resource =
+            if from.consumes { Resource::new_own(place) } else { Resource::new_borrow(place) };
+        from.table.get(&resource)?;
+        Ok(resource)
     }
 
     fn lower(self, to: &mut Writer, at: Place) -> Result<()> {

@@ -120,9 +120,9 @@ const fn signature<A: Value, O: Outcome>() -> (Shape, Shape) {
 }
 
 fn lift<A: Value>(caller: &Caller<State>, slots: &Slots, consumes: bool) -> Result<A> {
-    let memory = Exports::of(caller)?.memory.data(caller);
+    let (memory, table) = (Exports::of(caller)?.memory.data(caller), &caller.data().table);
     A::lift(
-        &mut Reader { memory, slots, bytes_left: HOST_CALL_BYTES_MAX, consumes },
+        &mut Reader { memory, table, slots, bytes_left: HOST_CALL_BYTES_MAX, consumes },
         Place::Slot(0),
     )
 }
