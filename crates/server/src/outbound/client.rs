@@ -20,6 +20,7 @@ use torpor_model::{Code, Name};
 
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place};
+use crate::budget::tie;
 use crate::edge::strip_hop_headers;
 use crate::shares::{Claim, Shares, no_room_for};
 
@@ -124,21 +125,8 @@ async fn collect(
         (name.to_string(), Bytes::copy_from_slice(value.as_bytes()))
     };
     let headers = head.headers.iter().map(own).collect();
-    Ok(Response { status: head.status.into(), headers, body: claim_with(body, claim) })
-}
-
-/// The bytes count until the last copy of them is gone, on their way to the guest.
-fn claim_with(body: Vec<u8>, _claim: Claim) -> Bytes {
-    struct Claimed {
-        body: Vec<u8>,
-        _claim: Claim,
-    }
-    impl AsRef<[u8]> for Claimed {
-        fn as_ref(&self) -> &[u8] {
-            &self.body
-        }
-    }
-    Bytes::from_owner(Claimed { body, _claim })
+    // The bytes count until the last copy of them is gone, on their way to the guest.
+    Ok(Response { status: head.status.into(), headers, body: tie(body, claim) })
 }
 
 async fn within<T>(
