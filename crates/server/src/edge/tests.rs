@@ -78,7 +78,8 @@ async fn a_body_in_a_coding_that_nobody_would_undo_is_refused() {
         ("chunked\r\ntransfer-encoding: chunked", "only transfer coding"),
     ] {
         let mut stream = TcpStream::connect(address).await.unwrap();
-        let head = format!("POST / HTTP/1.1\r\nconnection: close\r\ntransfer-encoding: {codings}");
+        let head =
+            format!("POST /acme HTTP/1.1\r\nconnection: close\r\ntransfer-encoding: {codings}");
         stream.write_all(format!("{head}\r\n\r\n3\r\nabc\r\n0\r\n\r\n").as_bytes()).await.unwrap();
         let mut answer = String::new();
         stream.read_to_string(&mut answer).await.unwrap();

@@ -22,7 +22,8 @@ impl Follower {
         let map = std::sync::Arc::new(map_of(3));
         let (node, leader) = (map.replicas(GROUP)[0], map.replicas(GROUP)[1]);
         let (bounds, planted) = (Bounds::new(1, 1), Default::default());
-        let config = Config { node, boot: Boot(1), map, bounds, planted, secret_key: None };
+        let (boot, engine) = (Boot(1), Default::default());
+        let config = Config { node, boot, map, bounds, planted, secret_key: None, engine };
         let io = Io::new(config, Instant(0));
         let base = Some(LogPosition { term: 1, index: 1 });
         let mut replica = Replica::new(GROUP, RecoveredGroup::of_heir(Trust::Whole, base), &io);
