@@ -1,27 +1,8 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::config::Bounds;
+use crate::config::{Bounds, TICK};
 use crate::map::map_of;
-
-#[test]
-fn a_lane_stands_only_while_it_goes_on_lagging() {
-    let mut peer = Peer::default();
-    peer.adopt(Stamp { boot: Boot(1), at: Instant(0) }, Instant(0));
-    let (mut session, ms) = (peer.session.unwrap(), Duration::from_millis);
-    let mut stands = |lag, at| session.stands(ms(lag), BEHIND_CALLS, Instant(0) + ms(at));
-    assert!(!stands(500, 0) && !stands(300, 10) && !stands(1, 20));
-    assert!(!stands(150, 200) && !stands(150, 300) && stands(150, 310) && !stands(50, 320));
-}
-
-#[test]
-fn an_overtaken_envelope_counts_once() {
-    let mut arrivals = Arrivals::default();
-    let firsts = [1, 3, 3, 2, 2, 1].map(|sequence| arrivals.is_first(sequence));
-    assert_eq!(firsts, [true, true, false, true, false, false]);
-    assert!(arrivals.is_first(u64::MAX));
-    assert_eq!(arrivals.overtaken.len() as u64, OVERTAKEN_MAX);
-}
 
 /// Node 1 has work for all the others. Envelopes take no time.
 struct Crowd(Vec<Peers>, Instant);

@@ -9,19 +9,21 @@
 //! of *neighbours* beat while they are quiet, so an idle node does the same work in any cluster.
 //! A node with work for very many beats more slowly to those outside its groups, and tells them so.
 
+mod neighbours;
+mod questions;
+mod session;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
 
-use crate::call::BEHIND_CALLS;
-use crate::config::{Boot, Config, LEASE, TICK, shrink};
+use self::neighbours::neighbours;
+use self::session::{Received, Session};
+use crate::config::{Boot, Config, LEASE};
 use crate::event::Effect;
-use crate::map::{ClusterMap, GroupId, MapVersion, NodeId};
-use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Load, Message, Stamp};
-
-/// A peer whose beat is this late gets no new calls.
-const LATE_MAX: Duration = Duration::from_millis(150);
+use crate::map::{ClusterMap, NodeId};
+use crate::wire::{self, Advert, ENVELOPE_BYTES_FULL, Envelope, Lane, Message, Stamp};
 
 /// Ticks between the beats of a quiet pair, and the most for any. Several fit in a lease.
 const QUIET_TICKS: u8 = 5;
@@ -34,16 +36,6 @@ const EXPECTANT_FOR: Duration = Duration::from_secs(30);
 
 /// Long enough for two nodes that have never met to hear each other, with a loss or two.
 const GREETING_LASTS: Duration = Duration::from_millis(500);
-/// A node has this many neighbours on each side of it, in the order of IDs.
-const NEIGHBOURS_PER_SIDE: usize = 8;
-
-/// The lane of calls from a peer stands once every envelope has waited this long, for as long again
-/// and for `BEHIND_CALLS` messages. What a stall or a lost packet has held up comes all at once.
-const STANDING_LAG: Duration = Duration::from_millis(100);
-
-/// An envelope of calls that is overtaken by more than this many is taken for a duplicate.
-const OVERTAKEN_MAX: u64 = 4096;
-
 pub(crate) struct Peers {
     node: NodeId,
     boot: Boot,
@@ -77,114 +69,6 @@ struct Peer {
     pace: u8,
     beat_due: u64,
     outbox: [Vec<Message>; Lane::ALL.len()],
-}
-
-/// What holds for one boot of a peer. Instants are on our clock, unless named otherwise.
-struct Session {
-    boot: Boot,
-    adopted_at: Instant,
-    heard_at: Instant,
-    pace: u8,
-    /// The newest of our stamps that the peer is known to have had.
-    echoed: Instant,
-    broke_at: Option<Instant>,
-    departed: bool,
-    /// The peer's clock had reached `their_clock` by `their_clock_at`.
-    their_clock: Instant,
-    their_clock_at: Instant,
-    advert: Advert,
-    advert_sequence: u64,
-    calls: Arrivals,
-    bodies: Arrivals,
-    /// Since when every envelope of calls has lagged, and their messages.
-    lagging: Option<(Instant, usize)>,
-}
-
-/// Which envelopes of one lane have come.
-#[derive(Default)]
-struct Arrivals {
-    highest: u64,
-    overtaken: BTreeSet<u64>,
-}
-
-impl Arrivals {
-    fn is_first(&mut self, sequence: u64) -> bool {
-        if sequence <= self.highest {
-            return self.overtaken.remove(&sequence);
-        }
-        let oldest = sequence.saturating_sub(OVERTAKEN_MAX);
-        self.overtaken.extend(oldest.max(self.highest + 1)..sequence);
-        self.overtaken.extract_if(..oldest, |_| true).for_each(drop);
-        self.highest = sequence;
-        true
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Received {
-    /// A new boot was adopted in place of an earlier one.
-    pub restarted: bool,
-    pub leaders_changed: bool,
-    pub messages: Vec<Message>,
-}
-
-impl Session {
-    fn is_present(&self, now: Instant) -> bool {
-        now - self.heard_at < LEASE && now - self.echoed < 2 * LEASE
-    }
-
-    fn earliest(&self, at: Instant) -> Instant {
-        self.their_clock + shrink(at - self.their_clock_at)
-    }
-
-    fn hear(&mut self, sent: Instant, echoed: Option<Instant>, now: Instant) {
-        (self.heard_at, self.departed) = (now, false);
-        self.echoed = self.echoed.max(echoed.unwrap_or_default());
-        if sent > self.earliest(now) {
-            (self.their_clock, self.their_clock_at) = (sent, now);
-        }
-    }
-
-    /// Whether the lane of calls stands, now that it has given `messages` after this `lag`.
-    fn stands(&mut self, lag: Duration, messages: usize, now: Instant) -> bool {
-        let (since, earlier) = self.lagging.unwrap_or((now, 0));
-        self.lagging = (lag > STANDING_LAG).then_some((since, earlier + messages));
-        self.lagging.is_some() && now - since > STANDING_LAG && earlier >= BEHIND_CALLS
-    }
-
-    fn receive(&mut self, envelope: Envelope, now: Instant, received: &mut Received) {
-        let Envelope { sent, sequence, messages, .. } = envelope;
-        // How much longer it took than the quickest: its time in outboxes, sockets and inboxes.
-        let lag = shrink(self.earliest(now) - sent.at);
-        let lane = messages.first().map(Message::lane);
-        let stands = lane == Some(Lane::Calls) && self.stands(lag, messages.len(), now);
-        // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
-        let arrivals = match lane {
-            Some(Lane::Calls) => Some(&mut self.calls),
-            Some(Lane::Bodies) => Some(&mut self.bodies),
-            _ => None,
-        };
-        let overtaken = arrivals.as_ref().is_some_and(|lane| sequence < lane.highest);
-        if arrivals.is_some_and(|lane| !lane.is_first(sequence)) {
-            return;
-        }
-        for message in messages {
-            match message {
-                Message::Advert(advert) if sequence > self.advert_sequence => {
-                    received.leaders_changed |= advert.leads != self.advert.leads;
-                    (self.advert, self.advert_sequence) = (advert, sequence);
-                }
-                Message::Advert(_) => {}
-                Message::Dispatch { id, call, waited, accept_by } => {
-                    // Word that the call was given up may be what overtook it, so it is only refused.
-                    let accept_by = if overtaken || stands { Instant(0) } else { accept_by };
-                    let waited = waited + lag;
-                    received.messages.push(Message::Dispatch { id, call, waited, accept_by });
-                }
-                other => received.messages.push(other),
-            }
-        }
-    }
 }
 
 impl Peers {
@@ -375,38 +259,6 @@ impl Peers {
         }
     }
 
-    fn session(&self, node: NodeId) -> Option<&Session> {
-        self.peers.get(&node)?.session.as_ref()
-    }
-
-    pub fn boot(&self, node: NodeId) -> Option<Boot> {
-        if node == self.node { Some(self.boot) } else { Some(self.session(node)?.boot) }
-    }
-
-    /// Whether envelopes have just passed both ways, so that the node may be given new work.
-    pub fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
-        node == self.node
-            || self.session(node).is_some_and(|session| {
-                let silence_max = |pace: u8| TICK * pace.into() + LATE_MAX;
-                let (theirs, ours) =
-                    (silence_max(session.pace), silence_max(self.peers[&node].pace));
-                now - session.heard_at < theirs
-                    && now - session.echoed < theirs + ours
-                    && Some(session.echoed) > session.broke_at
-            })
-    }
-
-    /// Whether the node is present, and has been heard since its link last broke.
-    pub fn is_linked(&self, node: NodeId, now: Instant) -> bool {
-        self.is_present(node, now)
-            && self.session(node).is_none_or(|session| Some(session.echoed) > session.broke_at)
-    }
-
-    /// Whether work already given to the node is still waited for.
-    pub fn is_present(&self, node: NodeId, now: Instant) -> bool {
-        node == self.node || self.session(node).is_some_and(|session| session.is_present(now))
-    }
-
     /// The peers that stopped being present since they were last heard.
     pub fn take_departed(&mut self, now: Instant) -> Vec<NodeId> {
         let mut departed = Vec::new();
@@ -422,76 +274,11 @@ impl Peers {
         });
         departed
     }
-
-    /// Until when the node surely still counts this one as present.
-    pub fn patience(&self, node: NodeId) -> Instant {
-        if node == self.node {
-            return Instant::NEVER;
-        }
-        self.session(node).map_or(Instant(0), |session| session.echoed + shrink(LEASE))
-    }
-
-    /// Puts a limit on the node's clock: while that reads less, ours reads less than `limit`.
-    pub fn translate(&self, node: NodeId, limit: Instant, now: Instant) -> Instant {
-        if node == self.node || limit == Instant::NEVER {
-            return limit;
-        }
-        let session = self.session(node).filter(|_| now < limit);
-        session.map_or(Instant(0), |session| session.earliest(limit))
-    }
-
-    pub fn advert(&self, node: NodeId, now: Instant) -> Option<&Advert> {
-        if node == self.node {
-            return Some(&self.advert);
-        }
-        self.session(node).filter(|_| self.is_present(node, now)).map(|session| &session.advert)
-    }
-
-    /// The newest map of any peer that is present.
-    pub fn newest_map(&self, now: Instant) -> Option<MapVersion> {
-        let maps = self.in_touch.iter().filter_map(|node| Some(self.advert(*node, now)?.map));
-        // A peer is present a moment before its first advert counts.
-        maps.max().filter(|newest| *newest > MapVersion::default())
-    }
-
-    /// The node's load, if it takes the calls of `group` just now.
-    pub fn offer(&self, node: NodeId, group: GroupId, now: Instant) -> Option<Load> {
-        let advert = self.advert(node, now)?;
-        (advert.serves.contains(&group) && self.is_responsive(node, now)).then_some(advert.load)
-    }
-
-    /// Of `replicas`, the one that claims to lead `group` in the highest term, and that term.
-    pub fn leader(
-        &self,
-        group: GroupId,
-        replicas: &[NodeId],
-        now: Instant,
-    ) -> Option<(NodeId, u64)> {
-        let claim = |&node: &NodeId| {
-            let (_, term) = self.advert(node, now)?.leads.iter().find(|(led, _)| *led == group)?;
-            Some((node, *term))
-        };
-        replicas.iter().filter_map(claim).max_by_key(|(_, term)| *term)
-    }
 }
 
 /// Peers take turns, so that slow beats do not all fall on one tick.
 fn next_turn(after: u64, node: NodeId, pace: u8) -> u64 {
     (after + 1 + u64::from(node.0)).next_multiple_of(pace.into()) - u64::from(node.0)
-}
-
-/// The distances grow by a fixed factor up to half the cluster, so any node is a few hops from all.
-fn neighbours(node: NodeId, map: &ClusterMap) -> BTreeSet<NodeId> {
-    let (count, place) = (map.members.len(), map.members.partition_point(|it| it.id < node));
-    let distance = |step: usize| {
-        let doublings = (count / 2).max(1).ilog2() as usize * step / (NEIGHBOURS_PER_SIDE - 1);
-        (step + (1 << doublings)) % count
-    };
-    let near = count <= 2 * NEIGHBOURS_PER_SIDE + 1;
-    let distances =
-        (0..NEIGHBOURS_PER_SIDE).map(|it| if near { (it + 1) % count } else { distance(it) });
-    let places = distances.flat_map(|distance| [place + distance, place + count - distance]);
-    places.map(|place| map.members[place % count].id).collect()
 }
 
 impl Peer {
@@ -512,22 +299,7 @@ impl Peer {
 
     fn adopt(&mut self, sent: Stamp, now: Instant) {
         self.outbox = Default::default();
-        self.session = Some(Session {
-            boot: sent.boot,
-            adopted_at: now,
-            heard_at: now,
-            pace: 1,
-            echoed: Instant(0),
-            broke_at: None,
-            departed: false,
-            their_clock: sent.at,
-            their_clock_at: now,
-            advert: Advert::default(),
-            advert_sequence: 0,
-            calls: Arrivals::default(),
-            bodies: Arrivals::default(),
-            lagging: None,
-        });
+        self.session = Some(Session::new(sent, now));
     }
 
     fn seal(
