@@ -18,6 +18,8 @@ use crate::patience::Patience;
 
 const TENANTS_REMEMBERED: usize = 1024;
 const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
+/// With more calls than this waking, a host is in a storm.
+const CALM_COLD_CALLS_MAX: u32 = 3;
 /// How far either of a service's new and hungry calls may get ahead of the other.
 const LEAD_NS_MAX: i64 = HUNGRY.as_nanos() as i64;
 
@@ -36,6 +38,7 @@ pub struct Turns {
     /// The calls that have had no turn, by when they are refused.
     due: BTreeSet<(Instant, ActivationId)>,
     hungry_tenants: u32,
+    cold_calls: u32,
     /// Of tenants that there was no guess for.
     strangers: Appetite,
 }
@@ -72,6 +75,8 @@ struct Call {
     lane: Option<Lane>,
     /// Its code had to be loaded.
     cold: bool,
+    /// It is short, and gives its tenant a head start.
+    ahead: bool,
     used: Duration,
     arrived: Instant,
     due: Instant,
@@ -80,8 +85,9 @@ struct Call {
 
 impl Default for Turns {
     fn default() -> Turns {
-        let (calls, due, hungry_tenants, strangers) = Default::default();
-        Turns { calls, tenants: Fair::new(TENANTS_REMEMBERED), due, hungry_tenants, strangers }
+        let (calls, due, hungry_tenants, cold_calls, strangers) = Default::default();
+        let tenants = Fair::new(TENANTS_REMEMBERED);
+        Turns { calls, tenants, due, hungry_tenants, cold_calls, strangers }
     }
 }
 
@@ -101,19 +107,19 @@ impl Turns {
         patience.set_busy(now, true);
         let due = patience.ends(now, now, lease.turn_by);
         let (used, deadline) = (Duration::ZERO, lease.deadline);
-        let call =
-            Call { tenant, service, lane: None, cold: false, used, arrived: now, due, deadline };
+        let (lane, cold, ahead) = Default::default();
+        let call = Call { tenant, service, lane, cold, ahead, used, arrived: now, due, deadline };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
         self.due.insert((due, lease.id));
         self.shift(now, lease.id, Some(Lane::New));
     }
 
-    /// Say so in a call's first turn if its code is not loaded. It then gets no head start over
-    /// other tenants: in a storm some load has always just ended, and would overtake warm calls.
+    /// Say so in a call's first turn if its code is not loaded. In a storm it then gets no head
+    /// start over other tenants: some load has always just ended, and would overtake warm calls.
     pub fn mark_cold(&mut self, id: ActivationId) {
         let call = self.calls.get_mut(&id).expect("it has a turn");
         assert!(call.lane.is_none());
-        call.cold = true;
+        self.cold_calls += u32::from(!std::mem::replace(&mut call.cold, true));
     }
 
     /// A call that has had a turn wants another. Does nothing if it is in line, or has left.
@@ -184,6 +190,7 @@ impl Turns {
     pub fn leave(&mut self, now: Instant, id: ActivationId) {
         self.shift(now, id, None);
         let call = self.calls.remove(&id).expect("a call leaves once");
+        self.cold_calls -= u32::from(call.cold);
         let Tenant { services, strangers, .. } = &mut self.tenants[call.tenant];
         // A call that ran out of time wanted more than it got.
         let wanted = if now < call.deadline { call.used } else { call.used * 2 };
@@ -242,8 +249,10 @@ impl Turns {
         if from == Some(Lane::New) {
             self.due.remove(&(call.due, id));
         }
-        tenant.short_calls += u32::from(to == Some(Lane::Short) && !call.cold);
-        tenant.short_calls -= u32::from(from == Some(Lane::Short) && !call.cold);
+        tenant.short_calls -= u32::from(call.ahead);
+        call.ahead =
+            to == Some(Lane::Short) && !(call.cold && self.cold_calls > CALM_COLD_CALLS_MAX);
+        tenant.short_calls += u32::from(call.ahead);
         let hungry = lanes[Lane::Hungry as usize].len() as u32;
         self.hungry_tenants -= tenant.hungry_calls.min(1);
         tenant.hungry_calls = tenant.hungry_calls + hungry - hungry_before;

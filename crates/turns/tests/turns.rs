@@ -194,8 +194,8 @@ fn quick_calls_pass_their_own_services_spinners() {
     assert!(p99(&quick.done) <= 3 * SLICE);
 }
 
-#[test]
-fn loads_that_end_do_not_overtake_another_tenants_warm_call() {
+/// Who goes first when some loads have just ended, and another tenant has the warm call 8.
+fn first_after(loads: u64) -> Option<Decision> {
     let (mut turns, now, never) = (Turns::default(), Instant(0), Instant::NEVER);
     let arrive = |turns: &mut Turns, id| {
         let (tenant, service) = (format!("t{id}").parse().unwrap(), "s".parse().unwrap());
@@ -204,13 +204,23 @@ fn loads_that_end_do_not_overtake_another_tenants_warm_call() {
             ActivationLease { id, generation, turn_by: never, start_by: never, deadline: never };
         turns.arrive(now, &ServiceId { tenant, service }, &lease);
     };
-    (0..8).for_each(|id| arrive(&mut turns, id));
-    for id in (0..8).map(ActivationId) {
+    (0..loads).for_each(|id| arrive(&mut turns, id));
+    for id in (0..loads).map(ActivationId) {
         assert_eq!(turns.decide(now), Some(Decision::Run(id)));
         turns.mark_cold(id);
         turns.ran(now, id, QUICK);
     }
     arrive(&mut turns, 8);
-    (0..8).for_each(|id| turns.wake(now, ActivationId(id)));
-    assert_eq!(turns.decide(now), Some(Decision::Run(ActivationId(8))));
+    (0..loads).for_each(|id| turns.wake(now, ActivationId(id)));
+    turns.decide(now)
+}
+
+#[test]
+fn loads_that_end_do_not_overtake_another_tenants_warm_call() {
+    assert_eq!(first_after(8), Some(Decision::Run(ActivationId(8))));
+}
+
+#[test]
+fn a_lone_wake_does_not_queue_again_after_its_load() {
+    assert_eq!(first_after(1), Some(Decision::Run(ActivationId(0))));
 }
