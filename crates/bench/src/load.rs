@@ -69,6 +69,8 @@ impl Load {
             let (to, from) = mpsc::channel(BATCHES_AHEAD);
             let load = load.clone();
             let sender = thread::spawn(move || {
+                // A sender stands for clients on other machines, which wait for no core here.
+                torpor_cell::ask_for_slices(torpor_cell::Role::Front);
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 // As a task, the pacer takes its turn among the calls' tasks.
                 runtime.block_on(runtime.spawn(load.send_all(from)))?

@@ -34,8 +34,9 @@ use crate::{clock, watch};
 
 /// Time for the senders to start and read ahead.
 const LEAD_TIME: Duration = Duration::from_millis(200);
-/// A quarter of what one can send, which leaves room for bursts.
-const CALLS_PER_SENDER_PER_S: f64 = 8000.0;
+/// A fifth of a core, where each call must wake a thread. A sender that falls behind opens
+/// connections, and so falls further behind.
+const CALLS_PER_SENDER_PER_S: f64 = 2500.0;
 const DESCRIPTORS_MAX: u64 = 1 << 18;
 const SENDERS_MAX: usize = 32;
 /// A span on a node's clock is at most one part in this many shorter on ours.
@@ -108,7 +109,7 @@ pub struct Options {
     /// How calls are sent. HTTP/1.1 takes a descriptor for each call in flight
     #[arg(long, default_value = "http1")]
     protocol: Protocol,
-    /// Threads that send calls [default: one per 8,000 calls a second]
+    /// Threads that send calls [default: one per 2,500 calls a second]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     senders: Option<u8>,
 }
