@@ -32,9 +32,6 @@ pub fn ask_for_slices(role: Role) {
         ) == 0
         {
             attributes.sched_runtime = slice.as_nanos() as u64;
-            if let Role::Compiler = role {
-                attributes.sched_policy = libc::SCHED_IDLE as u32;
-            }
             // A refusal costs only time.
             libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0);
         }

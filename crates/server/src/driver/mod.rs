@@ -39,7 +39,7 @@ use crate::outbound::Outbound;
 use crate::workers::Workers;
 
 /// Leaves the front three quarters of a contested core, for heartbeats and refusals.
-const HOST_NICENESS: i32 = 0;
+const HOST_NICENESS: i32 = 5;
 
 /// Where effects go.
 pub(crate) struct Outputs {
