@@ -1,6 +1,7 @@
 //! Tenants that deploy one template share its code, and nothing else.
 
 use std::fs;
+use std::path::Path;
 
 use torpor_cell::parts::Needs;
 use torpor_model::Digest;
@@ -55,6 +56,14 @@ fn stored(cluster: &Cluster, node: usize, tenant: &str) -> (Option<Needs>, usize
         (Reader::new(cluster.data(node).join("code")), Digest::of(&upload_of(tenant)));
     let run = wait_for("the record", || reader.find(name, Wait::Yes).ok()?.read(Wait::Yes).ok());
     (Needs::of(run.header()), run.plain_bytes())
+}
+
+fn damage(code: &Path, name: Digest) {
+    let found = Reader::new(code).find(name, Wait::Yes).unwrap();
+    let pack = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&*found.file));
+    let mut bytes = fs::read(&pack).unwrap();
+    bytes[found.offset as usize + found.bytes / 2] ^= 1;
+    fs::write(pack, bytes).unwrap();
 }
 
 fn sleep(cluster: &Cluster, node: usize, tenant: &str) -> Ask {
@@ -142,14 +151,26 @@ fn an_engine_that_is_damaged_everywhere_is_compiled_again() {
         cluster.kill(node);
     }
     for node in cluster.nodes() {
-        let found = Reader::new(cluster.data(node).join("code")).find(engine, Wait::Yes).unwrap();
-        let pack = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&*found.file));
-        let mut bytes = fs::read(&pack).unwrap();
-        bytes[found.offset as usize + found.bytes / 2] ^= 1;
-        fs::write(pack, bytes).unwrap();
+        damage(&cluster.data(node).join("code"), engine);
         cluster.restart(node);
     }
     cluster.nodes().for_each(|node| cluster.wait_ready(node));
     wait_until("the engine", || sleep(&cluster, 0, TENANTS[3]).once().unwrap().status == 200);
     assert_serves(&cluster, 0, &TENANTS);
+}
+
+#[test]
+fn the_next_backup_mends_shared_code_that_was_damaged_in_the_last() {
+    let cluster = deployed();
+    let Needs { engine, base, .. } = stored(&cluster, 0, TENANTS[3]).0.unwrap();
+    let check = || cluster.cli(&["cluster", "restore", "saved", "--check"]);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let mut folders = fs::read_dir(cluster.path("saved")).unwrap().map(|it| it.unwrap().path());
+    let code = folders.find(|folder| folder.join("packs").exists()).unwrap();
+    for shared in [engine, base] {
+        damage(&code, shared);
+        check().fails(1, "damaged");
+        cluster.cli(&["cluster", "backup", "saved"]).ok();
+        check().ok();
+    }
 }

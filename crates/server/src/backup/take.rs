@@ -1,5 +1,6 @@
 //! Making a backup, as a client of any node. It holds one page of rows and one load of code at a time.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 use std::time::Duration;
@@ -71,6 +72,7 @@ pub async fn back_up(
     let packs = Packs::open(&manifest.code_dir(dir), Options::new(engine))?;
     let (mut marks, mut tally, mut first) =
         (packs.begin_collection()?, Tally::default(), Some(page));
+    let mut shared = BTreeSet::new();
     while walk.cursor().is_some() {
         let path = manifest.rows_path(dir, manifest.shards.len());
         let (mut writer, mut restarts) = (rows::Writer::create(&path)?, 0);
@@ -97,8 +99,8 @@ pub async fn back_up(
             let Some((hash, component)) = row?.code() else { continue };
             marks.add(component);
             tally.components += 1;
-            // Reading it shows whether the copy of an earlier backup is still sound.
-            lacking.extend(packs.get(component).is_none().then_some((hash, component)));
+            lacking
+                .extend((!is_sound(component, &packs, &mut shared)).then_some((hash, component)));
             if lacking.len() == BATCH_COMPONENTS {
                 tally.code_bytes_copied += copy_code(&mut lacking, &packs, &post).await?;
                 progress(tally);
@@ -116,6 +118,15 @@ pub async fn back_up(
     packs.collect(marks)?;
     packs.checkpoint()?;
     Ok((manifest, tally))
+}
+
+/// Reads an earlier backup's copy, and whatever it needs that is not among the `shared` read before.
+fn is_sound(component: Digest, packs: &Packs, shared: &mut BTreeSet<Digest>) -> bool {
+    let Some(record) = packs.get(component) else { return false };
+    let needs = &record.header().needs;
+    // One that proves damaged counts as absent from then on.
+    needs.iter().filter(|need| shared.insert(**need)).for_each(|need| _ = packs.get(*need));
+    needs.iter().all(|need| packs.has(*need))
 }
 
 async fn ask_rows(walk: &Walk, post: &impl Post) -> anyhow::Result<RowsAnswer> {
@@ -165,7 +176,7 @@ async fn copy_code(
 ) -> anyhow::Result<u64> {
     let mut copied = 0;
     while let Some(&(hash, _)) = lacking.first() {
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         let names = lacking.iter().map(|(_, name)| *name).filter(|name| seen.insert(*name));
         let mut records = ask_code(CodeAsk { hash, names: names.collect() }, post).await?;
         let mut stored = packs.put(&records);
