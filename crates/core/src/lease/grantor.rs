@@ -50,7 +50,7 @@ impl Grantor {
 
     /// Applying is not durable, so a holder's next boot may be behind what its last confirmed.
     pub fn forget(&mut self, holder: NodeId) {
-        let holder = self.holders.entry(holder).or_default();
+        let Some(holder) = self.holders.get_mut(&holder) else { return };
         if std::mem::take(&mut holder.confirmed) == u64::MAX {
             holder.grants.clear();
         }

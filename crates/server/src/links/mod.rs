@@ -311,10 +311,6 @@ impl Links {
                 Lane::Calls => self.workers.runtime(id.0 as usize).clone(),
                 Lane::Log | Lane::Bodies => Handle::current(),
             };
-            if lane == Lane::Control {
-                // A peer that rests is not missed by its silence, but by what it fails to acknowledge.
-                set_tcp_user_timeout(stream.get_ref().0, LEASE.as_millis() as u32)?;
-            }
             let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
             lanes.spawn_on(
                 async move { lane::run(lane, stream, &queue, id, &input).await },
