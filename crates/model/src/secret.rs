@@ -82,6 +82,12 @@ impl SealedSecrets {
         })
     }
 
+    /// Whether `key` opens each.
+    pub fn fits(&self, key: Option<&SecretKey>, service: &ServiceId) -> impl Iterator<Item = bool> {
+        let fits = move |(name, sealed): (&String, _)| key?.open(service, name, sealed);
+        self.0.iter().map(move |secret| fits(secret).is_some())
+    }
+
     pub fn validate(&self) -> Result<(), Invalid> {
         let bytes: usize = self.0.iter().map(|(name, sealed)| name.len() + sealed.0.len()).sum();
         if self.0.len() <= SECRETS_MAX && bytes <= SECRETS_BYTES_MAX {

@@ -97,6 +97,25 @@ fn a_cluster_of_another_size_serves_all_that_was_acknowledged() {
 }
 
 #[test]
+fn secrets_that_were_set_again_after_a_lost_key_survive_the_next_restore() {
+    let mut cluster = Cluster::start(1);
+    deploy_with_secret(&cluster);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    restore(&cluster, &["--key-is-lost", "--nodes", "1"]).ok();
+    cluster.up(&[]);
+    deploy_with_secret(&cluster);
+    ["old", "saved"].iter().for_each(|it| fs::remove_dir_all(cluster.path(it)).unwrap());
+
+    // The history still has a generation that only the lost key opens.
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    restore(&cluster, &["--key", "old", "--nodes", "1"]).ok();
+    cluster.up(&[]);
+    assert_eq!(guest(&cluster, 0, "app", "env KEY"), "hush");
+}
+
+#[test]
 fn no_backup_that_is_damaged_or_unfinished_is_taken_for_whole() {
     let mut cluster = Cluster::start(2);
     cluster.deploy_hello("kept");

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::secret::SecretKey;
-use torpor_model::{Digest, Generation, ServiceId};
+use torpor_model::{Digest, Generation, GenerationRecord, ServiceId};
 
 use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
@@ -80,12 +79,10 @@ impl Row {
         Some((Hash(u64::from_be_bytes(*self.key[1..].first_chunk()?)), component))
     }
 
-    /// Its service, if it is a generation with a secret that `key` does not open.
-    pub fn locked_service(&self, key: Option<&SecretKey>) -> Option<ServiceId> {
+    /// The generation that it is, if any.
+    pub fn generation(&self) -> Option<(ServiceId, Arc<GenerationRecord>)> {
         let names = self.key.strip_prefix(&[Space::Generation as u8])?.get(size_of::<Hash>()..)?;
         let stored: StoredGeneration = rows::decode(&self.value).ok()?;
-        let service = home::service_named(names)?;
-        let mut revisions = stored.record.release.iter().flat_map(|release| release.revisions());
-        revisions.any(|it| it.secrets.open(key, &service).is_err()).then_some(service)
+        Some((home::service_named(names)?, stored.record))
     }
 }

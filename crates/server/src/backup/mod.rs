@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use torpor_core::backup::Part;
 use torpor_model::{Digest, Name};
 
-pub use self::plant::Restoring;
+pub use self::plant::{KeyFit, Restoring};
 pub use self::take::back_up;
 pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
 use crate::durable::write_durably;

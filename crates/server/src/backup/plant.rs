@@ -1,5 +1,6 @@
 //! Reading a backup into the data folder of a node that is not running. The backup is never written.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -10,8 +11,8 @@ use torpor_core::backup::Part;
 use torpor_core::disk::GroupWrite;
 use torpor_core::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_core::state::Row;
-use torpor_model::Digest;
 use torpor_model::secret::SecretKey;
+use torpor_model::{Digest, ServiceId};
 use torpor_packs::{Packs, Reader, Record};
 use torpor_store::Store;
 
@@ -33,6 +34,27 @@ pub struct Restoring {
     /// When it was opened. All replicas must be given the same time.
     unix_ms: u64,
     _lock: File,
+}
+
+/// How a key fits a backup's secrets. After a restore with no key, they are sealed by more than one.
+#[derive(Default)]
+pub struct KeyFit {
+    pub opens_some: bool,
+    /// A service with a secret that stays shut, if only in its history.
+    pub locked: Option<ServiceId>,
+}
+
+impl KeyFit {
+    fn add(&mut self, row: &Row, key: Option<&SecretKey>) {
+        let Some((service, record)) = row.generation() else { return };
+        let revisions = record.release.iter().flat_map(|release| release.revisions());
+        for opens in revisions.flat_map(|revision| revision.secrets.fits(key, &service)) {
+            self.opens_some |= opens;
+            if !opens {
+                self.locked.get_or_insert_with(|| service.clone());
+            }
+        }
+    }
 }
 
 impl Restoring {
@@ -73,21 +95,17 @@ impl Restoring {
         self.code.record(name).with_context(|| format!("{name} is damaged in {}", dir.display()))
     }
 
-    /// Reads all rows, and all code if `with_code`. Also returns a service, if there is any, with a secret
-    /// that the key does not open.
-    pub fn check(
-        &self,
-        with_code: bool,
-    ) -> anyhow::Result<(Tally, Option<torpor_model::ServiceId>)> {
+    /// Reads all rows, and all code if `with_code`.
+    pub fn check(&self, with_code: bool) -> anyhow::Result<(Tally, KeyFit)> {
         let key: Option<SecretKey> = self.key_file.as_deref().map(secret_key::parse).transpose()?;
-        let (mut tally, mut locked) = (Tally::default(), None);
-        let mut shared = std::collections::BTreeSet::new();
+        let (mut tally, mut fit) = (Tally::default(), KeyFit::default());
+        let mut shared = BTreeSet::new();
         for shard in 0..self.manifest.shards.len() {
             tally.shards += 1;
             for row in self.rows(shard) {
                 let row = row?;
                 tally.rows += 1;
-                locked = locked.or_else(|| row.locked_service(key.as_ref()));
+                fit.add(&row, key.as_ref());
                 tally.components += u64::from(row.code().is_some());
                 if let Some((_, component)) = row.code().filter(|_| with_code) {
                     shared.extend(&self.record(component)?.header().needs);
@@ -95,7 +113,7 @@ impl Restoring {
             }
         }
         shared.into_iter().try_for_each(|name| self.record(name).map(drop))?;
-        Ok((tally, locked))
+        Ok((tally, fit))
     }
 
     /// Fills the store of a founder, whose `map` has a shard at each of [`Restoring::starts`].
@@ -128,7 +146,7 @@ impl Restoring {
             bail!("{group} is wider than the backup's shards, so the backup is of a later cluster");
         }
         let (mut batch, mut bytes) = (Vec::<Record>::new(), 0);
-        let mut batched = std::collections::BTreeSet::new();
+        let mut batched = BTreeSet::new();
         for row in self.rows(shard) {
             let Some((_, name)) = row?.code().filter(|(hash, _)| range.contains(hash)) else {
                 continue;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::bail;
-use torpor_server::backup::Restoring;
+use torpor_server::backup::{KeyFit, Restoring};
 
 use super::backup::counts;
 use super::{Listening, Member, init};
@@ -52,8 +52,13 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { backup, members, out, data, nodes, check, key, listening, sizing, .. } =
         arguments;
     let restoring = Arc::new(Restoring::open(&backup, key.as_deref())?);
-    let (tally, locked) = restoring.check(check)?;
+    let (tally, KeyFit { opens_some, locked }) = restoring.check(check)?;
     match (locked, &key) {
+        (Some(service), Some(key)) if opens_some => output::progress(format_args!(
+            "Some generations of {service}, and maybe of others, have secrets that {} does not open. \
+             They refuse calls until those are set again.",
+            key.display()
+        )),
         (Some(service), Some(key)) => {
             bail!("{} does not open the secrets of {service}", key.display())
         }
