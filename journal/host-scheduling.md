@@ -116,4 +116,4 @@ idle machine (4.6 to 3.1 ms, with other changes), so it is probably noise.
 ## Cold calls
 
 A call that has begun stands 2 ms further forward. In a storm some load has always just ended, so warm calls would keep being
-overtaken. That is reasoning, and was not measured alone. A cold call now has its head start only within its tenant, and a host has 8 loads under way, not 32.
+overtaken. That is reasoning, and was not measured alone. [In a storm](wake-tails.md#a-wake-stood-in-line-three-times), a cold call has its head start only within its tenant, and a host has 8 loads under way, not 32.
