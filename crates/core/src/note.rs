@@ -56,6 +56,7 @@ notes! {
     QueueExpired "refused a call that waited too long for a cell",
     FiringRetried "will try a refused firing again",
     ClockSetBack "takes its schedules back, because the wall clocks were set back",
+    CodeAwaited "a call waits for code that is missing or damaged",
     CodeRepaired "replaced missing or damaged code",
     HostLost "a cell host died with calls on it",
     HostKilled "killed a cell host that stopped answering",
@@ -80,6 +81,7 @@ impl Note {
                 | QueueFull
                 | QueueExpired
                 | FiringRetried
+                | CodeAwaited
                 | CodeRepaired
                 | ChangeReplayed
                 | HolderOutlived

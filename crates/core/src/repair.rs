@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use torpor_model::Digest;
+use torpor_model::{Digest, Instant};
 
 use crate::arrears::{self, Arrears};
 use crate::census::Census;
@@ -15,6 +15,7 @@ use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
 use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
+use crate::peers::Peers;
 
 const URGENT_FETCHES_MAX: usize = 16;
 const BATCHES_MAX: usize = 2;
@@ -219,7 +220,8 @@ impl Repair {
         while self.batches.len() < BATCHES_MAX
             && let Some((group, components)) = self.queue.pop_front()
         {
-            let sources = sources(components[0], group, io);
+            // Passing over a peer that is merely slow could cost a batch of compiles.
+            let sources = sources(components[0], group, Peers::is_linked, io);
             self.try_batch(Batch { group, components, sources }, io);
         }
         if self.queue.is_empty() && self.cursor.is_some() && !self.full {
@@ -268,7 +270,7 @@ impl Repair {
             && let Some((component, group)) = self.urgent.pop_front()
         {
             if !self.fetching.contains_key(&component) {
-                self.try_next(component, sources(component, group, io), io);
+                self.try_next(component, sources(component, group, Peers::is_responsive, io), io);
             }
         }
     }
@@ -298,7 +300,12 @@ impl Repair {
 
 /// This node comes after the peers with its engine, because rebuilding from its own copy means compiling.
 /// So does a copy from any other peer.
-fn sources(component: Digest, group: GroupId, io: &Io) -> Vec<NodeId> {
+fn sources(
+    component: Digest,
+    group: GroupId,
+    is_up: fn(&Peers, NodeId, Instant) -> bool,
+    io: &Io,
+) -> Vec<NodeId> {
     let (node, map) = (io.config.node, &io.config.map);
     let mut sources = map.replicas(group).to_vec();
     if sources.is_empty() {
@@ -307,7 +314,7 @@ fn sources(component: Digest, group: GroupId, io: &Io) -> Vec<NodeId> {
         sources.sort();
         sources.dedup();
     }
-    sources.retain(|peer| *peer != node && io.peers.is_responsive(*peer, io.now));
+    sources.retain(|peer| *peer != node && is_up(&io.peers, *peer, io.now));
     let turn = component.prefix() % sources.len().max(1) as u64;
     sources.rotate_left(turn as usize);
     let (others, same): (Vec<_>, _) = sources.iter().partition(|peer| io.has_other_engine(**peer));

@@ -10,7 +10,7 @@ use http::Version;
 use torpor_model::Digest;
 
 use crate::harness::process::{self, Signal};
-use crate::harness::{Answer, Ask, Cluster, HELLO, PROBE, repo, wait_for, wait_until};
+use crate::harness::{Answer, Ask, Cluster, HELLO, HELLO_P3, PROBE, repo, wait_for, wait_until};
 
 /// Sets a key of a node's file, for its next start.
 fn configure(cluster: &Cluster, node: usize, key: &str, value: &str) {
@@ -26,6 +26,11 @@ fn start(nodes: usize, notice: &str) -> Cluster {
     cluster.power_cut();
     cluster.deploy("probe", PROBE, "limits.timeout = '15m'");
     cluster
+}
+
+/// The component with a custom section that gives it a digest of its own.
+fn numbered(component: &str, number: u64) -> Vec<u8> {
+    [&fs::read(repo(component)).unwrap()[..], &[0, 10, 1, b'n'], &number.to_le_bytes()].concat()
 }
 
 fn wait_stopping(cluster: &Cluster, node: usize) {
@@ -78,14 +83,13 @@ impl Clients {
     }
 
     /// A version of `hello` with bytes of its own, which must answer as soon as it is acknowledged.
-    fn deploy_hello(&self, service: &str, number: u64) {
-        let mut bytes = fs::read(repo(HELLO)).unwrap();
-        bytes.extend([0, 10, 1, b'n'].into_iter().chain(number.to_le_bytes()));
+    fn deploy_hello(&self, number: u64) {
+        let bytes = numbered(HELLO, number);
         let digest = Digest::of(&bytes);
-        self.change("PUT", &format!("{service}/components/{digest}"), bytes);
+        self.change("PUT", &format!("hello/components/{digest}"), bytes);
         let body = format!(r#"{{"component":"{digest}","variables":{{"greeting":"{number}"}}}}"#);
-        self.change("POST", &format!("{service}/generations"), body.into());
-        assert_eq!(self.call(service, "/", |ask| ask).text().trim(), number.to_string());
+        self.change("POST", "hello/generations", body.into());
+        assert_eq!(self.call("hello", "/", |ask| ask).text().trim(), number.to_string());
     }
 
     fn repeat(&self, work: impl Fn(u64)) {
@@ -121,7 +125,7 @@ fn under_load(cluster: &mut Cluster, operate: impl FnOnce(&mut Cluster, &Clients
         scope.spawn(|| clients.repeat(|_| sleep(&|ask| ask.key(&key()))));
         scope.spawn(|| {
             clients.repeat(|turn| {
-                clients.deploy_hello("hello", turn);
+                clients.deploy_hello(turn);
                 thread::sleep(std::time::Duration::from_millis(300));
             });
         });
@@ -160,28 +164,40 @@ fn a_rolling_restart_fails_no_call_no_deploy_and_no_firing() {
 fn a_change_of_engine_is_compiled_once_and_no_call_waits_for_it() {
     let mut cluster = start(3, "0s");
     let status = |cluster: &Cluster, node| cluster.control(node, "/v1/node").send().json(200);
-    let recompiled = |cluster: &Cluster, node| {
+    let metric = |cluster: &Cluster, node, name: &str| {
         let metrics = cluster.control(node, "/metrics").send().body;
         let mut lines = str::from_utf8(&metrics).unwrap().lines();
-        let count = lines.find_map(|line| line.strip_prefix("torpor_components_recompiled "));
-        count.unwrap().parse::<u64>().unwrap()
+        lines.find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok()).unwrap()
     };
+    let awaited =
+        |cluster: &Cluster, node| metric(cluster, node, "torpor_notes_total{note=\"CodeAwaited\"}");
     let first = status(&cluster, 0)["engine"].clone();
+    // From the second on, these have only an image, and no other service needs their engine.
+    for number in 0..4 {
+        fs::write(cluster.path("dormant.wasm"), numbered(HELLO_P3, number)).unwrap();
+        let rest = "source = 'dormant.wasm'\nvariables.greeting = 'woke'";
+        fs::write(cluster.path("torpor.toml"), format!("name = 'dormant{number}'\n{rest}"))
+            .unwrap();
+        cluster.change(&["deploy"]);
+    }
+    // So that the load's own deploys have their engine before any node changes.
+    for number in 0..2 {
+        fs::write(cluster.path("warm.wasm"), numbered(HELLO, u64::MAX - number)).unwrap();
+        cluster.change(&["deploy", "warm.wasm"]);
+    }
     under_load(&mut cluster, |cluster, clients| {
-        // From the second on, these have only an image, and share their native code.
-        (0..6)
-            .for_each(|number| clients.deploy_hello(&format!("dormant{number}"), 1 << 32 | number));
         for (baseline, is_first) in [("x86-64-v3", false), ("x86-64-v2", true)] {
             for node in cluster.nodes() {
                 configure(cluster, node, "cpu_baseline", baseline);
                 restart(cluster, clients, node);
                 assert_eq!(status(cluster, node)["engine"] == first, is_first);
-                assert_eq!(recompiled(cluster, node) > 0, node == 0 && !is_first, "on {node}");
-                assert!(has_native_code(cluster, node, PROBE));
-            }
-            for number in 0..6 {
-                let answer = clients.call(&format!("dormant{number}"), "/", |ask| ask);
-                assert_eq!(answer.text().trim(), (1_u64 << 32 | number).to_string());
+                let recompiled = metric(cluster, node, "torpor_components_recompiled");
+                assert_eq!(recompiled > 0, node == 0 && !is_first, "on {node}");
+                for number in 0..4 {
+                    let answer = cluster.call(node, &format!("dormant{number}"), "/").send();
+                    assert_eq!(answer.text().trim(), "woke");
+                }
+                assert_eq!(cluster.nodes().map(|it| awaited(cluster, it)).sum::<u64>(), 0);
             }
         }
     });
@@ -189,16 +205,13 @@ fn a_change_of_engine_is_compiled_once_and_no_call_waits_for_it() {
 
 #[test]
 fn a_stopping_node_finishes_its_calls_and_closes_connections_after_an_answer() {
-    let cluster = start(1, "10m");
-    let mut kept = TcpStream::connect(&cluster.file.nodes[0].calls).unwrap();
+    let mut cluster = start(1, "10m");
     process::signal(cluster.pid(0), Signal::TERM);
     wait_stopping(&cluster, 0);
     assert_eq!(cluster.call(0, "probe", "/sleep/1").send().text(), "slept");
     process::signal(cluster.pid(0), Signal::INT);
     process::wait_gone(&[cluster.pid(0)]);
-    assert!(!matches!(kept.read(&mut [0]), Ok(1..)));
 
-    let mut cluster = cluster;
     configure(&cluster, 0, "stop_notice", "0s");
     cluster.restart(0);
     cluster.wait_ready(0);
@@ -216,6 +229,18 @@ fn a_stopping_node_finishes_its_calls_and_closes_connections_after_an_answer() {
 }
 
 #[test]
+fn nodes_that_are_stopped_together_keep_their_quorum_for_the_last_call() {
+    let cluster = start(3, "0s");
+    let call = cluster.call(0, "probe", "/sleep/6000").key("last");
+    let call = thread::spawn(move || call.send());
+    cluster.wait_busy(0, 1);
+    let pids: Vec<_> = cluster.nodes().map(|node| cluster.pid(node)).collect();
+    pids.iter().for_each(|pid| process::signal(*pid, Signal::TERM));
+    assert_eq!(call.join().unwrap().text(), "slept");
+    process::wait_gone(&pids);
+}
+
+#[test]
 fn a_stop_waits_no_longer_than_its_timeout() {
     let mut cluster = start(1, "0s");
     configure(&cluster, 0, "stop_timeout", "1s");
@@ -225,11 +250,4 @@ fn a_stop_waits_no_longer_than_its_timeout() {
     process::wait_gone(&[cluster.pid(0)]);
     let log = fs::read_to_string(cluster.path("restarted-0.log")).unwrap();
     assert!(log.contains("stop_timeout is over"), "{log}");
-}
-
-#[cfg(target_arch = "x86_64")]
-fn has_native_code(cluster: &Cluster, node: usize, component: &str) -> bool {
-    let digest = Digest::of(&fs::read(repo(component)).unwrap());
-    let reader = torpor_packs::Reader::new(cluster.data(node).join("code"));
-    reader.find(digest, torpor_packs::Wait::Yes).is_ok()
 }

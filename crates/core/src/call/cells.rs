@@ -265,6 +265,7 @@ impl Cells {
 
     fn await_code(&mut self, admitted: Admitted, io: &mut Io) {
         let Admitted { job, repairs, .. } = admitted;
+        io.note(Note::CodeAwaited, None);
         io.signal(Signal::CodeUnusable(job.component, job.lease.group));
         if repairs >= REPAIRS_MAX || self.awaiting_code.len() >= io.config.bounds.queue_calls.max(1)
         {
