@@ -1,11 +1,18 @@
 //! The connection rules, against an edge that only measures bodies.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use http::Request;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::*;
@@ -126,6 +133,73 @@ async fn a_tenant_cannot_keep_every_connection() {
     };
     assert!(refusal.contains("more connections of this tenant") && kept.len() == 50, "{refusal}");
     assert!(post(address, "", 1).await.ends_with("got 1"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listener_that_closes_answers_every_request_that_was_sent() {
+    let (listener, address) = bind(1024).await;
+    let (occupancy, edge) = (listener.occupancy(), Measuring(Shares::new(MIB)));
+    let serving = tokio::spawn(listener.serve(edge, Workers::of([Handle::current()])));
+    let _silent = TcpStream::connect(address).await.unwrap();
+    let (answered, mut answers) = tokio::sync::watch::channel(0);
+    let client = |keeps_alive: bool| {
+        let answered = answered.clone();
+        tokio::spawn(async move {
+            loop {
+                let stream = match TcpStream::connect(address).await {
+                    Ok(stream) => TokioIo::new(stream),
+                    Err(error) => return assert_eq!(error.kind(), ErrorKind::ConnectionRefused),
+                };
+                let (mut sender, connection) = http1::handshake(stream).await.unwrap();
+                tokio::spawn(connection);
+                loop {
+                    sender.ready().await.unwrap();
+                    let request = Request::get("/acme").body(String::new()).unwrap();
+                    let answer = sender.send_request(request).await.unwrap();
+                    let is_last = answer.headers().contains_key("connection");
+                    assert_eq!(answer.collect().await.unwrap().to_bytes(), "got 0");
+                    answered.send_modify(|count| *count += 1);
+                    if is_last || !keeps_alive {
+                        break;
+                    }
+                }
+            }
+        })
+    };
+    let clients = [true, true, false, false].map(client);
+    answers.wait_for(|count| *count > 200).await.unwrap();
+    occupancy.close();
+    for task in clients.into_iter().chain([serving]) {
+        tokio::time::timeout(WAIT_MAX, task).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_http2_stream_outlasts_the_goaway_of_a_listener_that_closes() {
+    let (listener, address) = bind(8).await;
+    let (occupancy, edge) = (listener.occupancy(), Measuring(Shares::new(MIB)));
+    let serving = tokio::spawn(listener.serve(edge, Workers::of([Handle::current()])));
+    let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
+    let (mut sender, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+    tokio::spawn(connection);
+    let request = |body: oneshot::Receiver<&'static str>| {
+        let frame = async { body.await.map(|text| Frame::data(Bytes::from(text))) };
+        let body = StreamBody::new(Box::pin(futures_util::stream::once(frame)));
+        Request::post("http://node/acme").body(body).unwrap()
+    };
+    let (finish, body) = oneshot::channel();
+    let slow = sender.send_request(request(body));
+    occupancy.close();
+    loop {
+        let (send, body) = oneshot::channel();
+        send.send("").unwrap();
+        if sender.send_request(request(body)).await.is_err() {
+            break;
+        }
+    }
+    finish.send("late").unwrap();
+    assert_eq!(slow.await.unwrap().collect().await.unwrap().to_bytes(), "got 4");
+    tokio::time::timeout(WAIT_MAX, serving).await.unwrap().unwrap();
 }
 
 #[tokio::test]
