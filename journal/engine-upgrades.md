@@ -22,7 +22,9 @@ already durable, paged and counted, which makes the work restartable and visible
 
 *Once for the cluster* follows from the order of sources: replicas with the same engine, then the node's own copy, then
 the others. A node compiles only 32 components before it asks its peers again, and goes through them in an order of its
-own, so replicas that are upgraded together divide the work without agreeing on anything.
+own, so replicas that are upgraded together divide the work without agreeing on anything. Three at once made 2,095
+compiles where one made 1,551. Dividing by hash would waste none, but would stall on a replica that is away or not
+upgraded yet.
 
 An upload in a mixed cluster is compiled by each replica with the other engine. Having one of them compile for the rest
 would save little: it concerns only the deploys of those hours.

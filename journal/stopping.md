@@ -3,7 +3,9 @@
 ## The problem
 
 SIGTERM ended a node at once. Its clients' calls failed, and so did those that peers had sent to it. Its groups waited
-for an election, claimed ticks were recorded as lost, and every change waited 2 s for its lease.
+for an election, claimed ticks were recorded as lost, and every change waited 2 s for its lease. Restarting three nodes of
+0.2.0 in turn failed 4,125 of 121,880 calls, and a change took 2.8 s. Most of those calls came in the 2 s that the load
+tool allows a load balancer to notice. The same trace now fails none.
 
 ## When has a node left?
 
@@ -24,6 +26,11 @@ in between. So the message names the term. A boot that knew of it was alive afte
 have a grant from an earlier leader.
 
 A replica with subleases out gives nothing back, since its outposts rely on its lease.
+
+We expected that to end all waits. The simulator still showed changes of 1.7 s, made of two others. An outpost left
+without a word, so a change waited a second for its sublease; it now says that its stay has ended. And a replica
+confirms nothing in its first second, because subleases of its last boot may run. That wait is left: the new boot cannot
+know that the last one ended well, and a note on its disk could be an old one.
 
 ## Leaders and schedules
 

@@ -21,7 +21,8 @@ use crate::map::{ClusterMap, Era, GroupId, Hash, MapVersion, NodeId};
 use crate::recovery::{Order, Report, Round};
 use crate::state::{Command, Found, Query, Token};
 
-/// The first byte of every encoded envelope.
+/// The first byte of every encoded envelope. A release that raises it must also speak the version of the
+/// release before, or clusters could not be upgraded one node at a time (`docs/upgrading.md`).
 pub const VERSION: u8 = 3;
 
 /// An envelope is closed once it holds this much.
