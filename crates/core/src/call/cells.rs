@@ -1,20 +1,17 @@
-//! Admission, and the life of an activation lease.
+//! The life of an activation lease, from its job's admission until its cell is free.
 //!
-//! A job starts at once, waits for a bounded time, or is refused. Cells are shared between tenants
-//! here; each host shares its own CPU and memory, and may still refuse. A result counts only if the
-//! route lease that the job was pinned under has run without a gap. A cell is free again only when
-//! its host says so, however early the call was answered.
+//! A result counts only if the route lease that the job was pinned under has run without a gap. A cell
+//! is free again only when its host says so, however early the call was answered.
+
+mod admission;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_model::activation::{
-    Activation, ActivationId, ActivationLease, Ending, Finished, HostId,
-};
+use torpor_model::activation::{ActivationId, Ending, Finished, HostId};
 use torpor_model::api::CellCounts;
 use torpor_model::call::{Reply, Standing, Timing};
-use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
-use torpor_model::{Code, Digest, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
+use torpor_model::{Code, Digest, Instant, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::callers::Callers;
 use super::hosts::Hosts;
@@ -28,17 +25,12 @@ use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
-use crate::planted::Bug;
 use crate::shares::OfTenant;
 use crate::timed::{Table, Timed};
 use crate::wire::Load;
 
 /// Code that is still unusable after this many repairs will not be mended by another.
 const REPAIRS_MAX: u8 = 2;
-/// A line stands once its first call has waited this part of the longest wait.
-const STANDING_PARTS: u32 = 4;
-/// Copying a body to its host is no waiting. Into memory never used before, it can be this slow.
-const BODY_PASSAGE_PER_KIB: Duration = Duration::from_micros(30);
 
 pub(crate) struct Cells {
     /// The node lacks code that it cannot store, so calls should go to other replicas.
@@ -119,101 +111,6 @@ impl Cells {
 
     pub fn timeout_of(&self, id: CallId) -> Option<Duration> {
         Some(self.jobs.get(id)?.job.held.deadline.timeout)
-    }
-
-    /// Whether a new call would start at once, when this node's entry has `given` it calls already.
-    pub fn has_cell_for(&self, tenant: &Name, given: u32) -> bool {
-        // Some of those may still be on their way here, through a read or a claim.
-        let coming = (given as usize).saturating_sub(self.jobs.len());
-        self.queue.may_start(tenant, self.hosts.free_cells().saturating_sub(coming))
-    }
-
-    /// Why `job` is refused, if it can neither start nor wait.
-    pub fn refusal(&mut self, job: &Job, io: &mut Io) -> Option<Problem> {
-        let (tenant, Bounds { queue_calls, queue_wait, .. }) =
-            (job.held.tenant(), io.config.bounds);
-        let patience = (queue_wait / STANDING_PARTS).min(job.held.deadline.refuse_by() - io.now);
-        if self.has_cell_for(tenant, 0)
-            || self.queue.may_wait(tenant, queue_calls, patience, io.now)
-        {
-            return None;
-        }
-        io.note(Note::QueueFull, None);
-        self.pressure.observe(queue_wait);
-        Some(Code::Overloaded.because("no cell will come free in time for this tenant"))
-    }
-
-    pub fn admit(&mut self, job: Job, leases: &RouteLeases, io: &mut Io) {
-        let tenant = job.held.tenant();
-        if let Some(problem) = standing::refusal(tenant, self.queue.calls_of(tenant), io) {
-            return refuse(job, problem, io);
-        }
-        self.enter(job, 0, leases, io);
-    }
-
-    fn enter(&mut self, job: Job, repairs: u8, leases: &RouteLeases, io: &mut Io) {
-        if self.has_cell_for(job.held.tenant(), 0) {
-            return self.start(job, repairs, io.now, leases, io);
-        }
-        if let Some(problem) = self.refusal(&job, io) {
-            return refuse(job, problem, io);
-        }
-        let (id, ticket) = (job.held.id, (io.now, io.number()));
-        let due = job.waits_until(io.now, io.config.bounds.queue_wait);
-        self.queue.join(job.held.tenant(), ticket, id);
-        self.jobs.insert(id, due, Admitted { job, stage: Stage::Queued { ticket }, repairs });
-    }
-
-    /// The job has waited for a cell since `entered`. What is left of its wait is its host's to use.
-    fn start(
-        &mut self,
-        job: Job,
-        repairs: u8,
-        entered: Instant,
-        leases: &RouteLeases,
-        io: &mut Io,
-    ) {
-        let Some(lease_ends) = leases.ends(job.lease, io.now) else {
-            return refuse(job, Code::RouteUnavailable.because(LAPSED), io);
-        };
-        let (id, deadline) = (job.held.id, job.held.deadline.at());
-        let wanted_until = match io.planted(Bug::RunAbandoned) {
-            false => job.start_by.min(io.peers.patience(id.entry)),
-            true => Instant::NEVER,
-        };
-        let start_by = lease_ends.min(wanted_until).min(deadline);
-        if io.now >= start_by {
-            return refuse(job, too_late(), io);
-        }
-        let key = io.config.secret_key.as_ref();
-        let secrets = match job.revision().secrets.open(key, &job.held.call.service) {
-            Ok(secrets) => secrets,
-            Err(problem) => return refuse(job, problem, io),
-        };
-        let (activation, revision) = (ActivationId(io.number()), job.revision());
-        if let Err(problem) = self.callers.admit(activation, &job, self.hosts.free_cells()) {
-            return refuse(job, problem, io);
-        }
-        let (generation, host) = (job.record.generation, self.hosts.choose(job.component));
-        let passage = BODY_PASSAGE_PER_KIB * (job.held.call.request.body.len() >> 10) as u32;
-        let wait = io.config.bounds.queue_wait + passage;
-        let turn_by = job.waits_until(entered, wait);
-        let run = Activation {
-            lease: ActivationLease { id: activation, generation, turn_by, start_by, deadline },
-            service: job.held.call.service.clone(),
-            component: job.component,
-            limits: revision.limits,
-            variables: revision.variables.clone(),
-            secrets,
-            response_bytes_max: if job.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX },
-            request: job.held.call.request.clone(),
-        };
-        io.effects.push(Effect::Run { host, activation: run });
-        self.hosts.occupy(host);
-        self.queue.occupy(job.held.tenant());
-        self.activations.insert(activation, (host, id, job.held.call.service.clone()));
-        let stage = Stage::Running { host, activation, entered, since: io.now };
-        self.jobs.insert(id, deadline, Admitted { job, stage, repairs });
     }
 
     /// Undoes what the job's stage set up.

@@ -4,7 +4,8 @@ use raft::eraftpb::Message;
 use torpor_model::Instant;
 
 use super::*;
-use crate::config::{Boot, Config};
+use crate::config::{Boot, Bounds, Config};
+use crate::disk::{GroupWrite, Track, Trust, Written};
 use crate::map::map_of;
 
 const GROUP: GroupId = GroupId::ROOT;

@@ -1,0 +1,91 @@
+//! What a node says of itself: to its peers, to the operator, and in its metrics.
+
+use torpor_model::Instant;
+use torpor_model::api::{ClusterStatus, NodeStatus, ReplicaStatus};
+
+use super::Node;
+use crate::config::Config;
+use crate::group::Group;
+use crate::map::GroupId;
+use crate::wire::Advert;
+
+impl Node {
+    /// Learners promise nothing, so they have no part in whether a node is ready.
+    pub(super) fn replicas(&self) -> impl Iterator<Item = (&GroupId, &Group)> {
+        self.groups.iter().filter(|(_, group)| !group.replica.is_learner())
+    }
+
+    pub(super) fn is_ready(&self, now: Instant) -> bool {
+        let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
+        self.cells.all_hosts_up()
+            && self.bearings.found
+            && !self.cells.stands_aside
+            && !self.repair.is_stuck()
+            && !self.repair.census.is_unready(now)
+            && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
+    }
+
+    pub(super) fn advert(&self) -> Advert {
+        let now = self.io.now;
+        let leads = |(id, group): (&GroupId, &Group)| Some((*id, group.leader.as_ref()?.term));
+        let serves = |id: &GroupId| self.cells.can_run() && self.leases.current(*id, now).is_some();
+        Advert {
+            leads: self.groups.iter().filter_map(leads).collect(),
+            serves: self.groups.keys().copied().filter(serves).collect(),
+            ready: self.is_ready(now),
+            map: self.io.gossip.version(),
+            lingers: self.leases.lingers(),
+            stopping: self.io.stopping.has_begun(),
+            engine: Some(self.io.config.engine),
+            lacks_code: self.repair.is_behind(&self.io),
+            load: self.cells.load(),
+        }
+    }
+
+    pub fn status(&self, now: Instant) -> NodeStatus {
+        let replica = |(id, group): (&GroupId, &Group)| ReplicaStatus {
+            group: id.0,
+            leads: group.leader.is_some(),
+            votes: group.replica.votes(),
+            holds_route_lease: self.leases.current(*id, now).is_some(),
+            term: group.replica.term(),
+            applied: group.replica.applied(),
+        };
+        let Config { map, node, .. } = &self.io.config;
+        let member = map.member(*node).or(map.removed.iter().find(|member| member.id == *node));
+        NodeStatus {
+            name: member.expect("a node is or was a member").name.clone(),
+            ready: self.is_ready(now),
+            cells: self.cells.counts(),
+            queued_calls: self.cells.queued() as u64,
+            wanted_components: self.repair.wanted_count,
+            engine: format!("{:016x}", self.io.config.engine),
+            stopping: self.io.stopping.has_begun(),
+            replicas: self.replicas().map(replica).collect(),
+        }
+    }
+
+    /// By its own map, so that it needs no answer from the root.
+    pub fn cluster_status(&self) -> ClusterStatus {
+        crate::control::cluster_status(&self.io.config.map, &self.io)
+    }
+
+    /// The size of each table of work in progress. All return to zero on a quiet node.
+    pub fn gauges(&self) -> [(&'static str, usize); 12] {
+        let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
+        [
+            ("entry_calls", self.entry.len()),
+            ("resolving_calls", self.resolver.len()),
+            ("keyed_calls", self.keyed.len()),
+            ("admitted_calls", self.cells.len()),
+            ("host_calls", self.host_calls.len()),
+            ("hot_services", self.leases.outposts.len()),
+            ("subleases", self.leases.sublessor.len()),
+            ("control_requests", self.control.len() + self.logs.len() + self.activities.len()),
+            ("asks", self.io.asks.len()),
+            ("reads", self.io.reads.len()),
+            ("firings", leaders.clone().map(|leader| leader.scheduler.firings.len()).sum()),
+            ("leader_requests", leaders.map(|leader| leader.requests()).sum()),
+        ]
+    }
+}
