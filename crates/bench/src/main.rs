@@ -22,6 +22,7 @@ mod relay;
 mod replay;
 mod report;
 mod resize;
+mod runtime;
 mod scale;
 mod scenario;
 mod tenancy;

@@ -23,7 +23,7 @@ use crate::cluster::Cluster;
 use crate::control::{Ask, Control};
 use crate::figures::{Ms, show};
 use crate::pool::{Pool, Protocol};
-use crate::replay;
+use crate::{replay, runtime};
 
 const TENANT: &str = "/v1/tenants/t";
 /// The tenant's services, all of which a census counts, and those of them that are called.
@@ -50,7 +50,7 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    replay::run_until_interrupted(play(options))
+    runtime::run_until_interrupted(play(options))
 }
 
 fn ask(method: Method, path: &str, body: impl Into<Bytes>) -> Ask {

@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, Description};
 use crate::figures::{Ms, show};
 use crate::trace::Kind;
 use crate::versus::press::{Press, Style};
-use crate::{clock, component, replay};
+use crate::{clock, component, replay, runtime};
 
 const ECHO_HOST: &str = "echo.default.localhost";
 const COMPONENT_KB: u32 = 72;
@@ -42,7 +42,7 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    replay::run_until_interrupted(async {
+    runtime::run_until_interrupted(async {
         let up = replay::up_command(options.torpor.as_deref(), options.nodes.into())?;
         time_starts(&up).await?;
         let (cluster, described) = Cluster::start(up.clone(), None).await?;

@@ -20,7 +20,7 @@ use crate::control::{Control, PATIENCE, POLL_INTERVAL};
 use crate::plan::Plan;
 use crate::process::{Process, split_cores};
 use crate::relay::Network;
-use crate::{clock, disk, replay};
+use crate::{clock, disk, replay, runtime};
 
 /// The first two settle the engine and its base. After a restart, the others are enough to load
 /// those in every cell host.
@@ -59,7 +59,7 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let scratch = TempDir::with_prefix("torpor-bench-")?;
-    replay::run_until_interrupted(play(options, scratch.path()))
+    runtime::run_until_interrupted(play(options, scratch.path()))
 }
 
 async fn play(options: &Options, folder: &Path) -> Result<()> {

@@ -17,7 +17,7 @@ use anyhow::{Result, ensure};
 use self::catalog::Catalog;
 use crate::cluster::Cluster;
 use crate::control::Control;
-use crate::replay;
+use crate::{replay, runtime};
 
 const LIVE_MEMORY: &str = "MiB of memory, imported";
 const RESTED_MEMORY: &str = "MiB of memory, 20 s later";
@@ -68,7 +68,7 @@ struct Step {
 
 pub fn run(options: &Options) -> Result<()> {
     let mut steps = Vec::new();
-    let grown = replay::run_until_interrupted(grow(options, &mut steps));
+    let grown = runtime::run_until_interrupted(grow(options, &mut steps));
     report(&steps)?;
     grown
 }

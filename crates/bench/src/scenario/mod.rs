@@ -25,7 +25,7 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 use crate::pool::Protocol;
-use crate::replay;
+use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -129,7 +129,7 @@ pub fn run(options: &Options) -> Result<bool> {
     std::fs::create_dir_all(folder).with_context(|| format!("making {folder:?}"))?;
     let setting = Setting { options, folder: &folder.canonicalize()? };
     let mut summary = Summary::default();
-    let played = replay::run_until_interrupted(async {
+    let played = runtime::run_until_interrupted(async {
         for scenario in &options.scenarios {
             match scenario {
                 Scenario::Storm => storm::play(&setting, &mut summary).await?,

@@ -17,7 +17,7 @@ use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use self::press::{Press, Style};
 use self::servers::{Running, Server};
 use crate::control::{PATIENCE, POLL_INTERVAL};
-use crate::{clock, process, replay};
+use crate::{clock, process, runtime};
 
 const WARM_UP: Duration = Duration::from_millis(700);
 
@@ -55,7 +55,7 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    replay::run_until_interrupted(async {
+    runtime::run_until_interrupted(async {
         for guest in &options.guests {
             for &cores in &options.cores {
                 writeln!(std::io::stdout(), "{guest} on {cores} cores")?;
