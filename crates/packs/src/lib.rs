@@ -12,6 +12,7 @@ mod index;
 mod layout;
 mod open;
 mod packs;
+mod put;
 mod reader;
 mod record;
 mod scrub;
@@ -19,7 +20,8 @@ mod writer;
 
 pub use self::codec::Codec;
 pub use self::collect::{Collected, Marks};
-pub use self::packs::{Holding, Options, Packs, PutError};
+pub use self::packs::{Holding, Options, Packs};
+pub use self::put::PutError;
 pub use self::reader::{Found, ReadError, Reader, Run, Wait};
 pub use self::record::{Damaged, Draft, HEADER_BYTES, Header, NEEDS_MAX, Record};
 pub use self::scrub::Scrubbed;

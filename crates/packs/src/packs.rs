@@ -1,14 +1,13 @@
 //! The one owner of a code folder. Everything here blocks, and any thread may call it.
 //!
-//! Those who store at the same time share one write and one sync. Lookups wait for neither. A record
-//! is stored only once all that it needs is there.
+//! Lookups wait for no write and no sync.
 
 use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustix::rand::{GetRandomFlags, getrandom};
 use torpor_model::Digest;
@@ -16,11 +15,9 @@ use torpor_model::Digest;
 use crate::index::{self, Index, Slot};
 use crate::layout;
 use crate::open::{self, Checkpoint, Notes};
+use crate::put::Answer;
 use crate::record::{Header, Record};
 use crate::writer::Writer;
-
-/// On a small disk, one part in this many is kept free instead.
-const SPARE_PARTS: u64 = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -42,23 +39,11 @@ impl Options {
     }
 }
 
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum PutError {
-    #[error("it needs shared code that is not here")]
-    Needs(Vec<Digest>),
-    #[error("it is damaged, or was compiled for another engine")]
-    Unusable,
-    #[error("{0}")]
-    Disk(Arc<io::Error>),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Holding {
     pub packs: usize,
     pub bytes: u64,
 }
-
-type Answer = Arc<OnceLock<Result<(), PutError>>>;
 
 /// Its locks are taken in the order of its fields.
 pub struct Packs {
@@ -68,7 +53,7 @@ pub struct Packs {
     stored_notes: Mutex<Notes>,
     writer: Mutex<Writer>,
     /// At most one entry for each thread.
-    waiting: Mutex<Vec<(Vec<Record>, Answer)>>,
+    pub(crate) waiting: Mutex<Vec<(Vec<Record>, Answer)>>,
     /// What was stored or claimed since a collection began, while one is under way.
     pub(crate) claimed: Mutex<Option<HashSet<u64>>>,
     /// The writer's, for those who must not wait for it.
@@ -162,67 +147,6 @@ impl Packs {
         let headers = index::matching(&bucket, high).filter_map(|(_, slot)| self.header(slot));
         let names = headers.filter(|it| it.shape == Some(shape)).map(|header| header.name);
         names.filter(|name| self.has(*name)).collect()
-    }
-
-    /// Makes all the records durable, or says why not. A sound copy is not written again.
-    pub fn put(&self, records: &[Record]) -> Result<(), PutError> {
-        if !records.iter().all(|it| self.options.runs(it.header()) && it.verify().is_ok()) {
-            return Err(PutError::Unusable);
-        }
-        // Reading a copy that is damaged condemns it.
-        records.iter().for_each(|record| _ = self.get(record.name()));
-        let answer = Answer::default();
-        lock(&self.waiting).push((records.to_vec(), answer.clone()));
-        let done = self.write(|writer| {
-            let waiting = std::mem::take(&mut *lock(&self.waiting));
-            self.put_together(waiting, writer);
-            Ok(())
-        });
-        lock(&self.waiting).retain(|(_, other)| !Arc::ptr_eq(other, &answer));
-        answer.get_or_init(|| done.map_err(|error| PutError::Disk(error.into()))).clone()
-    }
-
-    /// Like [`Packs::put`] for records that need nothing, but also keeps those that are unusable.
-    pub fn adopt(&self, mut records: Vec<Record>) -> io::Result<()> {
-        records.retain(|record| self.get(record.name()).is_none());
-        self.write(|writer| writer.append(&records))
-    }
-
-    fn put_together(&self, waiting: Vec<(Vec<Record>, Answer)>, writer: &mut Writer) {
-        let (mut new, mut coming, mut answers) = (Vec::new(), HashSet::new(), Vec::new());
-        for (mut records, answer) in waiting {
-            let given: HashSet<_> = records.iter().map(Record::name).collect();
-            let needs = records.iter().flat_map(|record| &record.header().needs).copied();
-            let mut lacking = needs.collect::<std::collections::BTreeSet<_>>();
-            lacking.retain(|need| !self.claim(*need) && !given.contains(need));
-            if !lacking.is_empty() {
-                _ = answer.set(Err(PutError::Needs(lacking.into_iter().collect())));
-                continue;
-            }
-            records.retain(|record| !self.claim(record.name()));
-            match records.is_empty() {
-                true => _ = answer.set(Ok(())),
-                false => answers.push(answer),
-            }
-            new.extend(records.into_iter().filter(|record| coming.insert(record.name())));
-        }
-        // After a crash, whatever is left of the batch has what it needs.
-        new.sort_by_key(|record| !record.header().shared);
-        let stored = self.check_room(&new).and_then(|()| writer.append(&new));
-        let stored = stored.map_err(|error| PutError::Disk(error.into()));
-        answers.iter().for_each(|answer| _ = answer.set(stored.clone()));
-    }
-
-    fn check_room(&self, records: &[Record]) -> io::Result<()> {
-        let disk = rustix::fs::statvfs(&self.dir)?;
-        let spare = self.options.spare_bytes.min(disk.f_blocks * disk.f_frsize / SPARE_PARTS);
-        let bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();
-        let fits = bytes + spare <= disk.f_bavail * disk.f_frsize;
-        if fits {
-            Ok(())
-        } else {
-            Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full"))
-        }
     }
 
     /// Syncs the index, so that the next start has less to read. Does nothing if nothing changed.
