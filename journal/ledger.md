@@ -26,6 +26,11 @@ renew. A claim that nobody asks about expires with its retention.
 One trap: a read can see a claim on disk before the leader has heard that it was applied, and would close
 it at birth. The leader therefore starts timing a claim when it proposes it.
 
+An audit found `lease_lost` with no fault at all. A deadline of 25 ms passed while its claim was committing, and the holder
+simply forgot the call. It now sends a `Finish` that says that nothing ran, which does nothing if the claim never committed.
+Freeing the key for a waiting duplicate would be kinder, but needs a new kind of entry, and a repeat of the `Begin` could then
+claim it again.
+
 ## Ageing records
 
 Wall clocks jump, and a record must never be forgotten early. We first planned a tick entry each second

@@ -116,7 +116,18 @@ deletions. The store's own tests caught all ten.
 one, so the merge could take the commit's error, and the commit be reported though it was lost. Each kind of sync now has an
 open file of its own, which it uses in turns and never after a failure.
 
-Failed syncs and a full disk are tested on the in-memory disk only. That opening drops what Linux cached after a failed
-sync has no test on a real device.
+The test suite has failed syncs and a full disk on the in-memory disk only, because real ones need root. Once, by hand, a
+single node ran on ext4 on a loop device, under deploys and keyed calls. Each round ended with the file system's shutdown
+`ioctl`, which drops all that is unsynced, and a new mount. Then every acknowledged service was called, and the 300 latest
+outcomes and 200 older ones were replayed.
+
+| Before the cut | Rounds | Services | Outcomes recorded | Lost |
+|---|---|---|---|---|
+| Nothing | 25 | 3,971 | 15,675 | None |
+| The file system fills up | 6 | 633 | 6,196 | None |
+| The device fails its writes, and `e2fsck` runs afterwards | 6 | 1,516 | 7,517 | None |
+
+A loop device has no cache to lose, so this says nothing about a disk that ignores flushes. That opening drops what Linux
+cached after a failed sync is still untested, since each new mount emptied the cache.
 
 [docs/performance.md](../docs/performance.md#the-store) has the figures.
