@@ -66,6 +66,13 @@ fn a_cluster_of_another_size_serves_all_that_was_acknowledged() {
     restore(&cluster, &[]).fails(2, "default/app has secrets");
     cluster.cli(&["cluster", "init", "--out", "other", "a=127.0.0.1"]).ok();
     restore(&cluster, &["--key", "other/operator.secrets"]).fails(1, "does not open the secrets");
+    cluster.cli(&["cluster", "restore", "saved", "--key", "old", "far=127.0.0.1"]).ok();
+    let key = |folder: &str| fs::read(cluster.path(folder).join("secrets.key")).unwrap();
+    assert!(
+        [key("cluster/far/credentials"), key("cluster/operator.secrets")]
+            .iter()
+            .all(|it| *it == key("old/n1.credentials"))
+    );
     restore(&cluster, &["--key", "old/ca.key", "--nodes", "4"]).ok();
     restore(&cluster, &["--key", "old"]).fails(1, "holds a cluster already");
     cluster.up(&[]);
@@ -94,6 +101,13 @@ fn a_cluster_of_another_size_serves_all_that_was_acknowledged() {
     assert_eq!(cluster.change(&["rollback", "--to", "1"]), next + 1);
     cluster.assert_hello(0..4, next + 1, "first");
     cluster.cli(&["cluster", "backup", "saved"]).fails(1, "a backup of another cluster");
+
+    // A member that joins gets the old key of secrets too.
+    let token = crate::members::invite(&cluster, "new", "127.0.0.2");
+    fs::write(cluster.path("token"), token).unwrap();
+    cluster.cli(&["node", "join", "token"]).ok();
+    let key = |folder: &str| fs::read(cluster.path(folder).join("secrets.key")).unwrap();
+    assert_eq!(key("new/credentials"), key("old/n1.credentials"));
 }
 
 #[test]
@@ -147,9 +161,19 @@ fn no_backup_that_is_damaged_or_unfinished_is_taken_for_whole() {
     damage(pack);
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     check().ok();
-    cluster.kill(1);
-    cluster.kill(0);
-    cluster.cli(&["cluster", "backup", "saved"]).fails(3, "no backup was made");
+    cluster.deploy("later", CAPABLE, "");
+    for node in cluster.nodes() {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.data(node).join("code")).unwrap();
+    }
+    cluster.nodes().for_each(|node| cluster.restart(node));
+    wait_until("the shards to answer", || cluster.cli(&["list"]).code == Some(0));
+    for dir in ["saved", "fresh"] {
+        cluster.cli(&["cluster", "backup", dir]).fails(3, "has a sound copy");
+    }
+    cluster
+        .cli(&["cluster", "restore", "fresh", "--check"])
+        .fails(1, "no backup was ever finished");
     retire(&mut cluster);
     restore(&cluster, &["--nodes", "1"]).ok();
     cluster.up(&[]);

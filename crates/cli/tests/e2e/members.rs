@@ -7,7 +7,7 @@ use torpor_model::cluster_file::ClusterFile;
 use crate::harness::{Cluster, wait_until};
 
 /// The new member has a loopback address of its own, so the ports of the first founder are free.
-fn invite(cluster: &Cluster, name: &str, host: &str) -> String {
+pub fn invite(cluster: &Cluster, name: &str, host: &str) -> String {
     let (_, port) = cluster.file.nodes[0].calls.rsplit_once(':').unwrap();
     let member = format!("{name}={host}:{port}");
     cluster.cli(&["node", "invite", &member, "--listen", host, "--cores", "1"]).ok()

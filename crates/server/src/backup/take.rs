@@ -14,7 +14,7 @@ use torpor_core::map::Hash;
 use torpor_model::{Digest, Name};
 use torpor_packs::{Options, Packs, PutError, Record};
 
-use super::{CODE_PREFIX, MANIFEST_FILE, Manifest, ROWS_PREFIX, Tally, VERSION, lock, rows};
+use super::{CODE_PREFIX, Manifest, ROWS_PREFIX, Tally, VERSION, lock, rows};
 use crate::durable::{create_folder, remove_folder, sync_folder};
 use crate::setup::token;
 
@@ -143,8 +143,10 @@ fn prepare(dir: &Path, manifest: &Manifest) -> anyhow::Result<File> {
     for entry in fs::read_dir(dir)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
         let is_known = is_ours(&name) || name.starts_with('.') || name == "lost+found";
-        let has_backup = earlier.is_some() || name == MANIFEST_FILE;
-        ensure!(is_known || has_backup, "it holds {name:?} but no backup: give an empty folder");
+        ensure!(
+            is_known || earlier.is_some(),
+            "it holds {name:?} but no backup: give an empty folder"
+        );
     }
     tidy(dir, &earlier.iter().chain([manifest]).collect::<Vec<_>>())?;
     create_folder(&manifest.rows_dir(dir))?;
