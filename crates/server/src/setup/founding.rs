@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 
 use anyhow::{Context, ensure};
 use torpor_core::map::{ClusterMap, Member, NodeId};
@@ -26,6 +27,8 @@ const COMMITTED_FOLDER: &str = ".founded";
 pub(super) const CHARTER_FILE: &str = "founded.json";
 pub(super) const TOKEN_FILE: &str = "operator.token";
 pub(super) const AUTHORITY_KEY_FILE: &str = "ca.key";
+/// Each takes a core and about 80 MiB while it is restored.
+const NODES_WRITTEN_AT_ONCE: usize = 8;
 /// The longest host name, with a port.
 const PLACE_BYTES_MAX: usize = 260;
 
@@ -226,15 +229,24 @@ impl Founding {
         if let Some(file) = self.backup.as_ref().and_then(|backup| backup.key_file.as_ref()) {
             write_durably(&dir.join(secret_key::FILE_NAME), file)?;
         }
-        for (founder, member) in self.members.iter().zip(&charter.map.members) {
-            let config = self.config(founder, dir);
+        let write_node = |founder: &Founder| {
+            let (config, node) =
+                (self.config(founder, dir), charter.member_named(&founder.name)?.id);
             config.save(&config_path(dir, &founder.name))?;
             secret_key::pass_on(dir, &config.credentials)?;
             authority.issue(&charter, &founder.name, &config.credentials)?;
-            let store = found_store(&config, &charter, member.id)?;
-            if let Some(backup) = &self.backup {
-                backup.restore((&store, &config.data), &charter.map, member.id)?;
-            }
+            let store = found_store(&config, &charter, node)?;
+            let restore = |backup: &Arc<Restoring>| {
+                backup.restore((&store, &config.data), &charter.map, node)
+            };
+            self.backup.iter().try_for_each(restore)
+        };
+        for founders in self.members.chunks(NODES_WRITTEN_AT_ONCE) {
+            thread::scope(|scope| {
+                let writers: Vec<_> =
+                    founders.iter().map(|it| scope.spawn(|| write_node(it))).collect();
+                writers.into_iter().try_for_each(|writer| writer.join().expect("it does not panic"))
+            })?;
         }
         charter.write(&dir.join(CHARTER_FILE))
     }
