@@ -25,7 +25,7 @@ skipping what is there, and collection, with no new format.
 
 Loading a running cluster through its logs would need a state in which a shard takes rows but no calls, and would push all
 code through uploads. So restoring is founding, with stores that are filled beforehand. The price is that one machine writes
-every replica.
+every replica. Writing three nodes at once took 100,000 services from 14 s to under 6.
 
 The new map keeps the old boundaries, and only splits further. Joining two shards would mean joining two clocks and two
 schedule cursors, and nothing else in Torpor ever merges.
@@ -54,6 +54,10 @@ Three things had to be added.
 Other systems remove the absent members for good. We keep them. A removed node cannot be told anything, so two old nodes of
 three would serve old generations behind the load balancer for ever, and call themselves ready. A member is corrected by its
 first heartbeat. The price is that it then drops a copy that may have been the better one.
+
+We first let a member refuse other recoveries for five seconds after each order. The simulator found that two attempts which
+each won some members then kept each other out for as long as the operator tried again: 2 seeds of 130. The latest attempt
+now simply takes over, and the earlier one fails at its next stage.
 
 ## Generation numbers
 

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use torpor_model::Size;
 use torpor_server::backup::{Tally, back_up};
 
 use crate::output;
@@ -21,7 +20,11 @@ pub async fn run(Arguments { dir }: Arguments, settings: &Settings) -> anyhow::R
     let post = async |path, body| client.post_bytes(path, body).await;
     let work = back_up(&dir, super::unix_ms(), post, |it| tally.set(it));
     let copied = |tally: Tally| {
-        format!("{}, and copied {} of code", counts(tally), Size(tally.code_bytes_copied))
+        format!(
+            "{}, and copied {:.1} MB of code",
+            counts(tally),
+            tally.code_bytes_copied as f64 / 1e6
+        )
     };
     let done = output::waiting(|| format!("read {}", copied(tally.get())), work).await;
     let (manifest, tally) =
