@@ -3,6 +3,7 @@
 //! New code is on probation, and leaves from there unless it is used twice more. Proven code is
 //! evicted only while probation holds less than a tenth of the room, so a storm evicts only itself.
 //! Code that comes back soon after it failed probation counts as proven.
+//! Code that nobody uses leaves after some rounds of ageing, even if there is room for it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -29,6 +30,8 @@ pub struct Cache<T> {
 struct Entry<T> {
     value: T,
     hits: u8,
+    /// Rounds of ageing since its last use.
+    age: u8,
 }
 
 #[derive(Default)]
@@ -57,6 +60,7 @@ impl<T> Cache<T> {
     pub fn get(&mut self, digest: Digest) -> Option<&T> {
         let entry = self.entries.get_mut(&digest)?;
         entry.hits = HITS_MAX.min(entry.hits + 1);
+        entry.age = 0;
         Some(&entry.value)
     }
 
@@ -74,17 +78,31 @@ impl<T> Cache<T> {
                 self.judge_proven();
             }
         }
-        assert!(self.entries.insert(digest, Entry { value, hits: 0 }).is_none());
+        assert!(self.entries.insert(digest, Entry { value, hits: 0, age: 0 }).is_none());
         if returned { &mut self.proven } else { &mut self.probation }.push(digest, weight);
     }
 
     /// It looks through the whole cache, so it is for rare occasions.
     pub fn remove(&mut self, digest: Digest) {
         self.entries.remove(&digest);
+        self.unqueue(|other| *other == digest);
+    }
+
+    /// One round of ageing. Takes out what has now been unused for as many whole rounds as it is given.
+    pub fn age(&mut self, rounds: impl Fn(&T) -> u8) -> Vec<T> {
+        let expired = self.entries.extract_if(.., |_, entry| {
+            entry.age = entry.age.saturating_add(1);
+            entry.age > rounds(&entry.value)
+        });
+        let expired: BTreeMap<_, _> = expired.collect();
+        self.unqueue(|digest| expired.contains_key(digest));
+        expired.into_values().map(|entry| entry.value).collect()
+    }
+
+    fn unqueue(&mut self, is_gone: impl Fn(&Digest) -> bool) {
         for queue in [&mut self.probation, &mut self.proven] {
-            if let Some(index) = queue.items.iter().position(|(other, _)| *other == digest) {
-                queue.weight -= queue.items.remove(index).expect("just found").1;
-            }
+            queue.items.retain(|(digest, _)| !is_gone(digest));
+            queue.weight = queue.items.iter().map(|(_, weight)| weight).sum();
         }
     }
 
@@ -171,6 +189,19 @@ mod tests {
         assert_eq!(misses(&mut cache, 0..100), 100);
         cache.remove(Digest::of(&7_u32.to_le_bytes()));
         assert_eq!([(); 2].map(|()| misses(&mut cache, 0..100)), [1, 0]);
+    }
+
+    #[test]
+    fn unused_code_expires_however_hot_it_was_and_leaves_its_room() {
+        let mut cache = Cache::new(1000);
+        assert_eq!([0..50, 0..50, 0..50, 50..101].map(|it| misses(&mut cache, it)), [50, 0, 0, 51]);
+        let rounds = |key: &u32| if *key == 20 { 3 } else { 2 };
+        let expired = [(); 5].map(|()| {
+            assert_eq!(misses(&mut cache, 0..10), 0);
+            cache.age(rounds).len()
+        });
+        assert_eq!(expired, [0, 0, 89, 1, 0]);
+        assert_eq!([(); 2].map(|()| misses(&mut cache, 0..100)), [90, 0]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Loaded native code, and the loads that are under way.
 //!
 //! Each entry holds two mappings, and one with a mapped image a descriptor too.
-//! Evicted code lives on until the calls that use
+//! Code that nobody calls for minutes is let go. Evicted code lives on until the calls that use
 //! it end. A tenant has only a few loads at once, so its reads cannot bury another tenant's.
 //! So has the whole host, so a storm waits where it can still be refused, and not at the disk.
 
@@ -25,8 +25,8 @@ use super::images::{Service, SharedEngine, Stem};
 use super::process::Settings;
 use crate::engine::{self, Executable, Profile};
 use crate::guest::{Handler, Linker};
-use crate::now;
 use crate::parts::Needs;
+use crate::{Heap, now};
 
 /// With all cells busy, this keeps a host under the default `vm.max_map_count` of 65,530.
 const ENTRIES_MAX: u64 = 8192;
@@ -45,6 +45,12 @@ const GROWTH_BURST: Duration = Duration::from_millis(256);
 const CELLS_PER_WAITER: usize = 4;
 /// A small host can still take a burst.
 const WAITERS_MIN: usize = 64;
+/// Unused code stays for this many whole rounds of ageing.
+const ROUNDS_KEPT: u8 = 4;
+/// What services share is kept longer: there is little of it, and it is slow to load.
+const SHARED_ROUNDS_KEPT: u8 = 60;
+/// A whole storm expires at once, and freeing it in one go would stall calls for a second.
+const EXPIRY_PAUSE: Duration = Duration::from_millis(1);
 
 /// Every call that wants the code waits on the same cell, so it is loaded once.
 type Loading = Arc<OnceCell<Option<Loaded>>>;
@@ -107,12 +113,13 @@ impl CodeCache {
         // Once there are other threads, each doubling of the descriptor table stalls for milliseconds.
         rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), (reserved + entries_max - 1) as i32)?;
         let loaded = Cache::new(settings.cache_bytes_max);
-        let entries = Entries {
+        let entries = Arc::new(Mutex::new(Entries {
             loading: HashMap::new(),
             permits: HashMap::new(),
             loaded,
             grown_until: now(),
-        };
+        }));
+        tokio::spawn(expire(entries.clone(), pages.clone(), Duration::from_secs(60)));
         Ok(CodeCache {
             linkers: engines.iter().map(Linker::new).collect::<Result<_, _>>()?,
             loader: Loader::new(settings.code_dir.clone().into(), engines.into(), pages),
@@ -121,7 +128,7 @@ impl CodeCache {
             cells: settings.cells as usize,
             loads: Arc::new(Semaphore::new(LOADS_MAX)),
             waiters: Semaphore::new((settings.cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN)),
-            entries: Arc::new(Mutex::new(entries)),
+            entries,
             mapping: Arc::new(Semaphore::new(1)),
         })
     }
@@ -272,6 +279,27 @@ impl CodeCache {
 
     fn entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().expect("a panic ends the host")
+    }
+}
+
+/// A host is not told when code is superseded or deleted. It only sees that the calls have stopped.
+async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Duration) {
+    let rounds = |loaded: &Loaded| match loaded {
+        Loaded::Ready(_) | Loaded::Service(_) => ROUNDS_KEPT,
+        Loaded::Stem(_) | Loaded::Engine(_) => SHARED_ROUNDS_KEPT,
+    };
+    loop {
+        tokio::time::sleep(round).await;
+        let expired = entries.lock().expect("a panic ends the host").loaded.age(rounds);
+        if expired.is_empty() {
+            continue;
+        }
+        for loaded in expired {
+            drop(loaded);
+            pages.give_back();
+            tokio::time::sleep(EXPIRY_PAUSE).await;
+        }
+        Heap::trim();
     }
 }
 

@@ -79,6 +79,11 @@ impl CodePages {
         }
     }
 
+    /// Returns all free pages to the kernel.
+    pub fn give_back(&self) {
+        let _free = std::mem::take(&mut self.stock().free);
+    }
+
     /// # Safety
     ///
     /// The pages must hold a verified artifact, and `self` must be the engine's code memory.
