@@ -38,6 +38,16 @@ An entry in the tenant's shard would be a second commit, which can be lost. So i
 by the change itself, and is dropped with its generation. Reading asks every shard, as listing services does. The key
 starts with the tenant, to make a page one range, and ends in the service's hash, to make it splittable.
 
+## Listing tenants
+
+A tenant's row lies under its hash, so each page in the order of names read all of them: 12 to 200 ms at 40,000 tenants. A second row under
+the name now makes a page one range in each shard. Listing in the order of hashes would have needed no row, but pages are sorted, and tenants
+that only have services are found by name.
+
+Stores of 0.2.0 lack those rows. Filling them in by pages would need a command, a cursor, a chore for leaders and the old scan for the meantime.
+Instead a leader's first entry writes all of a shard's at once, about 30 bytes each. So does the first entry that creates a tenant, if it comes
+earlier. Replicas that were upgraded at different places in the log therefore have the same rows after the first new election.
+
 ## Usage
 
 A row per call would put a replicated write behind every wake. Nodes sum in memory and report a tenant at a time. A report

@@ -152,6 +152,11 @@ fn opens_whole_and_takes_changes(release: &str, assert_whole: fn(&Cluster)) {
     assert_eq!(cluster.change(&["rollout", "canary", "100"]), 4);
     assert_eq!(cluster.deploy_hello("five"), 5);
     cluster.assert_hello(0..3, 5, "five");
+
+    // Without a service, it is listed only because the release created it.
+    cluster.cli(&["delete", "shop", "--tenant", "acme"]).ok();
+    let tenants = cluster.cli(&["tenant", "list", "--json"]).json();
+    assert_eq!(tenants[0]["tenant"], "acme");
 }
 
 /// The empty node applies every released log entry again, and no native code is of any use.

@@ -73,7 +73,7 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
         Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
-        Space::Audit => hash(rest.last_chunk()),
+        Space::Audit | Space::Roster => hash(rest.last_chunk()),
         Space::Generation
         | Space::Code
         | Space::Unused

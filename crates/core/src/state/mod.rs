@@ -46,6 +46,7 @@ pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
 pub use self::survey::{Item, Items, Survey, Topic};
+use self::tenants::roster;
 pub use self::tenants::{
     Book, Census, Charge, LISTED_BOOKS_MAX, TenantAction, TenantCommand, TenantQuery,
 };
@@ -276,7 +277,7 @@ pub fn apply(
         Command::Rescue(command) => command.apply(rows).map(|()| Found::Nothing)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, planted)?,
-        Command::PutTenant { tenant } => put_new(rows, tenants::tenant_key(&tenant), &())?,
+        Command::PutTenant { tenant } => Found::Stored { created: roster::create(rows, &tenant)? },
         Command::AddToken { tenant, token } => {
             put_new(rows, tenants::token_key(&tenant, token), &())?
         }
@@ -289,7 +290,11 @@ pub fn apply(
         outlook = schedules::replace(rows, service, record)?;
     }
     clock.store(rows)?;
-    let limited = if entry.data.is_empty() { Book::owners(rows)? } else { None };
+    let mut limited = None;
+    if entry.data.is_empty() {
+        roster::complete(rows)?;
+        limited = Book::owners(rows)?;
+    }
     Ok(Applied {
         found,
         limited,

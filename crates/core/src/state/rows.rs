@@ -105,6 +105,7 @@ spaces! {
     Metered = 35,
     Audit = 36,
     AuditIndex = 37,
+    Roster = 38,
     Unused = 20,
     Collection = 21,
 }

@@ -12,10 +12,6 @@ use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
 use super::{Found, catalog, key_value};
 
-const SCAN_ROWS: usize = 4096;
-/// The space and the hash, which come before the name in a tenant's key.
-const TENANT_NAME_OFFSET: usize = 9;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     pub topic: Topic,
@@ -61,21 +57,16 @@ impl Survey {
                 items.pop_last();
             }
         };
-        // These lie in the order of their hashes, so any of them may come first.
-        let (mut start, end) = (Key::new(Space::Tenant), Key::new(Space::Tenant).end());
-        while let found = rows.scan(&start.0, &end.0, SCAN_ROWS)?
-            && let Some(last) = found.last()
-        {
-            found.iter().for_each(|row| add(first_name(&row.key[TENANT_NAME_OFFSET..])));
-            start = Key(last.key.to_vec()).end();
-        }
-        let listing = Key::new(Space::Listing);
-        let past = |name: &[u8]| listing.clone().bytes(name).bytes(&[1]);
-        let mut start = past(&self.after);
-        for _ in 0..self.limit {
-            let Some(row) = rows.scan(&start.0, &listing.end().0, 1)?.pop() else { break };
+        let past = |space, name: &[u8]| Key::new(space).bytes(name).bytes(&[1]);
+        let (start, end) = (past(Space::Roster, &self.after), Key::new(Space::Roster).end());
+        for row in rows.scan(&start.0, &end.0, self.limit)? {
             add(first_name(&row.key[1..]));
-            start = past(first_name(&row.key[1..]));
+        }
+        let (mut start, end) = (past(Space::Listing, &self.after), Key::new(Space::Listing).end());
+        for _ in 0..self.limit {
+            let Some(row) = rows.scan(&start.0, &end.0, 1)?.pop() else { break };
+            add(first_name(&row.key[1..]));
+            start = past(Space::Listing, first_name(&row.key[1..]));
         }
         Ok(items)
     }

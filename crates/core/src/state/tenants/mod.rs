@@ -1,6 +1,7 @@
 //! What a tenant's own shard keeps: that it exists, its tokens, its quotas and its usage.
 
 mod book;
+pub(super) mod roster;
 mod tokens;
 
 use serde::{Deserialize, Serialize};
@@ -125,9 +126,8 @@ fn put(
     changes: &QuotaChanges,
     unix_ms: u64,
 ) -> Result<Verdict, DiskError> {
-    let created = rows.get(&tenant_key(tenant).0)?.is_none();
+    let created = roster::create(rows, tenant)?;
     if created {
-        tenant_key(tenant).put(rows, &())?;
         audit::record_tenant(rows, tenant, unix_ms, AuditAction::CreateTenant, String::new())?;
     }
     if Book::edit(rows, tenant, |book| book.change_quotas(changes))? {

@@ -1,3 +1,5 @@
+use std::cell::Cell;
+
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::tenant::Quota;
 
@@ -125,4 +127,80 @@ fn a_minutes_deploys_may_come_at_once_and_then_at_the_rate() {
         matches!(group.act(TenantAction::Charge(charge)), Found::Stored { .. })
     });
     assert_eq!(admitted, [true, true, true, false, false, true, false]);
+}
+
+/// Counts the rows that are read.
+struct Counted<'a>(&'a Group, Cell<usize>);
+
+impl Rows for Counted<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.1.update(|count| count + 1);
+        self.0.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
+        self.0.scan(start, end, limit).inspect(|rows| self.1.update(|count| count + rows.len()))
+    }
+}
+
+impl Group {
+    /// As version 0.2.0 left it. The service's tenant, `t`, was never created.
+    fn released(tenants: &BTreeSet<Name>) -> Group {
+        let mut group = Group::with_keys(0);
+        tenants.iter().for_each(|name| tenants::tenant_key(name).put(&mut group, &()).unwrap());
+        group
+    }
+
+    fn elect(&mut self) {
+        let position = LogPosition { term: 2, index: self.index + 1 };
+        apply(self, &LogEntry { position, data: Bytes::new() }, Default::default()).unwrap();
+    }
+
+    fn tenants(&self) -> Vec<Name> {
+        let (mut all, mut after) = (Vec::new(), Bytes::new());
+        loop {
+            let (rows, limit) = (Counted(self, Cell::new(0)), 100);
+            let page = query(&rows, &Query::Survey(Survey { topic: Topic::Tenants, after, limit }));
+            let Ok(Found::Survey { items, .. }) = page else { panic!("{page:?}") };
+            assert!(rows.1.get() <= 2 * limit, "a page read {} rows", rows.1.get());
+            all.extend(
+                items.keys().map(|name| str::from_utf8(name).unwrap().parse::<Name>().unwrap()),
+            );
+            let Some(last) = items.into_keys().next_back() else { return all };
+            after = last;
+        }
+    }
+}
+
+fn many_tenants() -> BTreeSet<Name> {
+    (0..5000).map(|number| format!("t{number}").parse().unwrap()).collect()
+}
+
+#[test]
+fn released_tenants_are_listed_a_page_at_a_time_whichever_entry_comes_first() {
+    let (mut all, late) = (many_tenants(), "t1-late".parse::<Name>().unwrap());
+    let [mut early, mut other] = [(); 2].map(|()| Group::released(&all));
+    early.elect();
+    early.run(Command::PutTenant { tenant: late.clone() });
+    other.run(Command::PutTenant { tenant: late.clone() });
+    other.elect();
+    assert!(early.rows == other.rows);
+    all.extend([late, service("s").tenant]);
+    assert!(early.tenants().into_iter().eq(all));
+}
+
+#[test]
+fn each_heir_lists_its_own_tenants_whether_or_not_its_parent_had_a_roster() {
+    let (all, lower) = (many_tenants(), Hash(0)..=Hash(u64::MAX / 2));
+    let mut parent = Group::released(&all);
+    for _ in 0..2 {
+        let mut heir = Group::default();
+        for row in parent.scan(&[], &[u8::MAX], usize::MAX).unwrap() {
+            inherit_row(&row, &mut heir, &lower).unwrap();
+        }
+        heir.elect();
+        let created = heir.tenants().into_iter().filter(|name| *name != service("s").tenant);
+        assert!(created.eq(all.iter().filter(|it| lower.contains(&Hash::of_tenant(it))).cloned()));
+        parent.elect();
+    }
 }
