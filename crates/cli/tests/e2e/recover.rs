@@ -124,3 +124,16 @@ fn a_lone_node_goes_on_from_an_old_disk_a_backup_or_nothing() {
     assert_eq!(cluster.call(0, "hello", "/").send().status, 404);
     assert!(cluster.deploy_hello("anew") > highest);
 }
+
+#[test]
+fn nothing_is_recovered_while_a_silent_member_is_only_cut_off() {
+    let mut cluster = Cluster::start(2);
+    let dead_end = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let path = cluster.path(".torpor/n2.toml");
+    let mut config = torpor_server::NodeConfig::load(&path).unwrap();
+    config.peers.insert("n1".parse().unwrap(), dead_end.local_addr().unwrap().to_string());
+    cluster.kill(1);
+    config.save(&path).unwrap();
+    start_again(&mut cluster, 1);
+    cluster.cli(&["cluster", "recover"]).fails(4, "is running, but the others do not reach it");
+}

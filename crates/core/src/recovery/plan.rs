@@ -150,3 +150,36 @@ impl Step {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::disk::LogPosition;
+    use crate::map::map_of;
+
+    /// The source, node and risk of the first shard, given the trust and log of each node that answers.
+    fn judge(nodes: u16, answers: &[(Trust, u64, u64)]) -> Option<(Source, String, bool)> {
+        let map = Arc::new(map_of(nodes));
+        let survey = |(&(trust, term, index), node)| {
+            let remains = Remains { trust, leads: false, log: LogPosition { term, index } };
+            let replicas = map.groups().map(|group| (group, remains)).collect();
+            (NodeId(node), Survey { map: map.clone(), hears: Default::default(), replicas })
+        };
+        let plan = Plan::make(&map, &answers.iter().zip(1..).map(survey).collect(), None).unwrap();
+        plan.shown.groups.get(1).map(|it| (it.source, it.node.to_string(), it.may_lose))
+    }
+
+    #[test]
+    fn only_a_group_that_cannot_elect_is_lost_and_goes_on_from_its_best_log() {
+        use Trust::{Lost, Unwitnessed, Whole};
+        let from = |node: &str, may_lose| Some((Source::Survivor, node.into(), may_lose));
+        assert_eq!(judge(3, &[(Whole, 2, 9), (Whole, 2, 7)]), None);
+        assert_eq!(judge(2, &[(Whole, 2, 9), (Lost, 0, 0)]), None);
+        assert_eq!(judge(3, &[(Whole, 2, 7), (Unwitnessed, 2, 9)]), from("n2", true));
+        assert_eq!(judge(5, &[(Whole, 2, 9), (Lost, 3, 8), (Whole, 2, 7)]), from("n2", true));
+        assert_eq!(judge(4, &[(Whole, 2, 9), (Whole, 2, 7)]), from("n1", false));
+        assert_eq!(judge(1, &[(Lost, 0, 0)]).unwrap().0, Source::Nothing);
+    }
+}

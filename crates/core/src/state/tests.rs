@@ -1,3 +1,4 @@
+mod rescue;
 mod schedules;
 mod tenancy;
 

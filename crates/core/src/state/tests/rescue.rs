@@ -1,0 +1,38 @@
+use super::*;
+
+fn resume(group: &mut Group, unix_ms: u64) {
+    group.run(Command::Rescue(RescueCommand::Resume { unix_ms }));
+}
+
+#[test]
+fn numbers_skip_ahead_and_the_history_keeps_its_length() {
+    let mut group = Group::default();
+    let numbers =
+        |group: &Group| group.history().iter().map(|it| it.generation.0).collect::<Vec<_>>();
+    group.upload("s", "a", 0);
+    (0..3).for_each(|_| _ = group.change(deploy("a", 100)));
+    resume(&mut group, 5_000_000);
+    assert_eq!(group.try_change("s", deploy("a", 100), u64::MAX, Some(3)), Ok(5_000_001));
+    assert_eq!(numbers(&group), [5_000_001, 3, 2]);
+    // The clock of the second recovery is behind.
+    resume(&mut group, 0);
+    assert_eq!(group.change(Change::Rollback { to: Generation(2) }), Ok(6_000_001));
+    assert_eq!(numbers(&group), [6_000_001, 5_000_001, 3]);
+    (0..3).for_each(|_| _ = group.change(deploy("a", 100)));
+    assert_eq!(numbers(&group), [6_000_004, 6_000_003, 6_000_002]);
+}
+
+#[test]
+fn no_change_brings_back_code_that_was_lost_until_it_is_uploaded_again() {
+    let mut group = Group::default();
+    for code in ["lost", "kept"] {
+        group.upload("s", code, 0);
+        group.change(deploy(code, 100)).unwrap();
+    }
+    group.run(Command::Rescue(RescueCommand::ForgetCode([Digest::of(b"lost")].into())));
+    let back = || Change::Rollback { to: Generation(1) };
+    assert_eq!(group.change(back()), Err(Code::ComponentNotFound));
+    assert_eq!(group.change(deploy("kept", 100)), Ok(3));
+    group.upload("s", "lost", 0);
+    assert_eq!(group.change(back()), Ok(4));
+}
