@@ -56,7 +56,6 @@ rare! {
     RootMoved,
     /// An election or a handover came between two pages of a backup.
     BackupReadAgain,
-    RecoveryBrokenOff,
     /// A guest was told that its write may or may not have happened.
     WriteUnknown,
     DataOverQuota,

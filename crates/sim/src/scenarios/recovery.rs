@@ -24,7 +24,6 @@ use crate::dice::{Dice, ms, secs};
 use crate::faults::Fault;
 use crate::machine::store_options;
 use crate::network::Barrier;
-use crate::rare::Rare;
 use crate::setup::Setup;
 use crate::world::{Script, World, failure};
 
@@ -172,7 +171,7 @@ fn recover(
                 (0..done.components_lost).for_each(|_| tally(world, "components lost"));
                 seed(world, backup);
             }
-            _ => world.reach(Rare::RecoveryBrokenOff),
+            _ => tally(world, "attempts broken off"),
         }
         world.run_for(secs(3));
     }
