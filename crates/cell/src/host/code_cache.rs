@@ -119,7 +119,7 @@ impl CodeCache {
             loaded,
             grown_until: now(),
         }));
-        tokio::spawn(expire(entries.clone(), pages.clone(), Duration::from_secs(60)));
+        tokio::spawn(expire(entries.clone(), pages.clone(), settings.cache_round));
         Ok(CodeCache {
             linkers: engines.iter().map(Linker::new).collect::<Result<_, _>>()?,
             loader: Loader::new(settings.code_dir.clone().into(), engines.into(), pages),

@@ -45,6 +45,8 @@ pub struct HostsConfig {
     pub code_dir: PathBuf,
     /// The loaded native code that each host keeps.
     pub cache_bytes_max: u64,
+    /// Loaded code ages this often, and is let go after a few rounds without a call.
+    pub cache_round: Duration,
     /// What the calls on each host may hold together: memories, tables and bodies.
     pub memory_bytes_max: u64,
     /// The threads that work the [`Courier`], and so get all events but `Up` and `Down`. With none,
@@ -65,6 +67,7 @@ impl HostsConfig {
             cells,
             code_dir: code_dir.into(),
             cache_bytes_max: 256 << 20,
+            cache_round: Duration::from_secs(60),
             memory_bytes_max: 2 << 30,
             couriers: 0,
         }
@@ -126,8 +129,8 @@ impl Hosts {
             let message = format!("a cell host has from 1 to {CELLS_MAX} cells, not {cells}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let code_dir = config.code_dir.into();
-        let settings = Settings { cells, code_dir, cache_bytes_max, memory_bytes_max };
+        let (code_dir, cache_round) = (config.code_dir.into(), config.cache_round);
+        let settings = Settings { cells, code_dir, cache_bytes_max, cache_round, memory_bytes_max };
         let (orders_max, relayed) = (cells as usize * ORDERS_PER_CELL_MAX, couriers == 0);
         let bells = if relayed { hosts.into() } else { couriers };
         let courier = Arc::new(Courier::new(hosts, orders_max, bells)?);

@@ -24,6 +24,7 @@ pub(super) struct Settings {
     /// Not a `PathBuf`, which serializes only if it is UTF-8.
     pub code_dir: OsString,
     pub cache_bytes_max: u64,
+    pub cache_round: Duration,
     pub memory_bytes_max: u64,
 }
 

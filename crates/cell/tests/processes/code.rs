@@ -1,6 +1,8 @@
 //! Loading native code: damage is never run, and the cache keeps its bounds.
 
-use torpor_cell::Compiler;
+use std::time::Duration;
+
+use torpor_cell::{Compiler, HostsConfig};
 use torpor_model::activation::Ending;
 use torpor_model::{Code, Digest};
 use torpor_packs::{Reader, Wait};
@@ -52,6 +54,35 @@ async fn large_code_is_verified_to_its_end_and_loaded_once_for_calls_that_wake_i
         assert_failed(node.finished().await.ending, Code::GuestTrapped, "type mismatch");
     }
     assert_eq!((bytes_written(node.pid) - before) / data.len(), 1);
+}
+
+#[tokio::test]
+async fn code_that_nobody_calls_leaves_no_descriptor_or_mapping_and_wakes_again() {
+    let data = "x".repeat(1 << 20);
+    let mapped = component_with(&format!(
+        r#"(core module $m (memory 17) (data (i32.const 0) "{data}")) (core instance (instantiate $m))"#
+    ));
+    let quick = |config: &mut HostsConfig| config.cache_round = Duration::from_millis(20);
+    let mut node = Node::start_with(&[PROBE, &mapped], quick).await;
+    for round in 1..=2 {
+        assert!(node.finish(get(&mapped, "/")).await.wake.is_some());
+        assert!(bytes_written(node.pid) >= round * data.len());
+        // It outlasts its place in the cache.
+        let slow = node.finish(get(PROBE, "/sleep/300")).await;
+        assert!(slow.wake.is_some());
+        text(slow.ending);
+        eventually(|| (!holds_code(node.pid)).then_some(())).await;
+    }
+}
+
+/// Whether it has a memory image, or instructions that come from no file.
+fn holds_code(pid: u32) -> bool {
+    let files = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    let mut files = files.filter_map(|file| file.ok()?.path().read_link().ok());
+    let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    let is_code = |line: &str| line.contains(" r-xp ") && line.split_whitespace().count() == 5;
+    files.any(|file| file.to_string_lossy().contains("wasm-memory-image"))
+        || maps.lines().any(|line| is_code(line) || line.contains("wasm-memory-image"))
 }
 
 /// A host writes a private copy of a large image as it loads it.
