@@ -105,6 +105,11 @@ impl<K: Copy + Ord + Hash, V: OfTenant> Shared<K, V> {
         self.table.insert(key, due, value);
     }
 
+    /// The value must keep its tenant.
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        self.table.get_mut(key)
+    }
+
     pub fn remove(&mut self, key: K) -> Option<V> {
         self.table.remove(key).inspect(|value| self.tally.remove(value.tenant()))
     }

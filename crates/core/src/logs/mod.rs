@@ -10,18 +10,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::logs::{Cursor, LogLine, LogPage, Output, Position};
-use torpor_model::{Code, Instant, ServiceId};
+use torpor_model::{Code, Instant, Name, ServiceId};
 
 use self::kept::{Kept, Line};
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
 use crate::map::NodeId;
-use crate::timed::Timed;
+use crate::shares::{OfTenant, Shared};
 use crate::wire::Message;
 
 /// A node that has not answered by then is named as silent.
 const GATHER_WAIT: Duration = Duration::from_secs(1);
+/// Tenants share them.
 const READERS_MAX: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,10 +41,11 @@ pub enum Start {
 #[derive(Default)]
 pub(crate) struct Logs {
     kept: Kept,
-    readers: Timed<RequestId, Reader>,
+    readers: Shared<RequestId, Reader>,
 }
 
 struct Reader {
+    tenant: Name,
     /// Without a cursor it wants the last lines, and with one the first.
     wants_last: bool,
     limit: usize,
@@ -53,6 +55,12 @@ struct Reader {
     absent: usize,
     /// The lines that may be on the page, by time, node and number.
     lines: BTreeMap<(u64, NodeId, u64), (u32, Line)>,
+}
+
+impl OfTenant for Reader {
+    fn tenant(&self) -> &Name {
+        &self.tenant
+    }
 }
 
 impl Logs {
@@ -77,7 +85,7 @@ impl Logs {
         limit: usize,
         io: &mut Io,
     ) {
-        if self.readers.len() >= READERS_MAX {
+        if !self.readers.has_room(&service.tenant, READERS_MAX) {
             let reply = Err(Code::Overloaded.because("this node has too many readers of logs"));
             return io.effects.push(Effect::ControlReply { id, reply });
         }
@@ -94,7 +102,8 @@ impl Logs {
                 false => absent += 1,
             }
         }
-        let reader = Reader { wants_last, limit, next, unanswered, absent, lines: BTreeMap::new() };
+        let (tenant, lines) = (service.tenant, BTreeMap::new());
+        let reader = Reader { tenant, wants_last, limit, next, unanswered, absent, lines };
         self.readers.insert(id, io.now + GATHER_WAIT, reader);
     }
 

@@ -9,7 +9,7 @@ use torpor_core::event::Event;
 use torpor_core::map::NodeId;
 use torpor_model::activity::{SLOT_SECONDS, Tally, Traffic, Window};
 use torpor_model::call::Reply;
-use torpor_model::{Code, Name};
+use torpor_model::{Code, Name, ServiceId};
 
 use super::{measure, prepare};
 use crate::dice::secs;
@@ -57,6 +57,17 @@ pub fn play(world: &mut World) -> Script {
         read(world, reader, Some(frozen))?;
         world.run_for(secs(3));
     }
+
+    world.run_for(secs(3));
+    ask(world, reader, ControlRequest::Cluster)?;
+    world.freeze(frozen, secs(2), true);
+    // Each of these waits for the frozen node.
+    let logs = |tenant| {
+        let service = ServiceId { tenant: name(tenant), service: name("s") };
+        ControlRequest::Logs { service, after: None, limit: 1 }
+    };
+    (0..100).for_each(|_| world.control(reader, logs("busy"), Box::new(|_, _| {})));
+    ask(world, reader, logs("calm"))?;
     Ok(())
 }
 
