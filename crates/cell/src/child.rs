@@ -24,8 +24,8 @@ use tokio::time::Instant;
 use crate::wire::Wire;
 use crate::{CpuBaseline, artifact};
 
-/// Covers every message on a child's socket. The executable may be replaced while a node runs.
-const PROTOCOL_VERSION: u32 = 5;
+/// The build that runs, even once an upgrade has replaced its file. So no message has a version.
+const THIS_PROGRAM: &str = "/proc/self/exe";
 const START_TIME_MAX: Duration = Duration::from_secs(60);
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
@@ -51,6 +51,10 @@ impl ChildCommand {
     ) -> ChildCommand {
         let args = args.into_iter().map(Into::into).collect();
         ChildCommand { program: program.into(), args, plain_heap: false }
+    }
+
+    pub fn of_this_program(args: impl IntoIterator<Item = impl Into<OsString>>) -> ChildCommand {
+        ChildCommand::new(THIS_PROGRAM, args)
     }
 
     fn role(&self) -> String {
@@ -142,6 +146,7 @@ impl Place {
         let wire = Wire::offer(ours, files)?;
         let plain_variable = crate::heap::PLAIN_VARIABLE.to_str()?;
         let mut process = tokio::process::Command::new(&self.command.program)
+            .arg0(std::env::args_os().next().unwrap_or_default())
             .args(&self.command.args)
             .env_clear()
             .envs(self.command.plain_heap.then_some((plain_variable, "1")))
@@ -152,8 +157,7 @@ impl Place {
         let output = process.stderr.take().expect("it is piped");
         tokio::spawn(relay_output(output, self.command.role(), process.id()));
         let mut child = Child { wire, process };
-        child.wire.queue(&PROTOCOL_VERSION);
-        child.wire.queue(&(CpuBaseline::chosen(), artifact::fingerprint()));
+        child.wire.queue(&CpuBaseline::chosen());
         child.wire.queue(settings);
         let ready = tokio::time::timeout(START_TIME_MAX, child.wire.next::<()>());
         let ready = self.unless_closed(ready).await;
@@ -216,6 +220,8 @@ pub(crate) fn run<Settings: DeserializeOwned>(
         // SAFETY: no handler is installed.
         unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
+    // SAFETY: it only reads the name, without which `top` would show "exe".
+    unsafe { libc::prctl(libc::PR_SET_NAME, c"torpor".as_ptr()) };
     // A dump would hold tenants' data, and writing it would delay the replacement.
     rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -227,11 +233,9 @@ pub(crate) fn run<Settings: DeserializeOwned>(
         .build()?;
     let served = runtime.block_on(async {
         let mut wire = Wire::accept(socket)?;
-        const CHANGED: &str = "the executable has changed since the node started: restart the node";
-        ensure!(wire.next::<u32>().await? == PROTOCOL_VERSION, CHANGED);
-        let (baseline, fingerprint): (CpuBaseline, u64) = wire.next().await?;
-        baseline.choose()?;
-        ensure!(fingerprint == artifact::fingerprint(), CHANGED);
+        wire.next::<CpuBaseline>().await?.choose()?;
+        // It is worked out once, which no call should wait for.
+        artifact::fingerprint();
         let settings = wire.next().await?;
         serve(wire, settings).await
     });

@@ -89,7 +89,7 @@ fn serve(
     let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes));
     let (inputs, inbox) = driver::inputs(&core_config.bounds, sizing.call_threads, &room);
     let (host_events, host_lives) = tokio::sync::mpsc::channel(sizing.hosts.into());
-    let hosts = Hosts::start(hosts_config(sizing, &files)?, host_events)?;
+    let hosts = Hosts::start(hosts_config(sizing, &files), host_events)?;
     let read_ahead = ReadAhead::start(files.dir())?;
     let code = Arc::new(CodeService::new(credentials.node, files, compiles, control.handle())?);
     control.spawn(code.clone().watch(inputs.clone()));
@@ -196,28 +196,27 @@ fn core_config(
     }
 }
 
-fn child(role: &str) -> anyhow::Result<ChildCommand> {
-    let program = std::env::current_exe().context("cannot find this executable")?;
-    Ok(ChildCommand::new(program, ["internal", role]))
+fn child(role: &str) -> ChildCommand {
+    ChildCommand::of_this_program(["internal", role])
 }
 
 fn start_compilers(sizing: Sizing) -> anyhow::Result<Compiles> {
-    let config = CompilerConfig::new(child("compiler")?, sizing.compilers);
+    let config = CompilerConfig::new(child("compiler"), sizing.compilers);
     // Jobs wait in `Compiles`, which lets through one for each process.
     let queue_bytes_max = sizing.compilers * COMPONENT_BYTES_MAX;
     let compiler = Compiler::start(CompilerConfig { queue_bytes_max, ..config })?;
     Ok(Compiles::new(compiler, sizing.compilers))
 }
 
-fn hosts_config(sizing: Sizing, files: &CodeFiles) -> anyhow::Result<HostsConfig> {
+fn hosts_config(sizing: Sizing, files: &CodeFiles) -> HostsConfig {
     let dir = files.dir().to_owned();
-    let config = HostsConfig::new(child("cell-host")?, sizing.hosts, sizing.cells_per_host(), dir);
-    Ok(HostsConfig {
+    let config = HostsConfig::new(child("cell-host"), sizing.hosts, sizing.cells_per_host(), dir);
+    HostsConfig {
         cache_bytes_max: sizing.code_cache_bytes_per_host as u64,
         memory_bytes_max: sizing.guest_bytes_per_host as u64,
         couriers: sizing.call_threads,
         ..config
-    })
+    }
 }
 
 fn announce(config: &NodeConfig, sizing: Sizing) {

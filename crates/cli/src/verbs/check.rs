@@ -22,7 +22,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let package = arguments.project.package(arguments.name)?;
     let limit = package.change.limits.unwrap_or_default().memory;
-    let command = ChildCommand::new(std::env::current_exe()?, ["internal", "compiler"]);
+    let command = ChildCommand::of_this_program(["internal", "compiler"]);
     let compiler = Compiler::start(CompilerConfig::new(command, 1))?;
     let (mut components, mut text) = (Vec::new(), String::new());
     for (digest, (origin, code)) in &package.components {

@@ -39,6 +39,30 @@ fn a_frozen_cell_host_is_replaced_and_fails_only_its_own_calls() {
     lose_a_cell_host(Signal::STOP);
 }
 
+#[test]
+fn children_are_replaced_also_after_the_executable_was() {
+    let mut cluster = Cluster::start(1);
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let installed = folder.path().join("torpor");
+    let program = &mut cluster.file.nodes[0].command[0];
+    std::fs::hard_link(&program, &installed).unwrap();
+    *program = installed.display().to_string();
+    cluster.kill(0);
+    cluster.restart(0);
+    cluster.wait_ready(0);
+
+    std::fs::remove_file(&installed).unwrap();
+    std::fs::write(&installed, "another build").unwrap();
+    let children = process::children(cluster.pid(0), "internal");
+    children.iter().for_each(|child| process::signal(*child, Signal::KILL));
+    process::wait_gone(&children);
+    let replaced = || process::children(cluster.pid(0), "internal").len() == children.len();
+    wait_until("new children", replaced);
+    cluster.wait_ready(0);
+    cluster.deploy_hello("one");
+    cluster.assert_hello(0..1, 1, "one");
+}
+
 fn family(cluster: &Cluster, node: usize) -> Vec<u32> {
     let children = process::children(cluster.pid(node), "internal");
     assert!(!children.is_empty());
