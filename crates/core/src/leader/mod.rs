@@ -68,6 +68,9 @@ pub(crate) struct Leader {
 }
 
 const NEXT: u64 = u64::MAX;
+/// With this many entries under way, a leader makes about this many proposals in the time of a commit.
+const BUSY_ENTRIES: usize = 8;
+const PROPOSALS_PER_COMMIT: u32 = 4;
 
 enum Purpose {
     Request(Requester),
@@ -219,7 +222,7 @@ impl Leader {
     /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
     pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
         self.run_schedules(io);
-        if !self.hand_over(replica, io) && !self.unproposed.is_empty() {
+        if !self.hand_over(replica, io) && !self.unproposed.is_empty() && !self.gathers(io.now) {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
             let first = match std::mem::take(&mut self.concerns_followers) {
                 true => replica.propose(entries),
@@ -242,6 +245,19 @@ impl Leader {
             }
         }
         self.acknowledge(io);
+    }
+
+    /// Whether steps of calls with keys should wait for more. Each proposal costs every follower a
+    /// message each way and a turn, while its disk takes many proposals at once anyway.
+    ///
+    /// No timer is needed: each entry that is under way leads to another step.
+    fn gathers(&self, now: Instant) -> bool {
+        let age = |entry: Option<(_, &(Instant, _))>| entry.map(|(_, (since, _))| now - *since);
+        let (oldest, newest) =
+            (age(self.proposed.first_key_value()), age(self.proposed.last_key_value()));
+        !self.concerns_followers
+            && self.proposed.len() >= BUSY_ENTRIES
+            && newest.map(|age| age * PROPOSALS_PER_COMMIT) < oldest
     }
 
     /// Whoever wanted it will ask again.
