@@ -3,6 +3,8 @@
 //! Each source has its own queue, and each turn takes a bounded batch from every one, so calls can
 //! starve nothing. When a queue is full, clients are refused, and all other senders wait.
 
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -139,9 +141,24 @@ fn take_batch(queue: &mut mpsc::Receiver<Input>, most: usize, batch: &mut Vec<In
 }
 
 impl LaneInput {
-    pub async fn deliver(&self, event: Event, _claim: Option<Claim>) {
+    pub async fn deliver(&self, event: Event, claim: Option<Claim>) {
+        self.feed(pin!(self.queue(event, claim))).await;
+    }
+
+    /// Only for what runs within [`LaneInput::feed`].
+    pub async fn queue(&self, event: Event, _claim: Option<Claim>) {
         let _node_stops = self.sender.send(Input::Event { event: event.into(), _claim }).await;
-        self.turns.nudge();
+    }
+
+    /// Runs `reader`, and gives the core one turn for all that it has queued whenever it pauses.
+    pub fn feed<F: Future>(&self, mut reader: Pin<&mut F>) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            let progress = reader.as_mut().poll(context);
+            if self.sender.capacity() < self.sender.max_capacity() {
+                self.turns.nudge();
+            }
+            progress
+        })
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -115,8 +116,9 @@ pub(super) async fn run(
 ) -> io::Result<Infallible> {
     let (reader, writer) = tokio::io::split(stream);
     let silence_max = silence_max(lane);
+    let read = pin!(read(BufReader::with_capacity(BUFFER_BYTES, reader), silence_max, peer, input));
     tokio::select! {
-        ended = read(BufReader::with_capacity(BUFFER_BYTES, reader), silence_max, peer, input) => ended,
+        ended = input.feed(read) => ended,
         ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), silence_max / PING_PARTS, queue) => ended,
     }
 }
@@ -165,7 +167,7 @@ async fn read(
     loop {
         match within(patience, reader.read_u32_le()).await? {
             PING => patience = REST_MAX,
-            GAP => input.deliver(Event::LinkBroke { peer }, None).await,
+            GAP => input.queue(Event::LinkBroke { peer }, None).await,
             length if length as usize > ENVELOPE_BYTES_MAX => {
                 return Err(io::Error::other(format!("it sent a frame of {length} bytes")));
             }
@@ -176,7 +178,7 @@ async fn read(
                 let claim = input.budget.claim(frame.len()).await;
                 let envelope = wire::decode(&frame).map_err(io::Error::other)?;
                 drop(frame);
-                input.deliver(Event::Envelope { from: peer, envelope }, Some(claim)).await;
+                input.queue(Event::Envelope { from: peer, envelope }, Some(claim)).await;
             }
         }
     }
