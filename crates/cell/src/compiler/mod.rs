@@ -31,7 +31,7 @@ const THREADS_MAX: usize = 8;
 pub struct CompilerConfig {
     pub command: ChildCommand,
     pub processes: usize,
-    /// How many threads one process uses on a large component.
+    /// How many threads one process uses on a large component, or on the only one.
     pub threads: usize,
     /// Jobs that wait for a process.
     pub queue_jobs_max: usize,
@@ -83,6 +83,8 @@ type Verdict = Result<Compiled, Problem>;
 
 struct Job {
     source: Source,
+    /// No other job waited or ran when it came, so its client need not wait for one thread.
+    is_alone: bool,
     verdict: oneshot::Sender<Verdict>,
     _bytes: OwnedSemaphorePermit,
 }
@@ -91,6 +93,7 @@ struct Job {
 pub struct Compiler {
     jobs: mpsc::Sender<Job>,
     queue_bytes: Arc<Semaphore>,
+    queue_bytes_max: usize,
     _supervisor: Supervisor,
 }
 
@@ -102,8 +105,9 @@ impl Compiler {
         let keep = |_, place| keep(place, config.clone(), queue.clone());
         let command = ChildCommand { plain_heap: true, ..config.command.clone() };
         let _supervisor = Supervisor::start("compilers", &command, config.processes, keep)?;
-        let queue_bytes = Arc::new(Semaphore::new(config.queue_bytes_max));
-        Ok(Compiler { jobs, queue_bytes, _supervisor })
+        let queue_bytes_max = config.queue_bytes_max;
+        let queue_bytes = Arc::new(Semaphore::new(queue_bytes_max));
+        Ok(Compiler { jobs, queue_bytes, queue_bytes_max, _supervisor })
     }
 
     /// Fails with `invalid_component` if it can never work, and with `overloaded` if it may later.
@@ -115,9 +119,10 @@ impl Compiler {
     pub async fn compile_source(&self, mut source: Source) -> Result<Compiled, Problem> {
         build::check_envelope(source.bytes())?;
         let full = || Code::Overloaded.because("too many components are waiting to be compiled");
+        let is_alone = self.queue_bytes.available_permits() == self.queue_bytes_max;
         let bytes = self.queue_bytes.clone().try_acquire_many_owned(source.bytes().len() as u32);
         let (verdict, answer) = oneshot::channel();
-        let job = Job { source, verdict, _bytes: bytes.map_err(|_| full())? };
+        let job = Job { source, is_alone, verdict, _bytes: bytes.map_err(|_| full())? };
         self.jobs.try_send(job).map_err(|_| full())?;
         answer.await.expect("the supervisor answers every job while the handle lives")
     }
@@ -142,7 +147,7 @@ async fn feed(child: &mut Child, config: &CompilerConfig, queue: &Mutex<mpsc::Re
         if job.verdict.is_closed() {
             continue;
         }
-        child.wire.queue(&job.source);
+        child.wire.queue(&(&job.source, job.is_alone));
         let (verdict, usable) = match tokio::time::timeout(config.time_max, child.wire.next()).await
         {
             Ok(Ok(verdict)) => (verdict, true),

@@ -15,7 +15,7 @@ use crate::{Role, artifact, ask_for_slices, child, engine, parts};
 
 /// Far below the cell hosts, which get about nine tenths of a core that both want.
 const NICENESS: i32 = 15;
-/// Uploads smaller than this are many, and fill the processes better than they would the threads.
+/// Several uploads that are smaller than this fill the processes better than they would the threads.
 const PARALLEL_BYTES_MIN: usize = 512 << 10;
 /// Until then, a compiler keeps the memory of a small compile for the next.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -46,15 +46,16 @@ async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
     wall::confine_system_calls()?;
     wire.queue(&());
     loop {
-        let mut source: Source = match tokio::time::timeout(IDLE_AFTER, wire.next()).await {
-            Ok(source) => source?,
-            Err(_) => {
-                return_freed_memory();
-                wire.next().await?
-            }
-        };
+        let (mut source, is_alone): (Source, bool) =
+            match tokio::time::timeout(IDLE_AFTER, wire.next()).await {
+                Ok(source) => source?,
+                Err(_) => {
+                    return_freed_memory();
+                    wire.next().await?
+                }
+            };
         let is_large = source.bytes().len() >= PARALLEL_BYTES_MIN;
-        wire.queue(&compile(&source, is_large));
+        wire.queue(&compile(&source, is_large || is_alone));
         if is_large {
             return_freed_memory();
         }
