@@ -10,12 +10,19 @@ use std::sync::OnceLock;
 
 use mimalloc::MiMalloc;
 
+use crate::spares::{self, rounded};
+
 /// Set for a child that must use the C library's allocator.
 pub(crate) const PLAIN_VARIABLE: &CStr = c"TORPOR_PLAIN_HEAP";
 
 pub struct Heap;
 
 impl Heap {
+    /// For a busy thread that lives as long as its process.
+    pub fn keep_spares() {
+        spares::keep();
+    }
+
     /// Gives the kernel back what is free. The allocator does that only as it frees
     /// more, so a process that falls idle would keep all that its last burst took.
     pub fn trim() {
@@ -39,25 +46,87 @@ macro_rules! chosen {
     };
 }
 
-// SAFETY: every call goes unchanged to one of two sound allocators, and always to the same.
+// SAFETY: every block comes from the same sound allocator, with a layout that is always rounded alike.
 unsafe impl GlobalAlloc for Heap {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        chosen!(alloc(layout))
+        let layout = rounded(layout);
+        spares::take(layout).unwrap_or_else(|| chosen!(alloc(layout)))
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let layout = rounded(layout);
         chosen!(alloc_zeroed(layout))
     }
 
     #[inline]
     unsafe fn realloc(&self, old: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        chosen!(realloc(old, layout, bytes))
+        // SAFETY: the caller promises that this layout is valid.
+        let wanted = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
+        if !spares::is_small(layout) && !spares::is_small(wanted) {
+            return chosen!(realloc(old, layout, bytes));
+        }
+        // SAFETY: both blocks are ours, and hold what is copied.
+        unsafe {
+            let new = self.alloc(wanted);
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(old, bytes.min(layout.size()));
+                self.dealloc(old, layout);
+            }
+            new
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
-        chosen!(dealloc(old, layout))
+        let layout = rounded(layout);
+        // SAFETY: it was allocated with this layout.
+        if !unsafe { spares::give(old, layout) } {
+            chosen!(dealloc(old, layout))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Each live block is filled with a byte of its own, which any overlap would spoil.
+    #[test]
+    fn blocks_are_aligned_and_apart_and_keep_their_bytes() {
+        Heap::keep_spares();
+        let (random, mut live) = (&mut StdRng::seed_from_u64(1), Vec::new());
+        for mark in (0..=u8::MAX).cycle().take(20_000) {
+            let bytes = random.random_range(1..=[40, 2100, 5000][usize::from(mark % 3)]);
+            let taken = (live.len() > 50).then(|| live.swap_remove(random.random_range(0..50)));
+            // SAFETY: each block is used within its layout, and freed once.
+            unsafe {
+                let holds = |block: *mut u8, bytes, mark| {
+                    std::slice::from_raw_parts(block, bytes).iter().all(|byte| *byte == mark)
+                };
+                let mut layout = Layout::from_size_align(bytes, 1 << (mark % 7)).unwrap();
+                let block = match taken {
+                    Some((old, was, before)) if mark % 2 == 0 => {
+                        layout = Layout::from_size_align(bytes, Layout::align(&was)).unwrap();
+                        let new = Heap.realloc(old, was, bytes);
+                        assert!(holds(new, bytes.min(was.size()), before));
+                        new
+                    }
+                    Some((old, was, before)) => {
+                        assert!(holds(old, was.size(), before));
+                        Heap.dealloc(old, was);
+                        Heap.alloc(layout)
+                    }
+                    None => Heap.alloc_zeroed(layout),
+                };
+                assert!(block.addr().is_multiple_of(layout.align()));
+                block.write_bytes(mark, bytes);
+                live.push((block, layout, mark));
+            }
+        }
     }
 }

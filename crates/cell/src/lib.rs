@@ -23,6 +23,7 @@ mod heap;
 mod host;
 pub mod parts;
 mod slices;
+mod spares;
 pub mod wall;
 mod wire;
 

@@ -39,6 +39,7 @@ impl Workers {
             runtimes.push(runtime.handle().clone());
             let thread = std::thread::Builder::new().name("calls".into()).spawn(move || {
                 INDEX.set(Some(index));
+                torpor_cell::Heap::keep_spares();
                 let _dropped = runtime.block_on(stopped);
             })?;
             threads.0.push((stop, thread));

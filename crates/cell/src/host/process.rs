@@ -31,6 +31,7 @@ pub(super) struct Settings {
 /// Serves the node that started this process, until it hangs up. Call it from `main`.
 pub fn cell_host_main() -> anyhow::Result<()> {
     ask_for_slices(Role::CellHost);
+    crate::Heap::keep_spares();
     child::run(serve)
 }
 
