@@ -26,6 +26,8 @@ impl Heap {
     /// Gives the kernel back what is free. The allocator does that only as it frees
     /// more, so a process that falls idle would keep all that its last burst took.
     pub fn trim() {
+        // SAFETY: each block was allocated with this layout, and is free.
+        spares::drain().for_each(|(block, layout)| unsafe { MiMalloc.dealloc(block, layout) });
         mimalloc::collect(true);
     }
 }
@@ -128,5 +130,7 @@ mod tests {
                 live.push((block, layout, mark));
             }
         }
+        Heap::trim();
+        assert_eq!(spares::drain().count(), 0);
     }
 }

@@ -24,7 +24,7 @@ thread_local! {
     };
 }
 
-/// Only for a thread that lives as long as its process: its blocks are never given back.
+/// Only for a thread that lives as long as its process: nothing gives its blocks back when it ends.
 pub(crate) fn keep() {
     STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(KEPT_BYTES_MAX)));
 }
@@ -61,6 +61,14 @@ pub(crate) fn take(layout: Layout) -> Option<*mut u8> {
         top.set(unsafe { block.cast::<*mut u8>().read() });
         room.set(room.get() + (index + 1) * STEP_BYTES);
         Some(block)
+    })
+}
+
+/// All that this thread has. Each would otherwise keep a page of the allocator's in use.
+pub(crate) fn drain() -> impl Iterator<Item = (*mut u8, Layout)> {
+    (STEP_BYTES..=BLOCK_BYTES_MAX).step_by(STEP_BYTES).flat_map(|bytes| {
+        let layout = Layout::from_size_align(bytes, STEP_BYTES).expect("it is small");
+        std::iter::from_fn(move || Some((take(layout)?, layout)))
     })
 }
 
