@@ -81,12 +81,23 @@ A refusal over HTTP/2 still costs 12 to 13 µs (*shared*), a third of it inside 
 without a task gained far less than we guessed. Keeping 90% of the successes at three times capacity needs a refusal
 to cost a twentieth of a call, so trivial calls miss that target. Only our own HTTP/2 could change it.
 
-## Forwarded calls
+## Forwarded calls, and TCP against QUIC
 
-Ten nodes, one service that was kept from getting hot, 128 clients at the first node or the last, alternately. One
-took 78, 85 and 82 µs of CPU per call over all nodes, and the other 64, 67 and 63 µs. The two nodes should lie in
-different replica sets, and we read the dearer one as forwarded: 1.26 times. Batches hide the link at this rate.
-So we did not try QUIC.
+We first read 1.26 times the CPU of a local call from one busy service on ten nodes, where batches hid the link. `scenario forwarded` spreads its
+calls over 1,000 services and 25 links, so that few share a write, and gives [1.7 times](../docs/performance.md#forwarded-calls).
+
+A profile of its forwarded phase, with `--services 10000` at 8,000 calls a second on eight cores (*shared*), as shares of the busy time:
+
+| Work | Share |
+|---|---|
+| Call threads, in all | 50% |
+| Sending on TCP, to peers and clients together | 12% |
+| Of that, waking whoever reads | 5% |
+| Receiving on TCP | 3% |
+| TLS | 3% |
+
+QUIC was not built. It would keep the system call, the wakeup and the cipher of each message, and move TCP's remaining work, under a tenth,
+into our threads. What it offers is streams that do not block each other, and the lanes already have a connection each.
 
 Bodies over 16 KiB have their own lane, so that one tenant's megabytes do not hold up the small calls of others.
 

@@ -53,6 +53,21 @@ A call with a key used to wait its whole 100 ms for a cell, between its two comm
 | New store and two tracks | 183 ms | 387 ms |
 | With the three changes above | 132 ms | 244 ms |
 
+## Fewer proposals
+
+Five nodes used 16 cores for 12,500 calls a second, and only 24 for 50,000. So most of the cost is for each batch, and a busy leader made a
+batch of nearly every entry. With eight entries under way it now proposes about four times in the time of a commit. A lane also gives the
+core one turn for all the envelopes that it has read.
+
+| Full size, idle machine, one run each | CPU for a call at 12,500/s | p50 at 25,000/s | p50 at 37,500/s | Good at 50,000/s |
+|---|---|---|---|---|
+| 0.2.0 | 1,401 µs | 19 ms | 43 ms | 91.9% |
+| With both, and [direct modules](direct-modules.md) | 1,211 µs | 15 ms | 29 ms | 98.8% |
+
+That is far less than we expected, and 0.2.0 reached 97.8% on another day. On eight cores, two alternating pairs of runs with only these two changes
+showed no clear difference. The profile there is flat: of the busy time, links take 19%, call threads 17%, applying 14%, writing 13%, hosts 12% and
+the control lane 9%.
+
 ## What is left
 
 - A commit is two syncs in a row, the journal's and the witness's.

@@ -58,8 +58,8 @@ step inside it also read the CPU clock separately, and now share a reading. In 4
 So sleepers cost 3% to 5% less, and mixed traffic shows no change. Twelve more alternate runs on four cores averaged 64,418 and 64,609 calls a
 second. An earlier set of alternate sleeping runs refused many calls with both builds, because a build had the cores.
 
-**A stack of freed blocks in front of mimalloc (dropped).** A host's thread kept up to 64 blocks of each size up to 1 KiB, so that a call would
-reuse warm lines. Sleeping, at the same time: 14.7 → 14.4, 10.6 → 10.4 and 14.4 → 14.1 s. Two percent does not pay for an allocator of our own.
+**A stack of freed blocks in front of mimalloc (dropped at first).** A host's thread kept up to 64 blocks of each size up to 1 KiB, so that a call would
+reuse warm lines. Sleeping, at the same time: 14.7 → 14.4, 10.6 → 10.4 and 14.4 → 14.1 s. Two percent did not pay. For busy threads it [later did](direct-modules.md#freed-blocks).
 
 **Fewer hosts.** Three nodes that each assume all eight cores run 24 hosts. At 8,000 mixed calls a second they took 31.0 s of CPU, against 30.3 s with
 `--cores 2` and 37.5 s with `--cores 3`. Those were single runs beside a build, and the first refused 15%, so they decide nothing.
