@@ -71,10 +71,13 @@ A split first copied its rows after the release, and the shard refused calls onc
 A replica says that it is still copying, and the leader does not pause until none that answers does. What is left in the
 pause is one checkpoint, which the store's 32 MiB of recent changes bound.
 
+With 150,000 services in the shard and 500 calls a second, the old way let the lease lapse and failed 68 calls. The new way failed
+none, and the slowest took 75 ms.
+
 ## Where the CPU went
 
-Growth to 100 nodes failed 2.5% of its calls, and we blamed the moves. A profile of 5 to 50 to 12 nodes on eight cores
-showed that the cores were simply full, and of other things:
+On an idle machine, growth to 100 nodes failed 2.5% of its calls and took 21 cores, and we blamed the moves. A profile of 5 to 50 to 12 nodes on eight cores
+(86% success) showed that the cores were simply full, and of other things:
 
 | Cause | Cores | Change |
 |---|---|---|

@@ -1,0 +1,26 @@
+# Memory after an import
+
+## The problem
+
+A dormant service cost 66 bytes after a restart, but 620 just after 2 million were imported. The target is 256. We sampled each
+process during `torpor-bench scale`, to tell bounded caches from a heap that is never returned. It was both, and a wrong measurement.
+
+| Where | What | Change |
+|---|---|---|
+| Cell hosts | The code that the *last* step's calls had loaded, which is not of dormant services | The tool restarts the nodes between steps. |
+| Compilers | glibc kept up to 14 MB in each after a small compile | A compiler trims its heap after a second without work. |
+| The node | mimalloc returns free pages only as it frees more, so an idle node kept its peak | The store's upkeep trims the heap, at most every 10 s. |
+| The node | Recent changes, filters and logs, which are bounded | None |
+
+## What failed
+
+- `mi_collect(false)` returned nothing from a small heap. It takes the forced form.
+- A purge delay of zero halved a node's memory at once, but costs a system call for each page that calls free.
+- About 40 MB stay in a node after even a small import. Options for full and abandoned pages did not move that.
+
+## Idle CPU
+
+It seemed to grow from 10% of a core to 26% at 100,000 services, even after the store's check had ended. That was the import's
+receipts, which expire a minute later. With nothing left to apply it is the same at every size.
+
+[docs/performance.md](../docs/performance.md#a-large-catalog) has the figures.
