@@ -45,7 +45,7 @@ The last two rows show the noise. "Before" is 0.2.0, so other changes are in the
 
 ## What it costs
 
-- About 1,000 lines. Two calls are `unsafe`, and the rest reaches the guest's memory through checked slices.
+- About 1,200 lines. Two calls are `unsafe`, and the rest reaches the guest's memory through checked slices.
 - A compile takes 4% to 20% more CPU. The stored code is 4% smaller, where we had hoped for much more.
 - `guests/tour` calls every import, and a test compares its answers with those of the whole component.
 
