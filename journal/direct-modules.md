@@ -71,5 +71,5 @@ An [earlier attempt](sparse-calls.md#what-we-tried) gained 2%. It was only in th
 ## What is left
 
 A call to the small guest takes 62 µs on one core, 87 on eight and about 100 on sixteen. So the target is now lost between cores, and not in the
-guest. We suspect wakeups and the core's state, which moves to whichever thread takes the turn, but have no profile at sixteen. In the front, three tenths of
+guest. We suspect wakeups and the core's state, which moves to whichever thread takes the turn, but our only profile at sixteen was on a busy machine, and flat. In the front, three tenths of
 all CPU are the kernel's TCP, which the peer pays too.
