@@ -60,6 +60,8 @@ pub enum CodeEvent {
     Damaged,
     /// Whether the disk refuses code. It is told when that changes.
     Full(bool),
+    /// It has just refused some. Unlike `Full`, this cannot outlast its cause.
+    Refused,
 }
 
 pub(crate) struct Repair {
@@ -92,6 +94,8 @@ pub(crate) struct Failures {
     /// Rises until each component is hopeless.
     pub count: u64,
     pub hopeless: BTreeSet<Digest>,
+    /// Then a source may have had any of it.
+    pub had_no_room: bool,
 }
 
 impl Failures {
@@ -181,6 +185,7 @@ impl Repair {
                 }
             }
             CodeEvent::Damaged => self.census.damaged(io.now),
+            CodeEvent::Refused => self.failures.iter_mut().for_each(|it| it.had_no_room = true),
             CodeEvent::Full(full) => {
                 self.full = full;
                 if full {

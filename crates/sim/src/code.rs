@@ -154,6 +154,9 @@ impl World {
         };
         if (full || news) && self.machines[node].process.is_some() {
             self.tell(node, Event::Code(CodeEvent::Full(full)));
+            if full {
+                self.tell(node, Event::Code(CodeEvent::Refused));
+            }
         }
         !full
     }

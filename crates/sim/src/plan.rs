@@ -74,6 +74,7 @@ scenarios! {
     RootDown        "root-down"         15 "The root is lost in the middle of a move, and calls and deploys go on",
     Backup          "backup"            1 "Random faults and handovers during a backup, from which a cluster of another size is restored",
     Recover         "recover"           1 "A shard loses its quorum and is recovered amid faults, and then its old replicas come back together",
+    HinderedRecovery "hindered-recovery" 5 "The survivor that a recovery goes on from lacks code, and has no room or loses the other survivor",
     Fleet           "fleet"             10 "10 services per node squared; idle costs are counted, and then nodes join and drain",
     Activity        "activity"          3 "One node sums up the recent calls of all, and names a frozen one as silent",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",

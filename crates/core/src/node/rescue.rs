@@ -1,6 +1,6 @@
 //! A node's part in a recovery (see [`crate::recovery`]), and how it leaves an era behind.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use torpor_model::recovery::RecoverBody;
@@ -71,7 +71,9 @@ impl Node {
                     Report::Working
                 }
             }
-            Order::Salvage { groups, unix_ms } if is_bound => self.salvage(&groups, unix_ms),
+            Order::Salvage { groups, participants, unix_ms } if is_bound => self
+                .hindrance(&groups, &participants)
+                .unwrap_or_else(|| self.salvage(&groups, unix_ms)),
             _ => Report::Refused,
         };
         self.io.send(from, Message::Report(round, report));
@@ -86,6 +88,20 @@ impl Node {
             (*id, Remains { trust, leads: group.leader.is_some(), log })
         });
         Survey { hears, replicas: replicas.collect(), map }
+    }
+
+    /// Why a fetch may have failed although a survivor has the code. To go on would give that code up.
+    fn hindrance(&self, groups: &[GroupId], participants: &BTreeSet<NodeId>) -> Option<Report> {
+        let (io, repair) = (&self.io, &self.repair);
+        if repair.wanted_count == 0 {
+            return None;
+        }
+        if repair.failures.as_ref().is_some_and(|failures| failures.had_no_room) {
+            return Some(Report::NoRoom);
+        }
+        let replicas = groups.iter().flat_map(|group| io.config.map.replicas(*group));
+        let mut survivors = replicas.copied().filter(|node| participants.contains(node));
+        survivors.find(|node| !io.peers.is_linked(*node, io.now)).map(Report::CutOff)
     }
 
     /// Takes one step for each time that it is ordered. Code that the groups lack must be fetched now,

@@ -67,6 +67,7 @@ pub enum Order {
     Store(Arc<ClusterMap>),
     Salvage {
         groups: Vec<GroupId>,
+        participants: BTreeSet<NodeId>,
         unix_ms: u64,
     },
 }
@@ -75,6 +76,10 @@ pub enum Order {
 pub enum Report {
     /// It serves another recovery, or has restarted.
     Refused,
+    /// It lacks code that another survivor may have, and its disk takes none.
+    NoRoom,
+    /// The same, and it has lost its link to this survivor.
+    CutOff(NodeId),
     Working,
     Surveyed(Survey),
     Stored,
@@ -137,6 +142,16 @@ impl Recovery {
             Report::Refused => {
                 return self
                     .end(Err(broken_off("a member restarted, or another recovery began")), io);
+            }
+            Report::NoRoom => {
+                let node = plan::name(&io.config.map, from);
+                let cause = format_args!("{node} must fetch code, and first needs room for it");
+                return self.end(Err(broken_off(cause)), io);
+            }
+            Report::CutOff(other) => {
+                let [node, other] = [from, other].map(|it| plan::name(&io.config.map, it));
+                let cause = format_args!("{node} must fetch code, and cannot reach {other}");
+                return self.end(Err(broken_off(cause)), io);
             }
             Report::Surveyed(survey) => {
                 io.gossip.learn(&survey.map);
@@ -239,7 +254,10 @@ impl Recovery {
         self.awaited = match stage {
             Stage::Outwait => BTreeMap::new(),
             Stage::Salvage => {
-                let order = |(node, groups)| (node, (Order::Salvage { groups, unix_ms }, 0));
+                let order = |(node, groups)| {
+                    let participants = self.surveys.keys().copied().collect();
+                    (node, (Order::Salvage { groups, participants, unix_ms }, 0))
+                };
                 salvages.into_iter().map(order).collect()
             }
             _ => self.surveys.keys().map(|node| (*node, (store.clone(), 0))).collect(),

@@ -47,7 +47,7 @@ fn disk(remains: Option<&Remains>) -> Disk {
     }
 }
 
-fn name(map: &ClusterMap, node: NodeId) -> Name {
+pub(super) fn name(map: &ClusterMap, node: NodeId) -> Name {
     let mut members = map.members.iter().chain(&map.removed);
     // A group's log can tell of a new member before the root's word has come.
     let unknown = || format!("member-{}", node.0).parse().expect("it is a name");

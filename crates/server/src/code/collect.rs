@@ -85,6 +85,9 @@ impl CodeService {
                 full = !full;
                 inputs.complete(Event::Code(CodeEvent::Full(full))).await;
             }
+            if self.refused.swap(false, Ordering::Relaxed) {
+                inputs.complete(Event::Code(CodeEvent::Refused)).await;
+            }
             if self.files.take_damage() {
                 inputs.complete(Event::Code(CodeEvent::Damaged)).await;
             }

@@ -68,6 +68,8 @@ pub(crate) struct CodeService {
     outgoing: Budget,
     /// Whether the disk refused the last code that it was given.
     full: AtomicBool,
+    /// Whether it has refused any since the core was last told.
+    refused: AtomicBool,
     /// Of the collection that has begun.
     marks: Mutex<Option<io::Result<Marks>>>,
 }
@@ -92,6 +94,7 @@ impl CodeService {
             incoming: Budget::new(TRANSFER_BYTES_MAX),
             outgoing: Budget::new(TRANSFER_BYTES_MAX),
             full: AtomicBool::new(false),
+            refused: AtomicBool::new(false),
             marks: Mutex::default(),
         })
     }
@@ -178,6 +181,7 @@ impl CodeService {
         let stored = self.pool.run(move || files.put(&records)).await;
         if matches!(stored, Ok(()) | Err(PutError::Disk(_))) {
             self.full.store(stored.is_err(), Ordering::Relaxed);
+            self.refused.fetch_or(stored.is_err(), Ordering::Relaxed);
         }
         stored
     }

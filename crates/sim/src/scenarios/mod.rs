@@ -5,6 +5,7 @@ mod backup;
 mod catalog;
 pub mod code;
 mod fleet;
+mod hindered;
 mod hot;
 mod load;
 mod nested;
@@ -46,6 +47,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
         Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::Recover => recovery::setup(calm(&[1, 2, 3, 3, 3, 4, 5, 5, 10, 12]), dice),
+        Scenario::HinderedRecovery => calm(&[5]),
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
@@ -88,6 +90,7 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Backup => random(world),
         Scenario::Recover => return recovery::play(world),
+        Scenario::HinderedRecovery => return hindered::play(world),
         Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),
         Scenario::Churn => random(world),
         // The audit would read every row of every replica, and call through every node in turn.

@@ -27,7 +27,7 @@ use crate::network::Barrier;
 use crate::setup::Setup;
 use crate::world::{Script, World, failure};
 
-const FOR_GOOD: Duration = secs(3600);
+pub(super) const FOR_GOOD: Duration = secs(3600);
 const ATTEMPTS_MAX: usize = 20;
 const RECOVERY_TIME_MAX: Duration = secs(90);
 
@@ -143,7 +143,7 @@ fn refuses_needlessly(world: &mut World) -> Script {
 }
 
 /// Does what an operator would, until nothing is left to recover. Returns each plan that was confirmed.
-fn recover(
+pub(super) fn recover(
     world: &mut World,
     refill: Refill,
     backup: Option<&Backup>,
