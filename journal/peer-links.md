@@ -50,3 +50,16 @@ calls and logs, the same cluster used 0.9 cores, side by side. Most of what is l
 Slow beats between all pairs still grow with the cluster: 2,000 envelopes a second for each of 1,000 nodes. So only 16
 *neighbours* of a node beat while they are quiet, at distances that double, and all other quiet pairs are silent. The map
 spreads over those beats. An entry keeps a holder awake for as long as it has a call there. The connections stay open.
+
+## Busy pairs
+
+Under load no pair is quiet, so [real machines](real-machines.md) brought the beats of all pairs back.
+
+| Option | Catch |
+|---|---|
+| Skip a beat when another envelope has just gone | A silence of two ticks is too near the 250 ms that means trouble. At 400 nodes a pair has only two calls a second anyway. |
+| A slower pace for all | Small clusters would notice a frozen node later, for nothing |
+| A pace that follows the number of partners, stated in each envelope (chosen) | Beyond 25 partners, a frozen holder gets calls for up to 700 ms, and adverts of load are older |
+
+A ping now says that the lane may rest, and the next comes after 10 s. A resting control lane is ended by the kernel when what it
+sends goes unacknowledged for 2 s. An entry first asks for a service's timeout after 18 ms, where it asked after 6 and again after 18.
