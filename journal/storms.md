@@ -156,3 +156,7 @@ that a dispatch spent on its way. One run each, on 24 cores beside builds, with 
 | After | 37,736 | 112,264 | 0 | 450 ms |
 
 In the simulator's `wake-storm`, refusals take 3 ms at p99 while reads are behind, and 508 ms without the rule.
+
+Refusing early has a price in a short storm. Of 50,000 wakes in a third of a second, 30% now succeed where 60% did, we think because they no longer wait for
+the disk to work through them. The warm calls beside them fell from 96% to 80%, and the worst second of a trivial flood from 56% to 41% of a capacity that is
+a third higher. Those are single runs on two machines, with other changes between them, and we have not explained them.

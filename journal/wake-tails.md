@@ -53,3 +53,22 @@ Pinning each host to a core made no clear difference. Call threads in the batch 
 saturation in one run. We did not try that beside spinners, where it should cost most.
 
 The slow runs beside hogs reused a cluster's folder, and are unexplained.
+
+With only the head start kept, one later run on another machine gave a `wake` of 4.1 ms, but a p99 of 14.0 ms in all. So the gain in the whole tail
+above may belong to the priorities, and that of the head start alone is not shown.
+
+## Against the baseline
+
+5,000 services, with `baseline` (`a96de09`) and `52b0d04` in turn, both under the new load tool. Times are p50 / p99 in ms.
+
+| Build | Success | Wake | Warm | Keyed | Load tool's lateness | Calls per core |
+|---|---|---|---|---|---|---|
+| `baseline` | 100% | 5.2 / 62 | 2.1 / 45 | 42 / 99 | 0.09 / 0.9 | 1,087 |
+| `52b0d04` | 99.994% | 2.8 / 29 | 1.5 / 19 | 10 / 31 | 0.10 / 2.4 | 1,248 |
+| `baseline` | 100% | 4.3 / 44 | 1.8 / 35 | 31 / 74 | 0.09 / 0.8 | 1,112 |
+| `52b0d04` | 100% | 2.3 / 13 | 1.1 / 8.1 | 7.5 / 15 | 0.08 / 0.6 | 1,336 |
+| `baseline` | 100% | 5.1 / 55 | 2.1 / 43 | 40 / 85 | 0.09 / 1.0 | 1,079 |
+| `52b0d04` | 100% | 2.4 / 13 | 1.1 / 8.2 | 7.6 / 14 | 0.08 / 0.6 | 1,305 |
+
+The wake p99 is two to four times lower than the baseline's in each pair. Most of the fall from our own earlier figures is the load tool's, and no gain of the nodes.
+The nodes' CPU for a call did not change. In a profile (*shared*), the 2% of calls with a key and the changes took about a quarter of it, in syncs and messages between replicas.
