@@ -56,7 +56,7 @@ real power cuts for the present store and packs. Nothing that was acknowledged w
   node, so slow machines collect its requests while a fifth of the CPU idles.
 - We offered the 400 machines 80,000 to 300,000 calls a second too, and have no figure. In one attempt the tools began up to tens of
   seconds apart, though each reported that every promise held. In the other, the machines were given up while the tools were still
-  auditing. The tool asks each node in turn whether it is ready, before and after a trace, which is slow at this size.
+  auditing. We blame its asking each node in turn whether it is ready, before and after a trace. It now asks 32 at once.
 
 ## Not tried
 

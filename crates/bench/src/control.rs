@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use http::{Method, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -24,6 +25,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// More than two leases, for which an acknowledgment may have to wait.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+const NODES_ASKED_AT_ONCE: usize = 32;
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
 
 pub struct Control {
@@ -174,29 +176,30 @@ impl Control {
     /// Waits until every node serves, votes and has all its code.
     pub async fn settle(&self) -> Result<()> {
         let give_up = clock::now() + PATIENCE;
-        for node in 0..self.pools.len() {
-            let mut wanted_least = u64::MAX;
-            let mut give_up = give_up;
-            loop {
-                let ready = self.attempt(node, &Ask::new(Method::GET, "/readyz".into())).await;
-                let status = self.attempt(node, &Ask::new(Method::GET, "/v1/node".into())).await;
-                if status.status().is_some_and(|status| status.is_client_error()) {
-                    bail!("GET /v1/node: {}", status.describe());
-                }
-                let wanted = status.json().map_or(u64::MAX, |it: NodeStatus| it.wanted_components);
-                if wanted == 0 && ready.status() == Some(StatusCode::OK) {
-                    break;
-                }
-                // Fetching a large catalog may take any time, as long as it moves.
-                if wanted < wanted_least {
-                    (wanted_least, give_up) = (wanted, clock::now() + PATIENCE);
-                }
-                if clock::now() > give_up {
-                    bail!("not ready in {PATIENCE:?}: {}; {}", ready.describe(), status.describe());
-                }
-                tokio::time::sleep(POLL_INTERVAL).await;
+        let nodes = stream::iter(0..self.pools.len()).map(|node| self.settle_node(node, give_up));
+        nodes.buffer_unordered(NODES_ASKED_AT_ONCE).try_collect().await
+    }
+
+    async fn settle_node(&self, node: usize, mut give_up: Instant) -> Result<()> {
+        let mut wanted_least = u64::MAX;
+        loop {
+            let ready = self.attempt(node, &Ask::new(Method::GET, "/readyz".into())).await;
+            let status = self.attempt(node, &Ask::new(Method::GET, "/v1/node".into())).await;
+            if status.status().is_some_and(|status| status.is_client_error()) {
+                bail!("GET /v1/node: {}", status.describe());
             }
+            let wanted = status.json().map_or(u64::MAX, |it: NodeStatus| it.wanted_components);
+            if wanted == 0 && ready.status() == Some(StatusCode::OK) {
+                return Ok(());
+            }
+            // Fetching a large catalog may take any time, as long as it moves.
+            if wanted < wanted_least {
+                (wanted_least, give_up) = (wanted, clock::now() + PATIENCE);
+            }
+            if clock::now() > give_up {
+                bail!("not ready in {PATIENCE:?}: {}; {}", ready.describe(), status.describe());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        Ok(())
     }
 }

@@ -17,7 +17,7 @@ fn retire(cluster: &mut Cluster) {
     fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
 }
 
-fn restore(cluster: &Cluster, flags: &[&str]) -> crate::harness::Ran {
+pub fn restore(cluster: &Cluster, flags: &[&str]) -> crate::harness::Ran {
     let always =
         ["cluster", "restore", "saved", "--data", ".torpor", "--port", "0", "--cores", "1"];
     cluster.cli(&[&always, flags].concat())

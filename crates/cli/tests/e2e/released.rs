@@ -108,17 +108,19 @@ fn assert_all(cluster: &Cluster) {
     assert_schedule_goes_on(cluster);
 }
 
-/// What 0.1.0 could not store.
 fn assert_all_since_0_2(cluster: &Cluster) {
     assert_all(cluster);
-    for node in cluster.nodes() {
-        assert_eq!(guest(cluster, node, "capable", "kv default get k"), "kept");
-        assert_eq!(guest(cluster, node, "capable", "env KEY"), "sealed");
-        let tenant = cluster.control(node, "/v1/tenants/acme").send().json(200);
-        assert_eq!(tenant["quotas"]["services"], 7);
-        for twin in ["Howdy", "Aloha"] {
-            assert!(cluster.call(node, twin, "/").send().text().starts_with(twin));
-        }
+    cluster.nodes().for_each(|node| assert_data(cluster, node));
+}
+
+/// What 0.1.0 could not store.
+fn assert_data(cluster: &Cluster, node: usize) {
+    assert_eq!(guest(cluster, node, "capable", "kv default get k"), "kept");
+    assert_eq!(guest(cluster, node, "capable", "env KEY"), "sealed");
+    let tenant = cluster.control(node, "/v1/tenants/acme").send().json(200);
+    assert_eq!(tenant["quotas"]["services"], 7);
+    for twin in ["Howdy", "Aloha"] {
+        assert!(cluster.call(node, twin, "/").send().text().starts_with(twin));
     }
 }
 
@@ -138,6 +140,26 @@ fn the_log_and_packs_of_0_2_rebuild_a_node() {
     fs::remove_dir_all(cluster.path(".torpor/n3")).unwrap();
     cluster.up(&[]);
     assert_all_since_0_2(&cluster);
+}
+
+#[test]
+fn a_cluster_of_0_3_opens_whole_and_takes_changes() {
+    opens_whole_and_takes_changes("0.3.0", assert_all_since_0_2);
+}
+
+#[test]
+fn a_backup_of_0_3_is_restored() {
+    let mut cluster = unpack("0.3.0");
+    fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
+    crate::backup::restore(&cluster, &["--key", "old", "--nodes", "3"]).ok();
+    cluster.up(&[]);
+    for node in cluster.nodes() {
+        assert_catalog(&cluster, node);
+        assert_data(&cluster, node);
+        let answer = cluster.call(node, "probe", "/nonce").key("success").send();
+        assert_eq!(answer.text(), recorded(&cluster, "nonce"));
+    }
+    assert_schedule_goes_on(&cluster);
 }
 
 fn opens_whole_and_takes_changes(release: &str, assert_whole: fn(&Cluster)) {
