@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use torpor_model::api::ClusterStatus;
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile};
 use torpor_model::{Code, Name};
@@ -62,7 +62,7 @@ pub async fn run(
         for holder in &members {
             let update = rotation.update(*step, holder)?;
             let put = async |node: Client| node.put_credentials(CREDENTIALS, &update).await;
-            nodes.ask(Some(&holder.name), put).await.map_err(|error| {
+            nodes.ask(holder.name.as_str(), put).await.map_err(|error| {
                 Exit::Unknown.because(format_args!(
                     "{}: {error:#}\nThe rotation is unfinished, and the cluster serves. Run this again.",
                     holder.name
@@ -98,11 +98,10 @@ pub async fn run(
 
 impl Nodes<'_> {
     async fn roll_call(&self, cluster: &Name) -> anyhow::Result<Vec<Holder>> {
-        let status = async |any: Client| any.get::<ClusterStatus>("/v1/cluster".into()).await;
         let mut holders = Vec::new();
-        for name in self.ask(None, status).await?.members.into_iter().map(|it| it.name) {
+        for name in self.status().await?.members.into_iter().map(|it| it.name) {
             let get = async |node: Client| node.get::<Holder>(CREDENTIALS.into()).await;
-            let holder = self.ask(Some(&name), get).await.with_context(|| {
+            let holder = self.ask(name.as_str(), get).await.with_context(|| {
                 format!("every member must take part, so start {name} or remove it")
             })?;
             ensure!(holder.cluster == *cluster, "the secrets are of another cluster than {name}");
@@ -112,14 +111,25 @@ impl Nodes<'_> {
         Ok(holders)
     }
 
-    /// Asks one member, or any.
+    /// From the first node that gives it. Each is asked alone, because they may differ in the token.
+    async fn status(&self) -> anyhow::Result<ClusterStatus> {
+        let get = async |node: Client| node.get("/v1/cluster".into()).await;
+        let mut last = anyhow!("{} lists no node", self.path.display());
+        for node in &self.file.nodes {
+            match self.ask(&node.name, get).await {
+                Ok(status) => return Ok(status),
+                Err(error) => last = error,
+            }
+        }
+        Err(last)
+    }
+
     async fn ask<T>(
         &self,
-        member: Option<&Name>,
+        member: &str,
         request: impl AsyncFn(Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let nodes = self.file.nodes.iter();
-        let nodes = nodes.filter(|it| member.is_none_or(|name| it.name == name.as_str()));
+        let nodes = self.file.nodes.iter().filter(|it| it.name == member);
         let servers = nodes.map(|node| node.control.parse::<Address>());
         let trusting = |it: Address| it.trusting(&Authority::beside(self.path));
         let servers = servers.map(|it| it.map(trusting)).collect::<Result<Vec<_>, _>>()?;
