@@ -1,8 +1,8 @@
 //! A call at its entry, from its dispatch to its reply.
 //!
 //! An entry that forwards a call has no route, and so does not know the service's `timeout`. Most
-//! results come too soon for that to matter. For the others it asks the holder, whose answer is
-//! exact, and another replica, in case the holder has frozen.
+//! results come too soon for that to matter. For the others it asks: first the holder, whose answer
+//! is exact, and then the other replicas, in case the holder has frozen.
 
 use std::time::Duration;
 
@@ -20,11 +20,13 @@ use crate::wire::{Lane, Message};
 
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
 const DEADLINE_GRACE: Duration = Duration::from_millis(20);
-/// Two questions fit into the 50 ms by which any timeout may be overrun. An earlier one would be
+/// Three questions fit into the 50 ms by which any timeout may be overrun. An earlier one would be
 /// asked of most calls on a busy network, and make it busier.
 const ASK_FIRST_AFTER: Duration = Duration::from_millis(18);
+/// Another replica must read the route to answer, so the holder first gets a round trip's time.
+const ASK_OTHERS_AFTER: Duration = Duration::from_millis(6);
 /// Doubles after each further question.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(24);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(18);
 
 /// Whom an entry owes a reply, and by when.
 #[derive(Clone, Copy)]
@@ -84,14 +86,18 @@ impl Dispatched {
 
     pub fn ask_timeout(&mut self, io: &mut Io) {
         let Some(pause) = self.pause else { return };
-        self.pause = Some(if self.questions == 0 { ASK_AGAIN_AFTER } else { pause * 2 });
+        self.pause = Some(match self.questions {
+            0 => ASK_OTHERS_AFTER,
+            1 => ASK_AGAIN_AFTER,
+            _ => pause * 2,
+        });
         let mut asked = vec![self.holder];
-        if self.timeout.is_none() {
+        if self.questions > 0 && self.timeout.is_none() {
             let hash = Hash::of_service(&self.service);
             let mut others = io.holders(io.config.map.shard_of(hash));
             others.retain(|other| *other != self.holder);
             // One may have to read the route first, so each is asked twice before the next is tried.
-            asked.extend(home(hash, self.questions / 2, &others));
+            asked.extend(home(hash, (self.questions - 1) / 2, &others));
         }
         self.questions += 1;
         for node in asked {
