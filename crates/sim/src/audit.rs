@@ -127,7 +127,7 @@ impl World {
         self.ask(entry, &upload)?.map_err(rejected)?;
         let mut result = self.ask(entry, &change)?;
         if result.as_ref().is_err_and(|it| it.code == Code::ComponentNotFound)
-            && self.may_have_collected(component)
+            && self.may_have_collected(component, self.shard_of(service))
         {
             // The upload was collected while the change waited for a leader to forget its rejections.
             self.run_for(CONTROL_TIMEOUT + secs(1));

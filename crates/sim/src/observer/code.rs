@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use torpor_core::map::{GroupId, NodeId};
+use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::state::code_named_by;
 use torpor_model::Digest;
 
@@ -19,12 +19,16 @@ impl World {
 
     /// Whether an upload that was acknowledged may have been collected since.
     pub fn was_collected(&mut self, component: Digest, shard: GroupId) -> bool {
-        self.may_have_collected(component) && !self.recorded_code(shard).contains(&component)
+        self.may_have_collected(component, shard) && !self.recorded_code(shard).contains(&component)
     }
 
-    pub fn may_have_collected(&self, component: Digest) -> bool {
+    pub fn may_have_collected(&self, component: Digest, shard: GroupId) -> bool {
+        let uploads =
+            self.observer.uploaded_at.range((component, Hash(0))..=(component, Hash(u64::MAX)));
+        let in_shard = uploads.filter(|((_, hash), _)| self.map.shard_of(*hash) == shard);
+        let latest = in_shard.map(|(_, at)| *at).max().expect("it was uploaded to that shard");
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
-        periods.any(|unused| self.now - self.observer.uploaded_at[&component] >= unused)
+        periods.any(|unused| self.now - latest >= unused)
     }
 
     /// A heir starts with each acknowledged component on most of its replicas.

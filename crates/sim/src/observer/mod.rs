@@ -55,8 +55,9 @@ pub struct Observer {
     pub sealed: BTreeSet<GroupId>,
     /// Every upload that was acknowledged, with its service's hash.
     pub uploads: BTreeSet<(Hash, Digest)>,
-    /// When the last of those began, for each component.
-    uploaded_at: BTreeMap<Digest, Instant>,
+    /// When the last of those began, for each service. Another's upload of the same bytes keeps nothing
+    /// in this one's shard.
+    uploaded_at: BTreeMap<(Digest, Hash), Instant>,
     /// The calls of guests, by the IDs that their entries gave them. A client's has its own number.
     nested: BTreeMap<(NodeId, RequestId), u64>,
     /// For each call: the entry that gave it up, until its holder is told.
@@ -108,9 +109,9 @@ impl World {
     }
 
     pub fn observe_upload(&mut self, service: &ServiceId, component: Digest, start: Instant) {
-        let latest = self.observer.uploaded_at.entry(component).or_default();
-        *latest = start.max(*latest);
         let (hash, shard) = (Hash::of_service(service), self.shard_of(service));
+        let latest = self.observer.uploaded_at.entry((component, hash)).or_default();
+        *latest = start.max(*latest);
         // A shard that was handed over since may have recorded it.
         let mut earlier = self.observer.lineage.of(hash).filter(|(it, _)| *it != shard);
         let was_durable = earlier.any(|(_, replicas)| self.has_copies(component, replicas));
