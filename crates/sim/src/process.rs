@@ -39,6 +39,8 @@ pub struct Process {
     pub inbox: VecDeque<Input>,
     /// Set while it is frozen.
     pub thaw_at: Option<Instant>,
+    /// Set from the signal on. The node itself knows later, and not at all while it is frozen.
+    pub is_asked_to_stop: bool,
     /// For each track.
     pub writing: [bool; Track::ALL.len()],
     /// When the last read of a snapshot is done, because those keep their order.
@@ -59,6 +61,7 @@ impl Process {
             heard: Rc::new(Heard::new(nodes)),
             inbox: VecDeque::new(),
             thaw_at: None,
+            is_asked_to_stop: false,
             writing: Default::default(),
             snapshots_idle_at: Instant(0),
             outbox: VecDeque::new(),

@@ -30,6 +30,7 @@ impl World {
         }
         trace!(self, "n{} is asked to stop: {restart:?}", node.0);
         self.machines[node].next_engine ^= u64::from(restart.changes_engine);
+        self.process(node).is_asked_to_stop = true;
         self.tell(node, Event::Stop(Stop::Announced));
         self.after_in(node, restart.notice, move |world| {
             world.machines[node].is_closed = true;
@@ -53,9 +54,32 @@ impl World {
     /// Ends the stops that are under way, as a second signal does.
     pub fn hasten_stops(&mut self) {
         for node in self.all_machines() {
-            if self.status(node).is_some_and(|status| status.stopping) {
+            if self.machines[node].process.as_ref().is_some_and(|it| it.is_asked_to_stop) {
                 self.stop(node, Duration::ZERO);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::{Dice, secs};
+    use crate::{Plan, Scenario, scenarios};
+
+    #[test]
+    fn healing_ends_a_stop_that_a_frozen_node_has_not_heard_of() {
+        let plan = Plan { scenario: Scenario::RollingRestart, nodes: Some(3), ..Plan::default() };
+        let mut dice = Dice::new(plan.seed);
+        let mut world = World::new(plan, scenarios::setup(&plan, &mut dice), dice, None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+
+        let (node, notice, timeout, downtime) = (NodeId(1), ms(100), secs(1), secs(60));
+        world.freeze(node, secs(60), false);
+        world.restart_gently(node, Restart { notice, timeout, downtime, changes_engine: false });
+        world.heal();
+        world.run_for(2 * (notice + timeout));
+        world.wait_until_ready().unwrap();
     }
 }
