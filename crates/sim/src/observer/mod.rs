@@ -67,7 +67,8 @@ pub struct Observer {
     committed: BTreeMap<(GroupId, u64), LogEntry>,
     leaders: BTreeMap<(GroupId, u64), NodeId>,
     /// The acknowledged code that each node must have again before it is ready, having lost its disk.
-    owed: BTreeMap<NodeId, Vec<(GroupId, Digest)>>,
+    /// Each says whether it had been collected by then.
+    owed: BTreeMap<NodeId, Vec<(GroupId, Digest, bool)>>,
     /// The nodes that synced each component, less those that were rebuilt without it.
     stored: BTreeMap<Digest, BTreeSet<NodeId>>,
     /// By nonce.
@@ -120,15 +121,22 @@ impl World {
             self.expect_copies(component, shard);
         }
         self.observer.uploads.insert((hash, component));
+        // After a collection this is a new upload, which only a quorum owes.
+        for owed in self.observer.owed.values_mut() {
+            owed.retain(|it| *it != (shard, component, true));
+        }
     }
 
     pub fn observe_start(&mut self, node: NodeId, lost_disk: bool) {
         let uploads = self.observer.uploads.iter().map(|(at, it)| (self.map.shard_of(*at), *it));
         let own = uploads.filter(|(shard, _)| self.map.replicas(*shard).contains(&node));
-        match lost_disk {
-            true => self.observer.owed.insert(node, own.collect()),
-            false => self.observer.owed.remove(&node),
-        };
+        let own: Vec<_> = own.collect();
+        self.observer.owed.remove(&node);
+        if lost_disk {
+            let owe = |(shard, it)| (shard, it, self.was_collected(it, shard));
+            let owed = own.into_iter().map(owe).collect();
+            self.observer.owed.insert(node, owed);
+        }
     }
 
     /// The node is ready after harm, so the next disk may go.
@@ -139,10 +147,10 @@ impl World {
         for (_, nodes) in self.observer.stored.iter_mut().filter(|(it, _)| lacks(it)) {
             nodes.remove(&node);
         }
-        let is_owed = |(shard, it): &_| {
+        let is_owed = |(shard, it, _): &_| {
             lacks(it) && self.map.group(*shard).is_some() && !self.was_collected(*it, *shard)
         };
-        if let Some((_, component)) = owed.into_iter().find(is_owed) {
+        if let Some((_, component, _)) = owed.into_iter().find(is_owed) {
             self.fail("CodeNotDurable", format_args!("n{} is ready without {component:?}", node.0));
         }
     }
