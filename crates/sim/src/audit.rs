@@ -46,7 +46,7 @@ impl World {
         self.deploy(&services[0], None)?;
         self.audit_service(&services[0])?;
         self.audit_tenant(&services[0])?;
-        self.audit_keys()?;
+        self.audit_keys(DECIDED_KEYS_MAX)?;
         self.audit_replicas()?;
         self.audit_leaks()
     }
@@ -68,7 +68,7 @@ impl World {
     }
 
     /// Repeats `attempt` until it succeeds, for as long as recovery may take.
-    fn persist<T>(
+    pub fn persist<T>(
         &mut self,
         mut attempt: impl FnMut(&mut World) -> Script<Result<T, String>>,
     ) -> Script<T> {
@@ -172,12 +172,12 @@ impl World {
     }
 
     /// An open claim answers `call_in_progress`, which `ask` does not take as final.
-    fn audit_keys(&mut self) -> Script {
+    pub fn audit_keys(&mut self, decided_max: usize) -> Script {
         let (mut decided, open): (Vec<_>, Vec<_>) =
             self.clients.keys.clone().into_iter().partition(|(_, decided)| *decided);
         self.dice.shuffle(&mut decided);
         let kept = self.now.0 < self.setup.workload.key_retention.as_nanos() as u64;
-        for ((service, key), decided) in decided.into_iter().take(DECIDED_KEYS_MAX).chain(open) {
+        for ((service, key), decided) in decided.into_iter().take(decided_max).chain(open) {
             let request = ControlRequest::Outcome { service, key };
             if let Err(problem) = self.ask(None, &request)?
                 && (problem.code != Code::NotFound || (decided && kept))

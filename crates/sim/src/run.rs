@@ -89,16 +89,19 @@ impl World {
         self.check_history();
     }
 
-    pub fn check_history(&mut self) {
-        self.close_data_use();
-        let rules = Rules {
+    pub fn rules(&self) -> Rules {
+        Rules {
             lease: longest(LEASE),
             key_retention: shortest(self.setup.workload.key_retention),
             allowance: STEP_DELAY_MAX * 2,
             faults_recorded: true,
             abandoned_after: longest(LEASE),
-        };
-        let verdict = torpor_check::check(&self.history, &rules);
+        }
+    }
+
+    pub fn check_history(&mut self) {
+        self.close_data_use();
+        let verdict = torpor_check::check(&self.history, &self.rules());
         if verdict.unjudged_keys > 0 {
             self.fail("Unjudged", "the search for an order of a key's accesses was given up");
         }

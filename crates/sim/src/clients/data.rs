@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use torpor_check::history::{Access, Effect};
+use torpor_check::history::{Access, Effect, Record};
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
 use torpor_model::activation::Activation;
@@ -19,11 +19,13 @@ use crate::dice::{ms, secs, us};
 use crate::guests::sleep_of;
 use crate::observer::node_index;
 use crate::rare::Rare;
-use crate::world::World;
+use crate::world::{Script, World};
 
 pub const STORE: &str = "default";
 /// Ends the path of a sleeper that uses data while it waits.
 const PATH_END: &str = "/data";
+/// The same for one that only reads, and reads all of it.
+const READER_PATH: &str = "/sleep/300/all/data";
 const TEXTS: [&str; 2] = ["a", "b"];
 const COUNTER: &str = "n";
 pub const KEYS: [&str; 3] = [TEXTS[0], TEXTS[1], COUNTER];
@@ -45,6 +47,7 @@ struct Guest {
     /// Both in true time.
     deadline: Instant,
     wakes: Instant,
+    only_reads: bool,
 }
 
 struct Operation {
@@ -60,7 +63,7 @@ impl World {
         }
     }
 
-    fn call_for_data(&mut self) {
+    pub(super) fn call_for_data(&mut self) {
         let Some(entry) = self.workload_entry() else { return };
         let life = self.dice.scale(ms(20), secs(4));
         let draft = CallDraft {
@@ -71,6 +74,24 @@ impl World {
         self.call(entry, draft, Box::new(|_, _| {}));
     }
 
+    /// Has a guest read all data of a service, unless it is deleted, for the checkers to judge.
+    pub fn audit_data(&mut self, service: &ServiceId) -> Script {
+        self.persist(|world| {
+            let (entry, from) = (world.any_entry().expect("a node is up"), world.history.len());
+            let draft = CallDraft { target: READER_PATH.into(), ..CallDraft::plain(service) };
+            let answer = world.wait_on(world.setup.workload.timeout + secs(1), |world, then| {
+                world.call(entry, draft, then);
+            })?;
+            let has_read = world.history[from..].iter().any(|record| {
+                matches!(record, Record::Access(it) if it.service == *service && it.end.is_some())
+            });
+            let is_gone = answer.as_ref().is_some_and(|it| it.code == Some(Code::ServiceNotFound));
+            Ok((has_read || is_gone)
+                .then_some(())
+                .ok_or(format!("{service} read nothing: {answer:?}")))
+        })
+    }
+
     /// A guest has started.
     pub fn start_data_use(&mut self, node: NodeId, activation: &Activation) {
         if activation.request.target.ends_with(PATH_END) {
@@ -78,7 +99,8 @@ impl World {
             let deadline = self.machines[node].clock.when(activation.lease.deadline);
             let (service, wakes) =
                 (activation.service.clone(), self.now + sleep_of(&activation.request));
-            self.plan_operation(Guest { node, id, service, deadline, wakes });
+            let only_reads = activation.request.target == READER_PATH;
+            self.plan_operation(Guest { node, id, service, deadline, wakes, only_reads });
         }
     }
 
@@ -92,7 +114,11 @@ impl World {
     }
 
     fn start_operation(&mut self, guest: Guest) {
-        let (op, place) = (self.draft_operation(&guest.service), self.next_id());
+        let op = match guest.only_reads {
+            true => KeyValueOp::Get(KEYS.map(Into::into).into()),
+            false => self.draft_operation(&guest.service),
+        };
+        let place = self.next_id();
         let call = HostCall::KeyValue(KeyValueCall { store: STORE.into(), op: op.clone() });
         self.tell(guest.node, Event::Guest(FromGuest::Call(guest.id, call)));
         self.clients.data.open.insert(place, Operation { guest, op, start: self.now });

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use torpor_core::control::ControlRequest;
 use torpor_core::event::RequestId;
-use torpor_core::map::NodeId;
+use torpor_core::map::{Hash, NodeId};
 use torpor_model::{CallKey, Digest, Generation, ServiceId};
 
 pub use self::calls::CallDraft;
@@ -43,7 +43,7 @@ pub struct Clients {
     /// Somebody has asked to delete these, first at this time.
     deleted: BTreeMap<ServiceId, torpor_model::Instant>,
     /// The calls with keys, to be sent again.
-    keyed: Vec<CallDraft>,
+    pub keyed: Vec<CallDraft>,
     tokens: Vec<tenants::Token>,
     data: data::Data,
     limited: quotas::Limited,
@@ -54,10 +54,13 @@ pub struct Clients {
 }
 
 impl Clients {
-    /// After a recovery, a key may run again, and a token may or may not work.
-    pub fn forget_keys(&mut self) {
-        self.tokens.iter_mut().for_each(tenants::Token::doubt);
-        (self.keys, self.keyed) = Default::default();
+    /// Where a recovery may have lost something, a key may run again, and a token may or may not work.
+    pub fn forget(&mut self, may_lose: impl Fn(Hash) -> bool) {
+        self.tokens.iter_mut().for_each(|token| token.doubt_if(&may_lose));
+        self.keys.retain(|(service, key), _| !may_lose(Hash::of_call(service, key)));
+        self.keyed.retain(|CallDraft { service, key, .. }| {
+            key.as_ref().is_some_and(|key| !may_lose(Hash::of_call(service, key)))
+        });
     }
 
     pub fn are_idle(&self) -> bool {

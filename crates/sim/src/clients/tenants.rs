@@ -1,12 +1,13 @@
 //! What an operator does to tenants, and what must come of it.
 
 use torpor_core::control::{ControlRequest, TenantRequest};
+use torpor_core::map::Hash;
 use torpor_core::state::TenantAction;
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenId;
 use torpor_model::{Code, Digest, Name};
 
-use crate::world::World;
+use crate::world::{Script, World, failure};
 
 pub const SECRET_KEY: SecretKey = SecretKey([7; 32]);
 
@@ -28,8 +29,10 @@ enum Stage {
 }
 
 impl Token {
-    pub(super) fn doubt(&mut self) {
-        self.stage = Stage::Revoking;
+    pub(super) fn doubt_if(&mut self, may_lose: impl Fn(Hash) -> bool) {
+        if may_lose(Hash::of_tenant(&self.tenant)) {
+            self.stage = Stage::Revoking;
+        }
     }
 }
 
@@ -69,6 +72,24 @@ impl World {
         token.stage = Stage::Revoking;
         let revoke = TenantAction::RevokeToken { id: TokenId::of(token.digest), unix_ms: 0 };
         self.change_token(index, revoke, Stage::Revoked);
+    }
+
+    /// Asks about every token whose state is known, and returns how many there are.
+    pub fn audit_tokens(&mut self) -> Script<usize> {
+        let known = self
+            .clients
+            .tokens
+            .iter()
+            .filter(|it| matches!(it.stage, Stage::Added | Stage::Revoked));
+        let known: Vec<_> = known.map(|it| (it.tenant.clone(), it.digest, it.stage)).collect();
+        for (tenant, token, stage) in known.iter().cloned() {
+            let refusal = self.ask(None, &ControlRequest::CheckToken { tenant, token })?.err();
+            let due = (stage == Stage::Revoked).then_some(Code::Unauthorized);
+            if refusal.as_ref().map(|problem| problem.code) != due {
+                return Err(failure("WrongToken", format_args!("{stage:?}, got {refusal:?}")));
+            }
+        }
+        Ok(known.len())
     }
 
     fn change_token(&mut self, index: usize, action: TenantAction, done: Stage) {

@@ -38,6 +38,8 @@ impl World {
         if [Scenario::Random, Scenario::Backup].contains(&self.plan.scenario) {
             self.plan_data(end);
             self.plan_quotas(end);
+        } else if self.plan.scenario == Scenario::Recover {
+            self.recur(ms(60), end, World::call_for_data);
         }
     }
 

@@ -8,6 +8,7 @@ mod fleet;
 mod hindered;
 mod hot;
 mod load;
+mod losses;
 mod nested;
 mod outages;
 mod paused_holder;

@@ -7,17 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use torpor_check::history::{Change as Changed, ChangeResult, FaultKind, Record};
+use torpor_check::history::FaultKind;
 use torpor_core::backup::Part;
 use torpor_core::config::{LEASE, ROLL_CALL_WAIT};
 use torpor_core::control::{ControlReply, ControlRequest};
-use torpor_core::map::{GroupId, Hash, NodeId};
+use torpor_core::map::NodeId;
 use torpor_model::api::Change;
 use torpor_model::recovery::{RecoverBody, RecoveryPlan, Refill};
-use torpor_model::{CallKey, Code, Generation, Instant, ServiceId};
+use torpor_model::{Code, Generation, ServiceId};
 use torpor_store::Store;
 
 use super::backup::{self, Backup};
+use super::losses::{Break, take_stock};
 use super::prepare;
 use crate::clients::{CallDraft, ControlResult};
 use crate::dice::{Dice, ms, secs};
@@ -30,15 +31,6 @@ use crate::world::{Script, World, failure};
 pub(super) const FOR_GOOD: Duration = secs(3600);
 const ATTEMPTS_MAX: usize = 20;
 const RECOVERY_TIME_MAX: Duration = secs(90);
-
-/// What a recovery has made of the history.
-pub struct Break {
-    at: Instant,
-    /// For each service: the last generation that it kept, and the first that it got afterwards.
-    gaps: BTreeMap<ServiceId, (Generation, Generation)>,
-    /// The calls that old replicas took, by number.
-    stranded: BTreeMap<u64, (ServiceId, CallKey)>,
-}
 
 pub fn setup(mut setup: Setup, dice: &mut Dice) -> Setup {
     setup.workload.scheduled_percent = dice.pick(&[0, 30]);
@@ -95,10 +87,12 @@ pub fn play(world: &mut World) -> Script {
     let plans = recover(world, refill, Some(&backup))?;
 
     let mut gap = take_stock(world, before, &plans)?;
+    gap.audit_spared(world)?;
     world.winding_down = false;
     world.start_workload(world.now + FOR_GOOD);
     come_back(world, &away, &services, &mut gap)?;
     world.audit()?;
+    gap.audit_spared(world)?;
     gap.cut_out(world);
     Ok(())
 }
@@ -118,7 +112,6 @@ fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
     }
     world.check_history();
     world.observer.uploads.clear();
-    world.clients.forget_keys();
     world.clients.acknowledged.clone()
 }
 
@@ -205,79 +198,6 @@ fn seed(world: &mut World, backup: Option<&Backup>) {
     }
 }
 
-/// Checks what is left against the plans, and then gives each service a known state to go on from.
-fn take_stock(
-    world: &mut World,
-    before: BTreeMap<ServiceId, Generation>,
-    plans: &[RecoveryPlan],
-) -> Script<Break> {
-    let lossy = plans.iter().flat_map(|plan| &plan.groups).filter(|group| group.may_lose);
-    let lossy: BTreeSet<_> = lossy.map(|it| GroupId(it.group)).collect();
-    let mut gap = Break { at: world.now, gaps: BTreeMap::new(), stranded: BTreeMap::new() };
-    world.lift_quotas()?;
-    for service in world.clients.services.clone() {
-        let acknowledged = before.get(&service).copied().unwrap_or_default();
-        let request = ControlRequest::History { service: service.clone(), after: None, limit: 1 };
-        let kept = match world.ask(None, &request)? {
-            Ok(ControlReply::History(page)) => page.items[0].generation,
-            _ => Generation(0),
-        };
-        if kept < acknowledged {
-            tally(world, "services that lost changes");
-            let hash = Hash::of_service(&service);
-            if !world.observer.lineage.of(hash).any(|(group, _)| lossy.contains(&group)) {
-                return Err(failure(
-                    "LostGeneration",
-                    format_args!("{service}, despite {plans:?}"),
-                ));
-            }
-        }
-        world.clients.acknowledged.remove(&service);
-        world.deploy(&service, None)?;
-        let first = world.clients.acknowledged[&service];
-        if first <= acknowledged {
-            return Err(failure("GenerationReused", format_args!("{service} got {first} again")));
-        }
-        gap.gaps.insert(service.clone(), (kept, first));
-        world.clients.resumed_at.insert(service.clone(), first);
-        // Its key-value data is then known again.
-        let delete = world.keyed_change(service.clone(), Change::Delete);
-        world.ask(None, &delete)?.map_err(|problem| failure("NoProgress", problem))?;
-        world.deploy(&service, None)?;
-    }
-    Ok(gap)
-}
-
-impl Break {
-    fn cut_out(self, world: &mut World) {
-        world.close_data_use();
-        let is_lost = |service: &ServiceId, generation: Generation| {
-            self.gaps
-                .get(service)
-                .is_some_and(|(kept, first)| *kept < generation && generation < *first)
-        };
-        let back_at = world.observer.stranded_since;
-        world.history.retain(|record| match record {
-            Record::Change(Changed { service, result: ChangeResult::Acknowledged(it), .. }) => {
-                !is_lost(service, *it)
-            }
-            Record::Change(_) | Record::Fault(_) => true,
-            // No tick may fire again in the recovered cluster.
-            Record::FiringRun(it) => {
-                it.start < back_at || it.generation >= self.gaps[&it.service].1
-            }
-            Record::Call(it) => it.start > self.at && !self.stranded.contains_key(&it.id),
-            Record::Read(it) => it.start > self.at,
-            Record::Lookup(it) => {
-                it.start > self.at && !self.stranded.values().any(|(_, key)| *key == it.key)
-            }
-            Record::Run(it) => it.start > self.at && !self.stranded.contains_key(&it.call),
-            Record::ScheduleRead(it) => it.start > self.at,
-            Record::Access(it) => it.start > self.at,
-        });
-    }
-}
-
 fn come_back(
     world: &mut World,
     away: &BTreeSet<NodeId>,
@@ -334,6 +254,6 @@ fn come_back(
 }
 
 /// Counts what only this scenario reaches, among the endings of requests.
-fn tally(world: &mut World, what: &str) {
+pub(super) fn tally(world: &mut World, what: &str) {
     *world.report.endings.entry(format!("recovery: {what}")).or_default() += 1;
 }
