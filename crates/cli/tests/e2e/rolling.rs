@@ -40,12 +40,24 @@ fn wait_stopping(cluster: &Cluster, node: usize) {
     });
 }
 
-/// The clients of a rolling restart. They go to the next node only if a connection is refused.
+/// The causes of `overloaded` that a machine may give these few clients when it is busy with other tests.
+/// Any other, such as a lack of cells or a late start, would come from the stop.
+const STARVED: [&str; 3] = [
+    "calls come faster than this node can take them",
+    "too much code is waiting to be loaded",
+    "the route could not be read in time",
+];
+
+/// The clients of a rolling restart. They go to the next node only if one takes no connection, or is starved.
 struct Clients {
     nodes: Vec<(String, String)>,
     token: String,
     /// A node that is starting, to which a load balancer would send nothing.
     starting: AtomicU64,
+    /// Whether a node was starved since the last restart began.
+    starved: AtomicBool,
+    /// Starving is chance, whereas what a stop causes comes with every stop.
+    had_clean_restart: AtomicBool,
     turns: AtomicU64,
     done: AtomicBool,
 }
@@ -61,8 +73,9 @@ impl Clients {
             };
             match (node != self.starting.load(SeqCst)).then(|| ask(calls, control).once())? {
                 Err(error) if is_refused(&error) => None,
-                // A machine that is busy with other tests may cause this, and a stop must not.
                 Ok(answer) if answer.status == 503 && answer.json(503)["code"] == "overloaded" => {
+                    assert!(STARVED.contains(&&*answer.problem(503, "overloaded")), "{answer:?}");
+                    self.starved.store(true, SeqCst);
                     None
                 }
                 answer => Some(answer.unwrap()),
@@ -111,6 +124,8 @@ fn under_load(cluster: &mut Cluster, operate: impl FnOnce(&mut Cluster, &Clients
         nodes: nodes.collect(),
         token: cluster.file.token.clone(),
         starting: u64::MAX.into(),
+        starved: false.into(),
+        had_clean_restart: false.into(),
         turns: 0.into(),
         done: false.into(),
     };
@@ -131,9 +146,11 @@ fn under_load(cluster: &mut Cluster, operate: impl FnOnce(&mut Cluster, &Clients
         });
         operate(cluster, &clients);
     });
+    assert!(clients.had_clean_restart.load(SeqCst), "every restart had a call `overloaded`");
 }
 
 fn restart(cluster: &mut Cluster, clients: &Clients, node: usize) {
+    clients.starved.store(false, SeqCst);
     process::signal(cluster.pid(node), Signal::TERM);
     process::wait_gone(&[cluster.pid(node)]);
     let log = fs::read_to_string(cluster.path(&format!("restarted-{node}.log"))).unwrap();
@@ -142,6 +159,7 @@ fn restart(cluster: &mut Cluster, clients: &Clients, node: usize) {
     cluster.restart(node);
     cluster.wait_ready(node);
     clients.starting.store(u64::MAX, SeqCst);
+    clients.had_clean_restart.fetch_or(!clients.starved.load(SeqCst), SeqCst);
 }
 
 #[test]
