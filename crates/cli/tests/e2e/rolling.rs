@@ -52,6 +52,8 @@ const STARVED: [&str; 3] = [
 struct Clients {
     nodes: Vec<(String, String)>,
     token: String,
+    /// A node that is stopping. It takes too few requests for chance to explain a refusal.
+    stopping: AtomicU64,
     /// A node that is starting, to which a load balancer would send nothing.
     starting: AtomicU64,
     /// Whether a node was starved since the last restart began.
@@ -75,6 +77,7 @@ impl Clients {
                 Err(error) if is_refused(&error) => None,
                 Ok(answer) if answer.status == 503 && answer.json(503)["code"] == "overloaded" => {
                     assert!(STARVED.contains(&&*answer.problem(503, "overloaded")), "{answer:?}");
+                    assert_ne!(node, self.stopping.load(SeqCst), "{answer:?}");
                     self.starved.store(true, SeqCst);
                     None
                 }
@@ -123,6 +126,7 @@ fn under_load(cluster: &mut Cluster, operate: impl FnOnce(&mut Cluster, &Clients
     let clients = Clients {
         nodes: nodes.collect(),
         token: cluster.file.token.clone(),
+        stopping: u64::MAX.into(),
         starting: u64::MAX.into(),
         starved: false.into(),
         had_clean_restart: false.into(),
@@ -151,11 +155,13 @@ fn under_load(cluster: &mut Cluster, operate: impl FnOnce(&mut Cluster, &Clients
 
 fn restart(cluster: &mut Cluster, clients: &Clients, node: usize) {
     clients.starved.store(false, SeqCst);
+    clients.stopping.store(node as u64, SeqCst);
     process::signal(cluster.pid(node), Signal::TERM);
     process::wait_gone(&[cluster.pid(node)]);
     let log = fs::read_to_string(cluster.path(&format!("restarted-{node}.log"))).unwrap();
     assert!(log.contains("all its work done") && !log.contains("StopTimedOut"), "{log}");
     clients.starting.store(node as u64, SeqCst);
+    clients.stopping.store(u64::MAX, SeqCst);
     cluster.restart(node);
     cluster.wait_ready(node);
     clients.starting.store(u64::MAX, SeqCst);
@@ -198,8 +204,9 @@ fn a_change_of_engine_is_compiled_once_and_no_call_waits_for_it() {
             .unwrap();
         cluster.change(&["deploy"]);
     }
-    // So that the load's own deploys have their engine before any node changes.
-    for number in 0..2 {
+    // So that the load's own deploys have their engine before any node changes. It takes two
+    // uploads at one node, and these may go to any.
+    for number in 0..4 {
         fs::write(cluster.path("warm.wasm"), numbered(HELLO, u64::MAX - number)).unwrap();
         cluster.change(&["deploy", "warm.wasm"]);
     }
