@@ -25,6 +25,23 @@ Two hits cost nothing here, and also resist a storm that calls each service twic
 it must be deterministic and must hold code that is larger than its probation queue. The cache is not divided between tenants: one
 that calls each of many services three times can still push out another's.
 
+## What leaves without pressure
+
+A soak of 30 minutes with three changes a second took a node from 19 to 950 MiB, and from 125 to 456 descriptors. At minute 22 its cell host had 259
+memory images open, of a service that ran one or two versions at a time. Nothing leaked: the cache evicted only when full, and could hold 1 GiB.
+The host had no deleted pack open.
+
+| Option | Verdict |
+|---|---|
+| Tell hosts what was superseded or deleted | Not built. Services share digests, and a node that only had a lease never learns of a delete. It would not free a service that just fell dormant. |
+| A smaller cache | Not built. It only moves the plateau, and costs a busy node wakes. |
+| Age entries once a minute, and drop those unused for four rounds (chosen) | A call pays one store of a byte. A service that is called less often pays a wake each time. Shared engines are slow to load, so they get an hour. |
+
+Expired entries are freed a millisecond apart, because a whole storm expires together. In an hour's soak the host then stayed between 155 and 210 MiB
+from the fourth minute on. The first fresh seed would have proved nothing: none of its busy services was large, and its hosts took about 30 MiB before anything had expired.
+
+Still open: an entry weighs its native code, but Wasmtime's copy of a mapped image comes on top. That was 0.8 MB beside 2.1 MB here.
+
 ## The cost of a wake, with a file for each component
 
 Host CPU for each wake in a steady crawl, each against the second row in the same run:

@@ -43,6 +43,12 @@ scenario of its own.
 - A replica could want code for ever, if its row was deleted and every peer had collected it. A failed fetch now has the
   store look whether the row is still there.
 
+## The pause in a soak
+
+In [an hour's soak](../docs/performance.md#a-one-hour-soak) the disk's peaks rose from 470 to 900 MiB. The pause is a thousand times the last round, and that
+time includes rewriting packs and waiting for a busy machine. So a round with much garbage puts off the next, which then has more. Only the
+cap of 36 pauses bounds that. We inferred this from the times of the rounds, and did not time the rounds themselves.
+
 ## A group that the node has not heard of
 
 A node commits no fence in such a group. We first thought that this needed a whole round without the new map. But a member
