@@ -194,9 +194,10 @@ impl Driver {
             Effect::Write(write) => disk.write(write),
             Effect::Read { id, read } => disk.read(id, read),
             Effect::ReleaseSnapshot { group, reader } => disk.release_snapshot(group, reader),
-            Effect::PushCode { upload, to } => {
+            Effect::PushCode { upload, to, native } => {
                 let bundle = self.controls.get(&upload).and_then(|client| client.bundle.clone());
-                let push = code.clone().push(to, bundle.expect("an upload holds its code"));
+                let bundle = bundle.expect("an upload holds its code");
+                let push = code.clone().push(to, if native { bundle } else { bundle.bare() });
                 self.report(async move { Event::CodePushed { upload, to, synced: push.await } });
             }
             Effect::FetchCode { component, from } => {
