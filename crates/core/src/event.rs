@@ -137,8 +137,6 @@ pub enum Effect {
     /// Sends the code that the driver holds for a `ControlRequest::Upload` to a node, which may be
     /// this one. Gets one `Event::CodePushed`, with `synced` only if the code is durable there.
     PushCode {
-        /// Otherwise a component with its own code goes without its native code.
-        native: bool,
         upload: RequestId,
         to: NodeId,
     },

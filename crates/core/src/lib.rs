@@ -18,7 +18,6 @@ pub mod disk;
 pub mod event;
 mod group;
 mod io;
-mod keepers;
 mod leader;
 mod lease;
 mod logs;

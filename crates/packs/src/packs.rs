@@ -115,11 +115,6 @@ impl Packs {
         self.has(name)
     }
 
-    /// Whether the record that is here lacks its native code.
-    pub fn is_bare(&self, name: Digest) -> bool {
-        self.slot(name).and_then(|slot| self.header(slot)).is_some_and(|it| it.is_bare())
-    }
-
     pub fn size_bytes(&self, name: Digest) -> Option<usize> {
         self.slot(name).map(|slot| slot.record_bytes as usize)
     }

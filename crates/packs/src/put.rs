@@ -63,8 +63,7 @@ impl Packs {
                 _ = answer.set(Err(PutError::Needs(lacking.into_iter().collect())));
                 continue;
             }
-            let fills = |record: &Record| !record.header().is_bare() && self.is_bare(record.name());
-            records.retain(|record| !self.claim(record.name()) || fills(record));
+            records.retain(|record| !self.claim(record.name()));
             match records.is_empty() {
                 true => _ = answer.set(Ok(())),
                 false => answers.push(answer),

@@ -158,10 +158,6 @@ impl Header {
         Ok(Header { name, engine, shared, shape, needs, note: fields.get_u64_le(), run, rest })
     }
 
-    pub fn is_bare(&self) -> bool {
-        !self.shared && self.needs.is_empty() && self.run.plain_bytes == 0
-    }
-
     /// The header and `run`.
     pub(crate) fn head_bytes(&self) -> usize {
         HEADER_BYTES + self.run.stored_bytes as usize
@@ -185,16 +181,6 @@ impl Record {
     pub fn with_note(self, note: u64) -> Record {
         let header = Header { note, ..self.header };
         Record { bytes: [&header.encode(), &self.bytes[HEADER_BYTES..]].concat().into(), header }
-    }
-
-    /// Without its native code, if it shares nothing.
-    pub fn bare(self) -> Record {
-        if self.header.shared || !self.header.needs.is_empty() {
-            return self;
-        }
-        let rest = &self.bytes[self.header.head_bytes()..];
-        let header = Header { engine: None, run: Section::of(Codec::Raw, &[], &[]), ..self.header };
-        Record { bytes: [&header.encode(), rest].concat().into(), header }
     }
 
     pub fn header(&self) -> &Header {

@@ -199,7 +199,7 @@ impl World {
             Effect::Write(write) => self.write(node, write),
             Effect::Read { id, read } => self.read(node, id, read),
             Effect::ReleaseSnapshot { group, reader } => self.release_snapshot(node, group, reader),
-            Effect::PushCode { upload, to, .. } => self.push_code(node, upload, to),
+            Effect::PushCode { upload, to } => self.push_code(node, upload, to),
             Effect::FetchCode { component, from } => self.fetch_code(node, component, from),
             Effect::ReadCodeAhead(_) => {}
             Effect::Code(effect) => self.code_effect(node, effect),

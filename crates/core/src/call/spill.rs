@@ -10,7 +10,6 @@ use torpor_model::Instant;
 
 use crate::config::TICK;
 use crate::io::Io;
-use crate::keepers::is_keeper;
 use crate::map::{GroupId, Hash, NodeId};
 use crate::shares::may_take;
 use crate::wire::Load;
@@ -114,13 +113,10 @@ pub(super) fn choose_holder(
         Some((replica, load?))
     };
     let offers = || io.config.map.replicas(group).iter().copied().filter_map(offer);
-    let keeps = |replica| is_keeper(service, replica, io.config.map.replicas(group));
-    // Keepers come first. Then this node, as a hop costs more than a wake. The others follow in an order of the
+    // This node comes first, as a hop costs more than a wake. The others follow in an order of the
     // service's own, so that its code is warm in as few places as its load allows.
-    let rank = |(replica, _): &(NodeId, Load)| {
-        (keeps(*replica), *replica == node, service.mix(replica.0.into()))
-    };
-    let first = offer(node).filter(|_| keeps(node)).or_else(|| offers().max_by_key(rank))?;
+    let rank = |(replica, _): &(NodeId, Load)| (*replica == node, service.mix(replica.0.into()));
+    let first = offer(node).or_else(|| offers().max_by_key(rank))?;
     let mut weigh = |(replica, load): (NodeId, Load)| {
         let (has_cell, given) = look(replica, load);
         Offer { replica, spare_percent: load.spare_percent, has_cell, given }

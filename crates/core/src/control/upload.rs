@@ -13,8 +13,7 @@ use super::ControlRequest;
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
-use crate::keepers::is_keeper;
-use crate::map::{GroupId, Hash, NodeId};
+use crate::map::{GroupId, NodeId};
 use crate::planted::Bug;
 use crate::state::{CodeCommand, Command};
 use crate::wire::{Guard, Op};
@@ -61,10 +60,7 @@ impl Upload {
         if pushing.len() < io.config.map.quorum(group) {
             pushing.clear();
         }
-        let (hash, replicas) = (Hash::of_service(&service), io.config.map.replicas(group));
-        let push = |&to| Effect::PushCode { upload: id, to, native: is_keeper(hash, to, replicas) };
-        let pushes: Vec<_> = pushing.keys().map(push).collect();
-        io.effects.extend(pushes);
+        io.effects.extend(pushing.keys().map(|&to| Effect::PushCode { upload: id, to }));
         Upload {
             service,
             component,

@@ -31,8 +31,7 @@ impl CodeService {
             }
             match self.client(from) {
                 _ if from == self.node => self.compile_again(component).await,
-                Some(client) => Ok(!self.copy(&client, &[component]).await?.is_empty()
-                    && self.is_whole(component).await),
+                Some(client) => Ok(!self.copy(&client, &[component]).await?.is_empty()),
                 None => Ok(false),
             }
         })
@@ -109,7 +108,7 @@ impl CodeService {
 
     /// Reads the component and all that it needs. Whatever is damaged counts as absent from then on.
     async fn is_whole(&self, component: Digest) -> bool {
-        let record = self.load(vec![component]).await.pop().filter(|it| !it.header().is_bare());
+        let record = self.load(vec![component]).await.pop();
         let Some(needs) = record.map(|record| record.header().needs.clone()) else { return false };
         let mut whole = true;
         for need in needs {

@@ -26,7 +26,7 @@ impl CodeService {
         let source = self.pool.run(move || record.rest()).await?;
         let is_here = async || {
             let files = self.files.clone();
-            self.pool.run(move || files.claim(name) && !files.is_bare(name)).await
+            self.pool.run(move || files.claim(name)).await
         };
         if is_engine {
             self.obtain_engine(None, name, source).await?;

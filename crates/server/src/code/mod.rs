@@ -114,11 +114,10 @@ impl CodeService {
             return Err(Code::DigestMismatch.because(detail));
         }
         let known = if known { self.load(vec![digest]).await.pop() } else { None };
-        let record =
-            match known.filter(|record| record.header().note != 0 && !record.header().is_bare()) {
-                Some(record) => record,
-                None => self.build(tenant, digest, component).await?,
-            };
+        let record = match known.filter(|record| record.header().note != 0) {
+            Some(record) => record,
+            None => self.build(tenant, digest, component).await?,
+        };
         let memory_bytes_min = record.header().note - 1;
         Ok((record, ComponentFacts { size_bytes: size_bytes as u64, memory_bytes_min }))
     }

@@ -194,10 +194,9 @@ impl Driver {
             Effect::Write(write) => disk.write(write),
             Effect::Read { id, read } => disk.read(id, read),
             Effect::ReleaseSnapshot { group, reader } => disk.release_snapshot(group, reader),
-            Effect::PushCode { upload, to, native } => {
+            Effect::PushCode { upload, to } => {
                 let bundle = self.controls.get(&upload).and_then(|client| client.bundle.clone());
-                let bundle = bundle.expect("an upload holds its code");
-                let push = code.clone().push(to, if native { bundle } else { bundle.bare() });
+                let push = code.clone().push(to, bundle.expect("an upload holds its code"));
                 self.report(async move { Event::CodePushed { upload, to, synced: push.await } });
             }
             Effect::FetchCode { component, from } => {
