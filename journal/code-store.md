@@ -56,10 +56,35 @@ Reading the code against Linux's promises found three ways to lose a record, non
 
 ## How many replicas keep native code
 
-All of them, and the other way was not built. Native code is about 100 KB for a small component, and making it
-takes over 200 ms of a core: 32 cores compiled 135 a second. A replica without native code
-would have to fetch or compile it on a call's path, exactly when the replicas that have it are down. Two copies of five
-would save at most three fifths of such a service's disk, and nothing for services that share an engine, which are most.
+All five. Two was built as commit `1228b8f`, and reverted. There, with `NATIVE_KEEPERS=2`, only a service's first two homes
+store native code, and the others only the component. Entries prefer those keepers. Another replica that must run the service
+fetches or compiles its code while the call waits, and then keeps it.
+
+`torpor-bench replay --nodes 5 --cores 2` deployed 600 services from `generate`, each with its own code, and restarted the
+nodes cold. Each service then got one call with a deadline of 1 s: 150 with all nodes up, 150 after one was killed, and 300 after
+a second was. Calls began 5 s after each kill. The two ways ran alternately from one **development build**, on 8 cores of a
+machine that was **busy with other work**. These are the ranges of six runs each, of which three had each of the last two rows.
+
+| | Five keep it | Two keep it |
+|---|---|---|
+| Packs for each service, on all nodes together | 832 KB | 509 KB |
+| Wake with all up: p50; p99 | 2.8 to 3.4 ms; 5 to 12 ms | 3.0 to 3.8 ms; 7 to 11 ms |
+| One killed | 2.8 to 3.3 ms; 5 to 9 ms | 2.9 to 3.7 ms; 6 to 23 ms |
+| Two killed, 40 wakes a second | 2.5 to 3.2 ms; 6 to 8 ms | 3.0 to 3.3 ms; **250 to 305 ms** |
+| Two killed, 300 wakes in one second | 2.7 to 3.1 ms; 4 to 8 ms | 2.6 to 4.2 ms; **356 to 712 ms** |
+| Failed calls, of 3,600 | 0 | 0 |
+
+- Two keepers save 39% of the disk, not the three fifths that we had given as the most, because every replica still has the component.
+  They save nothing for services that share an engine, which are most.
+- While one keeper is up, the cost is too small for these runs to tell from noise. Three calls in five take a hop, though,
+  also when they are warm, and that was not measured.
+- Any two nodes are both keepers of a tenth of the services. In every run 26 of the 300 wakes took over 50 ms, against none
+  with five keepers. Their median was 174 to 197 ms, which is a compile. In the burst it was 254 to 340 ms, and the slowest took 769 ms.
+- We expected failed calls, and these small components gave none. A larger component or burst would need more than the second,
+  but we did not run one.
+
+**Five were kept.** A shard of five is meant to lose any two nodes, and with two keepers that makes the p99 of a wake
+over thirty times as long, and adds compiles just when two fifths of the cores are gone. The price is 323 KB for each service with its own code.
 
 ## Importing
 
@@ -72,6 +97,5 @@ next limit is each node's one control thread, at 88% of a core, while half of th
 The first run showed 4,300 bytes of memory for each dormant service. It measured after the wakes, and a larger catalog had
 more services with their own code to wake, so it measured the cache of loaded code. It now measures before any call.
 
-Two figures of the run with 2 million services are unexplained, because there was only one run and no profile. Memory just after
-the import grew by 570 MiB from 200,000 to 2 million, and we cannot say how much of that is caches filling. And idle CPU is sampled
-directly after a restart, where it cannot tell work at the start from lasting work.
+Two more figures of the run with 2 million services misled: memory just after the import, which grew by 570 MiB from 200,000
+services, and idle CPU. [Memory after an import](idle-memory.md) explains both.
