@@ -65,6 +65,23 @@ fewest of the entry's calls.
 
 A holder tells of its load once a tick, so a sudden overload is still refused in part for its first few ticks.
 
+## Overload and noise against 0.2.0
+
+The worst second of a trivial flood seemed to have fallen, but the figures came from different machines. So both builds ran in turn on one idle
+machine of 32 cores, three times each, under the newer load tool.
+
+| | 0.2.0 (`e4534b0`) | `043d9f2` |
+|---|---|---|
+| Trivial: capacity, a third of what is then offered | 29,660; 27,436; 29,670 | 46,894; 49,287; 45,131 |
+| Its worst second, as a share of the best | 57%; 62%; 62% | 50%; 35%; 31% |
+| The same in calls | 18,400; 17,300; 21,400 | 23,400; 17,300; 14,000 |
+| Its refusals, p99 | 121 to 144 ms | 217 to 289 ms |
+| Worst second: 1 ms; keyed; trivial keyed | 85 to 92%; 84 to 92%; 57 to 67% | 87 to 91%; 89 to 91%; 59 to 72% |
+| Modest tenants' p99 beside hogs; a flood; uploads | 19 to 31; 19 to 121; 13 to 18 ms | 17 to 21; 18 to 21; 8.9 to 9.9 ms |
+
+The share did fall. The surge is 1.6 times as large, as the capacity is, so the same six cores refuse nearly twice as many calls. Our guess is that calls
+became cheaper and refusals did not. No run offered both builds the same rate, which would tell.
+
 ## Wrong guesses
 
 - **That a share would not swing as a flag does.** With one threshold it was worse than the flag for hungry calls. At

@@ -89,6 +89,23 @@ We first guessed that the heartbeats were Raft's, where each lease renewal had a
 tick's round, but the figure only fell to 2.6. The slower beats then gave 2.0, and the shorter time no gain that a run of
 constant moves could show. A node there sends 330 envelopes a second on that lane, and each costs it 120 µs on so crowded a machine.
 
+## On an idle machine, and on a full one
+
+5 to 100 to 20 nodes under 121,028 calls, with the two builds in turn on one idle machine of 32 cores. Ranges are of three runs, and every promise held.
+
+| | 0.2.0 (`e4534b0`) | `f96be1b` |
+|---|---|---|
+| Failed calls | 646 to 873, most while it shrank | 0 |
+| Growing, shrinking | 26 to 31 s, 43 to 47 s | 21 to 23 s, 14 s |
+| Cores in the busiest 10 s | 31 to 32 | 10 to 11 |
+| CPU of the whole run | 2,212 to 2,405 s | 723 to 778 s |
+| Warm overhead, p99 | 174 to 404 ms | 7.1 to 8.0 ms |
+| Acknowledgment of a change, p50; most | 55 to 234 ms; 4.1 to 4.8 s | 8 ms; 2.1 to 2.2 s |
+
+Two runs of nearly the same code shared 24 cores with builds and tests. With 8 to 18 of them taken, 91.9% of the calls succeeded, and with all taken,
+72.6%. The checker found 15 and 5 late answers, beyond the up to 1.8 s by which the load tool itself was late. The idle machine had none, so we blame
+the lack of CPU, but did not trace those answers.
+
 ## The price
 
 - A handover pauses writes for a few commits, and changes to that shard are then acknowledged up to 2 s late.

@@ -159,4 +159,4 @@ In the simulator's `wake-storm`, refusals take 3 ms at p99 while reads are behin
 
 Refusing early has a price in a short storm. Of 50,000 wakes in a third of a second, 30% now succeed where 60% did, we think because they no longer wait for
 the disk to work through them. The warm calls beside them fell from 96% to 80%, and the worst second of a trivial flood from 56% to 41% of a capacity that is
-a third higher. Those are single runs on two machines, with other changes between them, and we have not explained them.
+a third higher. Those are single runs on two machines, with other changes between them, and we have not explained them. The flood was [later run side by side](admission.md#overload-and-noise-against-020).
