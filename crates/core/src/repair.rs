@@ -178,9 +178,13 @@ impl Repair {
                     self.census.count_soon(io.now);
                 }
             }
-            CodeEvent::Counted { missing } => {
+            CodeEvent::Counted { mut missing } => {
                 self.census.counted(missing.is_empty(), io.now);
-                if self.queue.is_empty() && !self.full {
+                if self.full {
+                    // Only a try shows that the disk has room again.
+                    missing.truncate(1);
+                }
+                if self.queue.is_empty() {
                     self.enqueue(missing, io);
                 }
             }

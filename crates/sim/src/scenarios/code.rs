@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use torpor_core::config::{Collection, Retention};
+use torpor_core::event::Event;
 use torpor_core::map::NodeId;
+use torpor_core::repair::CodeEvent;
 use torpor_model::api::Change;
 
 use super::{forbid, measure, prepare, random, succeeded};
@@ -78,6 +80,14 @@ pub fn no_room(world: &mut World) -> Script {
     }
     world.wait_for("the answers", RECOVERY, |world| world.clients.are_idle().then_some(()))?;
     forbid(world, "a call went to the node without room", |call| !succeeded(call))?;
+    world.machines[full].disk.contents().code.no_room = false;
+    world.wait_until_ready()?;
+
+    // Only a count knows of damaged code, and nothing else will try the disk again.
+    world.machines[full].disk.contents().code.no_room = true;
+    world.machines[full].disk.contents().code.present.clear();
+    world.tell(full, Event::Code(CodeEvent::Damaged));
+    world.run_for(secs(2));
     world.machines[full].disk.contents().code.no_room = false;
     world.wait_until_ready()
 }
