@@ -106,14 +106,19 @@ impl Collector {
         groups.insert(group, fence).expect("the ask of a group that is gone is cancelled");
     }
 
-    pub fn swept(&mut self, io: &Io) {
+    pub fn swept(&mut self, freed: bool, io: &Io) {
         let Collector::Sweeping { since } = *self else {
             unreachable!("one round follows another")
         };
         let usual = io.config.bounds.collection.pause;
-        let pause: Duration = (io.now - since) * PAUSE_PER_SWEEP;
-        *self = Collector::Pausing { until: io.now + pause.clamp(usual, usual * PAUSE_FACTOR_MAX) };
+        *self = Collector::Pausing { until: io.now + pause_after(io.now - since, freed, usual) };
     }
+}
+
+/// A sweep that freed room was no idle work. Its time grows with the garbage, so a longer pause
+/// after it would make the next one longer still.
+fn pause_after(took: Duration, freed: bool, usual: Duration) -> Duration {
+    if freed { usual } else { (took * PAUSE_PER_SWEEP).clamp(usual, usual * PAUSE_FACTOR_MAX) }
 }
 
 impl Fence {
@@ -139,5 +144,19 @@ impl Fence {
         if let Fence::Asked { ask, .. } = self {
             io.asks.cancel(ask);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_sweep_that_frees_nothing_lengthens_the_pause() {
+        let seconds = Duration::from_secs;
+        let pauses =
+            |freed| [0, 2, 100].map(|took| pause_after(seconds(took), freed, seconds(600)));
+        assert_eq!(pauses(false), [600, 2000, 21_600].map(seconds));
+        assert_eq!(pauses(true), [seconds(600); 3]);
     }
 }

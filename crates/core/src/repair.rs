@@ -49,9 +49,10 @@ pub enum CodeEvent {
         obtained: Vec<Digest>,
     },
     CollectionBegun,
-    /// `missing` is named by rows, and is not here.
+    /// `missing` is named by rows, and is not here. `freed` says whether the disk got room back.
     Collected {
         missing: Vec<(Digest, GroupId)>,
+        freed: bool,
     },
     Counted {
         missing: Vec<(Digest, GroupId)>,
@@ -172,8 +173,8 @@ impl Repair {
         match event {
             CodeEvent::Fetched { batch, obtained } => self.batch_fetched(batch, obtained, io),
             CodeEvent::CollectionBegun => self.collector.begun(io.now),
-            CodeEvent::Collected { missing } => {
-                self.collector.swept(io);
+            CodeEvent::Collected { missing, freed } => {
+                self.collector.swept(freed, io);
                 if !missing.is_empty() {
                     self.census.count_soon(io.now);
                 }

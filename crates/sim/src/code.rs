@@ -69,13 +69,14 @@ impl World {
         self.after_in(node, delay, move |world| {
             let marked: BTreeSet<_> = named.iter().map(|(component, _)| *component).collect();
             let dropped = world.machines[node].disk.contents().code.sweep(&marked);
+            let freed = !dropped.is_empty();
             for component in dropped {
                 trace!(world, "n{} collects {component:?}", node.0);
                 world.reach(Rare::CodeCollected);
                 world.observe_collection(node, component);
             }
             named.retain(|(it, _)| !world.machines[node].disk.contents().code.present.contains(it));
-            world.tell(node, Event::Code(CodeEvent::Collected { missing: named }));
+            world.tell(node, Event::Code(CodeEvent::Collected { missing: named, freed }));
         });
     }
 

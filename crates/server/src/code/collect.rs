@@ -40,13 +40,14 @@ impl CodeService {
             CodeEffect::Collect => {
                 let mut missing = Vec::new();
                 let collect = move || {
-                    if let Err(error) = code.collect(&store, &mut missing) {
+                    let freed = code.collect(&store, &mut missing).unwrap_or_else(|error| {
                         let cause = format!("{error:#}");
                         tracing::warn!(event = "CollectionFailed", cause, "cannot collect code");
-                    }
-                    missing
+                        false
+                    });
+                    CodeEvent::Collected { missing, freed }
                 };
-                CodeEvent::Collected { missing: self.pool.run(collect).await }
+                self.pool.run(collect).await
             }
         })
     }
@@ -61,7 +62,8 @@ impl CodeService {
         Ok(missing)
     }
 
-    fn collect(&self, store: &Store, missing: &mut Vec<(Digest, GroupId)>) -> anyhow::Result<()> {
+    /// Says whether the disk got room back.
+    fn collect(&self, store: &Store, missing: &mut Vec<(Digest, GroupId)>) -> anyhow::Result<bool> {
         let mut marks = lock(&self.marks).take().context("none was begun")??;
         store.each_code(|group, component| {
             marks.add(component);
@@ -74,7 +76,7 @@ impl CodeService {
             let (records, freed_mib) = (collected.records, collected.freed_bytes >> 20);
             tracing::info!(event = "CodeCollected", records, freed_mib, "collected unused code");
         }
-        Ok(())
+        Ok(collected.freed_bytes > 0)
     }
 
     pub async fn watch(self: Arc<Self>, inputs: Inputs) {
