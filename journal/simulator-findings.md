@@ -72,8 +72,10 @@ The random scenario could not have found the second or the fourth: it heals befo
 | Every node is ready within 10 s of the healing | Slow disks were not healed: a sync that had begun could take 10 s more, and a snapshot of one row per 30 ms sync took longer still. | The 10 s start when the disks are well. |
 | No guest starts more than a lease after its call was given up | Twice in 25,000 seeds the word to abandon a keyed call was lost, the broken link was reported seconds late, and the holder was in touch with the entry all along. It could not know, and the client had been told `undecided`. | Only a call whose word has not arrived is excused, on a holder that has heard from its entry within a lease. Our first version stretched the bound for all calls of such a run, which a review caught. |
 | Two seconds after its deploys, a cluster sends no more than an empty one | Since pairs go quiet, a cluster of ten is not idle until 30 s after its last work. 8 of 48 seeds compared a quiet cluster with a busy one. | The same bounds after 32 s. A review showed that this alone hid short-lived work, so the first sample stays too: no reads or commits, and no more traffic at 3,000 services than at 300. |
+| Code that was uploaded lately is on a quorum, and on a rebuilt node | With one digest uploaded for two services, or again after its collection, it demanded copies that had rightly gone. 7 of 70,000 seeds. | Retention is timed in each shard, and a rebuilt node does not owe a second upload that came after its start. |
+| Every node is ready within 10 s of the healing, again | A node that was asked to stop while frozen stopped only after the healing, and was kept down. 5 of 70,000 seeds. | Healing ends that stop too. |
 
-An independent review of these changes found that three checks ask less than they could:
+An independent review of the first four changes found that three checks ask less than they could:
 
 - A forwarded call, and a keyed call to a service that does not exist, are held only to their client's timeout. The first
   check, of the service's timeout, was right: it showed the limit of the design above. `frozen-timeout` holds calls to it
