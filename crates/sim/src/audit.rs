@@ -36,8 +36,14 @@ impl World {
         if self.setup.churn.is_some() || self.map.epoch > 1 {
             self.wait_until_placed()?;
         }
+        let placed = self.map.clone();
         self.wait_until_ready()?;
         self.wait_for_answers()?;
+        // A change of members may have been among the open requests, and a new member starts late.
+        if self.map.members != placed.members {
+            self.wait_until_placed()?;
+            self.wait_until_ready()?;
+        }
         self.lift_quotas()?;
         self.audit_schedules()?;
         let mut services = self.clients.services.clone();
