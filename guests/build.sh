@@ -60,6 +60,7 @@ build_javascript_and_go() (
       npx componentize-js "bundled/$app.js" -w wit -o "$large/$app$copy.wasm"
     done
   done
+  npx componentize-js echo.js -w wit -o "$large/echo-js.wasm"
   GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$tools/go.wasm"
   prepare_wasm_tools
   local adapter=node_modules/@bytecodealliance/jco/lib/wasi_snapshot_preview1.reactor.wasm
@@ -73,6 +74,8 @@ build_python() (
   python_world 2
   componentize_py componentize app -o hello.wasm
   cd "$root/guests/probe-py"
+  python_world 2
+  componentize_py componentize echo -o "$large/echo-py.wasm"
   for version in 2 3; do
     python_world $version
     for copy in "${copies[@]}"; do

@@ -56,7 +56,8 @@ struct Receipt {
     tenant: Name,
     service: Name,
     version: u64,
-    body_hash: u64,
+    /// An interpreter only sends the body back.
+    body_hash: Option<u64>,
     nonce: u64,
     due_unix_ns: u64,
     finished_unix_ns: u64,
@@ -156,15 +157,16 @@ impl Dialect {
         let line = body.iter().position(|byte| *byte == b'\n').context("a body with no receipt")?;
         let (receipt, rest) = (&body[..line], &body[line + 1..]);
         let receipt: Receipt = serde_json::from_slice(receipt).context("a bad receipt")?;
-        let echoes = kind == Some(Kind::Echo);
-        let intact = if echoes { xxh64(rest, 0) == receipt.body_hash } else { rest.is_empty() };
+        let echoed = (kind == Some(Kind::Echo)).then(|| xxh64(rest, 0));
+        let request = receipt.body_hash.or(echoed).context("a receipt with no hash")?;
+        let intact = echoed.map_or(rest.is_empty(), |echoed| echoed == request);
         ensure!(intact, "a body that is damaged after its receipt");
         let service = ServiceId { tenant: receipt.tenant, service: receipt.service };
         Ok(GuestReply {
             // Millions of answers can share the names that their calls already hold.
             service: if service == *called { called.clone() } else { service },
             version: receipt.version,
-            request: receipt.body_hash,
+            request,
             nonce: receipt.nonce,
             clock: self.shares_clock.then(|| GuestClock {
                 due: clock::from_unix_ns(receipt.due_unix_ns),

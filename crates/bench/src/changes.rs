@@ -18,6 +18,7 @@ use torpor_model::{
 use xxhash_rust::xxh64::xxh64;
 
 use crate::control::{Ask, Attempt, Control};
+use crate::languages::{self, Language};
 use crate::plan::{Plan, Service, Step};
 use crate::trace::Kind;
 use crate::{clock, component};
@@ -48,6 +49,7 @@ pub struct Log {
 pub struct Changer {
     /// About one service in this many has code of its own. The others need no compile.
     pub own_code_every: u32,
+    pub languages: Vec<Language>,
     /// For every deploy. None leaves the defaults.
     pub limits: Option<Limits>,
     control: Arc<Control>,
@@ -58,7 +60,8 @@ pub struct Changer {
 impl Changer {
     pub fn new(control: Arc<Control>) -> Changer {
         let slots = Semaphore::new(4 * PARALLEL_MAX);
-        Changer { own_code_every: 1, limits: None, control, log: Mutex::default(), slots }
+        let (languages, log) = (Vec::new(), Mutex::default());
+        Changer { own_code_every: 1, languages, limits: None, control, log, slots }
     }
 
     pub fn log(&self) -> MutexGuard<'_, Log> {
@@ -68,6 +71,12 @@ impl Changer {
     /// Makes the tenants and deploys the `service` lines. On a cluster that is `used`, keeps
     /// those that are as an earlier run deployed them, and deletes what its `deploy` lines left.
     pub async fn set_up(&self, plan: &Plan, used: bool) -> Result<()> {
+        for (index, language) in self.languages.iter().enumerate() {
+            let drawn = |(id, it): &(&ServiceId, &Service)| {
+                it.initial && languages::draw(&self.languages, id, it.kind) == Some(index)
+            };
+            eprintln!("  {} from {:?}", plan.services.iter().filter(drawn).count(), language.file);
+        }
         let tenants: BTreeSet<_> = plan.services.keys().map(|id| &id.tenant).collect();
         let make_tenant = async |tenant| {
             let ask = Ask::new(Method::PUT, format!("/v1/tenants/{tenant}"));
@@ -177,8 +186,8 @@ impl Changer {
         self.log().versions.insert(digest, version);
         let upload = Ask {
             content_type: "application/wasm",
+            timeout: UPLOAD_TIMEOUT + UPLOAD_TIMEOUT_PER_KB * (bytes.len() / 1024) as u32,
             body: bytes.into(),
-            timeout: UPLOAD_TIMEOUT + UPLOAD_TIMEOUT_PER_KB * size_kb,
             ..Ask::about(Method::PUT, id, &format!("/components/{digest}"))
         };
         self.control.require(&upload).await?;
@@ -245,10 +254,14 @@ impl Changer {
     ) -> Result<(Digest, Vec<u8>)> {
         let own_code =
             xxh64(id.to_string().as_bytes(), 0).is_multiple_of(self.own_code_every.into());
-        let (id, make) =
-            (id.clone(), if own_code { component::synthesize } else { component::copy });
+        let drawn = languages::draw(&self.languages, id, kind);
+        let (id, copies) = (id.clone(), drawn.map(|it| self.languages[it].copies.clone()));
         let make = move || {
-            let bytes = make(&id, kind, version, size_kb);
+            let bytes = match copies {
+                Some(copies) => copies.make(&id, kind, version),
+                None if own_code => component::synthesize(&id, kind, version, size_kb),
+                None => component::copy(&id, kind, version, size_kb),
+            };
             (Digest::of(&bytes), bytes)
         };
         Ok(tokio::task::spawn_blocking(make).await?)

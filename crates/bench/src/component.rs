@@ -6,8 +6,11 @@
 //! The same identity and size always give the same bytes.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::{Arc, LazyLock, Mutex};
 
+use anyhow::Result;
+use memchr::memmem::find;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use torpor_model::ServiceId;
@@ -15,6 +18,7 @@ use wasm_encoder::{BlockType, ConstExpr, Encode, Function, MemArg};
 use wasmparser::BinaryReader;
 use xxhash_rust::xxh64::xxh64;
 
+use crate::marked::Marked;
 use crate::marks;
 use crate::trace::Kind;
 
@@ -56,22 +60,20 @@ struct Template {
 }
 
 /// Components that have the same code, and differ only in the identity in their data.
-pub struct Copies {
-    bytes: Vec<u8>,
-    identity_at: usize,
-}
+pub struct Copies(Marked);
 
 impl Copies {
     pub fn new(size_kb: u32) -> Copies {
         let bytes = build(str::from_utf8(&marks::IDENTITY).expect("it is ASCII"), size_kb);
-        let identity_at = find(&bytes, &marks::IDENTITY).expect("it was put there");
-        Copies { bytes, identity_at }
+        Copies(Marked::new(bytes, &marks::IDENTITY))
+    }
+
+    pub fn read(file: &Path) -> Result<Copies> {
+        Marked::read(file, &marks::IDENTITY).map(Copies)
     }
 
     pub fn make(&self, service: &ServiceId, kind: Kind, version: u64) -> Vec<u8> {
-        let (mut bytes, identity) = (self.bytes.clone(), identity(service, kind, version));
-        bytes[self.identity_at..][..identity.len()].copy_from_slice(identity.as_bytes());
-        bytes
+        self.0.with(&identity(service, kind, version))
     }
 }
 
@@ -131,10 +133,6 @@ fn encoded(value: impl Encode) -> Vec<u8> {
     let mut bytes = Vec::new();
     value.encode(&mut bytes);
     bytes
-}
-
-fn find(haystack: &[u8], needle: &[u8]) -> Option<usize> {
-    haystack.windows(needle.len()).position(|window| window[0] == needle[0] && window == needle)
 }
 
 fn sections(binary: &'static [u8]) -> Option<Vec<Section>> {

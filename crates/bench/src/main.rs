@@ -11,7 +11,9 @@ mod disk;
 mod figures;
 mod generate;
 mod interpreter;
+mod languages;
 mod load;
+mod marked;
 #[path = "../guest/src/marks.rs"]
 mod marks;
 mod node;

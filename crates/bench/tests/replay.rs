@@ -114,6 +114,22 @@ fn each_kind_of_guest_ends_as_it_should() {
 }
 
 #[test]
+#[ignore = "needs `guests/build.sh large`"]
+fn javascript_and_python_answer_as_the_template_does() {
+    for guest in ["echo-js", "echo-py"] {
+        let file = format!("{}/../../guests/target/large/{guest}.wasm", env!("CARGO_MANIFEST_DIR"));
+        let mut lines = services(1);
+        lines.extend([call(0, "echo", 30_000), change(1, "rollout", "echo")]);
+        let (output, history) = replay(&lines, &["--nodes=1", &format!("--language={file}:1")]);
+        assert_eq!(report(&output)["outcomes"], json!({"success": 1}));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("  1 from {file:?}")));
+        assert!(
+            history.iter().any(|it| it["op"] == "change" && it["action"]["deploy"]["version"] == 2)
+        );
+    }
+}
+
+#[test]
 fn a_deleted_service_is_gone_and_the_timeline_adds_up() {
     let mut lines = services(1);
     lines.extend([call(0, "echo", 30_000), change(3000, "delete", "echo")]);

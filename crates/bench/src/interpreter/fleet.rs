@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::Method;
@@ -12,16 +12,14 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use torpor_model::{Digest, ServiceId};
 
 use crate::control::{Ask, Control, PATIENCE};
+use crate::marked::Marked;
 
 /// As the test guests have it.
 const BLANK: &[u8] = b"mark:________________________________";
 const UPLOADS_AT_ONCE: usize = 16;
 
-/// With the places of its marks.
-struct Build(Vec<u8>, Vec<usize>);
-
 #[derive(Clone)]
-pub struct Fleet(Arc<[Build]>);
+pub struct Fleet(Arc<[Marked]>);
 
 /// Each belongs to a tenant of its own.
 pub fn id(service: u32) -> ServiceId {
@@ -35,23 +33,13 @@ pub fn mark(service: u32) -> String {
 
 impl Fleet {
     pub fn read(files: &[PathBuf]) -> Result<Fleet> {
-        let read = |file: &PathBuf| {
-            let bytes = std::fs::read(file).with_context(|| format!("reading {file:?}"))?;
-            let places = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(BLANK));
-            let places: Vec<_> = places.collect();
-            ensure!(!places.is_empty(), "{file:?} has no mark, so it is none of the test guests");
-            Ok(Build(bytes, places))
-        };
-        Ok(Fleet(files.iter().map(read).collect::<Result<_>>()?))
+        Ok(Fleet(files.iter().map(|file| Marked::read(file, BLANK)).collect::<Result<_>>()?))
     }
 
     pub fn component(&self, service: u32) -> Vec<u8> {
         let further = &self.0[2.min(self.0.len() - 1)..];
         let own = self.0.get(service as usize);
-        let Build(bytes, places) = own.unwrap_or(&further[service as usize % further.len()]);
-        let (mut bytes, mark) = (bytes.clone(), mark(service));
-        places.iter().for_each(|at| bytes[*at..][..mark.len()].copy_from_slice(mark.as_bytes()));
-        bytes
+        own.unwrap_or(&further[service as usize % further.len()]).with(&mark(service))
     }
 
     pub async fn deploy(

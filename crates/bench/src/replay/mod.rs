@@ -93,6 +93,7 @@ async fn observe(
     let control = Arc::new(Control::new(entries.clone(), described.token));
     let (mut changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
     changer.own_code_every = options.own_code_every;
+    changer.languages = options.languages.clone();
     if let Some(key_retention) = options.retention {
         changer.limits = Some(Limits { key_retention, ..Limits::default() });
         cluster.collect_after(key_retention)?;

@@ -11,6 +11,7 @@ use torpor_check::Rules;
 use torpor_model::Span;
 
 use crate::cluster::{Cluster, Description, Entries};
+use crate::languages::Language;
 use crate::plan::Plan;
 use crate::pool::Protocol;
 use crate::resize::Resizer;
@@ -84,6 +85,9 @@ pub struct Options {
     /// Give only about one service in this many code of its own, which makes a large set-up quick
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) own_code_every: u32,
+    /// Make about one `echo` service in N from this build of the JavaScript or Python echo guest
+    #[arg(long = "language", value_name = "WASM:N", value_parser = Language::parse)]
+    pub(super) languages: Vec<Language>,
     /// How calls are sent. HTTP/1.1 takes a descriptor for each call in flight
     #[arg(long, default_value = "http1")]
     pub(super) protocol: Protocol,
