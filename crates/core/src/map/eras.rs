@@ -58,7 +58,7 @@ impl GroupId {
     }
 
     /// Whether a recovery named it.
-    pub fn is_recovered(self) -> bool {
+    fn is_recovered(self) -> bool {
         self.era() > Era(0) && self.number() % (1 << ERA_BITS) < RESERVED_IDS
     }
 }
@@ -84,9 +84,22 @@ impl ClusterMap {
             .filter(|it| it.0 < ERAS_MAX)
     }
 
+    /// The era of a recovery that the root has yet to act on.
+    pub(crate) fn unopened_era(&self) -> Option<Era> {
+        Some(self.era()).filter(|era| *era > GroupId(self.groups_named).era())
+    }
+
+    /// The root's names go on after the latest recovery's own.
+    pub(crate) fn open_era(&mut self) {
+        if let Some(era) = self.unopened_era() {
+            self.groups_named = era.seal(GroupId(1)).0;
+        }
+    }
+
     /// An ID for a heir of `parent`.
     pub(crate) fn name_heir(&mut self, parent: GroupId) -> GroupId {
-        let mut next = GroupId((self.groups_named + 1).max(self.era().0 << ERA_BITS));
+        self.open_era();
+        let mut next = GroupId(self.groups_named + 1);
         if next.is_recovered() {
             next = GroupId(next.era().seal(next).0 + 1);
         }
@@ -132,13 +145,15 @@ mod tests {
     fn a_recovery_outranks_all_that_the_old_replicas_do_afterwards() {
         let (mut old, mut new) = (map_of(3), map_of(3));
         let era = new.next_era().unwrap();
+        assert_eq!(new.unopened_era(), None);
         for group in [GroupId::ROOT, GroupId(1)] {
             new.seal(group, era);
             assert!(new.is_sealed(group) && new.era() == era);
             let heir = new.replace(group, (era, group.0), NodeId(1), Some(LogPosition::default()));
             assert!(!new.is_sealed(heir) && heir.is_recovered());
+            assert_eq!(new.unopened_era(), group.is_root().then_some(era));
             let later = new.name_heir(heir);
-            assert!(later > heir && !later.is_recovered());
+            assert!(later > heir && !later.is_recovered() && new.unopened_era().is_none());
 
             let starts = if group.is_root() { &[0][..] } else { &[0, 1] };
             let half =

@@ -10,7 +10,7 @@ use torpor_model::Instant;
 use torpor_model::api::Membership;
 
 use crate::io::Io;
-use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::map::{ClusterMap, NodeId};
 use crate::note::Note;
 
 const PROBES_PER_TICK: usize = 2;
@@ -52,15 +52,10 @@ impl Health {
     /// The memberships that should change.
     pub fn judge(&mut self, map: &ClusterMap, io: &mut Io) -> Vec<(NodeId, Membership)> {
         let (mut judged, mut overdue) = (Vec::new(), Vec::new());
-        // A recovered group has one replica, and its operator has confirmed that the silent are gone.
-        let is_urgent = map.groups().any(GroupId::is_recovered);
         for (&node, seat) in &map.seats {
             match seat.membership {
                 Membership::Joining | Membership::Dead if io.peers.is_present(node, io.now) => {
                     judged.push((node, Membership::Active));
-                }
-                Membership::Active if is_urgent && self.silent.contains_key(&node) => {
-                    judged.push((node, Membership::Dead));
                 }
                 Membership::Active if self.silence(node) >= io.config.bounds.replace_after => {
                     overdue.push((node, Membership::Dead));

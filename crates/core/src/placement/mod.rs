@@ -10,6 +10,7 @@
 mod gossip;
 mod health;
 mod moves;
+mod muster;
 mod pools;
 mod spread;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 pub(crate) use self::gossip::Gossip;
 use self::health::Health;
+use self::muster::Muster;
 use self::spread::Spread;
 use crate::io::Io;
 use crate::map::{ClusterMap, MapVersion, NodeId, Shard};
@@ -28,6 +30,7 @@ use crate::map::{ClusterMap, MapVersion, NodeId, Shard};
 #[derive(Default)]
 pub(crate) struct Planner {
     health: Health,
+    muster: Option<Muster>,
     /// What the last plan that changed nothing was made from.
     settled: Option<(MapVersion, BTreeSet<NodeId>)>,
 }
@@ -35,18 +38,25 @@ pub(crate) struct Planner {
 impl Planner {
     pub fn tick(&mut self, io: &mut Io) {
         self.health.tick(io);
+        self.muster = Muster::tick(self.muster.take(), io);
     }
 
-    /// The map of the next epoch, if there is anything to decide.
+    /// The map of the next epoch, if there is anything to decide. It comes right after a tick.
     pub fn next(&mut self, io: &mut Io) -> Option<Arc<ClusterMap>> {
+        // To plan a move would open the era, which says that the muster is done.
+        if self.muster.as_ref().is_some_and(|muster| !muster.is_over()) {
+            return None;
+        }
         let known = io.gossip.known().clone();
         let judged = self.health.judge(&known, io);
         let inputs = (io.gossip.version(), self.health.silent());
         let left = self.health.done_leaving(&known, io);
-        if judged.is_empty() && left.is_empty() && self.settled.as_ref() == Some(&inputs) {
+        let is_quiet = judged.is_empty() && left.is_empty() && self.muster.is_none();
+        if is_quiet && self.settled.as_ref() == Some(&inputs) {
             return None;
         }
         let mut next = ClusterMap::clone(&known);
+        self.muster.iter().for_each(|muster| muster.record(&mut next));
         for (node, membership) in judged {
             next.seats.get_mut(&node).expect("it is a member").membership = membership;
         }

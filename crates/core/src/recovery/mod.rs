@@ -33,7 +33,7 @@ use crate::note::Note;
 use crate::wire::Message;
 
 /// A member that has not answered by then is taken for gone.
-const SURVEY_TICKS: u32 = 30;
+pub(crate) const SURVEY_TICKS: u32 = 30;
 const RESEND_TICKS: u32 = 3;
 /// A participant that is silent for this long ends the recovery.
 const SILENT_TICKS_MAX: u32 = 100;

@@ -62,7 +62,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
         Scenario::Resize | Scenario::LeftBehind => placement::setup(calm(&[3, 5])),
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
-        Scenario::RootDown => placement::setup(calm(&[15, 20])),
+        Scenario::RootDown | Scenario::CutAfterRecovery => placement::setup(calm(&[15, 20])),
         Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
         Scenario::Activity => calm(&[25]),
         Scenario::Fleet => calm(&[25, 30]),
@@ -92,6 +92,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Backup => random(world),
         Scenario::Recover => return recovery::play(world),
         Scenario::HinderedRecovery => return hindered::play(world),
+        Scenario::CutAfterRecovery => return placement::cut_after_recovery(world),
         Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),
         Scenario::Churn => random(world),
         // The audit would read every row of every replica, and call through every node in turn.

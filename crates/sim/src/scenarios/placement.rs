@@ -1,15 +1,18 @@
 //! A cluster that changes its members, where more is promised than right answers.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use torpor_check::history::Call;
 use torpor_core::config::LEASE;
-use torpor_core::control::ControlRequest;
+use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::map::{GroupId, NodeId, Shard};
 use torpor_model::api::Membership;
+use torpor_model::recovery::{RecoverBody, Refill};
 use torpor_model::{Code, ServiceId};
 
-use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use super::{calls, forbid, measure, measure_ms, prepare, recovery, succeeded};
 use crate::churn::{self, Churn};
 use crate::dice::{Dice, ms, secs};
 use crate::machine::Lag;
@@ -98,10 +101,7 @@ pub fn resize(world: &mut World) -> Script {
 /// A zone is cut off for long, and nothing is copied. Then one machine dies, and is replaced.
 pub fn replace(world: &mut World) -> Script {
     load(world)?;
-    let (zone, rest): (Vec<_>, Vec<_>) = world.nodes().partition(|node| node.0 % 3 == 0);
-    let (from, to) = (zone.into_iter().collect(), rest.into_iter().collect());
-    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, REPLACE_AFTER * 4);
-    world.run_for(REPLACE_AFTER * 4 + LEASE);
+    cut_off_zone(world, 0);
     measure(world, "epochs during the partition", world.map.epoch - 1, 0)?;
 
     world.wait_for("each shard's first replica to lead again", secs(70), |world| {
@@ -117,6 +117,52 @@ pub fn replace(world: &mut World) -> Script {
     })?;
     measure_ms(world, "until it is replaced", world.now - start, REPLACE_AFTER + secs(30))?;
     change_members(world, churn::remove(victim))
+}
+
+/// Ends once the zone is back.
+fn cut_off_zone(world: &mut World, zone: u16) {
+    let (from, to) = world.nodes().partition(|node| node.0 % 3 == zone);
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, REPLACE_AFTER * 4);
+    world.run_for(REPLACE_AFTER * 4 + LEASE);
+}
+
+/// A shard loses all its replicas, and its stand-in waits for a backup. The brake does not hold for
+/// them, but it does for a zone that is cut off meanwhile, whether or not that has the root's leader.
+pub fn cut_after_recovery(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    world.call_until_success(NodeId(1), &services[0])?;
+    let (map, root) = (world.map.clone(), world.map.root.replicas.clone());
+    let apart = map.shards.iter().rfind(|it| !it.replicas.iter().any(|node| root.contains(node)));
+    let mut lost = apart.expect("the cluster is large").replicas.clone();
+    lost.sort();
+    recovery::begin(world);
+    lost.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
+    world.shunned.extend(&lost);
+    world.run_for(LEASE * 2);
+
+    let mut body = RecoverBody { confirm: None, without_survivor: Some(Refill::Backup) };
+    for _ in ["plan", "confirm"] {
+        match recovery::ask(world, body.clone())? {
+            Ok(ControlReply::Recovery(plan)) => body.confirm = Some(plan.code),
+            other => return Err(failure("NoProgress", format_args!("a recovery got {other:?}"))),
+        }
+    }
+    let dead = |world: &World| -> Vec<_> {
+        world.nodes().filter(|it| world.map.seats[it].membership == Membership::Dead).collect()
+    };
+    world
+        .wait_for("the lost members to be dead", secs(5), |it| (dead(it) == lost).then_some(()))?;
+    let settled = |world: &mut World| world.map.open_moves().next().is_none().then_some(());
+    world.wait_for("the moves to end", secs(60), settled)?;
+
+    let most_dead = Rc::new(Cell::new(0));
+    for look in 0..(REPLACE_AFTER * 4 + LEASE).as_secs() {
+        let most_dead = most_dead.clone();
+        world.after(secs(look), move |it| most_dead.set(most_dead.get().max(dead(it).len())));
+    }
+    let zone = world.dice.pick(&[0, 1, 2]);
+    cut_off_zone(world, zone);
+    measure(world, "others marked dead", (most_dead.get() - lost.len()) as u64, 0)
 }
 
 /// A replica that hears nothing of a handover keeps its lease on the parent for a while.

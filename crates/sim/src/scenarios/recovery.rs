@@ -105,7 +105,7 @@ pub fn after_wipe(world: &mut World) -> Script {
 }
 
 /// Judges the history so far, and returns the generations that it has acknowledged.
-fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
+pub(super) fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
     let down: Vec<_> = world.nodes().filter(|it| world.machines[*it].process.is_none()).collect();
     for going_on in [false, true] {
         down.iter().for_each(|node| world.record_fault(*node, FaultKind::Down, going_on));
@@ -115,7 +115,7 @@ fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
     world.clients.acknowledged.clone()
 }
 
-fn ask(world: &mut World, body: RecoverBody) -> Script<ControlResult> {
+pub(super) fn ask(world: &mut World, body: RecoverBody) -> Script<ControlResult> {
     let entry = world.wait_for("a node", RECOVERY_TIME_MAX, World::any_entry)?;
     let unix_ms = world.machines[entry].clock.unix_ms(world.now);
     let request = ControlRequest::Recover { body, unix_ms };
