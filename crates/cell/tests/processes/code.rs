@@ -1,5 +1,6 @@
 //! Loading native code: damage is never run, and the cache keeps its bounds.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use torpor_cell::{Compiler, HostsConfig};
@@ -75,13 +76,43 @@ async fn code_that_nobody_calls_leaves_no_descriptor_or_mapping_and_wakes_again(
     }
 }
 
+#[tokio::test]
+async fn the_copies_of_mapped_images_count_against_the_cache() {
+    const IMAGE_BYTES: u64 = 1 << 20;
+    const CACHE_BYTES: u64 = 7 * IMAGE_BYTES;
+    let mut node = Node::start_with(&[], |config| config.cache_bytes_max = CACHE_BYTES).await;
+    let compiler = Compiler::start(compiler_config()).unwrap();
+    let mut held = Vec::new();
+    for index in 0..6 {
+        let data = index.to_string().repeat(IMAGE_BYTES as usize);
+        let component = component_with(&format!(
+            r#"(core module $m (memory 17) (data (i32.const 0) "{data}")) (core instance (instantiate $m))"#
+        ));
+        let artifact = compiler.compile(component.clone().into()).await.unwrap().artifact;
+        store(node.code_dir(), &component, &artifact);
+        assert!(node.finish(get(&component, "/")).await.wake.is_some());
+        held.push(images(node.pid).len());
+    }
+    // Each is there twice: in its native code, and in the file that instances map.
+    assert!(images(node.pid).iter().all(|bytes| *bytes == IMAGE_BYTES));
+    assert_eq!(held, [1, 2, 3, 3, 3, 3]);
+}
+
+/// The size of each memory image that it has open.
+fn images(pid: u32) -> Vec<u64> {
+    let files = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    let size = |file: PathBuf| {
+        let is_image = file.read_link().ok()?.to_string_lossy().contains("wasm-memory-image");
+        Some(file.metadata().ok().filter(|_| is_image)?.len())
+    };
+    files.filter_map(|file| size(file.ok()?.path())).collect()
+}
+
 /// Whether it has a memory image, or instructions that come from no file.
 fn holds_code(pid: u32) -> bool {
-    let files = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
-    let mut files = files.filter_map(|file| file.ok()?.path().read_link().ok());
     let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
     let is_code = |line: &str| line.contains(" r-xp ") && line.split_whitespace().count() == 5;
-    files.any(|file| file.to_string_lossy().contains("wasm-memory-image"))
+    !images(pid).is_empty()
         || maps.lines().any(|line| is_code(line) || line.contains("wasm-memory-image"))
 }
 

@@ -16,6 +16,9 @@ use tokio::task::spawn_blocking;
 use torpor_model::Digest;
 use torpor_packs::{Found, ReadError, Reader, Run, Wait};
 use wasmtime::Engine;
+use wasmtime_environ::obj::ELF_WASM_DATA;
+use wasmtime_environ::object::read::elf::ElfFile64;
+use wasmtime_environ::object::{Endianness, Object, ObjectSection};
 
 use self::ring::Ring;
 use super::code_pages::CodePages;
@@ -41,6 +44,7 @@ pub(super) struct Loader {
 pub(super) struct Native {
     pub code: Executable,
     pub profile: Profile,
+    /// With the copies of its memory images.
     pub bytes: u64,
 }
 
@@ -104,9 +108,19 @@ fn native(engines: &[Engine], stock: &CodePages, run: &Run) -> Result<Native> {
     artifact::verify(pages.as_mut(), run.header().name)?;
     let profile = Profile::of_code(&pages.as_mut()[HEADER_BYTES..]);
     let profile = profile.context("it is for an unknown engine")?;
+    let copy_bytes = match profile {
+        Profile::Mapped => data_bytes(&pages.as_mut()[HEADER_BYTES..])?,
+        Profile::Copied | Profile::Plain => 0,
+    };
     // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
     let code = unsafe { stock.deserialize(&engines[profile as usize], pages) }?;
-    Ok(Native { code, profile, bytes: run.plain_bytes() as u64 })
+    Ok(Native { code, profile, bytes: run.plain_bytes() as u64 + copy_bytes })
+}
+
+/// The most that the code's memory images can take. Wasmtime copies each into a file to map it.
+fn data_bytes(code: &[u8]) -> Result<u64> {
+    let elf = ElfFile64::<Endianness>::parse(code).map_err(anyhow::Error::msg)?;
+    Ok(elf.section_by_name(ELF_WASM_DATA).map_or(0, |data| data.size()))
 }
 
 /// The wall lets a host read the folder that was there at its start, and not one that the node has
