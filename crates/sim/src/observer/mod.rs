@@ -12,7 +12,7 @@ use torpor_core::event::{Effect, RequestId};
 use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::note::Note;
 use torpor_core::repair::CodeEffect;
-use torpor_core::wire::Message;
+use torpor_core::wire::{Message, SubleaseMessage};
 use torpor_model::activation::Activation;
 use torpor_model::{Digest, Instant, ServiceId};
 
@@ -44,6 +44,10 @@ pub struct Dispatch {
 #[derive(Default)]
 pub struct Observer {
     pub work: Work,
+    /// Those of `work.fetches` that brought a hot service's code to an outpost.
+    pub outpost_fetches: u64,
+    /// The code that each node was granted to run for a shard of which it is no replica.
+    sublet: BTreeSet<(NodeId, Digest)>,
     /// The envelopes and the bytes that each node has sent.
     pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub dispatches: Vec<Dispatch>,
@@ -170,7 +174,12 @@ impl World {
             Effect::Run { activation, .. } => self.observe_order(node, activation),
             Effect::Map(map) => self.observe_map(map),
             Effect::Read { .. } => work.reads += 1,
-            Effect::FetchCode { .. } | Effect::Code(CodeEffect::Fetch { .. }) => work.fetches += 1,
+            Effect::FetchCode { component, .. } => {
+                work.fetches += 1;
+                let sublet = self.observer.sublet.contains(&(node, *component));
+                self.observer.outpost_fetches += u64::from(sublet);
+            }
+            Effect::Code(CodeEffect::Fetch { .. }) => work.fetches += 1,
             Effect::Note { note: Note::Elected, .. } => work.elections += 1,
             _ => {}
         }
@@ -184,6 +193,16 @@ impl World {
 
     fn observe_message(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
+            Message::Sublease(service, _, SubleaseMessage::Grant { record: Some(record), .. })
+                if !self.map.replicas(self.shard_of(service)).contains(&to) =>
+            {
+                let revisions = record
+                    .release
+                    .iter()
+                    .flat_map(|it| it.canary.iter().map(|it| &it.revision).chain([&it.stable]));
+                let routes = revisions.flat_map(|it| &it.routes);
+                self.observer.sublet.extend(routes.map(|it| (to, it.component)));
+            }
             Message::Dispatch { id, call, .. } if call.request.schedule().is_none() => {
                 self.observe_forwarding(*id);
                 let (call, sent) = (guests::call_of(&call.request), self.now);

@@ -18,7 +18,8 @@ use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::{CallKey, Generation, Instant, ServiceId};
 use torpor_store::Store;
 
-use super::measure;
+use super::{hot, measure};
+use crate::Scenario;
 use crate::churn::{self, Churn};
 use crate::clients::{KEYS, STORE};
 use crate::dice::{Dice, ms, secs};
@@ -116,7 +117,9 @@ impl Backup {
 /// Comes after the old cluster's audit.
 pub fn restore(old: &mut World, backup: &Backup) -> Script {
     let count = old.dice.pick(&[1, 3, 5, 11]);
-    let mut new = World::new(old.plan, Setup::calm(count), Dice::new(old.dice.any()), None);
+    let is_hot = old.plan.scenario == Scenario::Backup && old.dice.percent(50);
+    let setup = if is_hot { hot::always(Setup::calm(count)) } else { Setup::calm(count) };
+    let mut new = World::new(old.plan, setup, Dice::new(old.dice.any()), old.trace.take());
     let starts = backup.shards.iter().map(|(part, _)| part.start).collect();
     let members = (1..=count.into()).map(churn::member).collect();
     (new.map, new.observer) =
@@ -139,6 +142,7 @@ pub fn restore(old: &mut World, backup: &Backup) -> Script {
         new.cut_power(node, ms(10));
     }
     let result = examine(&mut new, old, backup);
+    old.trace = new.trace.take();
     std::mem::swap(&mut new.components, &mut old.components);
     new.report.failures.into_iter().for_each(|failure| old.add_failure(failure));
     result
@@ -180,7 +184,9 @@ fn examine(new: &mut World, old: &mut World, backup: &Backup) -> Script {
             return Err(failure("GenerationReused", format_args!("by the restored {service}")));
         }
     }
-    measure(new, "fetches of code", new.observer.work.fetches, 0)
+    // Retries can make a service hot, and a restore gives its code only to its replicas.
+    let repairs = new.observer.work.fetches - new.observer.outpost_fetches;
+    measure(new, "fetches of code", repairs, 0)
 }
 
 fn values(world: &mut World, service: &ServiceId) -> Vec<Option<String>> {
