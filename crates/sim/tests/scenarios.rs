@@ -33,6 +33,13 @@ fn every_scenario_holds() {
     }
 }
 
+#[test]
+fn the_firings_of_shards_that_a_wipe_spares_are_judged_across_the_recovery() {
+    let plan = Plan { scenario: Scenario::QuorumLost, nodes: Some(10), ..Plan::default() };
+    let summary = sweep_of(plan, 4, 0);
+    assert!(summary.held(), "{summary}");
+}
+
 #[derive(Clone, Default)]
 struct Shared(Rc<RefCell<Vec<u8>>>);
 

@@ -54,7 +54,7 @@ pub struct Observer {
     pub lineage: lineage::Lineage,
     /// Old replicas that have yet to hear of a recovery, and since when they are up again.
     pub stranded: BTreeSet<NodeId>,
-    pub stranded_since: Instant,
+    pub stranded_since: Option<Instant>,
     /// A survivor takes its whole log for committed.
     pub sealed: BTreeSet<GroupId>,
     /// Every upload that was acknowledged, with its service's hash.

@@ -150,7 +150,7 @@ impl Break {
             Record::Change(_) | Record::Fault(_) => true,
             // No tick may fire again in the recovered cluster.
             Record::FiringRun(it) => {
-                it.start < back_at || it.generation >= self.gaps[&it.service].1
+                back_at.is_none_or(|at| it.start < at) || it.generation >= self.gaps[&it.service].1
             }
             Record::Call(it) => it.start > self.at && !self.stranded.contains_key(&it.id),
             Record::Lookup(it) => {

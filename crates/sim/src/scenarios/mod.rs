@@ -72,8 +72,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::SlowDisks
         | Scenario::StalledDisk
         | Scenario::ImpatientKey
-        | Scenario::ReplacedHost
-        | Scenario::QuorumLost => calm(&[1, 3, 5]),
+        | Scenario::ReplacedHost => calm(&[1, 3, 5]),
+        Scenario::QuorumLost => recovery::wipe_setup(calm(&[1, 3, 5, 10])),
         Scenario::SlowSnapshot | Scenario::BriefOutage | Scenario::ForgottenConfirm => calm(&[3]),
     }
 }
@@ -124,7 +124,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,
         Scenario::ReplacedHost => outages::replaced_host(world)?,
-        Scenario::QuorumLost => drop(prepare(world)?),
+        // Schedules fire meanwhile.
+        Scenario::QuorumLost => prepare(world).map(|_| world.run_for(secs(3)))?,
         Scenario::DiskAfterDisk => outages::disk_after_disk(world)?,
         Scenario::MachineAfterMachine => outages::machine_after_machine(world)?,
         Scenario::SlowDisks => slowness::slow_disks(world)?,

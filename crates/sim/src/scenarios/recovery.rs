@@ -37,6 +37,12 @@ pub fn setup(mut setup: Setup, dice: &mut Dice) -> Setup {
     setup
 }
 
+/// In a cluster of ten, some schedules lie in shards that the wipe spares.
+pub fn wipe_setup(mut setup: Setup) -> Setup {
+    setup.workload.scheduled_percent = 100;
+    setup
+}
+
 pub fn play(world: &mut World) -> Script {
     let services = prepare(world)?;
     let taking = backup::plan(world, secs(1));
@@ -101,7 +107,13 @@ pub fn play(world: &mut World) -> Script {
 pub fn after_wipe(world: &mut World) -> Script {
     let before = begin(world);
     let plans = recover(world, Refill::Empty, None)?;
-    take_stock(world, before, &plans).map(|gap| gap.cut_out(world))
+    let gap = take_stock(world, before, &plans)?;
+    for service in world.clients.services.clone() {
+        let entry = world.any_entry().expect("a node is up");
+        world.call_until_success(entry, &service)?;
+    }
+    gap.cut_out(world);
+    Ok(())
 }
 
 /// Judges the history so far, and returns the generations that it has acknowledged.
@@ -210,7 +222,7 @@ fn come_back(
         Barrier { from: away.clone(), to, both_ways: true, lane: None, holds: false },
         apart,
     );
-    (world.observer.stranded, world.observer.stranded_since) = (away.clone(), world.now);
+    (world.observer.stranded, world.observer.stranded_since) = (away.clone(), Some(world.now));
     away.iter().for_each(|node| world.start(*node));
     world.run_for(apart.saturating_sub(secs(3)));
     let shard = world.shard_of(&services[0]);
