@@ -59,6 +59,20 @@ We first let a member refuse other recoveries for five seconds after each order.
 each won some members then kept each other out for as long as the operator tried again: 2 seeds of 130. The latest attempt
 now simply takes over, and the earlier one fails at its next stage.
 
+## Who is dead after a recovery
+
+A recovered group gets no more replicas while the lost ones count as active, and they are often too many for the
+[brake](placement.md) ever to let go.
+
+| Option | Verdict |
+|---|---|
+| No brake and no wait while any recovered group exists | Our first. A shard that waits for its backup is such a group for as long as that takes. In 24 of 24 seeds of `cut-after-recovery`, a zone that was cut off meanwhile was marked dead. |
+| The recovery names the silent members to the root | Exact, but it takes a new command on the wire and in the log, and a second way for a root that is lost itself |
+| The root's leader remembers whom it has heard since | A cut that takes the leader away takes that memory too |
+| **The root repeats the survey, once for each era** | Built. The map's count of names moves into the new era with the verdict, so later leaders know that it was given. |
+
+The price is that a member which falls silent between the recovery and the root's survey is marked too, and that no move is planned for three seconds.
+
 ## Generation numbers
 
 Adding a million to each service's number fails when one backup is restored twice, and for a shard that starts empty. Only the

@@ -40,7 +40,9 @@ The host had no deleted pack open.
 Expired entries are freed a millisecond apart, because a whole storm expires together. In an hour's soak the host then stayed between 155 and 210 MiB
 from the fourth minute on. The first fresh seed would have proved nothing: none of its busy services was large, and its hosts took about 30 MiB before anything had expired.
 
-Still open: an entry weighs its native code, but Wasmtime's copy of a mapped image comes on top. That was 0.8 MB beside 2.1 MB here.
+An entry first weighed only its native code, but Wasmtime's copy of a mapped image comes on top: 0.8 MB beside 2.1 MB here. With components
+that are mostly data, a cache of 7 MiB held six images of 1 MiB twice each. Wasmtime does not say how large its copies are. So an entry of the
+mapping engine now also weighs its code's data section, from which they are cut, and that cache holds three.
 
 ## The cost of a wake, with a file for each component
 

@@ -74,6 +74,8 @@ The random scenario could not have found the second or the fourth: it heals befo
 | Two seconds after its deploys, a cluster sends no more than an empty one | Since pairs go quiet, a cluster of ten is not idle until 30 s after its last work. 8 of 48 seeds compared a quiet cluster with a busy one. | The same bounds after 32 s. A review showed that this alone hid short-lived work, so the first sample stays too: no reads or commits, and no more traffic at 3,000 services than at 300. |
 | Code that was uploaded lately is on a quorum, and on a rebuilt node | With one digest uploaded for two services, or again after its collection, it demanded copies that had rightly gone. 7 of 70,000 seeds. | Retention is timed in each shard, and a rebuilt node does not owe a second upload that came after its start. |
 | Every node is ready within 10 s of the healing, again | A node that was asked to stop while frozen stopped only after the healing, and was kept down. 5 of 70,000 seeds. | Healing ends that stop too. |
+| A restored cluster fetches no code | A lifted quota takes a second to spread, and the audit retried its refused call meanwhile. Four refusals make a service hot, so the entry became an outpost and fetched the code, as it should. One random seed. | Only a node's fetch of code that it was granted as an outpost is excused. Half of the restored clusters of `backup` now make every call hot, and the old check fails 18 of its 200 seeds. With code left out on one replica, both checks fail 137. |
+| A firing that is reported has run, across a recovery | The history leaves out what old replicas fire once they are back. After a wipe none comes back, and the time of that stood at zero, so every earlier run was left out. That showed once the reads of spared shards were kept. 9 of 30,000 seeds. | The runs stay, and so are also held against those after the recovery. `quorum-lost` has schedules, and on ten nodes 19 of its 20 seeds failed. |
 
 An independent review of the first four changes found that three checks ask less than they could:
 
