@@ -63,6 +63,7 @@ scenarios! {
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
     BriefOutage     "brief-outage"      3 "A follower misses several times the usual log, and needs no snapshot",
     ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
+    DeletedKey      "deleted-key"       10 "A key of a deleted service is sent again while its ledger is down, and is not told that nothing is there",
     ImpatientKey    "impatient-key"     1 "A call's deadline passes while its key is claimed, and the key says that nothing ran",
     CrowdedSchedules "crowded-schedules" 1 "One tenant has more slow firings than a shard holds, and another misses no tick",
     Churn           "churn"             1 "Random faults, while nodes join, drain, leave and are replaced",

@@ -27,7 +27,7 @@ const RECORD_FOR: Duration = LEASE.saturating_mul(2);
 /// A duplicate looks again after a quarter of the time that it has waited, within these bounds.
 const LOOK_AFTER_MIN: Duration = Duration::from_millis(5);
 const LOOK_AFTER_MAX: Duration = Duration::from_millis(100);
-/// A call with no route is told so, even while the ledger cannot say whether its key was used.
+/// How long a call with no route waits for its ledger. It has no service whose timeout could end that.
 const RECALL_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ enum Stage {
     },
     /// Another request holds the claim.
     Watching,
-    /// The call has no route, which is the answer unless the key has a record.
+    /// The call has no route, which is the answer once the ledger says that the key has no record.
     Recalling(Problem),
 }
 
@@ -201,9 +201,9 @@ impl Keyed {
                 call.give_up(expired(), io);
             }
             (Found::Call(record), stage) => self.follow(call, record, stage, io),
-            (_, Stage::Recalling(problem)) | (Found::Rejected(problem), Stage::Claiming(_)) => {
-                call.give_up(problem, io);
-            }
+            (Found::Nothing, Stage::Recalling(problem))
+            | (Found::Rejected(problem), Stage::Claiming(_)) => call.give_up(problem, io),
+            (_, Stage::Recalling(_)) => call.give_up(unavailable(), io),
             (Found::Rejected(_), Stage::Watching) => call.give_up(in_progress(), io),
             _ => call.give_up(expired(), io),
         }
@@ -281,9 +281,8 @@ impl Keyed {
                     self.wait(call);
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
-                Stage::Recalling(problem) => call.give_up(problem.clone(), io),
                 Stage::Claiming(_) => self.withdraw(call, io),
-                Stage::Recording { .. } => call.give_up(unavailable(), io),
+                Stage::Recalling(_) | Stage::Recording { .. } => call.give_up(unavailable(), io),
                 Stage::Running => unreachable!("the cells time a running call"),
             }
         }

@@ -52,7 +52,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
-        Scenario::FrozenTimeout => calm(&[10]),
+        Scenario::FrozenTimeout | Scenario::DeletedKey => calm(&[10]),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
         Scenario::RestartWhileDown => calm(&[3, 3, 5]),
@@ -126,6 +126,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::ReplacedHost => outages::replaced_host(world)?,
         // Schedules fire meanwhile.
         Scenario::QuorumLost => prepare(world).map(|_| world.run_for(secs(3)))?,
+        Scenario::DeletedKey => outages::deleted_key(world)?,
         Scenario::DiskAfterDisk => outages::disk_after_disk(world)?,
         Scenario::MachineAfterMachine => outages::machine_after_machine(world)?,
         Scenario::SlowDisks => slowness::slow_disks(world)?,

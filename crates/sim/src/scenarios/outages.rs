@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_core::config::{LEASE, ROLL_CALL_WAIT};
-use torpor_core::map::NodeId;
-use torpor_model::ServiceId;
+use torpor_core::map::{Hash, NodeId};
+use torpor_model::api::Change;
+use torpor_model::{Code, ServiceId};
 
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
 use crate::audit::RECOVERY;
@@ -173,5 +174,44 @@ pub fn lose_quorum(world: &mut World) -> Script {
     match world.clients.acknowledged.get(&service).copied() == known {
         true => Ok(()),
         false => Err(failure("Scenario", "a shard without a quorum acknowledged a change")),
+    }
+}
+
+/// An outcome outlives its service. So only a ledger that answers can say that there is none.
+pub fn deleted_key(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    let map = world.map.clone();
+    let holders = map.replicas(world.shard_of(&service));
+    let (key, ledger) = loop {
+        let key = world.new_key();
+        let ledger = &map.shard_at(Hash::of_call(&service, &key)).replicas;
+        if !ledger.iter().any(|node| holders.contains(node)) {
+            break (key, ledger);
+        }
+    };
+    let send = |world: &mut World, key| {
+        let draft = CallDraft { key: Some(key), ..CallDraft::plain(&service) };
+        let answer = world.wait_on(RECOVERY, |it, then| _ = it.call(holders[0], draft, then))?;
+        Ok(answer.map(|it| (it.code, it.replayed)))
+    };
+    let first = send(world, key.clone())?;
+    let delete = world.keyed_change(service.clone(), Change::Delete);
+    world.ask(None, &delete)?.map_err(|problem| failure("NoProgress", problem))?;
+
+    ledger.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
+    let meanwhile = send(world, key.clone())?;
+    ledger.iter().for_each(|node| world.start(*node));
+    world.wait_until_ready()?;
+    let unused = world.new_key();
+    let answers = [first, meanwhile, send(world, key)?, send(world, unused)?];
+    let due = [
+        (None, false),
+        (Some(Code::OutcomeUnavailable), false),
+        (None, true),
+        (Some(Code::ServiceNotFound), false),
+    ];
+    match answers == due.map(Some) {
+        true => Ok(()),
+        false => Err(failure("Scenario", format_args!("the answers were {answers:?}"))),
     }
 }
