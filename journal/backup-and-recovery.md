@@ -83,3 +83,8 @@ history can no longer be trimmed by subtracting.
 
 A key whose record was lost runs again. The only way to keep "at most once" would be to refuse every unknown key for the longest
 `key_retention`, in a cluster that has just come back. We chose to say so instead.
+
+A salvaged tail can also hold outcomes that a cut-off leader appended and never committed. On real processes, a key that had got
+`success` from the majority replayed `deadline_exceeded` with `executed: no` after the recovery. Turning the tail's outcomes into
+`lease_lost` would hide that. But a survivor cannot tell those entries from acknowledged ones whose commit it never heard of, so it
+would also change right answers, even in a shard that the plan says loses nothing. The docs name this case too.
