@@ -4,7 +4,8 @@ tools=${root:?}/guests/target
 # shellcheck disable=SC2034
 rust_guests=(
   examples/hello examples/hello-p3 examples/shortener/links
-  guests/probe guests/probe-p3 guests/tour guests/capable guests/axum crates/bench/guest
+  guests/probe guests/probe-p3 guests/tour guests/tour-p3 guests/capable
+  guests/axum crates/bench/guest
 )
 
 # wasm_cargo RUSTFLAGS SUBCOMMAND ARGUMENTS...

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::{Code, Digest, Size};
 
 use super::{Compiled, Source, Verdict, build, direct};
-use crate::engine::Profile;
+use crate::engine::{Executable, Profile};
 use crate::guest::Linker;
 use crate::wall;
 use crate::wire::Wire;
@@ -82,17 +82,17 @@ fn compile(source: &Source, parallel: bool) -> Verdict {
     };
     // Only the memory cap can be the cause, and the node reports that for a compiler that ends.
     let linker = linker(profile, parallel).expect("there is room for one cell");
-    let whole = |built: build::Built| (built.component.serialize(), built.facts);
+    let whole = |built: build::Built| (Executable::Component(built.component), built.facts);
     let (name, (code, facts)) = match source {
         Source::Component(bytes) => match direct::compile(&linker, bytes) {
-            Some((module, facts)) => (Digest::of(bytes), (module.serialize(), facts)),
+            Some(compiled) => (Digest::of(bytes), compiled),
             None => (Digest::of(bytes), whole(build::build(&linker, bytes)?)),
         },
         Source::Skeleton(bytes) => {
             (parts::engine_name(bytes), whole(build::build_engine(&linker, bytes)?))
         }
     };
-    let mut code = code.map_err(build::invalid)?;
+    let mut code = code.serialize().map_err(build::invalid)?;
     profile.stamp(&mut code);
     if artifact::HEADER_BYTES + code.len() > artifact::BYTES_MAX {
         let limit = Size(artifact::BYTES_MAX as u64);

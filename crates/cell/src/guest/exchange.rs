@@ -4,45 +4,41 @@
 //! traps or returns earlier has failed, whatever it has sent. What it does later is of no interest.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use http::header::CONTENT_LENGTH;
-use http::{HeaderMap, Method, StatusCode, Uri};
+use http::{Method, Uri};
 use http_body_util::{BodyExt, Full};
-use torpor_model::call::{Headers, Request, Response};
-use torpor_model::limits::HEADER_BYTES_MAX;
-use torpor_model::{Code, Problem, Size};
+use torpor_model::Problem;
+use torpor_model::call::{Request, Response};
 use wasmtime::component::Resource;
-use wasmtime::error::Context;
-use wasmtime::{Result, Store, bail, ensure, format_err};
+use wasmtime::{Result, Store, format_err};
 use wasmtime_wasi_http::WasiHttpView;
 use wasmtime_wasi_http::p2::bindings::http::types::{IncomingRequest, ResponseOutparam, Scheme};
-use wasmtime_wasi_http::p3::bindings::ServicePre;
+use wasmtime_wasi_http::p3::bindings::Service;
 
+use super::collector::{Collector, error_code};
+use super::direct::{self, p3};
 use super::linker::Export;
-use super::memory::{Holding, host_is_short};
+use super::memory::Holding;
 use super::state::Body;
 use super::{Handler, State};
 
-/// The `: ` and the line end of a header, as HTTP/1.1 sends it.
-const HEADER_FRAMING_BYTES: usize = 4;
-
-pub(super) struct Exchange<'a> {
-    request: http::Request<Body>,
-    collector: Collector<'a>,
+pub(super) struct Exchange {
+    request: http::Request<Bytes>,
+    collector: Collector,
 }
 
-impl<'a> Exchange<'a> {
+impl Exchange {
     /// `wasi:http` forbids a `host` field, so the guest finds the host name in the authority.
-    pub fn new(request: Request, body_bytes_max: usize, holding: &'a Holding) -> Result<Self> {
+    pub fn new(request: Request, body_bytes_max: usize, holding: Arc<Holding>) -> Result<Self> {
         let uri = Uri::builder().scheme("http").authority(request.authority);
         let uri = uri.path_and_query(request.target).build()?;
         let mut builder = http::Request::builder().method(request.method.as_str()).uri(uri);
         for (name, value) in request.headers {
             builder = builder.header(name, http::HeaderValue::from_maybe_shared(value)?);
         }
-        let body = Full::new(request.body).map_err(|never| match never {}).boxed_unsync();
-        let request = builder.body(body)?;
+        let request = builder.body(request.body)?;
         let collector =
             Collector { body_bytes_max, head_only: request.method() == Method::HEAD, holding };
         Ok(Exchange { request, collector })
@@ -57,10 +53,25 @@ impl<'a> Exchange<'a> {
                     .await
             }
             Export::Direct(linked) => {
-                let instance = linked.instantiate(store).await?;
-                self.run_p2(store, |store, request, out| instance.handle(store, request, out)).await
+                let (_, handler) = linked.instantiate(store).await?;
+                self.run_p2(store, |store, request, out| {
+                    handler.call_async(store, (direct::handle(request), direct::handle(out)))
+                })
+                .await
             }
-            Export::P3(service) => self.run_p3(store, service).await,
+            Export::P3(service) => {
+                let service = service.instantiate_async(&mut *store).await?;
+                self.run_p3(store, service).await
+            }
+            Export::Wired(_, wired) if let Some(linked) = wired.linked() => {
+                self.run_p3_directly(store, linked).await
+            }
+            Export::Wired(service, wired) => {
+                let instance = service.instance_pre().instantiate_async(&mut *store).await?;
+                wired.learn(store, &instance);
+                let service = Service::new(&mut *store, &instance)?;
+                self.run_p3(store, service).await
+            }
         }
     }
 
@@ -74,7 +85,8 @@ impl<'a> Exchange<'a> {
         ) -> F,
     ) -> Result<Response> {
         let (sender, head) = tokio::sync::oneshot::channel();
-        let request = store.data_mut().http().new_incoming_request(Scheme::Http, self.request)?;
+        let request = self.request.map(whole);
+        let request = store.data_mut().http().new_incoming_request(Scheme::Http, request)?;
         let out = store.data_mut().http().new_response_outparam(sender)?;
 
         let mut response = pin!(async {
@@ -98,14 +110,10 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    async fn run_p3(
-        self,
-        store: &mut Store<State>,
-        service: &ServicePre<State>,
-    ) -> Result<Response> {
-        let service = service.instantiate_async(&mut *store).await?;
+    async fn run_p3(self, store: &mut Store<State>, service: Service) -> Result<Response> {
         let hooks = store.data_mut().http().hooks;
-        let (request, _consumed) = wasmtime_wasi_http::p3::Request::from_http(hooks, self.request);
+        let (request, _consumed) =
+            wasmtime_wasi_http::p3::Request::from_http(hooks, self.request.map(whole));
         let exchange = store.run_concurrent(async |store| {
             let response = service.handle(store, request).await?.map_err(error_code)?;
             let response = store.with(|store| response.into_http(store, async { Ok(()) }))?;
@@ -113,80 +121,29 @@ impl<'a> Exchange<'a> {
         });
         exchange.await?
     }
-}
 
-fn error_code(code: impl std::fmt::Debug) -> wasmtime::Error {
-    format_err!("the guest gave an error in place of a response: {code:?}")
-}
-
-pub(super) fn headers_too_large() -> Problem {
-    let limit = Size(HEADER_BYTES_MAX as u64);
-    Code::ResponseTooLarge.because(format!("the guest's headers are over the limit of {limit}"))
-}
-
-#[derive(Clone, Copy)]
-struct Collector<'a> {
-    holding: &'a Holding,
-    body_bytes_max: usize,
-    head_only: bool,
-}
-
-impl Collector<'_> {
-    /// Trailers are dropped.
-    async fn collect(self, response: http::Response<Body>) -> Result<Response> {
-        let (head, mut frames) = response.into_parts();
-        let status = head.status.as_u16();
-        ensure!(status >= 200, "the guest answered with the interim status {status}");
-        let headers = flatten(&head.headers)?;
-        let declared = declared_length(&head.headers)?;
-        // These declare the length of a body that they need not send.
-        let describes_only =
-            declared.is_some() && (self.head_only || head.status == StatusCode::NOT_MODIFIED);
-
-        let mut body = Vec::new();
-        let mut ended = Ok(());
-        while let Some(frame) = frames.frame().await {
-            match frame.map(|frame| frame.into_data().unwrap_or_default()) {
-                Ok(data) if body.len() + data.len() > self.body_bytes_max => {
-                    return Err(self.body_too_large().into());
-                }
-                Ok(data) if !self.holding.take(data.len() as u64) => {
-                    return Err(host_is_short().into());
-                }
-                Ok(data) => body.extend_from_slice(&data),
-                Err(_) => {
-                    ended = Err(format_err!("the guest abandoned its response in mid-body"));
-                    break;
-                }
-            }
-        }
-        match declared {
-            _ if describes_only && body.is_empty() => {}
-            Some(declared) if declared != body.len() as u64 => {
-                bail!("the guest's body does not match its content-length of {declared}")
-            }
-            _ => ended?,
-        }
-        Ok(Response { status, headers, body: body.into() })
-    }
-
-    fn body_too_large(self) -> Problem {
-        let limit = Size(self.body_bytes_max as u64);
-        Code::ResponseTooLarge.because(format!("the guest's body is over the limit of {limit}"))
+    async fn run_p3_directly(
+        self,
+        store: &mut Store<State>,
+        linked: &p3::Linked,
+    ) -> Result<Response> {
+        let ((head, body), (sender, mut answer)) =
+            (self.request.into_parts(), tokio::sync::oneshot::channel());
+        let (state, head) =
+            (store.data_mut(), http::Request::from_parts(head, whole(Bytes::new())));
+        let (request, _consumed) =
+            wasmtime_wasi_http::p3::Request::from_http(state.http().hooks, head);
+        let request = state.table.push(request)?;
+        state.task = Some(p3::Task::new(body, self.collector, sender).into());
+        let ended = tokio::select! {
+            biased;
+            ended = linked.run(store, request) => ended,
+            Ok(response) = &mut answer => return response,
+        };
+        answer.try_recv().or_else(|unanswered| ended.and(Err(unanswered.into())))?
     }
 }
 
-fn flatten(headers: &HeaderMap) -> Result<Headers, Problem> {
-    let lines = || headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
-    let sizes = lines().map(|(name, value)| name.len() + value.len() + HEADER_FRAMING_BYTES);
-    if sizes.sum::<usize>() > HEADER_BYTES_MAX {
-        return Err(headers_too_large());
-    }
-    Ok(lines().map(|(name, value)| (name.into(), Bytes::copy_from_slice(value))).collect())
-}
-
-fn declared_length(headers: &HeaderMap) -> Result<Option<u64>> {
-    let parse = |value: &http::HeaderValue| value.to_str().ok()?.parse().ok();
-    let parse = |value| parse(value).context("the guest's content-length is not a number");
-    headers.get(CONTENT_LENGTH).map(parse).transpose()
+fn whole(body: Bytes) -> Body {
+    Full::new(body).map_err(|never| match never {}).boxed_unsync()
 }

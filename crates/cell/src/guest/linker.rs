@@ -9,14 +9,14 @@ use wasmtime::{Engine, Module, Result, bail};
 use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
-use super::direct::{self, Provider};
+use super::direct::{self, Provider, p3};
 use super::image::{self, Filling};
 use super::memory::Initial;
 use super::{State, clocks, config, key_value};
 
 pub(crate) struct Linker {
     components: ComponentLinker,
-    modules: Provider,
+    modules: Arc<Provider>,
 }
 
 type ComponentLinker = wasmtime::component::Linker<State>;
@@ -34,6 +34,7 @@ pub(super) enum Export {
     P2(ProxyPre<State>),
     P3(ServicePre<State>),
     Direct(Arc<direct::Linked>),
+    Wired(ServicePre<State>, Arc<p3::Wired>),
 }
 
 impl Linker {
@@ -48,7 +49,7 @@ impl Linker {
         clocks::link(&mut linker)?;
         config::link(&mut linker)?;
         key_value::link(&mut linker)?;
-        Ok(Linker { components: linker, modules: Provider::new(engine)? })
+        Ok(Linker { components: linker, modules: Provider::new(engine)?.into() })
     }
 
     pub fn engine(&self) -> &Engine {
@@ -69,9 +70,19 @@ impl Linker {
 
     /// For a module that was peeled out of its component.
     pub fn link_module(&self, module: &Module) -> Result<Handler> {
-        let export = Export::Direct(direct::Linked::new(&self.modules, module)?.into());
+        let exports = [direct::MEMORY, direct::ALLOCATE, direct::HANDLE];
+        let export =
+            Export::Direct(direct::Linked::new(self.modules.link(module)?, exports)?.into());
         let initial = Initial::of(module.resources_required());
         Ok(Handler { export, initial, filling: Filling::default() })
+    }
+
+    /// For a 0.3 component that exports its module.
+    pub fn link_wired(&self, component: &Component, wiring: Vec<u8>) -> Result<Handler> {
+        let handler = self.link(component)?;
+        let Export::P3(service) = handler.export else { bail!("only 0.3 has a wiring") };
+        let export = Export::Wired(service, p3::Wired::new(self.modules.clone(), wiring).into());
+        Ok(Handler { export, ..handler })
     }
 
     /// The memory goes into a copy of this linker, so no other component can import it.
@@ -114,7 +125,7 @@ impl Handler {
     pub fn engine(&self) -> &Engine {
         match &self.export {
             Export::P2(proxy) => proxy.engine(),
-            Export::P3(service) => service.engine(),
+            Export::P3(service) | Export::Wired(service, _) => service.engine(),
             Export::Direct(linked) => linked.module().engine(),
         }
     }

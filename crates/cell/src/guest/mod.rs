@@ -4,6 +4,7 @@
 
 mod cell;
 mod clocks;
+mod collector;
 mod config;
 mod console;
 pub(crate) mod direct;
@@ -76,7 +77,7 @@ pub(crate) async fn run(
     };
     let line = Line::open(machine.clone(), &holding, &mut activation);
     let Activation { lease, limits, response_bytes_max, request, .. } = activation;
-    let exchange = match Exchange::new(request, response_bytes_max, &holding) {
+    let exchange = match Exchange::new(request, response_bytes_max, holding.clone()) {
         Ok(exchange) => exchange,
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
@@ -108,7 +109,7 @@ fn failure(error: wasmtime::Error, state: &State) -> Problem {
         return problem.clone();
     }
     if error.is::<FieldMapError>() {
-        return exchange::headers_too_large();
+        return collector::headers_too_large();
     }
     state.limiter.denial().unwrap_or_else(|| Code::GuestTrapped.because(plain(&error)))
 }

@@ -21,7 +21,7 @@ use wasmtime_wasi_http::{Error, RequestOptions, WasiHttpHooks};
 use super::line::{Line, Room};
 use super::state::Body;
 
-const BODY_CHUNK_BYTES: usize = 64 << 10;
+pub(super) const BODY_CHUNK_BYTES: usize = 64 << 10;
 
 pub(super) struct Outgoing(pub Arc<Line>);
 

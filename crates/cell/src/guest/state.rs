@@ -16,7 +16,7 @@ use wasmtime_wasi_http::{Error, WasiHttpCtx, WasiHttpCtxView, WasiHttpView};
 use super::Machine;
 use super::clocks::Clocks;
 use super::console::Printer;
-use super::direct::Exports;
+use super::direct::{Exports, p3};
 use super::image::Filling;
 use super::line::Line;
 use super::memory::Limiter;
@@ -25,7 +25,7 @@ use super::outgoing::Outgoing;
 /// Host resources (streams, fields, pollables) that a guest may hold at once.
 const RESOURCES_MAX: usize = 256;
 /// Handles of all kinds, and Wasmtime's records of tasks, futures and streams.
-const HANDLES_MAX: usize = 4096;
+pub(super) const HANDLES_MAX: usize = 4096;
 /// What one host call may copy out of the guest, or be asked to make up.
 pub(super) const HOST_CALL_BYTES_MAX: usize = 1 << 20;
 /// Wasmtime adds its own overhead to each field, so the exact limit is checked on the response.
@@ -42,6 +42,8 @@ pub(crate) struct State {
     pub(super) filling: Filling,
     /// Only a guest that runs directly has them.
     pub(super) exports: Option<Exports>,
+    /// Only a 0.3 guest that runs directly has one.
+    pub(super) task: Option<Box<p3::Task>>,
 }
 
 impl State {
@@ -62,6 +64,7 @@ impl State {
             limiter,
             filling: Filling::default(),
             exports: None,
+            task: None,
         };
         state.table.set_max_capacity(RESOURCES_MAX);
         state.http.set_field_size_limit(FIELDS_BYTES_MAX);

@@ -263,6 +263,9 @@ impl CodeCache {
                 Loaded::Engine(SharedEngine { component, profile, linkers: self.linkers.clone() })
             }
             Executable::Component(component) => Loaded::Ready(linker.link(&component)?),
+            Executable::Wired(component, wiring) => {
+                Loaded::Ready(linker.link_wired(&component, wiring)?)
+            }
             Executable::Module(module) => Loaded::Ready(linker.link_module(&module)?),
         };
         Ok((loaded, bytes))

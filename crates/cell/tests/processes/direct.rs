@@ -14,22 +14,34 @@ use wasmtime::{Engine, Precompiled};
 use crate::fixture::*;
 
 const TOUR: &[u8] = include_bytes!("../../../../guests/tour.wasm");
+/// Where native code says that it is followed by the wiring of a 0.3 guest.
+const WIRED_OFFSET: usize = 14;
 
 async fn runs_directly(component: &[u8]) -> bool {
     let artifact = compiled(component).await.artifact;
-    Engine::detect_precompiled(&artifact[artifact::HEADER_BYTES..]) == Some(Precompiled::Module)
+    let code = &artifact[artifact::HEADER_BYTES..];
+    Engine::detect_precompiled(code) == Some(Precompiled::Module) || code[WIRED_OFFSET] == 1
+}
+
+/// A 0.3 guest runs directly from its third call.
+pub async fn warm_node(tour: &[u8]) -> Node {
+    let mut node = Node::start(&[tour]).await;
+    for _ in 0..2 {
+        assert_failed(node.call(get(tour, "/error/0")).await, Code::GuestTrapped, "gave an error");
+    }
+    node
 }
 
 /// How each call ends in a host, and as a whole component.
-async fn both_ways(calls: Vec<Activation>) -> Vec<(Ending, Ending)> {
-    assert!(runs_directly(TOUR).await);
-    let (mut node, mut direct) = (Node::start(&[TOUR]).await, Vec::new());
+pub async fn both_ways(guest: &'static [u8], calls: Vec<Activation>) -> Vec<(Ending, Ending)> {
+    assert!(runs_directly(guest).await);
+    let (mut node, mut direct) = (warm_node(guest).await, Vec::new());
     for call in &calls {
         direct.push(node.call(call.clone()).await);
     }
     let whole = std::thread::spawn(move || {
         let mut runner = DeterministicRunner::new();
-        calls.iter().map(|call| runner.run(TOUR, call, now(), 1).0).collect::<Vec<_>>()
+        calls.iter().map(|call| runner.run(guest, call, now(), 1).0).collect::<Vec<_>>()
     });
     direct.into_iter().zip(whole.join().unwrap()).collect()
 }
@@ -45,14 +57,14 @@ fn tour() -> Activation {
 
 #[tokio::test]
 async fn only_components_with_no_other_imports_run_directly() {
-    assert!(runs_directly(HELLO).await);
-    assert!(!runs_directly(PROBE).await && !runs_directly(HELLO_P3).await);
+    assert!(runs_directly(HELLO).await && runs_directly(HELLO_P3).await);
+    assert!(!runs_directly(PROBE).await && !runs_directly(PROBE_P3).await);
 }
 
 #[tokio::test]
 async fn every_import_gives_what_it_gives_a_component() {
     let errors = (0..5).map(|index| get(TOUR, &format!("/error/{index}")));
-    let endings = both_ways([tour()].into_iter().chain(errors).collect()).await;
+    let endings = both_ways(TOUR, [tour()].into_iter().chain(errors).collect()).await;
     for (direct, whole) in &endings {
         assert_eq!(direct, whole);
     }
@@ -70,7 +82,7 @@ async fn what_the_abi_forbids_is_a_trap() {
         call.lease.deadline = now() + PATIENCE;
         call
     };
-    for (direct, whole) in both_ways(misuses.split(' ').map(call).collect()).await {
+    for (direct, whole) in both_ways(TOUR, misuses.split(' ').map(call).collect()).await {
         assert_failed(direct, Code::GuestTrapped, "");
         assert_failed(whole, Code::GuestTrapped, "");
     }

@@ -5,6 +5,7 @@ mod code;
 mod compiler;
 mod deterministic;
 mod direct;
+mod direct_p3;
 mod fixture;
 mod lifecycle;
 mod limits;

@@ -1,4 +1,4 @@
-//! The component model's canonical ABI, for the kinds of values that WASI 0.2 passes.
+//! The component model's canonical ABI, for the kinds of values that WASI passes.
 //!
 //! Every access goes through a checked slice of the guest's memory, and whatever the ABI forbids is a
 //! trap. A handle is its resource's place in the call's own table, and its type is checked as it is
@@ -10,6 +10,7 @@ use wasmtime::{Caller, Result, ensure};
 
 use super::Exports;
 use crate::guest::State;
+use crate::guest::state::HOST_CALL_BYTES_MAX;
 
 /// Beyond this many, the ABI would pass arguments in memory. No import of ours has as many.
 pub(super) const SLOTS_MAX: usize = 16;
@@ -104,6 +105,15 @@ pub(super) struct Reader<'a> {
     pub bytes_left: usize,
     /// Whether the function takes over its handles, or borrows them. None of ours does both.
     pub consumes: bool,
+}
+
+/// Lifts a value that lies in memory, and takes over its handles.
+pub(super) fn take<T: Value>(memory: &[u8], table: &ResourceTable, address: usize) -> Result<T> {
+    let (slots, bytes_left) = (&Slots::default(), HOST_CALL_BYTES_MAX);
+    T::lift(
+        &mut Reader { memory, table, slots, bytes_left, consumes: true },
+        Place::Address(address),
+    )
 }
 
 pub(super) struct Writer<'a, 'b> {
@@ -259,6 +269,6 @@ impl<T: Send + 'static> Value for Resource<T> {
 }
 
 /// Guests' bindings take 0 for no handle.
-pub(super) fn handle<T>(resource: Resource<T>) -> u32 {
+pub(in crate::guest) fn handle<T>(resource: Resource<T>) -> u32 {
     resource.rep() + 1
 }

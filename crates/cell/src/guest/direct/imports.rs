@@ -1,4 +1,4 @@
-//! The imports that a peeled module may have: all of `wasi:http`, `io`, `cli`, `clocks` and `random`.
+//! The imports that any module may have: all of `wasi:http`, `io`, `cli`, `clocks` and `random`.
 //!
 //! Each is named by its interface and resource, and by its function in Wasmtime's bindings. Stored
 //! native code imports these names, so none may change.
@@ -48,8 +48,9 @@ macro_rules! provide {
         provide!(@each $to, $view, $module, $host::$trait, $($rest)*);
     };
 }
+pub(super) use provide;
 
-pub(super) fn provide(to: &mut Provider) -> Result<()> {
+pub(super) fn provide_p2(to: &mut Provider) -> Result<()> {
     provide_io(to)?;
     provide_http(to)?;
     provide! { to, State::cli;
@@ -84,7 +85,8 @@ pub(super) fn provide(to: &mut Provider) -> Result<()> {
 
 /// Whether a function's handles are owned, and not borrowed.
 pub(super) fn consumes(module: &str, name: &str) -> bool {
-    matches!(name, "new" | "drop" | "finish" | "handle") || module.ends_with(".response-outparam")
+    matches!(name, "new" | "drop" | "finish" | "handle" | "consume_body" | "return")
+        || module.ends_with(".response-outparam")
 }
 
 fn table(state: &mut State) -> &mut ResourceTable {
@@ -196,6 +198,7 @@ macro_rules! settles {
         }
     };
 }
+pub(super) use settles;
 
 settles!(StreamResult, streams::StreamError, table, streams::Host::convert_stream_error);
 settles!(HeaderResult, types::HeaderError, State::http, types::Host::convert_header_error);

@@ -3,21 +3,21 @@
 //! For each instance of a component, Wasmtime sets up a trampoline for every import and two more
 //! modules, which is most of what a small call costs. Where the compiler could peel the module out
 //! (`compiler/direct.rs`), only the passing of values is ours: what an import does is still
-//! Wasmtime's WASI, on the same [`State`] and under the same limits.
+//! Wasmtime's WASI, on the same [`State`] and under the same limits. 0.3 takes more, which is in [`p3`].
 
 mod abi;
 mod imports;
+pub(crate) mod p3;
 mod provider;
 mod types;
 
-use wasmtime::component::Resource;
 use wasmtime::error::Context;
 use wasmtime::{
-    Caller, Extern, ExternType, Func, FuncType, InstancePre, Memory, Module, ModuleExport, Result,
-    Store, TypedFunc, ValRaw, ValType, ensure,
+    Caller, Extern, ExternType, Func, FuncType, Instance, InstancePre, Memory, Module,
+    ModuleExport, Result, Store, TypedFunc, ValRaw, ValType, WasmParams, WasmResults, ensure,
 };
-use wasmtime_wasi_http::p2::bindings::http::types::{IncomingRequest, ResponseOutparam};
 
+pub(super) use self::abi::handle;
 use self::abi::{Shape, Value};
 pub(super) use self::provider::Provider;
 use super::State;
@@ -35,8 +35,6 @@ pub(super) struct Linked {
     handle: ModuleExport,
 }
 
-pub(super) struct Instance(TypedFunc<(u32, u32), ()>);
-
 /// What the host needs of a running instance, to pass it values.
 #[derive(Clone, Copy)]
 pub(super) struct Exports {
@@ -46,17 +44,20 @@ pub(super) struct Exports {
 }
 
 impl Linked {
-    pub fn new(provider: &Provider, module: &Module) -> Result<Linked> {
-        let export = |name| module.get_export_index(name).context("the module lacks an export");
+    pub fn new(
+        instance: InstancePre<State>,
+        [memory, allocate, handle]: [&str; 3],
+    ) -> Result<Linked> {
+        let module = instance.module();
         let expected = FuncType::new(module.engine(), vec![ValType::I32; 4], [ValType::I32]);
-        let allocate = module.get_export(ALLOCATE);
-        let allocates = allocate.as_ref().and_then(ExternType::func);
+        let allocator = module.get_export(allocate);
+        let allocates = allocator.as_ref().and_then(ExternType::func);
         ensure!(allocates.is_some_and(|it| it.matches(&expected)), "the module cannot allocate");
         Ok(Linked {
-            instance: provider.link(module)?,
-            memory: export(MEMORY)?,
-            allocate: export(ALLOCATE)?,
-            handle: export(HANDLE)?,
+            memory: export(module, memory)?,
+            allocate: export(module, allocate)?,
+            handle: export(module, handle)?,
+            instance,
         })
     }
 
@@ -64,7 +65,11 @@ impl Linked {
         self.instance.module()
     }
 
-    pub async fn instantiate(&self, store: &mut Store<State>) -> Result<Instance> {
+    /// With its handler.
+    pub async fn instantiate<A: WasmParams, R: WasmResults>(
+        &self,
+        store: &mut Store<State>,
+    ) -> Result<(Instance, TypedFunc<A, R>)> {
         let instance = self.instance.instantiate_async(&mut *store).await?;
         let [memory, allocate, handle] = [&self.memory, &self.allocate, &self.handle]
             .map(|export| instance.get_module_export(&mut *store, export));
@@ -77,19 +82,12 @@ impl Linked {
             wasmtime::bail!("an export of the module is of the wrong kind")
         };
         store.data_mut().exports = Some(Exports { memory, allocate });
-        Ok(Instance(handle.typed(store)?))
+        Ok((instance, handle.typed(store)?))
     }
 }
 
-impl Instance {
-    pub async fn handle(
-        &self,
-        store: &mut Store<State>,
-        request: Resource<IncomingRequest>,
-        out: Resource<ResponseOutparam>,
-    ) -> Result<()> {
-        self.0.call_async(store, (abi::handle(request), abi::handle(out))).await
-    }
+fn export(module: &Module, name: &str) -> Result<ModuleExport> {
+    module.get_export_index(name).context("the module lacks an export")
 }
 
 impl Exports {

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::pin::Pin;
 
 use wasmtime::{
-    Caller, Engine, FuncType, InstancePre, Linker, Module, Result, Val, ValRaw, ValType,
+    Caller, Engine, FuncType, InstancePre, IntoFunc, Linker, Module, Result, Val, ValRaw, ValType,
 };
 
 use super::abi::{self, Place, Reader, SLOTS_MAX, Shape, Slots, Value, Writer};
-use super::{Exports, imports};
+use super::{Exports, imports, p3};
 use crate::guest::State;
 use crate::guest::state::HOST_CALL_BYTES_MAX;
 
@@ -30,7 +30,10 @@ pub(in crate::guest) struct Provider {
 impl Provider {
     pub fn new(engine: &Engine) -> Result<Provider> {
         let mut provider = Provider { linker: Linker::new(engine), names: BTreeSet::new() };
-        imports::provide(&mut provider)?;
+        imports::provide_p2(&mut provider)?;
+        if engine.get_concurrency_support() {
+            p3::provide_p3(&mut provider)?;
+        }
         Ok(provider)
     }
 
@@ -38,14 +41,56 @@ impl Provider {
         self.names.iter().any(|it| *it == (module, name))
     }
 
-    pub(super) fn link(&self, module: &Module) -> Result<InstancePre<State>> {
+    pub fn link(&self, module: &Module) -> Result<InstancePre<State>> {
         self.linker.instantiate_pre(module)
+    }
+
+    /// For a module that has its own names for these imports.
+    pub(super) fn link_as(
+        &self,
+        module: &Module,
+        ours: &[(String, String)],
+    ) -> Result<InstancePre<State>> {
+        let mut linker = self.linker.clone();
+        for (import, (from, name)) in module.imports().zip(ours) {
+            linker.alias(from, name, import.module(), import.name())?;
+        }
+        linker.instantiate_pre(module)
+    }
+
+    /// For a function on plain numbers, which a guest may call at any time.
+    pub(super) fn plain<A, R>(
+        &mut self,
+        (module, name): (&'static str, &'static str),
+        function: impl IntoFunc<State, A, R>,
+    ) -> Result<()> {
+        self.names.insert((module, name));
+        self.linker.func_wrap(module, name, function).map(drop)
     }
 
     pub(super) fn prompt<A: Value, O: Outcome>(
         &mut self,
-        (module, name): (&'static str, &'static str),
+        name: (&'static str, &'static str),
         function: impl Fn(&mut State, A) -> O + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.define(name, move |caller, arguments| Ok(function(caller.data_mut(), arguments)))
+    }
+
+    pub(super) fn with_memory<A: Value, O: Outcome>(
+        &mut self,
+        name: (&'static str, &'static str),
+        function: impl Fn(&mut [u8], &mut State, A) -> O + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.define(name, move |caller, arguments| {
+            let (memory, state) = Exports::of(caller)?.memory.data_and_store_mut(caller);
+            Ok(function(memory, state, arguments))
+        })
+    }
+
+    fn define<A: Value, O: Outcome>(
+        &mut self,
+        (module, name): (&'static str, &'static str),
+        function: impl Fn(&mut Caller<State>, A) -> Result<O> + Send + Sync + 'static,
     ) -> Result<()> {
         let (ty, consumes) = (self.declare::<A, O>(module, name), imports::consumes(module, name));
         let call = move |mut caller: Caller<State>,
@@ -59,7 +104,7 @@ impl Provider {
                 slots[index] = if is_wide { value.get_u64() } else { value.get_u32().into() };
             }
             let arguments = lift(&caller, &slots, consumes)?;
-            let outcome = function(caller.data_mut(), arguments);
+            let outcome = function(&mut caller, arguments)?;
             let slot = lower::<A, O>(&mut caller, &slots, outcome)?;
             if result.slots == 1 {
                 values[0].write(ValRaw::u64(slot));

@@ -4,10 +4,6 @@ use wasmtime::component::Resource;
 use wasmtime::{Result, bail};
 use wasmtime_wasi::p2::bindings::clocks::wall_clock::Datetime;
 use wasmtime_wasi::p2::bindings::io::streams::{Error, StreamError};
-use wasmtime_wasi_http::p2::bindings::http::types::{
-    DnsErrorPayload, ErrorCode, FieldSizePayload, HeaderError, Method, Scheme,
-    TlsAlertReceivedPayload,
-};
 
 use super::abi::{Place, Reader, Shape, Value, Writer, passes_as};
 
@@ -70,50 +66,62 @@ variant!(Either<T, E>: Ok(it: T), Err(it: E));
 record!(Datetime: seconds: u64, nanoseconds: u32);
 variant!(StreamError: LastOperationFailed(it: Resource<Error>), Closed);
 
-variant!(Method: Get, Head, Post, Put, Delete, Connect, Options, Trace, Patch, Other(it: String));
-variant!(Scheme: Http, Https, Other(it: String));
-variant!(HeaderError: InvalidSyntax, Forbidden, Immutable);
-record!(DnsErrorPayload: rcode: Option<String>, info_code: Option<u16>);
-record!(TlsAlertReceivedPayload: alert_id: Option<u8>, alert_message: Option<String>);
-record!(FieldSizePayload: field_name: Option<String>, field_size: Option<u32>);
-variant!(
-    ErrorCode: DnsTimeout,
-    DnsError(it: DnsErrorPayload),
-    DestinationNotFound,
-    DestinationUnavailable,
-    DestinationIpProhibited,
-    DestinationIpUnroutable,
-    ConnectionRefused,
-    ConnectionTerminated,
-    ConnectionTimeout,
-    ConnectionReadTimeout,
-    ConnectionWriteTimeout,
-    ConnectionLimitReached,
-    TlsProtocolError,
-    TlsCertificateError,
-    TlsAlertReceived(it: TlsAlertReceivedPayload),
-    HttpRequestDenied,
-    HttpRequestLengthRequired,
-    HttpRequestBodySize(it: Option<u64>),
-    HttpRequestMethodInvalid,
-    HttpRequestUriInvalid,
-    HttpRequestUriTooLong,
-    HttpRequestHeaderSectionSize(it: Option<u32>),
-    HttpRequestHeaderSize(it: Option<FieldSizePayload>),
-    HttpRequestTrailerSectionSize(it: Option<u32>),
-    HttpRequestTrailerSize(it: FieldSizePayload),
-    HttpResponseIncomplete,
-    HttpResponseHeaderSectionSize(it: Option<u32>),
-    HttpResponseHeaderSize(it: FieldSizePayload),
-    HttpResponseBodySize(it: Option<u64>),
-    HttpResponseTrailerSectionSize(it: Option<u32>),
-    HttpResponseTrailerSize(it: FieldSizePayload),
-    HttpResponseTransferCoding(it: Option<String>),
-    HttpResponseContentCoding(it: Option<String>),
-    HttpResponseTimeout,
-    HttpUpgradeFailed,
-    HttpProtocolError,
-    LoopDetected,
-    ConfigurationError,
-    InternalError(it: Option<String>)
-);
+/// Each version of `wasi:http` has types of its own, nearly all of which are alike.
+macro_rules! http_types {
+    ($version:ident, $($header_errors:tt)*) => {
+        const _: () = {
+            use wasmtime_wasi_http::$version::bindings::http::types::*;
+
+            variant!(Method: Get, Head, Post, Put, Delete, Connect, Options, Trace, Patch, Other(it: String));
+            variant!(Scheme: Http, Https, Other(it: String));
+            variant!(HeaderError: $($header_errors)*);
+            record!(DnsErrorPayload: rcode: Option<String>, info_code: Option<u16>);
+            record!(TlsAlertReceivedPayload: alert_id: Option<u8>, alert_message: Option<String>);
+            record!(FieldSizePayload: field_name: Option<String>, field_size: Option<u32>);
+            variant!(
+                ErrorCode: DnsTimeout,
+                DnsError(it: DnsErrorPayload),
+                DestinationNotFound,
+                DestinationUnavailable,
+                DestinationIpProhibited,
+                DestinationIpUnroutable,
+                ConnectionRefused,
+                ConnectionTerminated,
+                ConnectionTimeout,
+                ConnectionReadTimeout,
+                ConnectionWriteTimeout,
+                ConnectionLimitReached,
+                TlsProtocolError,
+                TlsCertificateError,
+                TlsAlertReceived(it: TlsAlertReceivedPayload),
+                HttpRequestDenied,
+                HttpRequestLengthRequired,
+                HttpRequestBodySize(it: Option<u64>),
+                HttpRequestMethodInvalid,
+                HttpRequestUriInvalid,
+                HttpRequestUriTooLong,
+                HttpRequestHeaderSectionSize(it: Option<u32>),
+                HttpRequestHeaderSize(it: Option<FieldSizePayload>),
+                HttpRequestTrailerSectionSize(it: Option<u32>),
+                HttpRequestTrailerSize(it: FieldSizePayload),
+                HttpResponseIncomplete,
+                HttpResponseHeaderSectionSize(it: Option<u32>),
+                HttpResponseHeaderSize(it: FieldSizePayload),
+                HttpResponseBodySize(it: Option<u64>),
+                HttpResponseTrailerSectionSize(it: Option<u32>),
+                HttpResponseTrailerSize(it: FieldSizePayload),
+                HttpResponseTransferCoding(it: Option<String>),
+                HttpResponseContentCoding(it: Option<String>),
+                HttpResponseTimeout,
+                HttpUpgradeFailed,
+                HttpProtocolError,
+                LoopDetected,
+                ConfigurationError,
+                InternalError(it: Option<String>)
+            );
+        };
+    };
+}
+
+http_types!(p2, InvalidSyntax, Forbidden, Immutable);
+http_types!(p3, InvalidSyntax, Forbidden, Immutable, SizeExceeded, Other(it: Option<String>));

@@ -1,0 +1,138 @@
+//! A 0.3 guest that runs directly must behave as it does under Wasmtime's own tasks and streams.
+
+use std::time::Duration;
+
+use torpor_cell::{artifact, now};
+use torpor_model::activation::{Activation, Ending};
+use torpor_model::{Code, Span};
+use wasmtime::{Engine, Precompiled};
+
+use crate::direct::{both_ways, warm_node};
+use crate::fixture::*;
+
+const TOUR: &[u8] = include_bytes!("../../../../guests/tour_p3.wasm");
+
+fn post(target: &str, body: &[u8]) -> Activation {
+    let mut call = get(TOUR, target);
+    call.request.method = "PURGE".into();
+    call.request.headers = vec![("x-a".into(), "1".into()), ("x-a".into(), "é".into())];
+    call.request.body = body.to_vec().into();
+    call
+}
+
+/// How each call ends, which must be the same both ways.
+async fn alike<const N: usize>(calls: [Activation; N]) -> [Ending; N] {
+    let endings = both_ways(TOUR, calls.into()).await;
+    let agree = |(direct, whole)| {
+        assert_eq!(direct, whole);
+        direct
+    };
+    endings.into_iter().map(agree).collect::<Vec<_>>().try_into().unwrap()
+}
+
+#[tokio::test]
+async fn every_import_gives_what_it_gives_a_component() {
+    let [tour, _] =
+        alike([post("/tour?q=1", b"0123456789"), post("/tour", b"")]).await.map(response);
+    let log = String::from_utf8_lossy(&tour.body);
+    assert!(tour.status == 201 && log.contains("= (Complete(3), [48, 49, 50])"), "{log}");
+}
+
+#[tokio::test]
+async fn a_body_comes_back_whole_however_the_guest_moves_it() {
+    let large: Vec<u8> = (0..300_000_u32).map(|it| (it % 251) as u8).collect();
+    let targets = ["/compat", "/pass-on", "/pass-trailers"];
+    let bodies: [&[u8]; 3] = [b"", b"small", &large];
+    let calls: [_; 9] = std::array::from_fn(|it| post(targets[it / 3], bodies[it % 3]));
+    for (ending, body) in alike(calls).await.into_iter().zip(bodies.iter().cycle()) {
+        assert!(response(ending).body == body);
+    }
+}
+
+#[tokio::test]
+async fn a_response_is_held_to_its_limit_and_its_own_headers() {
+    let mut limited = get(TOUR, "/bytes/1001");
+    limited.response_bytes_max = 1000;
+    let [exact, trailed, empty, short, long, abandoned, error] = [
+        "/declare/4",
+        "/trailers",
+        "/describe/0",
+        "/declare/5",
+        "/declare/3",
+        "/abandon",
+        "/error",
+    ]
+    .map(|target| get(TOUR, target));
+    let [exact, trailed, empty, limited, short, long, abandoned, error] =
+        alike([exact, trailed, empty, limited, short, long, abandoned, error]).await;
+    assert_eq!([exact, trailed, empty].map(text), ["four", "whole", ""]);
+    assert_failed(limited, Code::ResponseTooLarge, "body is over the limit");
+    assert_failed(short, Code::GuestTrapped, "content-length of 5");
+    assert_failed(long, Code::GuestTrapped, "content-length of 3");
+    assert_failed(abandoned, Code::GuestTrapped, "mid-body");
+    assert_failed(error, Code::GuestTrapped, "Some(18446744073709551614)");
+}
+
+#[tokio::test]
+async fn an_answer_to_head_need_not_have_the_length_that_it_declares() {
+    let head = |target| {
+        let mut call = get(TOUR, target);
+        call.request.method = "HEAD".into();
+        call
+    };
+    let calls = ["/describe/4", "/declare/3", "/declare/4"].map(head);
+    assert_eq!(alike(calls).await.map(text), ["", "", "four"]);
+}
+
+#[tokio::test]
+async fn a_guest_that_never_completes_its_body_fails() {
+    let mut node = warm_node(TOUR).await;
+    assert_failed(node.call(get(TOUR, "/trap-mid-body")).await, Code::GuestTrapped, "unreachable");
+    for target in ["/write-too-soon", "/never-end"] {
+        let mut call = get(TOUR, target);
+        call.lease.deadline = now() + Duration::from_millis(200);
+        assert_failed(node.call(call).await, Code::DeadlineExceeded, "");
+    }
+    let mut call = get(TOUR, "/yield");
+    call.limits.cpu = Span(Duration::from_millis(20));
+    assert_failed(node.call(call).await, Code::CpuExceeded, "20ms");
+}
+
+/// The causes are ours, so they also show that the guest did run directly.
+#[tokio::test]
+async fn what_the_component_model_forbids_is_a_trap() {
+    let misuses = [
+        ("no-handle unknown-handle set-as-end drop-twice use-given", "is no stream or future"),
+        ("other-side other-type", "has another type"),
+        ("end-as-set", "is no set"),
+        ("read-twice drop-busy", "is busy"),
+        ("read-past-end", "has ended"),
+        ("cancel-idle", "nothing to cancel"),
+        ("outside misaligned event-outside", "out of the memory's bounds"),
+        ("drop-unwritten", "before it wrote"),
+        ("future-to-itself", "cannot pass itself"),
+        ("drop-full-set", "before it was empty"),
+        ("no-case", "is no case"),
+        ("return-twice", "returned twice"),
+        ("too-many", "too many"),
+    ];
+    let each = || misuses.iter().flat_map(|(all, cause)| all.split(' ').map(move |it| (it, cause)));
+    let calls = each().map(|(what, _)| get(TOUR, &format!("/misuse/{what}")));
+    for ((direct, whole), (what, cause)) in
+        both_ways(TOUR, calls.collect()).await.into_iter().zip(each())
+    {
+        assert!(
+            matches!(&whole, Ending::Failed(it) if it.code == Code::GuestTrapped),
+            "{what}: {whole:?}"
+        );
+        assert_failed(direct, Code::GuestTrapped, cause);
+    }
+    assert_eq!(alike([get(TOUR, "/misuse/nothing")]).await.map(text), ["allowed"]);
+}
+
+/// Release 0.3.0 looks only at this, and would not link a module with these imports.
+#[tokio::test]
+async fn its_native_code_is_still_a_component() {
+    let code = compiled(HELLO_P3).await.artifact.slice(artifact::HEADER_BYTES..);
+    assert_eq!(Engine::detect_precompiled(&code), Some(Precompiled::Component));
+}
