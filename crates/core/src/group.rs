@@ -42,6 +42,10 @@ impl Group {
         self.replica.close(base)
     }
 
+    pub fn next_due(&self) -> Instant {
+        self.leader.as_ref().map_or(Instant::NEVER, Leader::next_due).min(self.replica.next_due())
+    }
+
     /// Runs after anything that can change the replica's role.
     fn follow_role(&mut self, io: &mut Io) {
         let term = (self.replica.leads() && !self.is_closed()).then(|| self.replica.term());

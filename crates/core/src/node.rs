@@ -162,7 +162,7 @@ impl Node {
             self.tick();
             self.stirred = true;
         }
-        self.stirred |= self.leaders_due() <= now;
+        self.stirred |= self.groups_due() <= now;
         loop {
             let (io, leases) = (&mut self.io, &self.leases);
             self.cells.poll(leases, io);
@@ -207,12 +207,11 @@ impl Node {
             self.activities.next_due(),
             self.control.next_due(),
         ];
-        calls.into_iter().chain(others).fold(self.next_tick.min(self.leaders_due()), Instant::min)
+        calls.into_iter().chain(others).fold(self.next_tick.min(self.groups_due()), Instant::min)
     }
 
-    fn leaders_due(&self) -> Instant {
-        let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
-        leaders.map(|leader| leader.next_due()).fold(Instant::NEVER, Instant::min)
+    fn groups_due(&self) -> Instant {
+        self.groups.values().map(Group::next_due).fold(Instant::NEVER, Instant::min)
     }
 
     fn set_time(&mut self, now: Instant) {

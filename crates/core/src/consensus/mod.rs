@@ -3,6 +3,7 @@
 mod log;
 mod rejoin;
 mod replica;
+mod reserves;
 mod snapshot;
 mod writer;
 

@@ -9,10 +9,12 @@ mod tests;
 use bytes::Bytes;
 use raft::eraftpb::{self, Entry, MessageType};
 use raft::{INVALID_ID, SnapshotStatus, StateRole};
+use torpor_model::Instant;
 
 pub(crate) use self::ready::Progress;
 use super::log::Log;
 use super::rejoin::Rejoin;
+use super::reserves::Reserves;
 use super::snapshot::{Offers, Pull};
 use super::writer::Writer;
 use super::{Raft, node_of};
@@ -26,7 +28,7 @@ use crate::wire::{GroupMessage, Message, Present};
 /// The silence after which a leader steps down, and before which nobody votes against it.
 const ELECTION_TICKS: usize = 5;
 const APPEND_BYTES_MAX: u64 = 512 << 10;
-const APPENDS_IN_FLIGHT_MAX: usize = 64;
+pub(super) const APPENDS_IN_FLIGHT_MAX: usize = 64;
 const UNCOMMITTED_BYTES_MAX: u64 = 64 << 20;
 /// Elections that fail in a row are given twice the time each, up to this many doublings.
 const BACKOFF_DOUBLINGS_MAX: u64 = 4;
@@ -45,6 +47,7 @@ pub(crate) struct Replica {
     settling: Option<(LogPosition, u32)>,
     pull: Option<Pull>,
     offers: Offers,
+    reserves: Reserves,
     /// The disk has stopped answering, so this replica neither leads nor takes in more.
     stalled: bool,
     /// The term as of the last tick, and for how many ticks it had lasted.
@@ -101,6 +104,7 @@ impl Replica {
             settling: None,
             pull: None,
             offers: Offers::default(),
+            reserves: Reserves::new(group, io.config.node, voters),
             stalled: false,
             term_age: (recovered.vote.term, 0),
             led_term: recovered.vote.term,
@@ -142,6 +146,11 @@ impl Replica {
         LogPosition { term: log.last_term(), index: log.last_index() }
     }
 
+    /// When it must be polled, even if nothing happens.
+    pub fn next_due(&self) -> Instant {
+        self.reserves.next_due()
+    }
+
     pub fn tick(&mut self, stalled: bool, io: &mut Io) {
         self.stalled = stalled;
         self.settling.iter_mut().for_each(|(_, ticks)| *ticks = ticks.saturating_sub(1));
@@ -153,6 +162,7 @@ impl Replica {
         if self.leader().is_some() {
             self.led_term = self.term();
         }
+        self.reserves.flush(io);
         self.track_learners(io);
         self.yield_to_first(io);
         if self.leads() || self.counts_toward_election() {
@@ -201,6 +211,7 @@ impl Replica {
     pub fn forget(&mut self, peer: NodeId) {
         let (id, next) = (u64::from(peer.0), self.last().index + 1);
         self.raft.raft.msgs.retain(|message| message.to != id);
+        self.reserves.forget(id);
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(id) {
             progress.become_probe();
             (progress.matched, progress.next_idx) = (0, next);

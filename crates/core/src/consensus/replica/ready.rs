@@ -50,6 +50,7 @@ impl Replica {
                 self.release(held, io);
             }
         }
+        self.reserves.poll(&self.raft.raft, io);
         if self.closed {
             return None;
         }
@@ -95,7 +96,7 @@ impl Replica {
             if message.msg_type == MessageType::MsgSnapshot {
                 self.offers.touch(node_of(message.to));
             }
-            send(self.group, message, io);
+            self.reserves.send(message, &self.raft.raft, self.announce_to, io);
         }
         let round = |state: &raft::ReadState| {
             u64::from_be_bytes(state.request_ctx[..].try_into().expect("a round is eight bytes"))
