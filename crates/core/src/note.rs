@@ -57,7 +57,7 @@ notes! {
     FiringRetried "will try a refused firing again",
     ClockSetBack "takes its schedules back, because the wall clocks were set back",
     CodeAwaited "a call waits for code that is missing or damaged",
-    CodeRepaired "replaced missing or damaged code",
+    CodeRepaired "fetched code that was new to it, missing or damaged",
     HostLost "a cell host died with calls on it",
     HostKilled "killed a cell host that stopped answering",
 }

@@ -1,5 +1,7 @@
 //! Drives one `RawNode`: lets through only what is safe for it to see.
 
+#[cfg(test)]
+mod quorum_tests;
 mod ready;
 mod salvage;
 mod succession;

@@ -17,7 +17,7 @@ use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 
 /// How long a commit waits for the first followers alone. A usual one takes under half of this.
-const PATIENCE: Duration = Duration::from_millis(8);
+pub(super) const PATIENCE: Duration = Duration::from_millis(8);
 /// Half of Raft's window, so that it goes on making appends.
 const MERGED_APPENDS_MAX: usize = super::replica::APPENDS_IN_FLIGHT_MAX / 2;
 const MERGED_BYTES_MAX: usize = 64 << 10;

@@ -1,0 +1,135 @@
+//! Which followers get an entry when. Envelopes and writes take no time.
+
+use std::time::Duration;
+
+use super::*;
+use crate::config::{Boot, Bounds, Config};
+use crate::consensus::reserves::PATIENCE;
+use crate::disk::{Track, Trust, Written};
+use crate::event::Effect;
+use crate::map::map_of;
+
+const GROUP: GroupId = GroupId::ROOT;
+
+/// In the order of the group's replicas, of which the first leads.
+struct Five {
+    replicas: Vec<(Replica, Io)>,
+    frozen: Option<usize>,
+}
+
+impl Five {
+    fn new() -> Five {
+        let map = std::sync::Arc::new(map_of(5));
+        let start = |&node: &NodeId| {
+            let (boot, bounds, planted) =
+                (Boot(node.0.into()), Bounds::new(1, 1), Default::default());
+            let map = map.clone();
+            let config = Config { node, boot, map, bounds, planted, secret_key: None, engine: 0 };
+            let (mut io, base) = (Io::new(config, Instant(1)), LogPosition { term: 1, index: 1 });
+            let recovered = RecoveredGroup::of_heir(Trust::Whole, Some(base));
+            io.peers.beat(io.now);
+            (Replica { rejoin: None, ..Replica::new(GROUP, recovered, &io) }, io)
+        };
+        let mut five =
+            Five { replicas: map.replicas(GROUP).iter().map(start).collect(), frozen: None };
+        five.pass(Duration::ZERO);
+        five.leader().raft.campaign().unwrap();
+        five.pass(Duration::ZERO);
+        five.tick();
+        five
+    }
+
+    fn leader(&mut self) -> &mut Replica {
+        &mut self.replicas[0].0
+    }
+
+    fn tick(&mut self) {
+        let (leader, io) = &mut self.replicas[0];
+        leader.tick(false, io);
+        self.pass(Duration::ZERO);
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.replicas.iter_mut().for_each(|(_, io)| io.now = io.now + time);
+        for from in (0..5).cycle().take(50) {
+            let ((replica, io), mut effects) = (&mut self.replicas[from], Vec::new());
+            replica.poll(true, io);
+            if replica.start_write(Track::Log, io).is_some() {
+                replica.written(&mut Written::default(), io);
+            }
+            io.peers.flush(io.now, &mut effects);
+            let from = io.config.node;
+            effects.into_iter().for_each(|effect| self.deliver(from, effect));
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, effect: Effect) {
+        let Effect::Send { to, envelope, .. } = effect else { unreachable!() };
+        let place = self.replicas.iter().position(|(_, io)| io.config.node == to);
+        let Some(place) = place.filter(|it| Some(*it) != self.frozen) else { return };
+        let (replica, io) = &mut self.replicas[place];
+        for message in io.peers.receive(from, envelope, io.now).messages {
+            let Message::Group(_, message) = message else { unreachable!() };
+            replica.receive(from, message, io);
+        }
+    }
+
+    /// Returns whether it commits at once.
+    fn propose_quietly(&mut self, bytes: usize) -> bool {
+        self.leader().propose_quietly(vec![vec![0; bytes].into()]).unwrap();
+        self.pass(Duration::ZERO);
+        self.is_committed()
+    }
+
+    fn is_committed(&mut self) -> bool {
+        self.leader().raft.raft.raft_log.committed == self.leader().last().index
+    }
+
+    /// The entries that each follower lacks.
+    fn lacking(&self) -> Vec<u64> {
+        let last = self.replicas[0].0.last().index;
+        self.replicas[1..].iter().map(|(follower, _)| last - follower.last().index).collect()
+    }
+}
+
+#[test]
+fn reserves_get_quiet_entries_with_the_next_tick() {
+    let mut five = Five::new();
+    assert!((0..3).all(|_| five.propose_quietly(1)));
+    five.pass(2 * PATIENCE);
+    assert_eq!((five.lacking(), five.leader().next_due()), (vec![0, 0, 3, 3], Instant::NEVER));
+    five.tick();
+    assert_eq!(five.lacking(), [0; 4]);
+}
+
+#[test]
+fn an_entry_that_concerns_followers_reaches_all_at_once_with_its_commit() {
+    let mut five = Five::new();
+    five.propose_quietly(1);
+    let index = five.leader().propose(vec![Bytes::new()]).unwrap();
+    five.pass(Duration::ZERO);
+    assert!(five.replicas.iter().all(|(it, _)| it.raft.raft.raft_log.committed == index));
+}
+
+#[test]
+fn a_frozen_follower_delays_one_commit_and_no_more() {
+    let mut five = Five::new();
+    five.frozen = Some(1);
+    assert!(!five.propose_quietly(1));
+    assert_eq!(five.leader().next_due(), Instant(1) + PATIENCE);
+    five.pass(PATIENCE);
+    assert!(five.is_committed());
+    assert!((0..200).all(|_| five.propose_quietly(1)));
+}
+
+#[test]
+fn little_is_kept_back() {
+    for (bytes, most) in [(1, 31), (30 << 10, 2), (1 << 20, 0)] {
+        let mut five = Five::new();
+        let lacking = (0..70).map(|_| {
+            five.propose_quietly(bytes);
+            five.lacking()[3]
+        });
+        assert_eq!(lacking.max(), Some(most), "{bytes}");
+    }
+}
