@@ -68,6 +68,37 @@ That is far less than we expected, and 0.2.0 reached 97.8% on another day. On ei
 showed no clear difference. The profile there is flat: of the busy time, links take 19%, call threads 17%, applying 14%, writing 13%, hosts 12% and
 the control lane 9%.
 
+## Followers in reserve
+
+On 20 two-core machines at 15,000 calls a second, the tenth of the calls that had keys took a third of all CPU. Without them a node
+used 90% of a core and wakes had a p99 of 13 ms. With them it was 135% and 41 ms. Counting segments by connection showed why: 53% of
+those between nodes were appends and their answers. At 150 entries a second for each group nothing gathers, so each entry cost all four followers a packet each way and two syncs.
+
+| Option | Verdict |
+|---|---|
+| Wait some milliseconds for more entries | Not built. At this rate it doubles a commit's time to halve the packets. |
+| Answer on the connection that brought the append, which saves TCP's bare acknowledgments | Not built. Answers would wait behind new claims, just when a ledger is overloaded. |
+| Send at once only to the two followers that make a quorum, and to the others with the next tick (chosen) | Below |
+
+A commit that is 8 ms late goes to all, and whoever held it up becomes a reserve. So a frozen follower costs one commit 8 ms, and slow machines drift to the
+back. The time is fixed because an average would learn to put up with a slow follower. Route changes and key-value writes go to all at once, as before.
+
+| Three alternating runs each | Before (`e17e9ca`) | After |
+|---|---|---|
+| 20 machines: CPU of a node, % of a core | 138, 142, 145 | 133, 132, 134 |
+| Wake p99, ms | 68, 77, 81 | 41, 57, 49 |
+| Keyed p99, ms | 91, 110, 130 | 69, 79, 72 |
+| Refused, of 303,000 | 346, 349, 984 | 161, 310, 251 |
+| One idle machine, `scenario keyed --nodes 5`: CPU for 5,000 calls at 1,000 a second, s | 22.1, 22.2, 22.6 | 19.8, 18.4, 18.5 |
+| What a key adds there, ms | 6.5, 6.5, 6.2 | 7.4, 6.2, 6.7 |
+| Success at 37,500 a second | Not reached, 99.97%, 99.5% | 99.3%, 100%, 99.8% |
+
+These 20 machines were other and slower ones than the first. We had calculated 17% fewer segments there, and got 10%. Their commits take about
+7 ms, so we think that many reach the reserves anyway. At high rates nothing is gained, since proposals already gather.
+
+It has two prices. A commit waits for the slower of two followers, and not for the second of four. And a reserve that is behind cannot win an
+election, which can take two ticks more. We did not measure the second.
+
 ## What is left
 
 - A commit is two syncs in a row, the journal's and the witness's.
