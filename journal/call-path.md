@@ -66,6 +66,30 @@ Thousands of calls a second, over HTTP/1.1 and HTTP/2:
 A half is as good or better for calls. But refusing a flood is all front work: with one thread on two cores, the
 worst second of a flood kept 19% of the successes, and with two it kept 57% (*shared*, and the rule below changed too).
 
+## Why a call costs more on many cores
+
+A small call took 55 to 75 µs on one core, 70 to 86 on eight and about 90 on sixteen. We suspected the core's state, which moves to whichever thread takes the turn, and
+were wrong. On an idle machine the profiles have one shape: the front's own code is 19% on one core and 21% on sixteen, and no symbol of the core reaches 0.5%.
+Wakeups do grow, from 0.1 rings of a bell for each call to 0.4.
+
+So we varied the threads. Thousands of calls a second to `examples/hello`, four runs each:
+
+| Call threads, hosts, for each core | 8 cores | 16 cores |
+|---|---|---|
+| Three quarters, one (kept) | 107, 98, 85, 90 | 151, 152, 149, 150 |
+| The same, with turns only on a thread of their own | 87, 91, 110, 100 | 133, 127, 134, 133 |
+| The same, with hosts pinned | 88, 89, 105, 110 | 147, 144, 134, 137 |
+| The same, with hosts at the front's priority | 91, 95, 112, 93 | 146, 126, 134, 145 |
+| One and one, pinned in pairs | 68, 67, 78, 78 | 159, 154, 147, 144 |
+| A half, one | 108, 102, 88, 85 | 165, 169, 141, 151 |
+| A half, a half | 104, 101, 105, 102 | 180, 177, 160, 163 |
+| A half, a half, each pinned to a core of its own | 99, 110, 96, 107 | 185, 195, 156, 163 |
+| A half, one fewer than a half, and a thread for turns | 118, 72, 117, 106 | 160, 163, 213, 193 |
+
+What helps is to have no more threads than cores, by about an eighth. But half as many hosts would halve what guests that compute can use. The core could instead keep quick
+calls on fewer hosts, by their measured CPU. We did not build that: it would not reach the target, and a burst of heavy calls would wait beside idle hosts.
+Even with a core for each thread a call takes 70 to 80 µs. The rest may be virtual CPUs that share a real core, which we could not see.
+
 ## The late answers
 
 Requests waited unread in HTTP/2 connections, where no deadline runs. The old runtime did that on purpose, by

@@ -22,7 +22,7 @@ compiles the component with its instructions removed, so that Wasmtime still che
 
 | Runs directly | Takes the general way |
 |---|---|
-| One core module, as Rust's `wasm32-wasip2` gives, that imports only `wasi:http`, `io`, `cli`, `clocks` and `random` 0.2 | 0.3; key-value, config, files or sockets; adapters; composed components; [shared engines](shared-interpreters.md) |
+| One core module, as Rust's `wasm32-wasip2` gives, that imports only `wasi:http`, `io`, `cli`, `clocks` and `random` 0.2 | [Much of 0.3](#wasi-03); key-value, config, files or sockets; adapters; composed components; [shared engines](shared-interpreters.md) |
 
 A shared engine's skeleton has an empty memory, so running it directly would shrink and grow a slot in each call. We guessed that those two
 `mprotect` calls would eat most of the gain, and did not build it.
@@ -68,8 +68,40 @@ cores of a machine that was busy with builds, in thousands a second:
 
 An [earlier attempt](sparse-calls.md#what-we-tried) gained 2%. It was only in the hosts, and was judged by calls that sleep.
 
+## WASI 0.3
+
+A call to `examples/hello-p3` took 37 µs where `examples/hello` took 21 to 25, and was barely ahead of `wasmtime serve`. The profile was flat again, and little of it
+was ours. To the component's set-up come Wasmtime's tasks, a change of stack for each step, and channels between each stream and the host.
+
+| Option | Verdict |
+|---|---|
+| Whole-program optimisation in one unit | About 6% less CPU for `examples/hello` in five alternating runs, for over five minutes of linking on one core. Left out. |
+| Store only the module, as for 0.2 | Not built. 0.3.0 could not link it, in a mixed cluster or after going back. |
+| Keep the component, export its module, and take that from a spare instance at each load | Built first. A wake in a storm cost 470 to 560 µs, against 430 to 470. |
+| The same, but take the module from the second call's instance (chosen) | A wake does what it did before. The third call is the first to run directly. |
+
+Both bodies are buffered, so the host never has to wait for anything on the guest's behalf. Streams, futures and sets are then one small table
+(`guest/direct/p3/pipes.rs`), which the host looks at after each of the guest's calls. Fields and the request are still Wasmtime's.
+
+| Runs directly | Takes the general way |
+|---|---|
+| Rust guests that read their request and answer it, also through `wasip3`'s `http-compat`, with any of the 0.2 imports above | Those that send requests, sleep or print through 0.3, or that block on a set |
+
+One host's CPU for a call in µs, by the `hop` example, in five alternating runs on a machine that was busy with builds. The general way was forced by one more export.
+
+| | General | Directly |
+|---|---|---|
+| Warm | 23, 24, 23, 25, 25 | 12, 11, 12, 13, 15 |
+| 1,500 services in turn | 93, 97, 95, 87, 89 | 50, 45, 55, 46, 69 |
+| A wake in a storm | 443, 463, 401, 439, 466 | 467, 441, 418, 503, 562 |
+
+A wake runs the same code both ways. We take the last row for noise, though it leans one way.
+
+It costs about 1,000 lines, none `unsafe`, and a second implementation of streams. `guests/tour-p3` holds that to Wasmtime's, with each import and 21 misuses.
+Two differences are known, and both concern broken guests. A bad buffer traps when it is offered, where Wasmtime waits until it is used. And a guest that
+traps just after completing its response has succeeded, as in 0.2, where Wasmtime may see the trap first.
+
 ## What is left
 
-A call to the small guest takes 62 µs on one core, 87 on eight and about 100 on sixteen. So the target is now lost between cores, and not in the
-guest. We suspect wakeups and the core's state, which moves to whichever thread takes the turn, but our only profile at sixteen was on a busy machine, and flat. In the front, three tenths of
+The target is now lost [between cores](call-path.md#why-a-call-costs-more-on-many-cores), and not in the guest. In the front, three tenths of
 all CPU are the kernel's TCP, which the peer pays too.
