@@ -98,8 +98,12 @@ One host's CPU for a call in µs, by the `hop` example, in five alternating runs
 A wake runs the same code both ways. We take the last row for noise, though it leans one way.
 
 It costs about 1,000 lines, none `unsafe`, and a second implementation of streams. `guests/tour-p3` holds that to Wasmtime's, with each import and 21 misuses.
-Two differences are known, and both concern broken guests. A bad buffer traps when it is offered, where Wasmtime waits until it is used. And a guest that
+Two differences concern broken guests. A bad buffer traps when it is offered, where Wasmtime waits until it is used. And a guest that
 traps just after completing its response has succeeded, as in 0.2, where Wasmtime may see the trap first.
+
+We then compared 3,200 random orders of reads, writes, drops and waits, and found two more. A request's body that was passed on was not stopped at its declared
+length, which is fixed. The other is Wasmtime's: if a guest reads part of a body and passes the stream on, it drops what it had buffered. Such a guest gets
+its whole body only when it runs directly. We left that and documented it, as we use Wasmtime unpatched.
 
 ## What is left
 

@@ -42,6 +42,15 @@ impl wasip3::exports::http::handler::Guest for Tour {
                 let (body, trailers) = consume(request);
                 Response::new(Fields::new(), Some(body), trailers).0
             }
+            "pass-on-declared" => {
+                let (body, trailers) = consume(request);
+                Response::new(declared(), Some(body), trailers).0
+            }
+            "pass-on-rest" => {
+                let (mut body, trailers) = consume(request);
+                drop(body.read(Vec::with_capacity(2)).await);
+                Response::new(Fields::new(), Some(body), trailers).0
+            }
             "pass-trailers" => {
                 let (body, trailers) = consume(request);
                 let (mut writer, contents) = wit_stream::new();

@@ -59,6 +59,10 @@ impl Collecting {
         self.declared.map(|declared| declared.saturating_sub(self.body.len() as u64))
     }
 
+    pub fn is_overrun_by(&self, data: &[u8]) -> bool {
+        self.bytes_owed().is_some_and(|owed| data.len() as u64 > owed)
+    }
+
     pub fn push(&mut self, data: &[u8]) -> Result<(), Problem> {
         let Collector { holding, body_bytes_max, .. } = &self.collector;
         if self.body.len() + data.len() > *body_bytes_max {

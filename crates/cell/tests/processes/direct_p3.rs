@@ -50,6 +50,28 @@ async fn a_body_comes_back_whole_however_the_guest_moves_it() {
 }
 
 #[tokio::test]
+async fn a_body_that_is_passed_on_is_held_to_its_declared_length() {
+    let call = |(method, length): (&str, u32)| {
+        let mut call = post(&format!("/pass-on-declared/{length}"), b"four");
+        call.request.method = method.into();
+        call
+    };
+    let calls = [("POST", 4), ("HEAD", 3), ("POST", 3), ("POST", 5), ("POST", 0)].map(call);
+    let [exact, described, long, short, none] = alike(calls).await;
+    assert_eq!([exact, described].map(text), ["four", ""]);
+    assert_failed(long, Code::GuestTrapped, "content-length of 3");
+    assert_failed(short, Code::GuestTrapped, "content-length of 5");
+    assert_failed(none, Code::GuestTrapped, "mid-body");
+}
+
+/// Wasmtime's own streams lose the rest. Once they do not, `docs/writing-services.md` can drop its warning.
+#[tokio::test]
+async fn a_body_that_is_passed_on_after_a_read_keeps_its_rest() {
+    let (direct, whole) = both_ways(TOUR, vec![post("/pass-on-rest", b"0123")]).await.remove(0);
+    assert_eq!([direct, whole].map(text), ["23", ""]);
+}
+
+#[tokio::test]
 async fn a_response_is_held_to_its_limit_and_its_own_headers() {
     let mut limited = get(TOUR, "/bytes/1001");
     limited.response_bytes_max = 1000;

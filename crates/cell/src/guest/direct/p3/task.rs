@@ -113,12 +113,15 @@ impl Task {
         let collector = self.collector.take().context("the task returned twice")?;
         let Response { status, headers, passed_on, contents, trailers, delivery } = response;
         let mut body = collector.begin(status, &headers)?;
-        body.push(&passed_on)?;
+        let is_abandoned = body.is_overrun_by(&passed_on);
+        if !is_abandoned {
+            body.push(&passed_on)?;
+        }
         // A body may yet break its declared length. The call is over by the time that is known.
         if body.bytes_owed().is_none() {
             self.pipes.fulfil(delivery, memory);
         }
-        self.sending = Some(Sending { body, contents, trailers, is_abandoned: false });
+        self.sending = Some(Sending { body, contents, trailers, is_abandoned });
         Ok(())
     }
 
@@ -174,7 +177,7 @@ impl Sending {
             && let Some(buffer) = pipes.buffer_opposite(contents)
         {
             let chunk = &memory[buffer.bytes(BODY_CHUNK_BYTES)];
-            if self.body.bytes_owed().is_some_and(|owed| chunk.len() as u64 > owed) {
+            if self.body.is_overrun_by(chunk) {
                 return Ok(Some(true));
             }
             self.body.push(chunk)?;
