@@ -97,7 +97,20 @@ These 20 machines were other and slower ones than the first. We had calculated 1
 7 ms, so we think that many reach the reserves anyway. At high rates nothing is gained, since proposals already gather.
 
 It has two prices. A commit waits for the slower of two followers, and not for the second of four. And a reserve that is behind cannot win an
-election, which can take two ticks more. We did not measure the second.
+election, so each one that stands before a follower that can costs a tick. We measured that in the simulator, by cutting a leader's power with half of the
+calls keyed. The reserves were chosen by freezing followers just before. Milliseconds until a new leader, as the median and the worst of 40 seeds:
+
+| Replicas | The reserves | Also killed | Without reserves | With |
+|---|---|---|---|---|
+| 5 | As they start | | 650, 710 | 655, 710 |
+| 5 | After random freezes | | 650, 705 | 645, 795 |
+| 5 | Those that stand first | | 645, 710 | 830, 910 |
+| 5 | Those that stand first | One that is up to date | 643, 715 | 915, 1,020 |
+| 9 | After random freezes | | 638, 700 | 645, 1,050 |
+| 9 | Those that stand first | Three that are up to date | 643, 705 | 650, 1,400 |
+
+The slowest keyed call took 792 ms in the first row and 1,435 in the last, against 776 and 955. All fit within a lease, and no call without a key noticed.
+With nine replicas the medians suggest that the freezes often did not give the order that we wanted, so trust the worst.
 
 ## What is left
 
