@@ -46,6 +46,12 @@ pub struct Options {
     /// Play only these noises of `noisy` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     noises: Option<Vec<noisy::Noise>>,
+    /// Play only these loads of `overload` [default: each in turn]
+    #[arg(long, value_delimiter = ',')]
+    loads: Option<Vec<overload::Load>>,
+    /// Take this for the capacity in `overload`, so that two builds are offered the same calls
+    #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
+    capacity: Option<u32>,
     /// Keep clusters in this folder, and reuse what an earlier run deployed there
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,

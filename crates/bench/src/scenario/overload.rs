@@ -35,6 +35,14 @@ const SUCCESS_SHARE_MIN: f64 = 0.9;
 const REFUSAL_P99_MS_MAX: f64 = 150.0;
 const RECOVERY_S_MAX: f64 = 2.0;
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Load {
+    Busy,
+    Trivial,
+    BusyKeyed,
+    TrivialKeyed,
+}
+
 pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     let cores = setting.scaled(CORES_PER_NODE as u32 * u32::from(setting.options.nodes)) as usize;
     let shape = Shape { cores: Some(cores), ..Shape::default() };
@@ -43,17 +51,28 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     let (busy, trivial) = (fleet("busy", Kind::Cpu), fleet("trivial", Kind::Echo));
     stage.deploy(&[&busy, &trivial]).await?;
     summary.note(format_args!("overload: three times capacity, with the nodes on {cores} cores"));
-    for (name, fleet, keyed) in [
-        ("1 ms", &busy, false),
-        ("trivial", &trivial, false),
-        ("1 ms keyed", &busy, true),
-        ("trivial keyed", &trivial, true),
+    for (load, name, fleet, keyed) in [
+        (Load::Busy, "1 ms", &busy, false),
+        (Load::Trivial, "trivial", &trivial, false),
+        (Load::BusyKeyed, "1 ms keyed", &busy, true),
+        (Load::TrivialKeyed, "trivial keyed", &trivial, true),
     ] {
+        if setting.options.loads.as_ref().is_some_and(|loads| !loads.contains(&load)) {
+            continue;
+        }
         let stream =
             |rate, during| Stream { work: WORK, keyed, ..Stream::new(fleet, rate, during) };
         let phase = |streams| Phase { streams, ..Phase::default() };
         let first = setting.scaled(FIRST_CALLS_PER_S);
-        let capacity = capacity::search(&mut stage, name, first, stream, summary).await?;
+        let capacity = match setting.options.capacity {
+            Some(capacity) => {
+                stage
+                    .play("warming", &phase(vec![stream(capacity / 2, BEFORE_S)]), summary)
+                    .await?;
+                capacity
+            }
+            None => capacity::search(&mut stage, name, first, stream, summary).await?,
+        };
         let calm = capacity / 2;
         let surge =
             vec![stream(calm, BEFORE_S), stream(3 * capacity, SURGE_S), stream(calm, AFTER_S)];
