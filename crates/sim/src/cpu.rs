@@ -62,8 +62,9 @@ impl World {
 
     pub fn arrive_on_cpu(&mut self, node: NodeId, host: HostId, activation: Activation) {
         let (arrived, id) = (self.clock(node), activation.lease.id);
+        let cold = !self.host(node, host).loaded.contains(&activation.component);
         let cpu = self.cpu(node, host);
-        cpu.turns.arrive(arrived, &activation.service, &activation.lease);
+        cpu.turns.arrive(arrived, &activation.service, &activation.lease, cold);
         let (first_turn, wake, used, guest, cancelled) = Default::default();
         cpu.calls.insert(
             id,
@@ -136,7 +137,6 @@ impl World {
             call.first_turn = Some(now);
             call.wake = self.draw_wake(node, host, call.activation.component);
             if let Some(wake) = call.wake {
-                self.cpu(node, host).turns.mark_cold(call.activation.lease.id);
                 return (WAKE_COST, Next::Pause(wake - WAKE_COST));
             }
         }

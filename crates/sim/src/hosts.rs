@@ -27,7 +27,7 @@ pub struct Host {
     announced: Vec<u64>,
     busy: BTreeSet<ActivationId>,
     pub cpu: Cpu,
-    loaded: BTreeSet<Digest>,
+    pub loaded: BTreeSet<Digest>,
     /// While it is frozen: until when, and what it has yet to do.
     frozen: Option<(Instant, Vec<Happening>)>,
 }

@@ -46,7 +46,7 @@ pub struct Turns {
 struct Tenant {
     services: Fair<Service>,
     patience: Patience,
-    short_calls: u32,
+    calls_ahead: u32,
     hungry_calls: u32,
     hungry_services: u32,
     /// Of its services that there was no guess for.
@@ -75,7 +75,7 @@ struct Call {
     lane: Option<Lane>,
     /// Its code had to be loaded.
     cold: bool,
-    /// It is short, and gives its tenant a head start.
+    /// It gives its tenant a head start: it is short and has begun, or in a storm, it is warm.
     ahead: bool,
     used: Duration,
     arrived: Instant,
@@ -93,33 +93,33 @@ impl Default for Turns {
 
 impl Default for Tenant {
     fn default() -> Tenant {
-        let (patience, short_calls, hungry_calls, hungry_services, strangers) = Default::default();
+        let (patience, calls_ahead, hungry_calls, hungry_services, strangers) = Default::default();
         let services = Fair::new(SERVICES_REMEMBERED_PER_TENANT);
-        Tenant { services, patience, short_calls, hungry_calls, hungry_services, strangers }
+        Tenant { services, patience, calls_ahead, hungry_calls, hungry_services, strangers }
     }
 }
 
 impl Turns {
-    pub fn arrive(&mut self, now: Instant, service: &ServiceId, lease: &ActivationLease) {
+    /// A call is `cold` if its code is not loaded.
+    pub fn arrive(
+        &mut self,
+        now: Instant,
+        service: &ServiceId,
+        lease: &ActivationLease,
+        cold: bool,
+    ) {
         let tenant = self.tenants.join(&service.tenant);
         let Tenant { services, patience, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
         patience.set_busy(now, true);
         let due = patience.ends(now, now, lease.turn_by);
         let (used, deadline) = (Duration::ZERO, lease.deadline);
-        let (lane, cold, ahead) = Default::default();
+        let (lane, ahead) = Default::default();
+        self.cold_calls += u32::from(cold);
         let call = Call { tenant, service, lane, cold, ahead, used, arrived: now, due, deadline };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
         self.due.insert((due, lease.id));
         self.shift(now, lease.id, Some(Lane::New));
-    }
-
-    /// Say so in a call's first turn if its code is not loaded. In a storm it then gets no head
-    /// start over other tenants: some load has always just ended, and would overtake warm calls.
-    pub fn mark_cold(&mut self, id: ActivationId) {
-        let call = self.calls.get_mut(&id).expect("it has a turn");
-        assert!(call.lane.is_none());
-        self.cold_calls += u32::from(!std::mem::replace(&mut call.cold, true));
     }
 
     /// A call that has had a turn wants another. Does nothing if it is in line, or has left.
@@ -249,10 +249,14 @@ impl Turns {
         if from == Some(Lane::New) {
             self.due.remove(&(call.due, id));
         }
-        tenant.short_calls -= u32::from(call.ahead);
-        call.ahead =
-            to == Some(Lane::Short) && !(call.cold && self.cold_calls > CALM_COLD_CALLS_MAX);
-        tenant.short_calls += u32::from(call.ahead);
+        tenant.calls_ahead -= u32::from(call.ahead);
+        // In a storm, a warm call would wait behind hundreds of wakes, each dearer than itself.
+        let is_storm = self.cold_calls > CALM_COLD_CALLS_MAX;
+        call.ahead = match to {
+            Some(Lane::New | Lane::Short) if is_storm => !call.cold,
+            lane => lane == Some(Lane::Short),
+        };
+        tenant.calls_ahead += u32::from(call.ahead);
         let hungry = lanes[Lane::Hungry as usize].len() as u32;
         self.hungry_tenants -= tenant.hungry_calls.min(1);
         tenant.hungry_calls = tenant.hungry_calls + hungry - hungry_before;
@@ -262,11 +266,11 @@ impl Turns {
     }
 
     fn line_up(&mut self, now: Instant, tenant: Seat, service: Seat) {
-        let Tenant { services, patience, short_calls, .. } = &mut self.tenants[tenant];
+        let Tenant { services, patience, calls_ahead, .. } = &mut self.tenants[tenant];
         let [new, short, hungry] = services[service].lanes.each_ref().map(|lane| !lane.is_empty());
         services.set_want(service, Want::of(new || short || hungry, short));
         patience.set_busy(now, services.any_ready());
-        let want = Want::of(services.any_ready(), *short_calls > 0);
+        let want = Want::of(services.any_ready(), *calls_ahead > 0);
         self.tenants.set_want(tenant, want);
     }
 }

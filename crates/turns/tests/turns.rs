@@ -70,7 +70,7 @@ fn run<const N: usize>(streams: [Vec<Call>; N]) -> [Results; N] {
             let (tenant, service) = call.service.split_once('/').unwrap();
             let service =
                 ServiceId { tenant: tenant.parse().unwrap(), service: service.parse().unwrap() };
-            turns.arrive(now, &service, &lease);
+            turns.arrive(now, &service, &lease, false);
             calls.insert(id, (stream, call, Duration::ZERO));
         }
         match (turns.decide(now), plan.last()) {
@@ -194,23 +194,24 @@ fn quick_calls_pass_their_own_services_spinners() {
     assert!(p99(&quick.done) <= 3 * SLICE);
 }
 
+/// The only call of a tenant of its own.
+fn arrive_alone(turns: &mut Turns, id: u64, cold: bool) {
+    let (tenant, service) = (format!("t{id}").parse().unwrap(), "s".parse().unwrap());
+    let (id, generation, never) = (ActivationId(id), Generation(1), Instant::NEVER);
+    let lease =
+        ActivationLease { id, generation, turn_by: never, start_by: never, deadline: never };
+    turns.arrive(Instant(0), &ServiceId { tenant, service }, &lease, cold);
+}
+
 /// Who goes first when some loads have just ended, and another tenant has the warm call 8.
 fn first_after(loads: u64) -> Option<Decision> {
-    let (mut turns, now, never) = (Turns::default(), Instant(0), Instant::NEVER);
-    let arrive = |turns: &mut Turns, id| {
-        let (tenant, service) = (format!("t{id}").parse().unwrap(), "s".parse().unwrap());
-        let (id, generation) = (ActivationId(id), Generation(1));
-        let lease =
-            ActivationLease { id, generation, turn_by: never, start_by: never, deadline: never };
-        turns.arrive(now, &ServiceId { tenant, service }, &lease);
-    };
-    (0..loads).for_each(|id| arrive(&mut turns, id));
+    let (mut turns, now) = (Turns::default(), Instant(0));
+    (0..loads).for_each(|id| arrive_alone(&mut turns, id, true));
     for id in (0..loads).map(ActivationId) {
         assert_eq!(turns.decide(now), Some(Decision::Run(id)));
-        turns.mark_cold(id);
         turns.ran(now, id, QUICK);
     }
-    arrive(&mut turns, 8);
+    arrive_alone(&mut turns, 8, false);
     (0..loads).for_each(|id| turns.wake(now, ActivationId(id)));
     turns.decide(now)
 }
@@ -223,4 +224,33 @@ fn loads_that_end_do_not_overtake_another_tenants_warm_call() {
 #[test]
 fn a_lone_wake_does_not_queue_again_after_its_load() {
     assert_eq!(first_after(1), Some(Decision::Run(ActivationId(0))));
+}
+
+#[test]
+fn a_warm_call_passes_a_storm_of_wakes_but_not_a_few() {
+    for (wakes, first) in [(200, 200), (3, 0)] {
+        let mut turns = Turns::default();
+        (0..=wakes).for_each(|id| arrive_alone(&mut turns, id, id < wakes));
+        assert_eq!(turns.decide(Instant(0)), Some(Decision::Run(ActivationId(first))));
+    }
+}
+
+#[test]
+fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
+    let (mut turns, now, never) = (Turns::default(), Instant(0), Instant::NEVER);
+    (0..8).for_each(|id| arrive_alone(&mut turns, id, true));
+    let flood = ServiceId::from_host("s.flood.c", "c").unwrap();
+    for id in (8..1000).map(ActivationId) {
+        let generation = Generation(1);
+        let lease =
+            ActivationLease { id, generation, turn_by: never, start_by: never, deadline: never };
+        turns.arrive(now, &flood, &lease, false);
+    }
+    let mut waited = Duration::ZERO;
+    while let Some(Decision::Run(id @ ActivationId(8..))) = turns.decide(now) {
+        turns.ran(now, id, QUICK);
+        turns.leave(now, id);
+        waited += QUICK;
+    }
+    assert!((QUICK..ms(3)).contains(&waited), "{waited:?}");
 }

@@ -27,7 +27,8 @@ pub(super) struct Calls {
     cells: usize,
     host: Arc<Host>,
     turns: Turns,
-    waiting: HashMap<ActivationId, (Box<Activation>, Instant)>,
+    /// Since when, and with their code if that was loaded.
+    waiting: HashMap<ActivationId, (Box<Activation>, Instant, Option<Handler>)>,
     started: HashMap<ActivationId, Started>,
     woken: Arc<Woken>,
     finished: Vec<Finished>,
@@ -83,9 +84,9 @@ impl Calls {
 
     pub fn arrive(&mut self, activation: Box<Activation>) {
         assert!(self.waiting.len() + self.started.len() < self.cells, "the node overfilled a host");
-        let now = now();
-        self.turns.arrive(now, &activation.service, &activation.lease);
-        self.waiting.insert(activation.lease.id, (activation, now));
+        let (now, handler) = (now(), self.host.code.loaded(activation.component));
+        self.turns.arrive(now, &activation.service, &activation.lease, handler.is_none());
+        self.waiting.insert(activation.lease.id, (activation, now, handler));
     }
 
     pub fn cancel(&mut self, id: ActivationId) {
@@ -136,11 +137,8 @@ impl Calls {
 
     /// Returns the time at its end.
     fn turn(&mut self, id: ActivationId, start: Instant) -> Instant {
-        if let Some((activation, arrived)) = self.waiting.remove(&id) {
-            let handler = self.host.code.loaded(activation.component);
-            if handler.is_none() {
-                self.turns.mark_cold(id);
-            }
+        if let Some((activation, arrived, handler)) = self.waiting.remove(&id) {
+            let handler = handler.or_else(|| self.host.code.loaded(activation.component));
             let (wanted, unwanted) = oneshot::channel();
             let future =
                 tokio::task::unconstrained(call(self.host.clone(), activation, handler, unwanted));
@@ -171,7 +169,7 @@ impl Calls {
     }
 
     fn end_waiting(&mut self, id: ActivationId, ending: Ending) {
-        let (_, arrived) = self.waiting.remove(&id).expect("it has had no turn");
+        let (_, arrived, _) = self.waiting.remove(&id).expect("it has had no turn");
         let waited = now() - arrived;
         self.finished.push(Finished {
             id,
