@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
 use torpor_model::activity::Traffic;
-use torpor_model::call::{Call, Reply};
+use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
-use torpor_model::{Digest, Instant, Name, Outcome, Problem};
+use torpor_model::{Code, Digest, Instant, Name, Outcome, Problem};
 
 use crate::control::{ControlReply, ControlRequest};
 use crate::disk::{Read, ReadId, ReadResult, Write, Written};
@@ -194,12 +194,31 @@ pub struct FencedReply {
     pub redirects: u8,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overload {
+    Refusal,
+    /// The call had a key, and not even its refusal could be recorded.
+    Undecided,
+}
+
 impl FencedReply {
     /// The size of the guest's body, for which a driver must find room before the last check.
     pub fn body_bytes(&self) -> usize {
         match &self.reply.outcome {
             Outcome::Success(response) => response.body.len(),
             Outcome::Problem(_) => 0,
+        }
+    }
+
+    /// Whether this very request was turned away for lack of capacity.
+    pub fn overload(&self) -> Option<Overload> {
+        let Outcome::Problem(Problem { code: Code::Overloaded, .. }) = self.reply.outcome else {
+            return None;
+        };
+        match self.reply.standing {
+            Standing::Unkeyed | Standing::Recorded => Some(Overload::Refusal),
+            Standing::Undecided => Some(Overload::Undecided),
+            Standing::Replayed => None,
         }
     }
 

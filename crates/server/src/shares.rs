@@ -86,6 +86,10 @@ impl Shares {
         waiting.claim.take().expect("it is taken once")
     }
 
+    pub fn held(&self, tenant: &Tenant) -> usize {
+        self.lock().held(tenant)
+    }
+
     pub fn level(&self, queue: &'static str) -> Level {
         let state = self.lock();
         Level::new(queue, state.used, state.bound)

@@ -15,11 +15,12 @@ use torpor_cell::{BELLS_MAX, Ear, now};
 use torpor_core::config::Bounds;
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_model::call::Call;
-use torpor_model::{Code, Instant, Name, Problem};
+use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 
 use super::Input;
 use super::lines::Lines;
 use super::turns::Turns;
+use super::windows::Windows;
 use crate::metrics::Level;
 use crate::responses::{Place, Room};
 use crate::shares::Shares;
@@ -65,12 +66,13 @@ struct State {
     /// Each call whose client still waits.
     clients: HashMap<RequestId, Client>,
     lines: Lines,
+    windows: Windows,
     hangups: Vec<RequestId>,
     pump: Option<Waker>,
 }
 
 struct Client {
-    tenant: Name,
+    service: ServiceId,
     /// Dropping it refuses the call.
     answer: oneshot::Sender<(FencedReply, Place)>,
     /// None once the core has it.
@@ -80,18 +82,30 @@ struct Client {
 impl Desk {
     pub fn new(index: usize, desks: usize, bounds: &Bounds, room: Room) -> Desk {
         let lines = Lines::new(LINED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
-        let (clients, hangups, pump) = Default::default();
+        let (clients, windows, hangups, pump) = Default::default();
         Desk {
             seats: Shares::new((bounds.calls / desks).max(SEATS_MIN)),
             room,
             wait_max: bounds.queue_wait,
-            state: Mutex::new(State { next_id: index as u64, clients, lines, hangups, pump }),
+            state: Mutex::new(State {
+                next_id: index as u64,
+                clients,
+                lines,
+                windows,
+                hangups,
+                pump,
+            }),
             mail: Mutex::default(),
         }
     }
 
-    pub fn may_join(&self, tenant: &Name, now: Instant) -> bool {
-        self.state().lines.may_join(tenant, now)
+    pub fn may_join(&self, call: &Call, now: Instant) -> bool {
+        let (State { lines, windows, .. }, tenant) = (&mut *self.state(), &call.service.tenant);
+        windows.admits(call, || self.open_calls(tenant), now) && lines.may_join(tenant, now)
+    }
+
+    fn open_calls(&self, tenant: &Name) -> usize {
+        self.seats.held(&Some(tenant.clone()))
     }
 
     /// None if the call is refused.
@@ -100,15 +114,15 @@ impl Desk {
         call: Box<Call>,
         arrived: Instant,
     ) -> Option<(RequestId, oneshot::Receiver<(FencedReply, Place)>)> {
-        let (tenant, now, mut state) = (call.service.tenant.clone(), now(), self.state());
+        let (service, now, mut state) = (call.service.clone(), now(), self.state());
         let id = RequestId(state.next_id);
         let give_up = torpor_core::refuse_by(&call, arrived).min(now + self.wait_max);
-        if !state.lines.join(&tenant, id, now, give_up) {
+        if !state.lines.join(&service.tenant, id, now, give_up) {
             return None;
         }
         let (answer, reply) = oneshot::channel();
         state.next_id += ID_PLACES;
-        state.clients.insert(id, Client { tenant, answer, unposted: Some((call, arrived)) });
+        state.clients.insert(id, Client { service, answer, unposted: Some((call, arrived)) });
         wake_pump(state);
         Some((id, reply))
     }
@@ -124,8 +138,16 @@ impl Desk {
     /// For the desk's own thread.
     pub fn answer(&self, id: RequestId, reply: FencedReply) {
         // The client may have hung up while its reply was made.
-        let Some(Client { tenant, answer, .. }) = self.state().clients.remove(&id) else { return };
-        let place = self.room.place(Some(tenant), reply.body_bytes());
+        let mut state = self.state();
+        let Some(Client { service, answer, .. }) = state.clients.remove(&id) else { return };
+        match reply.overload() {
+            Some(it) => {
+                state.windows.refused(&service, it, self.open_calls(&service.tenant), now())
+            }
+            None => state.windows.answered(&service.tenant, now),
+        }
+        drop(state);
+        let place = self.room.place(Some(service.tenant), reply.body_bytes());
         let _client_left = answer.send((reply, place));
     }
 

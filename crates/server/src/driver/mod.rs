@@ -9,6 +9,7 @@ mod inputs;
 mod lines;
 mod seat;
 mod turns;
+mod windows;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;

@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use torpor_core::control::ControlRequest;
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_model::call::Call;
-use torpor_model::{Instant, Name, Problem};
+use torpor_model::{Instant, Problem};
 
 use super::desk::{Desk, behind};
 use super::inputs::{ControlClient, ControlResult, Input, Inputs};
@@ -27,12 +27,13 @@ pub(crate) struct ControlSeat<'a> {
 }
 
 impl Inputs {
-    pub fn seat(&self, tenant: &Name, now: Instant) -> Result<Seat<'_>, Problem> {
+    pub fn seat(&self, call: &Call, now: Instant) -> Result<Seat<'_>, Problem> {
         let desk = &self.turns.desks[workers::index().unwrap_or(0)];
-        if !desk.may_join(tenant, now) {
+        if !desk.may_join(call, now) {
+            workers::note_refusal();
             return Err(behind());
         }
-        let claim = desk.seats.try_claim(Some(tenant.clone()), 1);
+        let claim = desk.seats.try_claim(Some(call.service.tenant.clone()), 1);
         Ok(Seat { desk, _claim: claim.ok_or_else(|| no_room_for("calls"))? })
     }
 
@@ -114,8 +115,8 @@ mod tests {
         let service = ServiceId::from_host("a.b.c", "c").unwrap();
         let (method, authority, target, headers, body) = Default::default();
         let request = Request { method, authority, target, headers, body };
-        let seat = inputs.seat(&service.tenant, now()).unwrap();
-        seat.call(Call { service, key: None, timeout, request }.into(), now()).await.err()
+        let call = Call { service, key: None, timeout, request };
+        inputs.seat(&call, now()).unwrap().call(call.into(), now()).await.err()
     }
 
     fn gather(inputs: &Inputs, calls_max: usize) -> Vec<Input> {

@@ -71,7 +71,7 @@ impl CallEdge {
         // Most refusals happen here, before anything is copied or read.
         let tenant = &call.service.tenant;
         occupant.serve(head, Some(tenant))?;
-        let seat = self.inputs.seat(tenant, arrived)?;
+        let seat = self.inputs.seat(&call, arrived)?;
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = || self.room.bodies.open(Some(tenant.clone()));
