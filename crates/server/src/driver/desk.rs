@@ -20,6 +20,7 @@ use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 use super::Input;
 use super::lines::Lines;
 use super::turns::Turns;
+use super::warmth::Warmth;
 use super::windows::Windows;
 use crate::metrics::Level;
 use crate::responses::{Place, Room};
@@ -54,6 +55,7 @@ pub(super) fn behind() -> Problem {
 pub(super) struct Desk {
     pub seats: Shares,
     room: Room,
+    warmth: Warmth,
     /// The longest that a call waits for the core.
     wait_max: Duration,
     state: Mutex<State>,
@@ -80,12 +82,13 @@ struct Client {
 }
 
 impl Desk {
-    pub fn new(index: usize, desks: usize, bounds: &Bounds, room: Room) -> Desk {
+    pub fn new(index: usize, desks: usize, bounds: &Bounds, room: Room, warmth: Warmth) -> Desk {
         let lines = Lines::new(LINED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
         let (clients, windows, hangups, pump) = Default::default();
         Desk {
             seats: Shares::new((bounds.calls / desks).max(SEATS_MIN)),
             room,
+            warmth,
             wait_max: bounds.queue_wait,
             state: Mutex::new(State {
                 next_id: index as u64,
@@ -117,7 +120,8 @@ impl Desk {
         let (service, now, mut state) = (call.service.clone(), now(), self.state());
         let id = RequestId(state.next_id);
         let give_up = torpor_core::refuse_by(&call, arrived).min(now + self.wait_max);
-        if !state.lines.join(&service.tenant, id, now, give_up) {
+        let is_warm = self.warmth.is_warm(&service, now);
+        if !state.lines.join(&service.tenant, id, now, give_up, is_warm) {
             return None;
         }
         let (answer, reply) = oneshot::channel();
@@ -140,13 +144,15 @@ impl Desk {
         // The client may have hung up while its reply was made.
         let mut state = self.state();
         let Some(Client { service, answer, .. }) = state.clients.remove(&id) else { return };
+        let now = now();
         match reply.overload() {
-            Some(it) => {
-                state.windows.refused(&service, it, self.open_calls(&service.tenant), now())
-            }
+            Some(it) => state.windows.refused(&service, it, self.open_calls(&service.tenant), now),
             None => state.windows.answered(&service.tenant, now),
         }
         drop(state);
+        if reply.ran_warm() {
+            self.warmth.ran_warm(&service, now);
+        }
         let place = self.room.place(Some(service.tenant), reply.body_bytes());
         let _client_left = answer.send((reply, place));
     }

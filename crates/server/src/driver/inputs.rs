@@ -20,6 +20,7 @@ use torpor_model::{Instant, Problem};
 
 use super::desk::{Desk, control_id};
 use super::turns::Turns;
+use super::warmth::Warmth;
 use crate::budget::{Budget, Claim};
 use crate::code::Bundle;
 use crate::metrics::Level;
@@ -97,7 +98,8 @@ pub(crate) fn inputs(bounds: &Bounds, desks: usize, room: &Room) -> (Inputs, Inb
         queues.push(receiver);
         sender
     };
-    let desk = |index| Desk::new(index, desks, bounds, room.clone());
+    let warmth = Warmth::new();
+    let desk = |index| Desk::new(index, desks, bounds, room.clone(), warmth.clone());
     let turns = Arc::new(Turns::new((0..desks).map(desk).collect()));
     let inputs = Inputs {
         completions: queue(COMPLETIONS_MAX),

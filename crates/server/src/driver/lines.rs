@@ -1,4 +1,5 @@
 //! One thread's calls on their way to the core. Each tenant has a line, and the lines take turns.
+//! Those whose first call is warm have every other turn, or a storm's thousands of tenants would take all.
 //!
 //! A long line stands if its first call has waited too long. A *round* lasts from the first call
 //! that joins until the lines are taken. While rounds are slow, requests wait unread in sockets, where
@@ -26,7 +27,9 @@ pub(super) struct Lines {
     len: usize,
     /// Holds the tenants in `turns`, and no others.
     lines: HashMap<Name, VecDeque<Lined>>,
-    turns: VecDeque<Name>,
+    /// First those whose next call is not known to be warm, and then the others.
+    turns: [VecDeque<Name>; 2],
+    was_warms_turn: bool,
     /// When the first call joined since the last were taken.
     round_began: Option<Instant>,
     /// The calls that came in this round, whether or not they were refused.
@@ -40,12 +43,24 @@ struct Lined {
     id: RequestId,
     since: Instant,
     give_up: Instant,
+    is_warm: bool,
 }
 
 impl Lines {
     pub fn new(bound: usize, patience: Duration) -> Lines {
         let (len, lines, turns, round_began, offered, slow_rounds, ration) = Default::default();
-        Lines { bound, patience, len, lines, turns, round_began, offered, slow_rounds, ration }
+        Lines {
+            bound,
+            patience,
+            len,
+            lines,
+            turns,
+            was_warms_turn: false,
+            round_began,
+            offered,
+            slow_rounds,
+            ration,
+        }
     }
 
     pub fn may_join(&mut self, tenant: &Name, now: Instant) -> bool {
@@ -59,15 +74,22 @@ impl Lines {
     }
 
     /// False if the call is refused.
-    pub fn join(&mut self, tenant: &Name, id: RequestId, now: Instant, give_up: Instant) -> bool {
+    pub fn join(
+        &mut self,
+        tenant: &Name,
+        id: RequestId,
+        now: Instant,
+        give_up: Instant,
+        is_warm: bool,
+    ) -> bool {
         if !self.may_join(tenant, now) {
             return false;
         }
         let line = self.lines.entry(tenant.clone()).or_insert_with(|| {
-            self.turns.push_back(tenant.clone());
+            self.turns[usize::from(is_warm)].push_back(tenant.clone());
             VecDeque::new()
         });
-        line.push_back(Lined { id, since: now, give_up });
+        line.push_back(Lined { id, since: now, give_up, is_warm });
         self.round_began.get_or_insert(now);
         (self.len, self.offered) = (self.len + 1, self.offered + 1);
         true
@@ -88,17 +110,23 @@ impl Lines {
             self.expire(now, |id| each(id, false));
         }
         for _ in 0..calls_max {
-            let Some(tenant) = self.turns.pop_front() else { break };
+            let Some(tenant) = self.next_turn() else { break };
             let line = self.lines.get_mut(&tenant).expect("a tenant with a turn has a line");
             let call = line.pop_front().expect("a line has a call");
             self.len -= 1;
             each(call.id, now < call.give_up);
-            match line.is_empty() {
-                true => _ = self.lines.remove(&tenant),
-                false => self.turns.push_back(tenant),
+            match line.front() {
+                None => _ = self.lines.remove(&tenant),
+                Some(next) => self.turns[usize::from(next.is_warm)].push_back(tenant),
             }
         }
         self.len > 0
+    }
+
+    fn next_turn(&mut self) -> Option<Name> {
+        let [others, warm] = &mut self.turns;
+        self.was_warms_turn = others.is_empty() || !(self.was_warms_turn || warm.is_empty());
+        if self.was_warms_turn { warm.pop_front() } else { others.pop_front() }
     }
 
     fn end_round(&mut self, took: Duration, now: Instant) {
@@ -119,7 +147,9 @@ impl Lines {
             line.retain(|call| now < call.give_up);
             !line.is_empty()
         });
-        self.turns.retain(|tenant| self.lines.contains_key(tenant));
+        for turns in &mut self.turns {
+            turns.retain(|tenant| self.lines.contains_key(tenant));
+        }
         self.len = self.lines.values().map(VecDeque::len).sum();
     }
 
@@ -138,7 +168,9 @@ mod tests {
     /// Joins until a call is refused, and returns how many were not.
     fn flood(lines: &mut Lines, now: Instant) -> usize {
         let tenant = "flood".parse().unwrap();
-        (0..).take_while(|id| lines.join(&tenant, RequestId(*id), now, Instant::NEVER)).count()
+        (0..)
+            .take_while(|id| lines.join(&tenant, RequestId(*id), now, Instant::NEVER, false))
+            .count()
     }
 
     #[test]
@@ -146,19 +178,33 @@ mod tests {
         let (flooder, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
         let (mut lines, start) = (Lines::new(900, PATIENCE), Instant(0));
         assert_eq!(flood(&mut lines, start), 800);
-        assert!(lines.join(&modest, RequestId(1000), start, Instant::NEVER));
+        assert!(lines.join(&modest, RequestId(1000), start, Instant::NEVER, false));
 
         let mut taken = Vec::new();
         assert!(lines.take(3, start, |id, _| taken.push(id.0)));
         assert_eq!(taken, [0, 1000, 1]);
 
-        assert!(lines.join(&modest, RequestId(1001), start, Instant::NEVER));
+        assert!(lines.join(&modest, RequestId(1001), start, Instant::NEVER, false));
         assert!(lines.may_join(&flooder, start + PATIENCE));
         assert!(!lines.may_join(&flooder, start + 2 * PATIENCE));
         assert!(lines.may_join(&modest, start + 2 * PATIENCE));
 
         assert!(!lines.take(usize::MAX, start, |_, _| ()));
-        assert!(lines.len == 0 && lines.lines.is_empty() && lines.turns.is_empty());
+        assert!(
+            lines.len == 0 && lines.lines.is_empty() && lines.turns.iter().all(VecDeque::is_empty)
+        );
+    }
+
+    #[test]
+    fn warm_calls_have_every_other_turn_beside_a_storm_of_tenants() {
+        let (mut lines, now) = (Lines::new(900, PATIENCE), Instant(0));
+        for id in 0..503 {
+            let tenant = format!("t{}", id.min(500)).parse().unwrap();
+            assert!(lines.join(&tenant, RequestId(id), now, Instant::NEVER, id >= 500));
+        }
+        let mut taken = Vec::new();
+        (0..8).for_each(|_| _ = lines.take(1, now, |id, _| taken.push(id.0)));
+        assert_eq!(taken, [500, 0, 501, 1, 502, 2, 3, 4]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod inputs;
 mod lines;
 mod seat;
 mod turns;
+mod warmth;
 mod windows;
 
 use std::collections::{BTreeSet, HashMap};

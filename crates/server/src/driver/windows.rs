@@ -79,12 +79,8 @@ impl Windows {
         window.holds_keys |= overload == Overload::Undecided;
     }
 
-    /// For any other answer. The clock is read only if some tenant has a window.
-    pub fn answered(&mut self, tenant: &Name, now: impl FnOnce() -> Instant) {
-        if self.windows.is_empty() {
-            return;
-        }
-        let now = now();
+    /// For any other answer.
+    pub fn answered(&mut self, tenant: &Name, now: Instant) {
         self.forget(now);
         if let Some(window) = self.windows.get_mut(tenant) {
             window.places += (now - window.refused_at).div_duration_f64(MEMORY);
@@ -141,7 +137,7 @@ mod tests {
         assert_eq!([(); 2].map(|()| windows.admits(&flood, || 1000, later)), [true, false]);
         assert_eq!([(); 2].map(|()| windows.admits(&flood, || 1000, START + MEMORY)), [true; 2]);
 
-        windows.answered(&flood.service.tenant, || START + MEMORY);
+        windows.answered(&flood.service.tenant, START + MEMORY);
         assert!(windows.windows.is_empty() && windows.services.is_empty());
     }
 
@@ -172,7 +168,7 @@ mod tests {
             let (served, refused) = &mut counts[ms as usize / 500];
             for _ in 0..capacity(ms).min(line.len()) {
                 line.pop_front();
-                windows.answered(&call.service.tenant, || now);
+                windows.answered(&call.service.tenant, now);
                 *served += 1;
             }
             while line.front().is_some_and(|since| ms - since >= 10) {
