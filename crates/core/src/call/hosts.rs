@@ -1,8 +1,13 @@
 //! The node's cell hosts: which are alive, how busy each is, and which one gets a call.
+//!
+//! A host shares its CPU fairly, but one that never sleeps waits for a core like any busy process. So
+//! while modest tenants are about, a few hosts are kept *quiet*: crowding tenants go there last.
 
-use torpor_model::Digest;
+use std::time::Duration;
+
 use torpor_model::activation::HostId;
 use torpor_model::api::CellCounts;
+use torpor_model::{Digest, Instant, Name};
 
 use crate::config::Bounds;
 use crate::event::Effect;
@@ -20,6 +25,10 @@ const SPILL_CELLS: u32 = 2;
 const RARE_SPILL_CELLS: u32 = 8;
 /// A component is hot if it is still remembered, in this many places for each host.
 const RECENT_PER_HOST: usize = 64;
+/// One in this many is quiet, which is about what the rule of shares leaves of anything.
+const HOSTS_PER_QUIET: usize = 8;
+/// For this long after a modest tenant's call.
+const QUIET_FOR: Duration = Duration::from_millis(100);
 
 pub(super) struct Hosts {
     hosts: Vec<Host>,
@@ -28,6 +37,8 @@ pub(super) struct Hosts {
     free_cells: usize,
     /// Prefixes of digests. Each call overwrites the place that its own leads to.
     recent: Vec<u64>,
+    /// The last tenant that came with no more calls than there are hosts, and when.
+    modest: Option<(Name, Instant)>,
 }
 
 #[derive(Clone, Default)]
@@ -51,7 +62,7 @@ impl Hosts {
         let hosts: Vec<_> =
             (0..bounds.hosts).map(|it| Host { cells: cells(it), ..Host::default() }).collect();
         let recent = vec![0; hosts.len() * RECENT_PER_HOST];
-        Hosts { hosts, any_responsive: false, free_cells: 0, recent }
+        Hosts { hosts, any_responsive: false, free_cells: 0, recent, modest: None }
     }
 
     fn host(&mut self, id: HostId) -> &mut Host {
@@ -111,23 +122,45 @@ impl Hosts {
         self.free_cells
     }
 
-    /// The host that should run `component`. There must be a free cell.
-    pub fn choose(&mut self, component: Digest) -> HostId {
-        let count = self.hosts.len();
-        let own = (component.prefix() % count as u64) as usize;
+    /// How many hosts, from the first, a tenant that holds so many `cells` may use for one more call.
+    fn open_to(&mut self, tenant: &Name, cells: usize, now: Instant) -> usize {
+        let (all, quiet) = (self.hosts.len(), self.hosts.len() / HOSTS_PER_QUIET);
+        if cells <= all {
+            self.modest = Some((tenant.clone(), now));
+            return all;
+        }
+        let is_wanted = |(other, at): &(Name, Instant)| other != tenant && now - *at < QUIET_FOR;
+        let fits = || self.hosts[..all - quiet].iter().any(|host| self.has_room(host));
+        if self.modest.as_ref().is_some_and(is_wanted) && fits() { all - quiet } else { all }
+    }
+
+    fn has_room(&self, host: &Host) -> bool {
+        self.is_usable(host) && host.busy < host.cells
+    }
+
+    /// The host that should run `component` for a tenant that holds `cells`. There must be a free cell.
+    pub fn choose(
+        &mut self,
+        component: Digest,
+        tenant: &Name,
+        cells: usize,
+        now: Instant,
+    ) -> HostId {
+        let count = self.open_to(tenant, cells, now);
+        let among = |count: usize| (component.prefix() % count as u64) as usize;
+        let own = Some(among(self.hosts.len())).filter(|own| *own < count).unwrap_or(among(count));
         let place = (component.prefix() % self.recent.len() as u64) as usize;
         let is_hot =
             std::mem::replace(&mut self.recent[place], component.prefix()) == component.prefix();
         let toll = if is_hot { SPILL_CELLS } else { RARE_SPILL_CELLS };
-        let has_room = |host: &Host| self.is_usable(host) && host.busy < host.cells;
-        if self.hosts[own].busy <= toll && has_room(&self.hosts[own]) {
+        if self.hosts[own].busy <= toll && self.has_room(&self.hosts[own]) {
             return HostId(own as u16);
         }
         let cost = |index: &usize| match self.hosts[*index].busy {
             busy if *index == own => busy,
             busy => busy + toll + busy / 2,
         };
-        let free = (own..count).chain(0..own).filter(|index| has_room(&self.hosts[*index]));
+        let free = (own..count).chain(0..own).filter(|index| self.has_room(&self.hosts[*index]));
         HostId(free.min_by_key(cost).expect("a cell is free") as u16)
     }
 
@@ -141,5 +174,50 @@ impl Hosts {
         self.host(id).busy -= 1;
         self.free_cells += usize::from(self.is_usable(&self.hosts[usize::from(id.0)]));
         self.beat(id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CELLS: usize = 16;
+
+    fn eight_hosts() -> Hosts {
+        let mut hosts = Hosts::new(&Bounds::new(8, CELLS as u32));
+        (0..8).for_each(|id| hosts.set_up(HostId(id), true));
+        hosts
+    }
+
+    /// Starts a call of code of its own for each count of the tenant's `cells`.
+    fn start(hosts: &mut Hosts, tenant: &str, cells: std::ops::Range<usize>, now: Instant) {
+        for cells in cells {
+            let component = Digest::of_parts(&[&cells.to_le_bytes()]);
+            let host = hosts.choose(component, &tenant.parse().unwrap(), cells, now);
+            hosts.occupy(host);
+        }
+    }
+
+    #[test]
+    fn a_crowding_tenant_takes_the_quiet_host_last_while_a_modest_one_is_about() {
+        let (mut hosts, now) = (eight_hosts(), Instant(0));
+        start(&mut hosts, "modest", 0..1, now);
+        hosts.hosts.iter_mut().for_each(|host| host.busy = 0);
+        hosts.recount();
+        start(&mut hosts, "flood", 9..9 + 7 * CELLS, now);
+        assert_eq!((hosts.hosts[7].busy, hosts.free_cells()), (0, CELLS));
+        start(&mut hosts, "modest", 0..1, now);
+        start(&mut hosts, "flood", 200..200 + CELLS - 1, now);
+        assert_eq!(hosts.free_cells(), 0);
+    }
+
+    #[test]
+    fn a_tenant_that_is_alone_has_all_hosts() {
+        let (mut hosts, name) = (eight_hosts(), |name: &str| name.parse::<Name>().unwrap());
+        assert_eq!(hosts.open_to(&name("flood"), 0, Instant(0)), 8);
+        assert_eq!(hosts.open_to(&name("flood"), 100, Instant(0)), 8);
+        hosts.open_to(&name("modest"), 0, Instant(0));
+        assert_eq!(hosts.open_to(&name("flood"), 100, Instant(0)), 7);
+        assert_eq!(hosts.open_to(&name("flood"), 100, Instant(0) + QUIET_FOR), 8);
     }
 }

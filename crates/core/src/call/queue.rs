@@ -50,6 +50,10 @@ impl Queue {
         self.tenants.get(tenant).map_or(0, Tenant::calls)
     }
 
+    pub fn cells_of(&self, tenant: &Name) -> usize {
+        self.tenants.get(tenant).map_or(0, |tenant| tenant.cells)
+    }
+
     pub fn calls_by_tenant(&self) -> impl Iterator<Item = (&Name, usize)> {
         self.tenants.iter().map(|(name, tenant)| (name, tenant.calls()))
     }
@@ -62,8 +66,7 @@ impl Queue {
 
     /// Whether a new call may take a free cell without passing anybody who could.
     pub fn may_start(&self, tenant: &Name, free_cells: usize) -> bool {
-        let cells = self.tenants.get(tenant).map_or(0, |tenant| tenant.cells);
-        may_take(cells, free_cells) && self.next(free_cells).is_none()
+        may_take(self.cells_of(tenant), free_cells) && self.next(free_cells).is_none()
     }
 
     /// Whether a new call may wait: its tenant has room, and nobody ahead has waited over `patience`.

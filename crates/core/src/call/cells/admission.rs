@@ -98,7 +98,8 @@ impl Cells {
         if let Err(problem) = self.callers.admit(activation, &job, self.hosts.free_cells()) {
             return refuse(job, problem, io);
         }
-        let (generation, host) = (job.record.generation, self.hosts.choose(job.component));
+        let (generation, tenant) = (job.record.generation, job.held.tenant());
+        let host = self.hosts.choose(job.component, tenant, self.queue.cells_of(tenant), io.now);
         let passage = BODY_PASSAGE_PER_KIB * (job.held.call.request.body.len() >> 10) as u32;
         let wait = io.config.bounds.queue_wait + passage;
         let turn_by = job.waits_until(entered, wait);
