@@ -97,6 +97,13 @@ One host's CPU for a call in µs, by the `hop` example, in five alternating runs
 
 A wake runs the same code both ways. We take the last row for noise, though it leans one way.
 
+Thousands of calls a second through a node, in three runs on an otherwise idle virtual machine whose host was busy. The peer's figures are in [Performance](../docs/performance.md#warm-calls).
+
+| | 1 core | 8 cores | 16 cores |
+|---|---|---|---|
+| Before | 5.8, 4.3, 4.6 | 39, 39, 33 | 79, 29, 62 |
+| Directly | 14.0, 16.6, 11.1 | 73, 58, 73 | 114, 140, 87 |
+
 It costs about 1,000 lines, none `unsafe`, and a second implementation of streams. `guests/tour-p3` holds that to Wasmtime's, with each import and 21 misuses.
 Two differences concern broken guests. A bad buffer traps when it is offered, where Wasmtime waits until it is used. And a guest that
 traps just after completing its response has succeeded, as in 0.2, where Wasmtime may see the trap first.
