@@ -1,5 +1,5 @@
 //! One thread's calls on their way to the core. Each tenant has a line, and the lines take turns.
-//! Those whose first call is warm have every other turn, or a storm's thousands of tenants would take all.
+//! Those whose first call is warm have at least every other turn, or a storm's thousands of tenants would take all.
 //!
 //! A long line stands if its first call has waited too long. A *round* lasts from the first call
 //! that joins until the lines are taken. While rounds are slow, requests wait unread in sockets, where
@@ -29,7 +29,8 @@ pub(super) struct Lines {
     lines: HashMap<Name, VecDeque<Lined>>,
     /// First those whose next call is not known to be warm, and then the others.
     turns: [VecDeque<Name>; 2],
-    was_warms_turn: bool,
+    /// Since the last turn of any other line.
+    warm_turns: usize,
     /// When the first call joined since the last were taken.
     round_began: Option<Instant>,
     /// The calls that came in this round, whether or not they were refused.
@@ -55,7 +56,7 @@ impl Lines {
             len,
             lines,
             turns,
-            was_warms_turn: false,
+            warm_turns: 0,
             round_began,
             offered,
             slow_rounds,
@@ -123,10 +124,12 @@ impl Lines {
         self.len > 0
     }
 
+    /// Where most lines are warm, they share by number, or one crawler would have half of all turns.
     fn next_turn(&mut self) -> Option<Name> {
         let [others, warm] = &mut self.turns;
-        self.was_warms_turn = others.is_empty() || !(self.was_warms_turn || warm.is_empty());
-        if self.was_warms_turn { warm.pop_front() } else { others.pop_front() }
+        let is_warms = self.warm_turns.saturating_mul(others.len()) < warm.len();
+        self.warm_turns = if is_warms { self.warm_turns + 1 } else { 0 };
+        if is_warms { warm.pop_front() } else { others.pop_front() }
     }
 
     fn end_round(&mut self, took: Duration, now: Instant) {
@@ -205,6 +208,18 @@ mod tests {
         let mut taken = Vec::new();
         (0..8).for_each(|_| _ = lines.take(1, now, |id, _| taken.push(id.0)));
         assert_eq!(taken, [500, 0, 501, 1, 502, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_crawler_among_warm_tenants_has_no_more_turns_than_each_of_them() {
+        let (mut lines, now) = (Lines::new(900, PATIENCE), Instant(0));
+        for id in 0..500 {
+            let tenant = format!("t{}", id % 10).parse().unwrap();
+            assert!(lines.join(&tenant, RequestId(id), now, Instant::NEVER, id % 10 > 0));
+        }
+        let mut turns = [0; 10];
+        lines.take(100, now, |id, _| turns[id.0 as usize % 10] += 1);
+        assert_eq!(turns, [10; 10]);
     }
 
     #[test]

@@ -18,6 +18,10 @@ use torpor_model::{Instant, Name, ServiceId};
 const MEMORY: Duration = Duration::from_secs(1);
 /// Fewer may be a burst, or calls with no time to wait.
 const REFUSALS_MIN: u32 = 32;
+/// No window starts until the thread has seen this many refusals within [`ONSET`]. Fewer cost little,
+/// and a window does harm too: it cannot tell a service's cheap calls from its dear ones, as a host can.
+const ONSET_REFUSALS: u32 = 256;
+const ONSET: Duration = Duration::from_millis(250);
 /// One call passes this often, because a window may be full of other services' long calls.
 const PROBE_AFTER: Duration = Duration::from_millis(25);
 /// The refusals of any more are not anticipated.
@@ -30,12 +34,15 @@ pub(super) struct Windows {
     /// Of the tenants of those services.
     windows: HashMap<Name, Window>,
     forget_at: Instant,
+    /// The latest refusals of all tenants, and the time of the first.
+    latest: (u32, Instant),
 }
 
 #[derive(Default)]
 struct Window {
     places: f64,
     refusals: u32,
+    has_started: bool,
     refused_at: Instant,
     passed_at: Instant,
     holds_keys: bool,
@@ -45,7 +52,7 @@ impl Windows {
     /// `open` counts the calls of its tenant that have no answer yet.
     pub fn admits(&mut self, call: &Call, open: impl FnOnce() -> usize, now: Instant) -> bool {
         let Some(window) = self.windows.get_mut(&call.service.tenant) else { return true };
-        let applies = window.refusals >= REFUSALS_MIN
+        let applies = window.has_started
             && (call.key.is_none() || window.holds_keys)
             && self.services.get(&call.service).is_some_and(|at| now - *at < MEMORY);
         if !applies {
@@ -61,6 +68,8 @@ impl Windows {
     /// `open` includes the refused call.
     pub fn refused(&mut self, service: &ServiceId, overload: Overload, open: usize, now: Instant) {
         self.forget(now);
+        let (count, since) = self.latest;
+        self.latest = if now - since > ONSET { (1, now) } else { (count + 1, since) };
         if self.services.len() >= SERVICES_MAX && !self.services.contains_key(service) {
             return;
         }
@@ -69,13 +78,14 @@ impl Windows {
         if now - window.refused_at >= MEMORY {
             *window = Window::default();
         }
-        let places = match window.refusals < REFUSALS_MIN {
-            true => open as f64,
+        let places = match window.has_started {
+            false => open as f64,
             // Not to `open` itself, which dips with each batch of answers, and would drag it ever lower.
-            false => window.places.min(2.0 * open as f64),
+            true => window.places.min(2.0 * open as f64),
         };
         (window.places, window.refused_at) = ((places - 1.0).max(1.0), now);
         window.refusals = window.refusals.saturating_add(1);
+        window.has_started |= window.refusals >= REFUSALS_MIN && self.latest.0 >= ONSET_REFUSALS;
         window.holds_keys |= overload == Overload::Undecided;
     }
 
@@ -113,9 +123,11 @@ mod tests {
         Call { service: service.unwrap(), key, timeout: None, request }
     }
 
-    /// The tenant has ten calls left open, and has just had its probe.
+    /// The tenant has ten calls left open, and has just had its probe. Another floods the thread.
     fn after(refusals: u32, overload: Overload) -> Windows {
         let (mut windows, flood) = (Windows::default(), call("flood.t.c", None));
+        let other = call("flood.v.c", None).service;
+        (0..ONSET_REFUSALS).for_each(|_| windows.refused(&other, overload, 1, START));
         for open in (11..11 + refusals as usize).rev() {
             windows.refused(&flood.service, overload, open, START);
         }
@@ -139,6 +151,15 @@ mod tests {
 
         windows.answered(&flood.service.tenant, START + MEMORY);
         assert!(windows.windows.is_empty() && windows.services.is_empty());
+    }
+
+    #[test]
+    fn refusals_that_are_too_few_to_cost_much_start_no_window() {
+        let (mut windows, heavy) = (Windows::default(), call("heavy.t.c", None));
+        for now in (0..5000).map(|it| START + it * Duration::from_millis(2)) {
+            windows.refused(&heavy.service, Overload::Refusal, 10, now);
+            assert_eq!([(); 2].map(|()| windows.admits(&heavy, || 10, now)), [true; 2]);
+        }
     }
 
     #[test]
