@@ -79,8 +79,62 @@ machine of 32 cores, three times each, under the newer load tool.
 | Worst second: 1 ms; keyed; trivial keyed | 85 to 92%; 84 to 92%; 57 to 67% | 87 to 91%; 89 to 91%; 59 to 72% |
 | Modest tenants' p99 beside hogs; a flood; uploads | 19 to 31; 19 to 121; 13 to 18 ms | 17 to 21; 18 to 21; 8.9 to 9.9 ms |
 
-The share did fall. The surge is 1.6 times as large, as the capacity is, so the same six cores refuse nearly twice as many calls. Our guess is that calls
-became cheaper and refusals did not. No run offered both builds the same rate, which would tell.
+The share did fall. The surge is 1.6 times as large, as the capacity is, so the same six cores refuse nearly twice as many calls. No run offered both
+builds the same rate, so a regression is not ruled out. The next section has the cause of the low share.
+
+## Refusing at the edge
+
+We blamed the cost of HTTP/2, and had never counted the causes. Of 864,000 refusals of a trivial flood, 28% came from the edge, 61% from the core's line
+for cells, and 11% from cell hosts. Call threads took 74% of the CPU, and the hosts that did the work 21%. So the front, which outranks the guests, spent
+their CPU on carrying calls to the place where they would be refused.
+
+| Option | Verdict |
+|---|---|
+| After a refusal, refuse the service's next few calls | Not built. It would refuse a call to an idle node, after a burst. |
+| A window of open calls for each service | Not built. With 64 services on six threads, even one call each is too many. |
+| **A window for each tenant, over its services that were refused** | Deep refusals fell to 3% to 7% of all |
+| Also narrow it for each answer that waited 8 ms | One run: refusals' p99 19 ms against 64, but a tenth fewer successes. A slow ledger or network would close it for good. |
+| **A pause of up to 1 ms between a refusing thread's passes** | See below |
+| Prebuilt refusals | Not built. In a profile of refusals alone, no symbol of ours or of the JSON encoder had 1%. |
+| Reading 8 KB of a connection at a time | No gain that we could tell from noise, and it hides how far a thread is behind |
+
+The window alone made the queues short, and so the batches small: each few refusals had their own wakeup, read and write. With every call refused,
+1,225,000 took 11.8 s of CPU without the pause, and 7.5 s with it.
+
+These runs are of two nodes on four cores of a machine **shared with builds**, whose speed varied by three times. Each row is three runs in turn with the other
+build of its pair, under `--capacity`, so at one rate: 180,000 calls a second, or 72,000 with keys.
+
+| | Successes in the worst second, as a share of a third of that rate | Refusals in ms, p50 | p99 |
+|---|---|---|---|
+| Trivial, before | 23, 35, 20%; later 28, 34, 23% | 44 to 723 | 236 to 1,182 |
+| With windows and the pause | 57, 71, 50%; later 41, 74, 47% | 1 to 177 | 79 to 495 |
+| With keys, before | 37, 32, 27%; later 26, 36, 17% | 49 to 65 | 358 to 452 |
+| With windows and the pause | 66, 43, 52%; later 55, 60, 39% | 2 to 15 | 141 to 310 |
+| Trivial, an early window and no pause | 36, 32, 37% | 1 to 65 | 91 to 327 |
+| The same with the pause | 12, 47, 44% | 1 to 10 | 85 to 357 |
+
+Over the whole surge, the last pair served 23,000 to 25,000 a second without the pause, and 28,000 to 37,000 with it. On a machine of our own, whose host held
+back much of its CPU, the one run without the pause was the best of five: 86% and 81 ms. It was also the calmest, so the pause's gain is shown only here.
+
+Our first window shrank to the calls that were open at each refusal. Those dip with every batch of answers, so it closed entirely, and a modelled flood
+left a quarter of the capacity unused. A window also counts calls and not their cost. Beside a service's own spinners, 14% of its sleeping calls
+succeeded, against 38% with no window. So none starts until a thread sees 1,000 refusals a second. The table is from before that rule.
+
+90% is still out of reach for trivial calls. A refusal costs about 5 µs, nearly all of it in HTTP/2 and the kernel, and a success 47 µs. Two refusals for each
+call of the capacity thus take a fifth of it.
+
+## Quiet hosts
+
+Beside hogs, modest calls waited in `queue`, and we found no long system call on a host's own thread. Every host was busy, and so waited for a core. One host in
+eight is now kept from crowding tenants. One node on ten *shared* cores, five runs in turn, as the modest tenants' overhead in milliseconds:
+
+| | Hogs, p50 | Hogs, p99 | Flood, p99 |
+|---|---|---|---|
+| All hosts alike | 1.1 to 2.1 | 9.6, 12.4, 8.8, 8.6, 10.3 | 9.5, 12.6, 5.7, 6.4, 7.2 |
+| One kept quiet | 0.8 to 1.1 | 9.6, 6.8, 7.6, 7.9, 6.5 | 18.7, 5.9, 11.1, 4.6, 8.5 |
+
+At full size, one pair gave 22.6 against 15.2 ms beside hogs, and 21.1 against 16.5 beside the flood. In a second pair the machine's host held back so much CPU
+that calls failed in both, and far more with the quiet host. So the gain beside hogs is likely, and that beside a flood is not shown. The flood lost about 5% of its successes.
 
 ## Wrong guesses
 

@@ -159,4 +159,18 @@ In the simulator's `wake-storm`, refusals take 3 ms at p99 while reads are behin
 
 Refusing early has a price in a short storm. Of 50,000 wakes in a third of a second, 30% now succeed where 60% did, we think because they no longer wait for
 the disk to work through them. The warm calls beside them fell from 96% to 80%, and the worst second of a trivial flood from 56% to 41% of a capacity that is
-a third higher. Those are single runs on two machines, with other changes between them, and we have not explained them. The flood was [later run side by side](admission.md#overload-and-noise-against-020).
+a third higher. Those are single runs on two machines, with other changes between them. The flood was [later run side by side](admission.md#overload-and-noise-against-020).
+
+## Why a storm refused warm calls
+
+We suspected the rule for reads, but a cached route never meets it. Counting the causes showed three lines in which tenants take turns. A storm has 1,000 tenants, each of which
+sends fewer calls than a warm one, so a fair turn comes too late for all.
+
+| Line | Change | Warm calls that succeed beside 3 times the rate, before | After |
+|---|---|---|---|
+| For a host's CPU | In a storm, a call with loaded code has a head start | 53%, 79% | 99.2%, 99.7% |
+| For the core | Services that lately ran warm have turns of their own | 30% and 40%; 39% and 48% with the first change | 62%, 64% |
+| For a cell | None. It now refuses most of the rest. | | |
+
+The first row is 12,000 services on eight *shared* cores. The second is the full 50,000 on ten, from templates, which is three times too much for them. There, 5,300 to 8,900 wakes
+succeeded before, and 5,400 to 5,600 after. At full size, the rule for reads was the largest cause of refused wakes. It is unchanged.
