@@ -86,6 +86,10 @@ impl Dispatched {
 
     pub fn ask_timeout(&mut self, io: &mut Io) {
         let Some(pause) = self.pause else { return };
+        // Under a backlog all results are slow, and questions about each would multiply it.
+        if io.peers.is_strained(io.now) && io.peers.is_responsive(self.holder, io.now) {
+            return;
+        }
         self.pause = Some(match self.questions {
             0 => ASK_OTHERS_AFTER,
             1 => ASK_AGAIN_AFTER,

@@ -17,6 +17,7 @@ use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
 use crate::map::{Hash, NodeId};
 use crate::note::Note;
+use crate::peers::ALL_CALLS;
 use crate::planted::Bug;
 use crate::schedule::is_firing;
 use crate::shares::{OfTenant, Shared};
@@ -29,6 +30,8 @@ const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 pub(super) const TRANSIT_MAX: Duration = Duration::from_secs(1);
 /// With the pauses between them, enough for a heir to get its lease or an advert to arrive.
 const REDIRECTS_MAX: u8 = 12;
+/// Under a backlog, a tenant with few calls under way gets this many times the share of the others.
+const MODEST_FAVOUR: u64 = 4;
 /// A call that its holder refused, or kept waiting for this long, heats its service more. So one
 /// whose calls are few and heavy spreads too.
 const STRAINED_WAIT: Duration = Duration::from_millis(25);
@@ -99,9 +102,21 @@ impl Entry {
     fn place(&mut self, unplaced: Unplaced, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
         let holder = self.choose(&unplaced.call, cells, leases, io);
         match holder.filter(|_| io.now < unplaced.client.deadline.at()) {
+            Some(holder) if holder != io.config.node && self.sheds(unplaced.tenant(), io) => {
+                let problem = Code::Overloaded.because("this node is behind with its peers");
+                unplaced.client.reject(problem, io);
+            }
             Some(holder) => self.dispatch(unplaced.client, unplaced.call, holder, io),
             None => self.place_later(unplaced, io),
         }
+    }
+
+    /// A holder's refusal would cost both nodes as many messages as a success, so only the entry can
+    /// relieve a backlog.
+    fn sheds(&self, tenant: &Name, io: &mut Io) -> bool {
+        let room = io.peers.room_for_calls(io.now);
+        let favour = || if self.dispatched.holds_much(tenant) { 1 } else { MODEST_FAVOUR };
+        room < ALL_CALLS && io.lot() % ALL_CALLS >= room * favour()
     }
 
     fn place_later(&mut self, unplaced: Unplaced, io: &mut Io) {

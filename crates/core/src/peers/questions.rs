@@ -18,6 +18,16 @@ impl Peers {
         self.peers.get(&node)?.session.as_ref()
     }
 
+    /// How many of `ALL_CALLS` the way to the peers has room for.
+    pub fn room_for_calls(&self, now: Instant) -> u64 {
+        self.backlog.share(now)
+    }
+
+    /// Whether calls and results have just been late from most peers.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.backlog.is_strained(now)
+    }
+
     pub fn boot(&self, node: NodeId) -> Option<Boot> {
         if node == self.node { Some(self.boot) } else { Some(self.session(node)?.boot) }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
+use super::backlog::Backlog;
 use crate::call::BEHIND_CALLS;
 use crate::config::{Boot, LEASE, shrink};
 use crate::wire::{Advert, Envelope, Lane, Message, Stamp};
@@ -35,6 +36,8 @@ pub(super) struct Session {
     bodies: Arrivals,
     /// Since when every envelope of calls has lagged, and their messages.
     lagging: Option<(Instant, usize)>,
+    /// When it last counted toward the node's backlog.
+    counted: Instant,
 }
 
 /// Which envelopes of one lane have come.
@@ -82,6 +85,7 @@ impl Session {
             calls: Arrivals::default(),
             bodies: Arrivals::default(),
             lagging: None,
+            counted: Instant(0),
         }
     }
 
@@ -108,11 +112,20 @@ impl Session {
         self.lagging.is_some() && now - since > STANDING_LAG && earlier >= BEHIND_CALLS
     }
 
-    pub fn receive(&mut self, envelope: Envelope, now: Instant, received: &mut Received) {
+    pub fn receive(
+        &mut self,
+        envelope: Envelope,
+        now: Instant,
+        backlog: &mut Backlog,
+        received: &mut Received,
+    ) {
         let Envelope { sent, sequence, messages, .. } = envelope;
         // How much longer it took than the quickest: its time in outboxes, sockets and inboxes.
         let lag = shrink(self.earliest(now) - sent.at);
         let lane = messages.first().map(Message::lane);
+        if lane == Some(Lane::Calls) {
+            backlog.observe(lag, &mut self.counted, now);
+        }
         let stands = lane == Some(Lane::Calls) && self.stands(lag, messages.len(), now);
         // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
         let arrivals = match lane {
