@@ -64,6 +64,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown | Scenario::CutAfterRecovery => placement::setup(calm(&[15, 20])),
         Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
+        Scenario::LatePeers => hot::without(calm(&[20, 30])),
         Scenario::Activity => calm(&[25]),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
@@ -133,6 +134,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
         Scenario::ImpatientKey => slowness::impatient_key(world)?,
         Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,
+        Scenario::LatePeers => slowness::late_peers(world)?,
         Scenario::BriefOutage => slowness::brief_outage(world)?,
         Scenario::ForgottenConfirm => slowness::forgotten_confirm(world)?,
     }

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use torpor_check::history::Answer;
+use torpor_check::history::{Answer, Call};
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
 use torpor_core::wire::Lane;
-use torpor_model::{CallKey, Executed, Instant, ServiceId};
+use torpor_model::{CallKey, Code, Executed, Instant, ServiceId};
 
-use super::{forbid, measure_ms, prepare};
+use super::{calls, forbid, measure, measure_ms, prepare};
 use crate::audit::RECOVERY;
 use crate::clients::CallDraft;
-use crate::dice::{ms, secs};
+use crate::dice::{ms, secs, us};
 use crate::faults::{Ambush, Fault, Moment, Topic};
 use crate::machine::Lag;
 use crate::rare::State;
@@ -104,6 +104,38 @@ pub fn slow_snapshot(world: &mut World) -> Script {
     measure_ms(world, "until the node has caught up", world.now - start, secs(20))
 }
 
+/// The simulated lanes are no quicker for being less full, so this shows the refusals and not their use.
+pub fn late_peers(world: &mut World) -> Script {
+    let workload = &mut world.setup.workload;
+    (workload.services, workload.call_gap, workload.keyed_percent) = (40, us(400), 0);
+    prepare(world)?;
+    let (start, end) = (world.now + secs(1), world.now + secs(3));
+    world.start_workload(end + secs(3));
+    world.run_for(secs(1));
+    for node in world.nodes() {
+        world.network.lags.insert((node, Lane::Calls), Lag { by: ms(150), until: end });
+    }
+    let sent = |world: &World| world.observer.sent.values().map(|it| it[0]).sum::<u64>();
+    world.run_for(secs(1));
+    let before = sent(world);
+    world.run_for(secs(1));
+    let late = sent(world) - before;
+    world.run_for(secs(2));
+    let before = sent(world);
+    world.run_for(secs(1));
+    measure(world, "envelopes in a late second", late, sent(world) - before)?;
+    world.run_for(secs(1));
+
+    let is_refused =
+        |call: &Call| call.answer().is_some_and(|it| it.code == Some(Code::Overloaded));
+    if !calls(world).any(is_refused) {
+        return Err(failure("Scenario", "no call was refused"));
+    }
+    forbid(world, "a call was refused while nobody was late", |call| {
+        is_refused(call) && !(start..end + secs(2)).contains(&call.end)
+    })
+}
+
 pub fn brief_outage(world: &mut World) -> Script {
     const LOG_ENTRIES: usize = 32;
     let (service, _) = one_service(world)?;
@@ -126,7 +158,7 @@ pub fn brief_outage(world: &mut World) -> Script {
     })?;
     world.wait_until_ready()?;
     let snapshots = world.reached.get(&State::Note(Note::SnapshotInstalled)).copied();
-    super::measure(world, "snapshots", snapshots.unwrap_or(0), 0)
+    measure(world, "snapshots", snapshots.unwrap_or(0), 0)
 }
 
 /// The replica's next boot is behind what it confirmed, and so is the leader that grants to it.
