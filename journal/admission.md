@@ -120,6 +120,10 @@ Our first window shrank to the calls that were open at each refusal. Those dip w
 left a quarter of the capacity unused. A window also counts calls and not their cost. Beside a service's own spinners, 14% of its sleeping calls
 succeeded, against 38% with no window. So none starts until a thread sees 1,000 refusals a second. The table is from before that rule.
 
+With that rule, and each build offered three times its own capacity, three runs in turn kept 66, 61 and 56% of a trivial flood against 40, 40 and 44%. With keys they kept
+87, 87 and 60% against 43, 76 and 42%. Calls of 1 ms with keys kept only 70 to 82% there, and the old build was not run with them. On an idle machine, three runs
+of `6250175` gave [the figures in the manual](../docs/performance.md#overload).
+
 90% is still out of reach for trivial calls. A refusal costs about 5 µs, nearly all of it in HTTP/2 and the kernel, and a success 47 µs. Two refusals for each
 call of the capacity thus take a fifth of it.
 
