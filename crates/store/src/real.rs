@@ -23,7 +23,7 @@ pub struct RealDisk {
     witness: PathBuf,
     has_code: Box<dyn Fn(Digest) -> bool + Send + Sync>,
     pub code_needs_check: bool,
-    _lock: File,
+    lock: File,
 }
 
 impl RealDisk {
@@ -45,11 +45,18 @@ impl RealDisk {
                 witness,
                 has_code: Box::new(has_code),
                 code_needs_check: false,
-                _lock: lock,
+                lock,
             }),
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse(data)),
             Err(TryLockError::Error(error)) => Err(failed(at(&data, error)).into()),
         }
+    }
+}
+
+impl Drop for RealDisk {
+    /// Closing is not enough: a child that another thread is starting has a copy of the descriptor.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
     }
 }
 
