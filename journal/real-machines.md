@@ -45,16 +45,50 @@ acknowledgments. At 400 nodes the control lane stayed at 2,000, and an idle node
 
 The rest of the gap between 10 and 50 is the hop. Of ten nodes, half hold any one service. Of 50, a tenth do.
 
+## The collapse at 400
+
+Twenty machines carried 750 calls a second each, so we expected 400 to come near 300,000. They carried 100,000, and at 300,000 only 3% succeeded.
+Worse, the others were not refused. They ran out their deadlines, and a rate that had worked still failed 10 s after the drop.
+
+We first blamed the tunnel, but a TCP handshake took only 20 ms at the median. The holders' counters showed that most of twelve sampled nodes had dropped about 70,000 dispatches
+as over a second old. So the queue was in our own lanes for calls, and nothing bounded its wait:
+
+- A lane stands only with 256 late calls from *one* peer. Here a pair had two a second.
+- Heartbeats have their own lane, so every holder looked well.
+- An entry asks about each call that takes over 18 ms, up to 13 times in a second, and each question is answered. By that count a slow call makes
+  up to 29 messages in place of two. We take that for the reason why the collapse outlasted its cause.
+
+Thirty nodes at 2,400 calls a second each did not collapse, as a busy pair puts many messages into one packet. Four nodes on each of those machines did.
+So the cause is many peers, and not many machines. [Performance](../docs/performance.md#400-machines-at-the-targets-rate) has that load.
+
+| Option | Successes a second | Ran out their deadline |
+|---|---|---|
+| Nothing, three runs | 2,000 to 2,540 | 74 to 77% |
+| Refuse nine calls in ten, and ask nothing, while even the *quickest* envelope is 20 to 40 ms late. One run; not committed. | 4,140 | 51% |
+| The same while *most peers* are 50 ms late, with a share that falls by a third and rises by an eighth (chosen), three runs | 5,290 to 6,170 | 3% |
+
+The quickest envelope is a poor sign, since one idle or nearby peer hides all the others. A fixed tenth was also too much at eight times the capacity. We changed
+both at once, and did not measure the questions apart from the refusals.
+
+The last 3% are still not refused in time. A node whose own sending is slow sees no late peer. And the simulator could not have found any of this, because its
+lanes are no slower for being full.
+
+## What else broke at 400
+
+- **The first JavaScript and Python uploads took over two minutes**, and 33 of 40 load tools gave up and had to be started again. They reached all nodes at once, so none could
+  fetch an engine from a peer. Each compiled both, at low priority on a machine that the import kept full. Once the import stopped, they were done in 20 s. We left that alone.
+- **Three nodes did not come up after `kill -9` and an immediate start.** We have no logs of them. Two came up with the next start, so we guess that the old process still held its ports or its lock.
+
 ## What held
 
-A zone of 17 machines was cut off, and then emptied. 50 machines lost power together, and later 199 of 400. These were the first
+A zone of 17 machines was cut off, and then emptied. 50 machines lost power together, and later 199 of 400, twice. These were the first
 real power cuts for the present store and packs. Nothing that was acknowledged was lost.
 
 ## What went wrong in the method
 
 - Compiling 2 million components took 25 minutes of about 45 that the machines were held. The load tool deploys through a random
   node, so slow machines collect its requests while a fifth of the CPU idles.
-- We offered the 400 machines 80,000 to 300,000 calls a second too, and have no figure. In one attempt the tools began up to tens of
+- We offered the first 400 machines 80,000 to 300,000 calls a second too, and got no figure. In one attempt the tools began up to tens of
   seconds apart, though each reported that every promise held. In the other, the machines were given up while the tools were still
   auditing. We blame its asking each node in turn whether it is ready, before and after a trace. It now asks 32 at once.
 
@@ -62,4 +96,4 @@ real power cuts for the present store and packs. Nothing that was acknowledged w
 
 - Entries that send a call to a replica by a map that the client or balancer holds, which would remove the hop.
 - No beats at all between nodes that share no shard, with a result as the only sign of life.
-- Telling followers of a commit with the next entry or heartbeat, instead of at once.
+- Skipping a beat to a peer that has just had a call.
