@@ -27,6 +27,8 @@ const ASK_FIRST_AFTER: Duration = Duration::from_millis(18);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(6);
 /// Doubles after each further question.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(18);
+/// A strained entry asks only the holder, for as long as that is heard, and no more often than this.
+const ASK_STRAINED_AFTER: Duration = Duration::from_millis(200);
 
 /// Whom an entry owes a reply, and by when.
 #[derive(Clone, Copy)]
@@ -86,17 +88,16 @@ impl Dispatched {
 
     pub fn ask_timeout(&mut self, io: &mut Io) {
         let Some(pause) = self.pause else { return };
-        // Under a backlog all results are slow, and questions about each would multiply it.
-        if io.peers.is_strained(io.now) && io.peers.is_responsive(self.holder, io.now) {
-            return;
-        }
+        // Under a backlog all results are slow, and many questions about each would multiply it.
+        let spares = io.peers.is_strained(io.now) && io.peers.is_responsive(self.holder, io.now);
         self.pause = Some(match self.questions {
+            _ if spares => ASK_STRAINED_AFTER.max(pause),
             0 => ASK_OTHERS_AFTER,
             1 => ASK_AGAIN_AFTER,
             _ => pause * 2,
         });
         let mut asked = vec![self.holder];
-        if self.questions > 0 && self.timeout.is_none() {
+        if self.questions > 0 && self.timeout.is_none() && !spares {
             let hash = Hash::of_service(&self.service);
             let mut others = io.holders(io.config.map.shard_of(hash));
             others.retain(|other| *other != self.holder);

@@ -21,7 +21,7 @@ pub(super) struct Backlog {
     opened: Instant,
     peers: u32,
     late_peers: u32,
-    was_late: bool,
+    late_rounds: u32,
     strained_until: Instant,
     share: u64,
 }
@@ -41,12 +41,14 @@ impl Backlog {
 
     fn close(&mut self, is_late: bool, now: Instant) {
         let share = self.share(now);
-        if is_late && self.was_late {
+        self.late_rounds = if is_late { self.late_rounds.saturating_add(1) } else { 0 };
+        // What one stall has held up can fill two rounds.
+        if self.late_rounds >= if self.is_strained(now) { 2 } else { 3 } {
             (self.share, self.strained_until) = (CALLS_MIN.max(share * 2 / 3), now + STRAIN_LASTS);
         } else if !is_late {
             self.share = ALL_CALLS.min(share + share / 8);
         }
-        (self.opened, self.peers, self.late_peers, self.was_late) = (now, 0, 0, is_late);
+        (self.opened, self.peers, self.late_peers) = (now, 0, 0);
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {
@@ -83,7 +85,7 @@ mod tests {
     #[test]
     fn the_share_falls_while_most_peers_are_late_and_is_whole_a_second_later() {
         let shares = shares(2100, |peer, at| if peer > 5 && at < 1000 { 80 } else { 1 });
-        assert_eq!([shares[99], shares[100], shares[999]], [ALL_CALLS, 666, CALLS_MIN]);
+        assert_eq!([shares[149], shares[150], shares[999]], [ALL_CALLS, 666, CALLS_MIN]);
         assert!(shares[1500] > CALLS_MIN && shares[1500] < ALL_CALLS);
         assert_eq!(shares[2000], ALL_CALLS);
     }
@@ -91,7 +93,7 @@ mod tests {
     #[test]
     fn slow_peers_in_the_minority_or_one_stall_are_no_backlog() {
         let minority = shares(1000, |peer, _| if peer > 10 { 900 } else { 1 });
-        let stall = shares(1000, |_, at| if (200..250).contains(&at) { 900 } else { 1 });
+        let stall = shares(1000, |_, at| if (200..300).contains(&at) { 900 } else { 1 });
         assert!(minority.into_iter().chain(stall).all(|share| share == ALL_CALLS));
     }
 }
