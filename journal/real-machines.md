@@ -70,6 +70,10 @@ So the cause is many peers, and not many machines. [Performance](../docs/perform
 The quickest envelope is a poor sign, since one idle or nearby peer hides all the others. A fixed tenth was also too much at eight times the capacity. We changed
 both at once, and did not measure the questions apart from the refusals.
 
+Those runs asked nothing while strained. An audit showed that this let calls overrun their service's `timeout` by up to 257 ms on a slow network, and that one stall could
+pass for a backlog. So a strained entry now asks the holder, every 200 ms, and strain takes 150 ms to begin instead of 100. The load was not run again after that.
+A network that is slow but not full now costs calls too: with 150 ms added to every link, 41% were refused where none had been.
+
 The last 3% are still not refused in time. A node whose own sending is slow sees no late peer. And the simulator could not have found any of this, because its
 lanes are no slower for being full.
 

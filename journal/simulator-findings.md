@@ -76,6 +76,7 @@ The random scenario could not have found the second or the fourth: it heals befo
 | Every node is ready within 10 s of the healing, again | A node that was asked to stop while frozen stopped only after the healing, and was kept down. 5 of 70,000 seeds. | Healing ends that stop too. |
 | A restored cluster fetches no code | A lifted quota takes a second to spread, and the audit retried its refused call meanwhile. Four refusals make a service hot, so the entry became an outpost and fetched the code, as it should. One random seed. | Only a node's fetch of code that it was granted as an outpost is excused. Half of the restored clusters of `backup` now make every call hot, and the old check fails 18 of its 200 seeds. With code left out on one replica, both checks fail 137. |
 | A firing that is reported has run, across a recovery | The history leaves out what old replicas fire once they are back. After a wipe none comes back, and the time of that stood at zero, so every earlier run was left out. That showed once the reads of spared shards were kept. 9 of 30,000 seeds. | The runs stay, and so are also held against those after the recovery. `quorum-lost` has schedules, and on ten nodes 19 of its 20 seeds failed. |
+| Code that a shard names is on a quorum, during a handover | Four disks had turned the shard's rows into its heir's, 0.1 ms before any node brought that map into force. So the check believed the fifth replica, which had been cut off since before an unused upload was collected. 1 of 100,000 seeds. | Once a disk has handed over, the heirs' rows count. |
 
 An independent review of the first four changes found that three checks ask less than they could:
 

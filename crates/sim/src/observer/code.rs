@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use torpor_core::map::{GroupId, Hash, NodeId};
+use torpor_core::disk::Chunk;
+use torpor_core::map::{GroupId, Hash, NodeId, Shard};
 use torpor_core::state::code_named_by;
 use torpor_model::Digest;
 
@@ -12,9 +13,26 @@ impl World {
     /// The code that a group names, according to the running replica that is furthest ahead.
     pub fn recorded_code(&mut self, group: GroupId) -> BTreeSet<Digest> {
         let replicas = self.map.replicas(group).to_vec();
-        let states = replicas.into_iter().filter_map(|node| self.state_of(node, group));
-        let rows = states.max_by_key(|state| state.position.index).map(|state| state.rows);
-        rows.iter().flatten().filter_map(|row| code_named_by(&row.key)).collect()
+        let states =
+            self.handed_over(group).or_else(|| Some(vec![self.furthest(group, replicas)?]));
+        let rows = states.iter().flatten().flat_map(|state| &state.rows);
+        rows.filter_map(|row| code_named_by(&row.key)).collect()
+    }
+
+    /// A disk turns a group's rows into its heirs' a moment before any node brings that map into force.
+    fn handed_over(&mut self, group: GroupId) -> Option<Vec<Chunk>> {
+        let heirs = self.map.move_of(group)?.heirs.clone();
+        let state_of_heir = |mut heir: Shard| {
+            let has_parent = |it: Chunk| it.position.index > 0;
+            heir.replicas.retain(|node| !self.state_of(*node, group).is_some_and(has_parent));
+            self.furthest(heir.group, heir.replicas).filter(|state| state.position.index > 0)
+        };
+        heirs.into_iter().map(state_of_heir).collect()
+    }
+
+    fn furthest(&mut self, group: GroupId, nodes: Vec<NodeId>) -> Option<Chunk> {
+        let states = nodes.into_iter().filter_map(|node| self.state_of(node, group));
+        states.max_by_key(|state| state.position.index)
     }
 
     /// Whether an upload that was acknowledged may have been collected since.
