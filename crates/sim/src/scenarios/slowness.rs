@@ -108,7 +108,8 @@ pub fn slow_snapshot(world: &mut World) -> Script {
 pub fn late_peers(world: &mut World) -> Script {
     let workload = &mut world.setup.workload;
     (workload.services, workload.call_gap, workload.keyed_percent) = (40, us(400), 0);
-    prepare(world)?;
+    workload.timeout = ms(600);
+    let services = prepare(world)?;
     let (start, end) = (world.now + secs(1), world.now + secs(3));
     world.start_workload(end + secs(3));
     world.run_for(secs(1));
@@ -117,7 +118,12 @@ pub fn late_peers(world: &mut World) -> Script {
     }
     let sent = |world: &World| world.observer.sent.values().map(|it| it[0]).sum::<u64>();
     world.run_for(secs(1));
-    let before = sent(world);
+    let (before, slept) = (sent(world), world.now);
+    let entries: Vec<_> = world.nodes().collect();
+    for (service, &entry) in services.iter().cycle().zip(entries.iter().cycle()).take(400) {
+        let draft = CallDraft { target: "/sleep/2000".into(), ..CallDraft::plain(service) };
+        world.call(entry, draft, Box::new(|_, _| {}));
+    }
     world.run_for(secs(1));
     let late = sent(world) - before;
     world.run_for(secs(2));
@@ -125,6 +131,9 @@ pub fn late_peers(world: &mut World) -> Script {
     world.run_for(secs(1));
     measure(world, "envelopes in a late second", late, sent(world) - before)?;
     world.run_for(secs(1));
+
+    let slowest = calls(world).filter(|it| it.start == slept).map(|it| it.end - slept).max();
+    measure_ms(world, "for a sleeper's timeout", slowest.expect("they have ended"), ms(650))?;
 
     let is_refused =
         |call: &Call| call.answer().is_some_and(|it| it.code == Some(Code::Overloaded));
