@@ -62,7 +62,8 @@ The random scenario could not have found the second or the fourth: it heals befo
   whichever replica it heard last, and may wake the service there too.
 - **Rejected changes take a leader's room for 10 s each.** With room for one request, a single wrong `If-Match`
   held up every change to that shard for that long. With the default bound it takes 1,600 rejections a second.
-  That room is now shared like any other, so such a tenant holds up only its own changes.
+  Sharing that room like any other was not enough: a pool of one still goes whole to one tenant. In 1 of 100,000 seeds a deploy waited 10 s for
+  another tenant's rejection, lost its upload to collection meanwhile, and then waited for its own. A tenant with no rejection now needs only room for its request.
 
 ## Checks that were wrong
 

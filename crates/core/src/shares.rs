@@ -100,6 +100,10 @@ impl<K: Copy + Ord + Hash, V: OfTenant> Shared<K, V> {
         self.tally.holds_much(tenant)
     }
 
+    pub fn holds_none(&self, tenant: &Name) -> bool {
+        self.tally.held(tenant) == 0
+    }
+
     pub fn insert(&mut self, key: K, due: Instant, value: V) {
         self.tally.add(value.tenant());
         self.table.insert(key, due, value);

@@ -168,7 +168,9 @@ impl Leader {
             Op::Command(Command::Finish(_), _) => true,
             Op::Command(Command::Change(change), _) => {
                 let left = bound.saturating_sub(self.requests.open.len());
-                self.requests.rejected.has_room(&change.service.tenant, left)
+                let (rejected, tenant) = (&self.requests.rejected, &change.service.tenant);
+                // Others' rejections never hold a tenant up, so its first ones may lie beyond the bound.
+                rejected.has_room(tenant, left) || (left > 0 && rejected.holds_none(tenant))
             }
             Op::Command(Command::Begin(begin), _)
                 if self.is_behind(io.now)
