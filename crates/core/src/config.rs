@@ -79,6 +79,7 @@ pub struct Bounds {
     pub control_requests: usize,
     /// Requests that the leader of one group works on. Beyond it, claims and queries get
     /// `overloaded`, and changes wait at their sender.
+    /// Rejected changes count too, but for those of a tenant that had none, which only expire.
     pub leader_requests: usize,
     /// The log that one replica keeps. A follower further behind gets a snapshot.
     pub log_entries: usize,

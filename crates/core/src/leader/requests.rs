@@ -169,7 +169,7 @@ impl Leader {
             Op::Command(Command::Change(change), _) => {
                 let left = bound.saturating_sub(self.requests.open.len());
                 let (rejected, tenant) = (&self.requests.rejected, &change.service.tenant);
-                // Others' rejections never hold a tenant up, so its first ones may lie beyond the bound.
+                // A tenant with no rejection waits for nobody's, so its first ones may lie beyond the bound.
                 rejected.has_room(tenant, left) || (left > 0 && rejected.holds_none(tenant))
             }
             Op::Command(Command::Begin(begin), _)
