@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use torpor_model::cluster_file::ClusterFile;
+use torpor_model::cluster_file::ClusterFileNode;
+use torpor_server::NodeConfig;
 
 use crate::harness::{Cluster, wait_until};
 
@@ -17,18 +18,27 @@ pub fn invite(cluster: &Cluster, name: &str, host: &str) -> String {
 fn join(cluster: &mut Cluster, name: &str, token: &str) -> usize {
     fs::write(cluster.path("token"), token).unwrap();
     cluster.cli(&["node", "join", "token"]).ok();
-    let file = fs::read(cluster.path(".torpor/cluster.json")).unwrap();
-    let mut node = serde_json::from_slice::<ClusterFile>(&file).unwrap().nodes.pop().unwrap();
-    let config = cluster.path(name).join("node.toml").display().to_string();
-    node.command =
-        [env!("CARGO_BIN_EXE_torpor"), "node", "run", "--config", &config].map(String::from).into();
-    node.data = cluster.path(name).join("data");
-    cluster.file.nodes.push(node);
+    start_joined(cluster, name)
+}
+
+/// Starts the member whose folder `node join` has made.
+pub fn start_joined(cluster: &mut Cluster, name: &str) -> usize {
+    let path = cluster.path(name).join("node.toml");
+    let config = NodeConfig::load(&path).unwrap();
+    let command = [env!("CARGO_BIN_EXE_torpor"), "node", "run", "--config", path.to_str().unwrap()];
+    cluster.file.nodes.push(ClusterFileNode {
+        name: name.into(),
+        calls: config.calls_listen,
+        control: config.control_listen,
+        pid: 0,
+        data: config.data,
+        command: command.map(String::from).into(),
+    });
     cluster.restart(cluster.nodes().end - 1);
     cluster.nodes().end - 1
 }
 
-fn groups_of(cluster: &Cluster, name: &str) -> Option<u64> {
+pub fn groups_of(cluster: &Cluster, name: &str) -> Option<u64> {
     let status = cluster.cli(&["cluster", "status", "--json"]).json();
     let member = status["members"].as_array().unwrap().iter().find(|it| it["name"] == name)?;
     member["groups"].as_u64()

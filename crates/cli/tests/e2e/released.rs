@@ -7,10 +7,14 @@ use std::fs;
 use std::net::TcpListener;
 
 use serde_json::Value;
+use torpor_server::NodeConfig;
 
 use crate::harness::{Ask, Cluster, repo, wait_until};
 use crate::key_value::guest;
+use crate::members;
 
+/// A build after 0.3.0, by its commit. Its archive has the most kinds of stored things.
+const LATE_0_3: &str = "0.3.0-78c7112";
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 const LISTENERS: [&str; 3] = ["calls_listen", "control_listen", "peer_listen"];
 
@@ -124,6 +128,39 @@ fn assert_data(cluster: &Cluster, node: usize) {
     }
 }
 
+/// What only the archive of [`LATE_0_3`] has.
+fn assert_late_data(cluster: &Cluster, node: usize) {
+    let call = |service| cluster.call(node, service, "/");
+    let signed_in = cluster.call(node, "probe", "/nonce").key("signed-in");
+    let signed_in = signed_in.header("cookie", "user=ann").token("ann").send();
+    assert_eq!(signed_in.text(), recorded(cluster, "signed-in-nonce"));
+    assert!(call("capable").key("once").post("kv default increment once 1").send().replayed());
+    assert_eq!(guest(cluster, node, "capable", "kv default get once"), "1");
+    assert!(guest(cluster, node, "capable", "kv other get large") == "v".repeat(100_000));
+    let past_delete = call("erased").key("past-delete").post("echo").send();
+    assert_eq!(past_delete.text(), recorded(cluster, "past-delete"));
+
+    wait_until("the canary", || guest(cluster, node, "vault", "env side") == "canary");
+    (0..8).for_each(|_| assert_eq!(guest(cluster, node, "vault", "env KEY"), "fresh"));
+    assert_eq!(call("hello-p3").send().text(), "Hello from Torpor!\n");
+    assert_eq!(guest(cluster, node, "capable-p3", "kv default get k"), "kept by 0.3");
+
+    let quotas = &cluster.control(node, "/v1/tenants/acme").send().json(200)["quotas"];
+    let held = ["storage_bytes", "key_value_bytes", "concurrent_calls"].map(|it| &quotas[it]);
+    assert_eq!(held, [100 << 20, 1 << 20, 50]);
+    let audit = &cluster.control(node, "/v1/tenants/acme/audit").send().json(200)["items"];
+    assert!(covers(audit, &recorded(cluster, "audit.json").parse().unwrap()), "{audit}");
+    for void in ["revoked.token", "old-operator.token"] {
+        let ask = cluster.anonymous(node, "/v1/tenants/acme").token(recorded(cluster, void).trim());
+        ask.send().problem(401, "unauthorized");
+    }
+}
+
+fn assert_all_of_late_0_3(cluster: &Cluster) {
+    assert_all_since_0_2(cluster);
+    cluster.nodes().for_each(|node| assert_late_data(cluster, node));
+}
+
 #[test]
 fn a_cluster_of_0_1_opens_whole_and_takes_changes() {
     opens_whole_and_takes_changes("0.1.0", assert_all);
@@ -149,7 +186,49 @@ fn a_cluster_of_0_3_opens_whole_and_takes_changes() {
 
 #[test]
 fn a_backup_of_0_3_is_restored() {
-    let mut cluster = unpack("0.3.0");
+    restores("0.3.0");
+}
+
+#[test]
+fn a_cluster_of_late_0_3_opens_whole_and_takes_changes() {
+    let cluster = opens_whole_and_takes_changes(LATE_0_3, assert_all_of_late_0_3);
+    // The release erased its data with the delete.
+    assert_eq!(cluster.change(&["rollback", "erased", "--to", "1"]), 3);
+    assert_eq!(guest(&cluster, 2, "erased", "kv default get k"), "absent");
+}
+
+#[test]
+fn a_backup_of_late_0_3_is_restored() {
+    let cluster = restores(LATE_0_3);
+    cluster.nodes().for_each(|node| assert_late_data(&cluster, node));
+}
+
+#[test]
+fn a_join_token_of_late_0_3_joins_and_its_log_rebuilds_a_node() {
+    let mut cluster = unpack(LATE_0_3);
+    fs::remove_dir_all(cluster.path(".torpor/n3")).unwrap();
+    cluster.up(&[]);
+    cluster.cli(&["node", "join", "answers/n4.token"]).ok();
+
+    // It takes the first founder's ports, on the next loopback address.
+    let load = |path: &str| NodeConfig::load(&cluster.path(path)).unwrap();
+    let (founder, mut joiner) = (load(".torpor/n1.toml"), load("n4/node.toml"));
+    let beside = |address: &str| address.replace(".1:", ".2:");
+    joiner.calls_listen = beside(&founder.calls_listen);
+    joiner.control_listen = beside(&founder.control_listen);
+    joiner.peer_listen = beside(&founder.peer_listen);
+    joiner.peers = founder.peers;
+    joiner.peers.insert(founder.name, founder.peer_listen);
+    joiner.save(&cluster.path("n4/node.toml")).unwrap();
+
+    let joined = members::start_joined(&mut cluster, "n4");
+    wait_until("the new member to get replicas", || members::groups_of(&cluster, "n4") > Some(0));
+    cluster.wait_ready(joined);
+    assert_all_of_late_0_3(&cluster);
+}
+
+fn restores(release: &str) -> Cluster {
+    let mut cluster = unpack(release);
     fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
     crate::backup::restore(&cluster, &["--key", "old", "--nodes", "3"]).ok();
     cluster.up(&[]);
@@ -160,9 +239,10 @@ fn a_backup_of_0_3_is_restored() {
         assert_eq!(answer.text(), recorded(&cluster, "nonce"));
     }
     assert_schedule_goes_on(&cluster);
+    cluster
 }
 
-fn opens_whole_and_takes_changes(release: &str, assert_whole: fn(&Cluster)) {
+fn opens_whole_and_takes_changes(release: &str, assert_whole: fn(&Cluster)) -> Cluster {
     let mut cluster = unpack(release);
     cluster.up(&[]);
     assert_whole(&cluster);
@@ -179,6 +259,7 @@ fn opens_whole_and_takes_changes(release: &str, assert_whole: fn(&Cluster)) {
     cluster.cli(&["delete", "shop", "--tenant", "acme"]).ok();
     let tenants = cluster.cli(&["tenant", "list", "--json"]).json();
     assert_eq!(tenants[0]["tenant"], "acme");
+    cluster
 }
 
 /// The empty node applies every released log entry again, and no native code is of any use.
