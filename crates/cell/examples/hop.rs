@@ -74,7 +74,7 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
         variables: Default::default(),
         secrets: Default::default(),
         response_bytes_max: BODY_BYTES_MAX,
-        request: Request { method, authority, target, headers: Vec::new(), body: "".into() },
+        request: Request { method, authority, target, ..Request::default() },
     })
 }
 

@@ -152,7 +152,7 @@ impl Stream {
             variables: Default::default(),
             secrets: Default::default(),
             response_bytes_max: 1 << 20,
-            request: Request { method, authority, target, headers: Vec::new(), body: "".into() },
+            request: Request { method, authority, target, ..Request::default() },
         })
     }
 

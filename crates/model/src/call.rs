@@ -38,14 +38,25 @@ pub struct Call {
 }
 
 /// What the guest is given: no `Host`, hop-by-hop or `Torpor-*` header of a client's is left.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub method: String,
+    /// The scheme that the client used, which may have been to a proxy.
+    pub scheme: Scheme,
     pub authority: String,
     /// The path and the query.
     pub target: String,
     pub headers: Headers,
     pub body: Bytes,
+}
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Scheme {
+    #[default]
+    Http,
+    Https,
 }
 
 impl Request {

@@ -7,7 +7,8 @@ use std::str::FromStr;
 use ipnet::IpNet;
 
 use crate::Capabilities;
-use crate::host_call::{HostCall, Scheme};
+use crate::call::Scheme;
+use crate::host_call::HostCall;
 use crate::text::{Invalid, quote};
 
 /// For each of the three lists.
@@ -47,13 +48,13 @@ impl Capabilities {
     /// The error names the grant that is missing.
     pub fn check(&self, call: &HostCall) -> Result<(), String> {
         let (wanted, list) = match call {
-            HostCall::Outbound(it) if self.allows(it.scheme, &it.request.authority) => {
+            HostCall::Outbound(it) if self.allows(it.request.scheme, &it.request.authority) => {
                 return Ok(());
             }
             HostCall::Service(it) if self.allowed_services.contains(&it.service) => return Ok(()),
             HostCall::KeyValue(it) if self.key_value_stores.contains(&it.store) => return Ok(()),
             HostCall::Outbound(it) => {
-                let origin = format!("{}://{}", it.scheme.as_str(), it.request.authority);
+                let origin = format!("{}://{}", it.request.scheme.as_str(), it.request.authority);
                 (origin, "allowed_outbound_hosts")
             }
             HostCall::Service(it) => (it.service.to_string(), "allowed_services"),

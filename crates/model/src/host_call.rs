@@ -44,17 +44,10 @@ pub enum HostCall {
 /// A request to a server outside the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outbound {
-    pub scheme: Scheme,
     pub request: Request,
     pub connect_timeout: Option<Duration>,
     pub first_byte_timeout: Option<Duration>,
     pub between_bytes_timeout: Option<Duration>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Scheme {
-    Http,
-    Https,
 }
 
 /// A call to another service of the guest's tenant.

@@ -32,7 +32,7 @@ pub(super) struct Exchange {
 impl Exchange {
     /// `wasi:http` forbids a `host` field, so the guest finds the host name in the authority.
     pub fn new(request: Request, body_bytes_max: usize, holding: Arc<Holding>) -> Result<Self> {
-        let uri = Uri::builder().scheme("http").authority(request.authority);
+        let uri = Uri::builder().scheme(request.scheme.as_str()).authority(request.authority);
         let uri = uri.path_and_query(request.target).build()?;
         let mut builder = http::Request::builder().method(request.method.as_str()).uri(uri);
         for (name, value) in request.headers {
@@ -85,8 +85,10 @@ impl Exchange {
         ) -> F,
     ) -> Result<Response> {
         let (sender, head) = tokio::sync::oneshot::channel();
+        let secure = self.request.uri().scheme() == Some(&http::uri::Scheme::HTTPS);
+        let scheme = if secure { Scheme::Https } else { Scheme::Http };
         let request = self.request.map(whole);
-        let request = store.data_mut().http().new_incoming_request(Scheme::Http, request)?;
+        let request = store.data_mut().http().new_incoming_request(scheme, request)?;
         let out = store.data_mut().http().new_response_outparam(sender)?;
 
         let mut response = pin!(async {

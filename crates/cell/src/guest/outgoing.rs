@@ -9,10 +9,10 @@ use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, RETRY_AFTER};
 use http::{HeaderName, HeaderValue, StatusCode};
 use http_body_util::{BodyExt, Full};
-use torpor_model::call::{Headers, Reply, Request, Response, Standing, header};
+use torpor_model::call::{Headers, Reply, Request, Response, Scheme, Standing, header};
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
-    HostCall, HostFailure, HostReply, NetworkFailure, Outbound, Scheme, ServiceCall,
+    HostCall, HostFailure, HostReply, NetworkFailure, Outbound, ServiceCall,
 };
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 use torpor_model::{Code, Outcome, Problem};
@@ -55,7 +55,6 @@ async fn send(
     request: http::Request<Body>,
     options: RequestOptions,
 ) -> Result<Response, Error> {
-    let secure = request.uri().scheme() == Some(&http::uri::Scheme::HTTPS);
     let host = request.uri().host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
     let mut room = Room::new(line.clone());
     let request = collect(request, &mut room).await?;
@@ -66,7 +65,6 @@ async fn send(
             timeout: options.first_byte_timeout,
         }),
         None => HostCall::Outbound(Outbound {
-            scheme: if secure { Scheme::Https } else { Scheme::Http },
             request,
             connect_timeout: options.connect_timeout,
             first_byte_timeout: options.first_byte_timeout,
@@ -124,7 +122,16 @@ async fn collect(request: http::Request<Body>, room: &mut Room) -> Result<Reques
     if declared || !body.is_empty() {
         headers.push((CONTENT_LENGTH.to_string(), body.len().to_string().into()));
     }
-    Ok(Request { method: head.method.to_string(), authority, target, headers, body: body.into() })
+    let secure = head.uri.scheme() == Some(&http::uri::Scheme::HTTPS);
+    let scheme = if secure { Scheme::Https } else { Scheme::Http };
+    Ok(Request {
+        method: head.method.to_string(),
+        scheme,
+        authority,
+        target,
+        headers,
+        body: body.into(),
+    })
 }
 
 fn from_service(reply: Reply) -> Response {

@@ -82,8 +82,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
             method: "GET".into(),
             authority: "s.t.localhost".into(),
             target: target.into(),
-            headers: Vec::new(),
-            body: Bytes::new(),
+            ..Request::default()
         },
     }
 }

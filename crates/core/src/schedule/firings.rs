@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use torpor_model::call::{Call, Reply, Request, header};
+use torpor_model::call::{Call, Reply, Request, Scheme, header};
 use torpor_model::schedule::{Firing, FiringTiming, format_tick};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind};
 
@@ -199,6 +199,7 @@ impl Claimed {
         let Due { service, cron, path, timeout, tick_ms, .. } = &self.due;
         let request = Request {
             method: "POST".into(),
+            scheme: Scheme::Http,
             authority: [service.service.as_str(), service.tenant.as_str()].join("."),
             target: path.clone(),
             headers: vec![

@@ -113,8 +113,7 @@ mod tests {
 
     async fn call(inputs: &Inputs, timeout: Option<Duration>) -> Option<Problem> {
         let service = ServiceId::from_host("a.b.c", "c").unwrap();
-        let (method, authority, target, headers, body) = Default::default();
-        let request = Request { method, authority, target, headers, body };
+        let request = Request::default();
         let call = Call { service, key: None, timeout, request };
         inputs.seat(&call, now()).unwrap().call(call.into(), now()).await.err()
     }

@@ -117,8 +117,7 @@ mod tests {
     const START: Instant = Instant(1 << 40);
 
     fn call(host: &str, key: Option<&str>) -> Call {
-        let (method, authority, target, headers, body) = Default::default();
-        let request = Request { method, authority, target, headers, body };
+        let request = Request::default();
         let (service, key) = (ServiceId::from_host(host, "c"), key.map(|it| it.parse().unwrap()));
         Call { service: service.unwrap(), key, timeout: None, request }
     }

@@ -8,7 +8,7 @@ use http::Method;
 use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, Headers, Reply, Request, Standing, Timing};
+use torpor_model::call::{Call, Headers, Reply, Request, Scheme, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::{
     Code, Executed, Instant, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId,
@@ -137,8 +137,7 @@ fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
     if head.method == Method::CONNECT || !head.uri.path().starts_with('/') {
         return Err(invalid("a call needs a path, and cannot be a CONNECT"));
     }
-    let (method, authority, target, headers, body) = Default::default();
-    let request = Request { method, authority, target, headers, body };
+    let request = Request::default();
     Ok(Call { service, key: headers::key(&head.headers)?, timeout: timeout(head)?, request })
 }
 
@@ -149,6 +148,7 @@ fn request(head: &Parts, body: Bytes) -> Result<Request, Problem> {
     }
     Ok(Request {
         method: head.method.as_str().into(),
+        scheme: Scheme::Http,
         authority: headers::authority(head)?.into(),
         target: match head.uri.query() {
             Some(query) => [head.uri.path(), "?", query].concat(),

@@ -57,7 +57,7 @@ impl Client {
         let received = self.bytes.open(Some(tenant.clone()));
 
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
-        let origin = Origin::new(outbound.scheme, &outbound.request.authority);
+        let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
         let place = (tenant, origin.ok_or_else(malformed)?);
         let request = to_http(outbound.request).ok_or_else(malformed)?;
         let connecting = self.connection(&place);

@@ -21,8 +21,9 @@ use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
 use torpor_model::Name;
+use torpor_model::call::Scheme;
 use torpor_model::grants::{Host, Origin};
-use torpor_model::host_call::{NetworkFailure, Scheme};
+use torpor_model::host_call::NetworkFailure;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::{OutboundConfig, addresses};

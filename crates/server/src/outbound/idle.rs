@@ -55,7 +55,7 @@ impl<T> Idle<T> {
 
 #[cfg(test)]
 mod tests {
-    use torpor_model::host_call::Scheme;
+    use torpor_model::call::Scheme;
 
     use super::*;
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
 use torpor_core::map::NodeId;
-use torpor_model::call::{Call, Reply, Request, Standing};
+use torpor_model::call::{Call, Reply, Request, Scheme, Standing};
 use torpor_model::{CallKey, Code, Outcome, OutcomeKind, ServiceId, limits};
 
 use crate::clock::longest;
@@ -84,6 +84,7 @@ impl World {
         let id = RequestId(self.next_id());
         let request = Request {
             method: "POST".into(),
+            scheme: Scheme::Http,
             authority: format!("{}.{}.localhost", service.service, service.tenant),
             target,
             headers: vec![(guests::CALL_HEADER.into(), id.0.to_string().into())],

@@ -12,7 +12,7 @@ use torpor_core::map::NodeId;
 use torpor_model::activation::Activation;
 use torpor_model::call::{Request, header};
 use torpor_model::host_call::{
-    HostCall, HostFailure, HostReply, HostResult, Outbound, Scheme, ServiceCall,
+    HostCall, HostFailure, HostReply, HostResult, Outbound, ServiceCall,
 };
 use torpor_model::limits::CALL_DEPTH_MAX;
 use torpor_model::{Name, Revision, ServiceId};
@@ -145,14 +145,8 @@ impl World {
         let request =
             Request { authority: host.into(), body: body.clone(), ..activation.request.clone() };
         let (connect_timeout, first_byte_timeout, between_bytes_timeout) = Default::default();
-        let scheme = Scheme::Http;
-        let outbound = Outbound {
-            scheme,
-            request,
-            connect_timeout,
-            first_byte_timeout,
-            between_bytes_timeout,
-        };
+        let outbound =
+            Outbound { request, connect_timeout, first_byte_timeout, between_bytes_timeout };
         let granted = is_granted(activation, host);
         let then = move |world: &mut World, result: Option<HostResult>| {
             world.check_grant(granted, &result);
