@@ -1,5 +1,6 @@
 //! The `torpor` command. Each verb has a file in `verbs`; this one only chooses among them.
 
+mod bare;
 mod builds;
 mod client;
 mod context;

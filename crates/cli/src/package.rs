@@ -15,10 +15,11 @@ use crate::client::Client;
 use crate::exit::{Exit, Stop};
 use crate::manifest::Manifest;
 use crate::oci::Reference;
-use crate::output;
+use crate::{bare, output};
 
 pub struct Package {
     pub name: Name,
+    /// With `routes` and all settings for a manifest, and otherwise with only a `component`.
     pub change: ChangeBody,
     /// Each with the file or the reference that it came from.
     pub components: BTreeMap<Digest, (String, Bytes)>,
@@ -101,7 +102,10 @@ impl Package {
             let uploaded = client.upload(service, *digest, code.clone()).await;
             uploaded.with_context(|| format!("cannot upload {path}"))?;
         }
-        client.change(service, Some(&self.change), if_generation).await
+        match self.change.component {
+            Some(it) => bare::deploy(client, service, (it, &self.change), if_generation).await,
+            None => client.change(service, Some(&self.change), if_generation).await,
+        }
     }
 }
 

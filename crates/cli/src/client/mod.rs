@@ -19,11 +19,11 @@ use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use torpor_model::api::{Acknowledgment, ChangeBody, Page};
 use torpor_model::call::header::IDEMPOTENCY_KEY;
-use torpor_model::{Code, Digest, Generation, Name, Problem, ServiceId};
+use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, Problem, Release, ServiceId};
 
 pub use self::http::{Address, exchange};
 use self::meter::Meter;
-use crate::exit::{Exit, Stop};
+use crate::exit::{self, Exit, Stop};
 use crate::output;
 
 /// The pauses between attempts. Together they outlast an election and the lease that follows it.
@@ -98,6 +98,23 @@ impl Client {
             items.append(&mut page.items);
         }
         Ok(items)
+    }
+
+    /// The service's generation and what it runs, if it exists. It must then be at `expected`.
+    pub async fn live(
+        &self,
+        id: &ServiceId,
+        expected: Option<Generation>,
+    ) -> anyhow::Result<Option<(Generation, Release)>> {
+        let GenerationRecord { generation, release, .. } = match self.get(service_path(id)).await {
+            Err(error) if exit::is(&error, Code::ServiceNotFound) => return Ok(None),
+            found => found?,
+        };
+        if let Some(expected) = expected.filter(|it| *it != generation) {
+            let mismatch = format_args!("{id} is at generation {generation}, not {expected}");
+            anyhow::bail!(Exit::Conflict.because(mismatch));
+        }
+        Ok(release.map(|release| (generation, release)))
     }
 
     /// An upload that no generation names changes no service, so its fate is never in doubt.

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR};
-use torpor_model::{Code, Generation, Span};
+use torpor_model::{Generation, Span};
 
-use crate::client::{Address, Client, service_path};
+use crate::client::{Address, Client};
 use crate::local::nodes::Nodes;
 use crate::local::{Folder, Shape, readiness};
+use crate::output;
 use crate::package::Package;
 use crate::settings::Settings;
-use crate::{exit, output};
 
 pub const WAIT_DEFAULT: &str = "2m";
 
@@ -115,12 +115,9 @@ async fn deploy(
     let mut examples = String::new();
     for package in packages {
         let id = settings.service(package.name.clone());
-        match client.get::<serde::de::IgnoredAny>(service_path(&id)).await {
-            Ok(_) => output::progress(format_args!("{id} exists, and is left as it is")),
-            Err(error) if exit::is(&error, Code::ServiceNotFound) => {
-                package.deploy(&client, &id, Some(Generation(0))).await?;
-            }
-            Err(error) => return Err(error),
+        match client.live(&id, None).await? {
+            Some(_) => output::progress(format_args!("{id} exists, and is left as it is")),
+            None => _ = package.deploy(&client, &id, Some(Generation(0))).await?,
         }
         let host = folder.host_of(&id);
         examples += &format!("curl -H 'Host: {host}' http://{}/\n", file.nodes[0].calls);

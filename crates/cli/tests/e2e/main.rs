@@ -6,6 +6,7 @@ mod access;
 mod authoring;
 mod backup;
 mod bad_input;
+mod bare_component;
 mod calls;
 mod capabilities;
 mod changes;

@@ -1,0 +1,65 @@
+//! Deploying a component that came without a manifest. It replaces the code, and nothing else.
+//!
+//! The settings are read and sent back under `If-Match`, so that a change made meanwhile is not
+//! undone.
+
+use anyhow::ensure;
+use torpor_model::api::ChangeBody;
+use torpor_model::{Code, Digest, Generation, Release, Route, ServiceId};
+
+use crate::client::Client;
+use crate::{exit, output};
+
+/// Each attempt that fails has lost to another change of the same service.
+const ATTEMPTS_MAX: u32 = 64;
+
+/// `change` holds `component`, and no settings.
+pub async fn deploy(
+    client: &Client,
+    id: &ServiceId,
+    (component, change): (Digest, &ChangeBody),
+    if_generation: Option<Generation>,
+) -> anyhow::Result<Generation> {
+    let mut attempts = 1..ATTEMPTS_MAX;
+    loop {
+        let (seen, body) = match client.live(id, if_generation).await? {
+            Some((seen, release)) => {
+                output::progress(format_args!("Keeping the settings of generation {seen}"));
+                (seen, with_settings_of(release, component, change.clone())?)
+            }
+            None => (if_generation.unwrap_or_default(), change.clone()),
+        };
+        let result = client.change(id, Some(&body), Some(seen)).await;
+        let overtaken = result.as_ref().is_err_and(|it| exit::is(it, Code::GenerationMismatch));
+        if !overtaken || if_generation.is_some() || attempts.next().is_none() {
+            return result;
+        }
+    }
+}
+
+/// A canary takes the place of the live canary, if there is one, and so also its settings.
+fn with_settings_of(
+    release: Release,
+    component: Digest,
+    change: ChangeBody,
+) -> anyhow::Result<ChangeBody> {
+    let replaced = match (release.canary, change.canary) {
+        (Some(canary), Some(..100)) => canary.revision,
+        _ => release.stable,
+    };
+    ensure!(
+        replaced.routes.iter().all(|route| route.component == replaced.routes[0].component),
+        "the service has several components, and one cannot replace them: deploy its manifest"
+    );
+    let routes = replaced.routes.into_iter().map(|route| Route { component, ..route });
+    Ok(ChangeBody {
+        component: None,
+        routes: Some(routes.collect()),
+        limits: Some(replaced.limits),
+        variables: Some(replaced.variables),
+        capabilities: Some(replaced.capabilities),
+        schedules: Some(replaced.schedules),
+        sticky_header: replaced.sticky_header,
+        ..change
+    })
+}
