@@ -13,8 +13,9 @@ use crate::codec::{decode, seal, unseal};
 use crate::disk::{File, Part, failed};
 use crate::open::{OpenError, Options};
 
-/// Covers the label, the volume, and the rows and log entries of `torpor_core::state`.
-pub(crate) const FORMAT: u32 = 2;
+/// Covers the label, the volume, and the rows and log entries of `torpor_core::state`. Format 2 has the
+/// same layout, and fewer kinds of rows and entries.
+pub(crate) const FORMAT: u32 = 3;
 
 /// With padding and checksum.
 const LABEL_BYTES: usize = 64;
@@ -42,6 +43,23 @@ impl Label {
         }
         file.read(offset, &mut bytes).map_err(failed)?;
         Ok(unseal(SEAL_KEY, &bytes).and_then(|label| decode(label).ok()))
+    }
+
+    /// The database's label, or its spare if a crash in [`Label::upgrade`] has torn it.
+    pub fn of_database(file: &dyn File) -> Result<Option<Label>, DiskError> {
+        Ok(Label::read(file, 0)?.or(Label::read(file, LABEL_BYTES as u64)?))
+    }
+
+    /// Gives a database this label, unless it has it, so that earlier releases refuse the file.
+    /// A spare is made durable first, beside the old label.
+    pub fn upgrade(&self, file: &dyn File) -> Result<(), DiskError> {
+        let (mut old, new) = (vec![0; LABEL_BYTES], seal(SEAL_KEY, self, LABEL_BYTES));
+        file.read(0, &mut old).map_err(failed)?;
+        if old == new {
+            return Ok(());
+        }
+        let write = |first: &[u8]| file.write_durably(0, &[first, &new].concat()).map_err(failed);
+        write(&old).and_then(|()| write(&new))
     }
 
     /// Durable when it returns.

@@ -134,7 +134,7 @@ impl Store {
     /// has no groups.
     pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Opened, OpenError> {
         let file = disk.open(Part::Database).map_err(failed)?;
-        let label = Label::read(&*file, 0)?;
+        let label = Label::of_database(&*file)?;
         label.map_or(Ok(()), |label| label.check(Part::Database, options))?;
         let attempt = |file: Box<dyn File>, label: Option<Label>| {
             let witness = Witness::open(&*disk, options)?;
@@ -142,7 +142,10 @@ impl Store {
                 (0, _) => Database::create(file, options)?,
                 (_, None) => return Err(damaged("its label is unreadable").into()),
                 (_, Some(released::FORMAT)) => released::convert(&*disk, file, options)?,
-                (_, Some(_)) => Database::open(file, options)?,
+                (_, Some(_)) => {
+                    Label::new(options).upgrade(&*file)?;
+                    Database::open(file, options)?
+                }
             };
             Ok(Store::start(disk.clone(), database, witness, options)?)
         };

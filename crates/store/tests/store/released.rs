@@ -1,4 +1,4 @@
-//! A database that the release wrote is converted whole, or not at all.
+//! A database that a release wrote is brought to the present format whole, or not at all.
 
 use std::io::{ErrorKind, Read};
 
@@ -9,13 +9,14 @@ use crate::faults::at_every_call;
 use crate::faulty::{Fault, FaultyDisk};
 use crate::model::*;
 
-const ARCHIVE: &[u8] = include_bytes!("../../../cli/tests/releases/0.1.0.tar.zst");
+const FORMAT_1: &[u8] = include_bytes!("../../../cli/tests/releases/0.1.0.tar.zst");
+const FORMAT_2: &[u8] = include_bytes!("../../../cli/tests/releases/0.3.0.tar.zst");
 /// Where a label has its cluster.
 const CLUSTER: std::ops::Range<usize> = 1..33;
 
-fn released() -> (FaultyDisk, Options) {
+fn released(archive: &[u8]) -> (FaultyDisk, Options) {
     let disk = FaultyDisk::default();
-    let mut archive = tar::Archive::new(ruzstd::decoding::StreamingDecoder::new(ARCHIVE).unwrap());
+    let mut archive = tar::Archive::new(ruzstd::decoding::StreamingDecoder::new(archive).unwrap());
     for mut entry in archive.entries().unwrap().map(Result::unwrap) {
         let state = &mut *disk.state();
         let file = match &*entry.path_bytes() {
@@ -32,7 +33,18 @@ fn released() -> (FaultyDisk, Options) {
 
 #[test]
 fn no_crash_or_full_disk_during_the_conversion_loses_anything() {
-    let (disk, options) = released();
+    survives_faults(released(FORMAT_1));
+}
+
+#[test]
+fn no_crash_or_full_disk_during_the_upgrade_of_a_label_loses_anything() {
+    let (disk, options) = released(FORMAT_2);
+    survives_faults((disk, Options { memory_bytes: 16 << 20, ..options }));
+}
+
+fn survives_faults((disk, options): (FaultyDisk, Options)) {
+    let format = |disk: &FaultyDisk| disk.state().database.bytes[0];
+    assert!(format(&disk) <= 2);
     let right = content(&Store::open(disk.fork().shared(), &options).unwrap());
     assert_eq!(right.len(), 4);
     assert!(right.values().all(|(group, _)| group.trust == Trust::Whole && !group.log.is_empty()));
@@ -41,13 +53,14 @@ fn no_crash_or_full_disk_during_the_conversion_loses_anything() {
         at_every_call(&disk, fault, open, |(), disk| {
             let opened = Store::open(disk.shared(), &options).unwrap();
             assert_eq!((&opened.condition, content(&opened)), (&Condition::Intact, right.clone()));
+            assert!(format(&disk) > 2, "releases that read up to 2 refuse it");
         });
     }
 }
 
 #[test]
 fn an_old_or_damaged_released_database_is_found_out() {
-    let (disk, options) = released();
+    let (disk, options) = released(FORMAT_1);
     let (copy, open) = (disk.copy_database(), || Store::open(disk.shared(), &options).unwrap());
     open().store.write(&vote(9)).unwrap();
     disk.state().database = copy.clone();
