@@ -32,6 +32,9 @@ const GUST: Duration = Duration::from_millis(50);
 const TURN_WAIT: Duration = Duration::from_millis(100);
 const DEADLINE: Duration = Duration::from_secs(1);
 
+#[global_allocator]
+static HEAP: torpor_cell::Heap = torpor_cell::Heap;
+
 fn main() -> Result<()> {
     match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
         [role] if role == "cell-host" => torpor_cell::cell_host_main(),

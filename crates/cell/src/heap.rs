@@ -3,8 +3,11 @@
 //! A call's small objects are freed on other threads than those that made them, which mimalloc does
 //! without a lock. Compilers keep the C library's allocator, because their memory cap counts address
 //! space, of which mimalloc reserves gigabytes.
+//!
+//! It also counts each thread's bytes, which is how a cell host knows what it holds for a guest.
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::OnceLock;
 
@@ -32,6 +35,29 @@ impl Heap {
     }
 }
 
+thread_local! {
+    /// Allocated less freed, since the innermost [`weigh`] began.
+    static NET_BYTES: Cell<i64> = const { Cell::new(0) };
+}
+
+/// Runs `work`, and says how many more bytes it allocated than it freed. An outer `weigh` does not
+/// count them.
+pub(crate) fn weigh<T>(work: impl FnOnce() -> T) -> (T, i64) {
+    let outer = NET_BYTES.replace(0);
+    let result = work();
+    (result, NET_BYTES.replace(outer))
+}
+
+/// Has a meaning only inside [`weigh`].
+pub(crate) fn weighed_so_far() -> i64 {
+    NET_BYTES.get()
+}
+
+#[inline]
+fn count(bytes: i64) {
+    NET_BYTES.set(NET_BYTES.get().wrapping_add(bytes));
+}
+
 #[inline]
 fn is_plain() -> bool {
     static PLAIN: OnceLock<bool> = OnceLock::new();
@@ -53,12 +79,14 @@ unsafe impl GlobalAlloc for Heap {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let layout = rounded(layout);
+        count(layout.size() as i64);
         spares::take(layout).unwrap_or_else(|| chosen!(alloc(layout)))
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let layout = rounded(layout);
+        count(layout.size() as i64);
         chosen!(alloc_zeroed(layout))
     }
 
@@ -67,6 +95,7 @@ unsafe impl GlobalAlloc for Heap {
         // SAFETY: the caller promises that this layout is valid.
         let wanted = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
         if !spares::is_small(layout) && !spares::is_small(wanted) {
+            count(bytes as i64 - layout.size() as i64);
             return chosen!(realloc(old, layout, bytes));
         }
         // SAFETY: both blocks are ours, and hold what is copied.
@@ -83,6 +112,7 @@ unsafe impl GlobalAlloc for Heap {
     #[inline]
     unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
         let layout = rounded(layout);
+        count(-(layout.size() as i64));
         // SAFETY: it was allocated with this layout.
         if !unsafe { spares::give(old, layout) } {
             chosen!(dealloc(old, layout))

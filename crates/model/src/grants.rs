@@ -13,7 +13,7 @@ use crate::text::{Invalid, quote};
 
 /// For each of the three lists.
 const GRANTS_MAX: usize = 64;
-const STORE_NAME_BYTES_MAX: usize = 63;
+pub const STORE_NAME_BYTES_MAX: usize = 63;
 const HOST_BYTES_MAX: usize = 253;
 /// A guest reaches its tenant's service `billing` at `http://billing.torpor.internal/`.
 pub const SERVICE_DOMAIN: &str = ".torpor.internal";
@@ -34,12 +34,12 @@ impl Capabilities {
             pattern.parse::<Pattern>()?;
         }
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-        let fits = |it: &str| (1..=STORE_NAME_BYTES_MAX).contains(&it.len());
+        let fits = |it: &str| it.len() <= STORE_NAME_BYTES_MAX;
         match key_value_stores.iter().find(|it| !fits(it) || !it.bytes().all(plain)) {
             None => Ok(()),
             Some(store) => Err(Invalid(format!(
-                "the store {} needs a name of 1 to {STORE_NAME_BYTES_MAX} letters, digits, hyphens \
-                 and underscores",
+                "the store {} needs a name of up to {STORE_NAME_BYTES_MAX} letters, digits, \
+                 hyphens and underscores",
                 quote(store)
             ))),
         }

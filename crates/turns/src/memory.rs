@@ -85,13 +85,17 @@ impl Memory {
 
     /// A call to stop and release now. Ask after every turn, until there is none.
     pub fn victim(&mut self) -> Option<ActivationId> {
-        self.wanted &= self.budget_bytes - self.total_bytes < self.reserve_bytes() / 2;
+        self.wanted &= self.free_bytes() < self.reserve_bytes() / 2;
         if !self.wanted {
             return None;
         }
         let (tenant, _) = self.tenants.iter().max_by_key(|(_, held)| **held)?;
         let calls = self.calls.iter().filter(|(_, call)| call.tenant == *tenant);
         calls.max_by_key(|(_, call)| call.held_bytes).map(|(id, _)| *id)
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.budget_bytes - self.total_bytes
     }
 
     fn reserve_bytes(&self) -> u64 {

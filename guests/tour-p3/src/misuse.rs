@@ -70,7 +70,9 @@ pub fn misuse(what: &str) {
                 send_trailers(room);
             }
             "return-twice" => return_now(Response::new(Fields::new(), None, forgotten()).0),
-            "too-many" => (0..5000).for_each(|_| _ = new_set()),
+            "many" => (0..5000).for_each(|_| _ = new_set()),
+            "endless-sets" => (0..u32::MAX).for_each(|_| _ = new_set()),
+            "endless-streams" => (0..u32::MAX).for_each(|_| _ = (stream.new)()),
             _ => {}
         }
     }

@@ -3,9 +3,12 @@
 //! | Path | What it does |
 //! |---|---|
 //! | `/error/N` | Gives one of five errors in place of a response |
+//! | `/hoard/KIND/N` | Makes its host hold N things |
 //! | `/misuse/WHAT` | Breaks a rule of the canonical ABI |
 //! | `/spin` | Never ends |
 //! | Any other | The tour |
+
+mod hoard;
 
 use std::fmt::Write;
 
@@ -31,6 +34,7 @@ impl wasip2::exports::http::incoming_handler::Guest for Tour {
         let path = request.path_with_query().unwrap();
         match path[1..].split_once('/').unwrap_or((&path[1..], "")) {
             ("error", index) => ResponseOutparam::set(out, Err(error(index))),
+            ("hoard", orders) => hoard::hoard(orders, out),
             ("misuse", what) => misuse(what, &request),
             ("spin", _) => loop {
                 std::hint::spin_loop();
@@ -70,6 +74,8 @@ unsafe extern "C" {
     fn has(fields: u32, name: usize, bytes: usize) -> u32;
     #[link_name = "[method]fields.entries"]
     fn entries(fields: u32, result: usize);
+    #[link_name = "[static]fields.from-list"]
+    fn from_list(entries: usize, count: usize, result: usize);
     #[link_name = "[method]outgoing-request.set-method"]
     fn set_method(request: u32, case: u32, name: usize, bytes: usize) -> u32;
 }
@@ -91,7 +97,10 @@ fn misuse(what: &str, request: &IncomingRequest) {
                 has(own, address, 1);
             }
             "outside" => _ = has(own, usize::MAX, 2),
-            "too-much" => _ = has(own, address, large.len()),
+            "too-much" => {
+                let same = [[address, 1, address, large.len()]; 100];
+                from_list(same.as_ptr() as usize, same.len(), address);
+            }
             "not-text" => _ = has(own, b"\xff".as_ptr() as usize, 1),
             "result-outside" => entries(own, usize::MAX - 3),
             "result-misaligned" => entries(own, address | 1),

@@ -29,7 +29,7 @@ impl<'a> Cell<'a> {
 
 impl Drop for Cell<'_> {
     fn drop(&mut self) {
-        if self.store().data().limiter.used_bytes() > LARGE_BYTES
+        if self.store().data().limiter.0.peak_bytes() > LARGE_BYTES
             && self.machine.now() - self.since > LONG
         {
             self.machine.free_large(self.store.take().expect("only the drop takes it"));

@@ -14,6 +14,7 @@ use wasmtime::{Result, bail, ensure, format_err};
 
 use super::memory::{Holding, host_is_short};
 use super::state::Body;
+use crate::heap;
 
 /// The `: ` and the line end of a header, as HTTP/1.1 sends it.
 const HEADER_FRAMING_BYTES: usize = 4;
@@ -73,7 +74,8 @@ impl Collecting {
         if !holding.take(data.len() as u64) {
             return Err(host_is_short());
         }
-        self.body.extend_from_slice(data);
+        // The body has a limit of its own, so it is left out of what the host holds for the guest.
+        heap::weigh(|| self.body.extend_from_slice(data));
         Ok(())
     }
 

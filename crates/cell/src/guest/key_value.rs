@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use torpor_model::grants::STORE_NAME_BYTES_MAX;
 use torpor_model::host_call::{HostCall, HostFailure, HostReply};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp as Op, KeyValueReply as Reply};
 use wasmtime::component::{ComponentType, Linker, LinkerInstance, Lower, Resource, ResourceType};
 use wasmtime::{Result, StoreContextMut};
 
 use super::State;
-use super::line::{Line, Room};
+use super::line::Line;
 
 const DRAFT: &str = "0.2.0-draft";
 const DRAFT_2: &str = "0.2.0-draft2";
@@ -71,6 +72,8 @@ struct Cas {
 impl Store {
     async fn ask(&self, op: Op) -> Answer<Reply> {
         let call = KeyValueCall { store: self.name.to_string(), op };
+        // The node checks this too. What is oversized should not travel there first.
+        call.validate().map_err(|problem| Error::Other(problem.to_string()))?;
         match self.line.call(HostCall::KeyValue(call)).await {
             Ok(HostReply::KeyValue(reply)) => Ok(reply),
             Err(HostFailure::Denied(_)) => Err(Error::AccessDenied),
@@ -117,9 +120,7 @@ impl Store {
     }
 
     async fn watch(self, key: String) -> Answer<Cas> {
-        let hold = |value| Room::hold(self.line.clone(), value);
-        let current = self.get(key.clone()).await?.map(hold).transpose();
-        let current = current.map_err(|problem| Error::Other(problem.to_string()))?;
+        let current = self.get(key.clone()).await?;
         Ok(Cas { store: self, key, current })
     }
 }
@@ -180,6 +181,8 @@ pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
 fn link_store(mut store: LinkerInstance<State>, draft: &str) -> Result<()> {
     resource::<Bucket>(&mut store, "bucket")?;
     define!(store, "open", |state, name: String| {
+        // One character too many is enough for the node to deny it.
+        let name = &name[..name.ceil_char_boundary(STORE_NAME_BYTES_MAX + 1)];
         let store = Store { line: state.line.clone(), name: name.into() };
         let opened = store.change(Op::Open).await;
         state.hand_out(opened.map(|()| Bucket { store, cursors: Vec::new() }))?

@@ -1,35 +1,30 @@
 //! One call's line to its node, which all its capabilities share.
 //!
-//! Wasmtime's own tasks may keep the line a moment past the call's end. So it holds the call's memory
-//! only weakly, and the call hangs up by a guard of its own.
+//! Wasmtime's own tasks may keep the line a moment past the call's end. So the call hangs up by a guard
+//! of its own.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use bytes::Bytes;
 use tokio::sync::Semaphore;
 use torpor_model::activation::{Activation, ActivationId, Secrets};
 use torpor_model::call::header;
 use torpor_model::host_call::{
     FromGuest, HOST_CALLS_AT_ONCE_MAX, HostCall, HostCallId, HostFailure, HostResult,
 };
-use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::logs::{Output, Stream, TraceId};
-use torpor_model::{Code, Generation, Instant, Problem, ServiceId, Size};
+use torpor_model::{Generation, Instant, ServiceId};
 
 use super::Machine;
 use super::console::Console;
-use super::memory::{Holding, host_is_short};
-
-/// The bodies of host calls that one call may have in its host at once.
-const BUFFERED_BYTES_MAX: usize = 4 * BODY_BYTES_MAX;
+use super::memory::Holding;
 
 pub(super) struct Line {
     machine: Arc<dyn Machine>,
-    holding: Weak<Holding>,
+    pub holding: Arc<Holding>,
     service: ServiceId,
     generation: Generation,
     activation: ActivationId,
@@ -41,14 +36,6 @@ pub(super) struct Line {
     /// Made by the first host call, so that other calls do not pay for it.
     at_once: OnceLock<Arc<Semaphore>>,
     console: Mutex<Console>,
-    buffered: Mutex<Buffered>,
-}
-
-/// The host's budget is charged for the peak, like a linear memory, which never shrinks either.
-#[derive(Default)]
-struct Buffered {
-    bytes: usize,
-    peak_bytes: usize,
 }
 
 impl Line {
@@ -60,7 +47,7 @@ impl Line {
     ) -> OpenLine {
         OpenLine(Arc::new(Line {
             machine,
-            holding: Arc::downgrade(holding),
+            holding: holding.clone(),
             service: activation.service.clone(),
             generation: activation.lease.generation,
             activation: activation.lease.id,
@@ -71,7 +58,6 @@ impl Line {
             next_number: AtomicU32::new(0),
             at_once: OnceLock::new(),
             console: Mutex::default(),
-            buffered: Mutex::default(),
         }))
     }
 
@@ -95,7 +81,8 @@ impl Line {
         let Ok(permit) = at_once.clone().acquire_owned().await else { return no_node() };
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let id = HostCallId { activation: self.activation, number };
-        let result = switchboard.call(id, call, permit).await.unwrap_or_else(no_node);
+        let result = switchboard.call(id, call, permit, self.holding.clone()).await;
+        let result = result.unwrap_or_else(no_node);
         if let Err(HostFailure::Denied(reason)) = &result {
             self.remark(format_args!("denied: {reason}"));
         }
@@ -140,10 +127,6 @@ impl Line {
     fn console(&self) -> MutexGuard<'_, Console> {
         self.console.lock().expect("a panic ends the host")
     }
-
-    fn buffered(&self) -> MutexGuard<'_, Buffered> {
-        self.buffered.lock().expect("a panic ends the host")
-    }
 }
 
 /// Dropping it sends the last output, and forgets the host calls that are unanswered.
@@ -160,56 +143,5 @@ impl Drop for OpenLine {
             at_once.close();
             switchboard.hang_up(line.activation);
         }
-    }
-}
-
-/// Room in the host for one body, which is given back when this is dropped.
-pub(super) struct Room {
-    line: Arc<Line>,
-    bytes: usize,
-}
-
-impl Room {
-    pub fn new(line: Arc<Line>) -> Room {
-        Room { line, bytes: 0 }
-    }
-
-    pub fn grow(&mut self, bytes: usize) -> Result<(), Problem> {
-        let mut buffered = self.line.buffered();
-        let total = buffered.bytes + bytes;
-        if total > BUFFERED_BYTES_MAX {
-            let limit = Size(BUFFERED_BYTES_MAX as u64);
-            let detail = format!("the bodies that one call holds at once are over {limit}");
-            return Err(Code::MemoryExceeded.because(detail));
-        }
-        let above_peak = total.saturating_sub(buffered.peak_bytes);
-        if !self.line.holding.upgrade().is_some_and(|holding| holding.take(above_peak as u64)) {
-            return Err(host_is_short());
-        }
-        *buffered = Buffered { bytes: total, peak_bytes: buffered.peak_bytes + above_peak };
-        self.bytes += bytes;
-        Ok(())
-    }
-
-    /// The same bytes, which now keep their room for as long as any part of them is left.
-    pub fn hold(line: Arc<Line>, bytes: Bytes) -> Result<Bytes, Problem> {
-        struct Held {
-            bytes: Bytes,
-            _room: Room,
-        }
-        impl AsRef<[u8]> for Held {
-            fn as_ref(&self) -> &[u8] {
-                &self.bytes
-            }
-        }
-        let mut _room = Room::new(line);
-        _room.grow(bytes.len())?;
-        Ok(Bytes::from_owner(Held { bytes, _room }))
-    }
-}
-
-impl Drop for Room {
-    fn drop(&mut self) {
-        self.line.buffered().bytes -= self.bytes;
     }
 }

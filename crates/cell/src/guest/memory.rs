@@ -1,9 +1,17 @@
 //! What one call may allocate: within its own limit, and within what its host can spare.
 //!
-//! The limit covers linear memories. The host's budget also covers tables and both bodies. A denied
-//! `memory.grow` returns -1, so a guest may recover from it.
+//! The limit covers linear memories, tables, and all that the host allocates on the guest's behalf.
+//! That part is measured at the allocator, so it misses no kind of handle, and nothing else caps their
+//! number. The host's budget also covers the call's own request and response bodies.
+//!
+//! A denied `memory.grow` returns -1, so a guest may recover from it. A function of the host that
+//! takes the guest past its limit is a trap.
 
+use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
 
 use torpor_model::activation::{Activation, ActivationId};
 use torpor_model::{Code, Problem, Size};
@@ -11,9 +19,16 @@ use torpor_turns::Memory;
 use wasmtime::{ResourceLimiter, ResourcesRequired};
 
 use crate::engine::TABLE_ELEMENTS_MAX;
+use crate::heap;
 
 const PAGE_BYTES: u64 = 64 << 10;
 const TABLE_ELEMENT_BYTES: u64 = size_of::<usize>() as u64;
+/// The host's bytes that a call may have beyond its limit, so that its memories can fill the limit.
+const OVER_LIMIT_BYTES: u64 = 1 << 20;
+/// The host's bytes that come with a cell, so that a plain call does not ask the budget for them.
+const UNBUDGETED_BYTES: u64 = 128 << 10;
+/// One function of the host may always copy this much out of a guest.
+pub(super) const COPY_BYTES_MIN: usize = 4 << 20;
 
 /// A host's memory, as all its calls share it.
 #[derive(Clone)]
@@ -34,11 +49,14 @@ impl Budget {
     }
 
     pub(super) fn admit(&self, call: &Activation, initial: Initial) -> Result<Holding, Problem> {
-        let holding = Holding { budget: self.clone(), id: call.lease.id };
+        let (id, limit) = (call.lease.id, call.limits.memory);
+        let (memory_bytes, host_bytes, peak_bytes, denial) = Default::default();
+        let budget = self.clone();
+        let holding = Holding { budget, id, limit, memory_bytes, host_bytes, peak_bytes, denial };
         let body_bytes = call.request.body.len() as u64;
         // Memories over the call's own limit are its own fault, and fail as they are made.
-        let bytes = initial.memory_bytes.min(call.limits.memory.0) + initial.table_bytes;
-        let admitted = self.memory().admit(holding.id, &call.service.tenant, bytes + body_bytes);
+        let bytes = initial.memory_bytes.min(limit.0) + initial.table_bytes;
+        let admitted = self.memory().admit(id, &call.service.tenant, bytes + body_bytes);
         if admitted && holding.take(body_bytes) {
             return Ok(holding);
         }
@@ -80,56 +98,126 @@ impl Initial {
 }
 
 /// One call's part of the budget. It grants nothing once the call is released.
-pub(super) struct Holding {
+///
+/// Whatever is allocated inside [`Holding::counting`] must be freed inside it too, or be passed to
+/// [`Holding::count`]. Otherwise the count drifts.
+pub(crate) struct Holding {
     budget: Budget,
     id: ActivationId,
+    limit: Size,
+    /// Linear memories.
+    memory_bytes: AtomicU64,
+    /// Tables, and what the host and its node hold for the guest.
+    host_bytes: AtomicI64,
+    /// What the budget has granted for those two together.
+    peak_bytes: AtomicU64,
+    denial: Mutex<Option<Problem>>,
 }
 
 impl Holding {
+    /// For the call's own request and response bodies, which have limits of their own.
     #[must_use]
     pub fn take(&self, bytes: u64) -> bool {
         self.budget.memory().take(self.id, bytes)
     }
-}
 
-pub(super) struct Limiter {
-    holding: Arc<Holding>,
-    limit: Size,
-    used_bytes: u64,
-    denied_by: Option<Denier>,
-}
-
-enum Denier {
-    Limit,
-    Host,
-}
-
-impl Limiter {
-    pub fn new(holding: Arc<Holding>, limit: Size) -> Limiter {
-        Limiter { holding, limit, used_bytes: 0, denied_by: None }
+    /// Counts what `work` allocates and frees as the guest's.
+    pub fn counting<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (result, bytes) = heap::weigh(work);
+        self.count(bytes);
+        result
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        self.used_bytes
+    pub fn count(&self, bytes: i64) {
+        self.host_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Whether what the guest has now is within its limit and the budget. Call it only inside
+    /// [`Holding::counting`].
+    pub fn check(&self) -> Result<(), Problem> {
+        self.fit(0, 0)
+    }
+
+    /// Likewise, with this much more of linear memory and of the host's.
+    pub fn fit(&self, more_memory_bytes: u64, more_host_bytes: u64) -> Result<(), Problem> {
+        let memory = self.memory_bytes.load(Relaxed).saturating_add(more_memory_bytes);
+        let host = (self.host_bytes.load(Relaxed) + heap::weighed_so_far()).max(0) as u64;
+        let total_over =
+            |free| memory.saturating_add((host + more_host_bytes).saturating_sub(free));
+        if total_over(OVER_LIMIT_BYTES) > self.limit.0 {
+            return Err(self.deny(self.over_limit(host + more_host_bytes)));
+        }
+        let above_peak = total_over(UNBUDGETED_BYTES).saturating_sub(self.peak_bytes.load(Relaxed));
+        if above_peak > 0 {
+            if !heap::weigh(|| self.take(above_peak)).0 {
+                return Err(self.deny(host_is_short()));
+            }
+            self.peak_bytes.fetch_add(above_peak, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// What one function of the host may copy out of the guest, which it does before any check. Any
+    /// value that the guest can hold fits, unless the host is short. Lists of the same bytes do not.
+    pub fn copy_bytes_max(&self) -> usize {
+        match self.memory_bytes.load(Relaxed) as usize {
+            ..=COPY_BYTES_MIN => COPY_BYTES_MIN,
+            bytes => bytes.min(self.budget.memory().free_bytes() as usize).max(COPY_BYTES_MIN),
+        }
+    }
+
+    pub fn peak_bytes(&self) -> u64 {
+        self.peak_bytes.load(Relaxed)
     }
 
     /// Why the guest was last denied memory, if it ever was.
     pub fn denial(&self) -> Option<Problem> {
-        Some(match self.denied_by.as_ref()? {
-            Denier::Limit => Code::MemoryExceeded
-                .because(format!("the guest needed more than its memory limit of {}", self.limit)),
-            Denier::Host => host_is_short(),
-        })
+        self.denial.lock().expect("a panic ends the host").clone()
     }
 
-    fn take(&mut self, bytes: u64) -> bool {
-        let granted = self.holding.take(bytes);
-        if !granted {
-            self.denied_by = Some(Denier::Host);
+    fn deny(&self, problem: Problem) -> Problem {
+        *self.denial.lock().expect("a panic ends the host") = Some(problem.clone());
+        problem
+    }
+
+    fn over_limit(&self, host_bytes: u64) -> Problem {
+        let mut detail = format!("the guest needed more than its memory limit of {}", self.limit);
+        if host_bytes > OVER_LIMIT_BYTES {
+            let mebibytes = host_bytes >> 20;
+            detail += &format!(", with {mebibytes}MiB in its handles, requests and responses");
         }
-        granted
+        Code::MemoryExceeded.because(detail)
     }
 }
+
+/// A guest's work that may run, or be dropped, outside its turns.
+pub(super) struct Counted<F> {
+    work: Option<Pin<Box<F>>>,
+    holding: Arc<Holding>,
+}
+
+impl<F> Counted<F> {
+    pub fn new(holding: Arc<Holding>, work: F) -> Counted<F> {
+        Counted { work: Some(Box::pin(work)), holding }
+    }
+}
+
+impl<F: Future> Future for Counted<F> {
+    type Output = F::Output;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
+        let Counted { work, holding } = &mut *self;
+        holding.counting(|| work.as_mut().expect("only the drop takes it").as_mut().poll(context))
+    }
+}
+
+impl<F> Drop for Counted<F> {
+    fn drop(&mut self) {
+        self.holding.counting(|| self.work = None);
+    }
+}
+
+pub(super) struct Limiter(pub Arc<Holding>);
 
 impl ResourceLimiter for Limiter {
     fn memory_growing(
@@ -138,14 +226,11 @@ impl ResourceLimiter for Limiter {
         desired: usize,
         maximum: Option<usize>,
     ) -> wasmtime::Result<bool> {
-        let bytes = (desired - current) as u64;
-        if self.used_bytes.saturating_add(bytes) > self.limit.0 {
-            self.denied_by = Some(Denier::Limit);
-            return Ok(false);
-        }
-        let granted = maximum.is_none_or(|maximum| desired <= maximum) && self.take(bytes);
+        let (Limiter(holding), bytes) = (self, (desired - current) as u64);
+        // In this order, because the limit may be as large as a pool's maximum, and gets the blame.
+        let granted = holding.fit(bytes, 0).is_ok() && maximum.is_none_or(|it| desired <= it);
         if granted {
-            self.used_bytes += bytes;
+            holding.memory_bytes.fetch_add(bytes, Relaxed);
         }
         Ok(granted)
     }
@@ -156,7 +241,10 @@ impl ResourceLimiter for Limiter {
         desired: usize,
         maximum: Option<usize>,
     ) -> wasmtime::Result<bool> {
-        let fits = desired <= TABLE_ELEMENTS_MAX.min(maximum.unwrap_or(usize::MAX));
-        Ok(fits && self.take((desired - current) as u64 * TABLE_ELEMENT_BYTES))
+        if desired > TABLE_ELEMENTS_MAX.min(maximum.unwrap_or(usize::MAX)) {
+            return Ok(false);
+        }
+        let bytes = (desired - current) as u64 * TABLE_ELEMENT_BYTES;
+        Ok(self.0.fit(0, bytes).map(|()| self.0.count(bytes as i64)).is_ok())
     }
 }

@@ -1,4 +1,4 @@
-//! Holds a guest to its CPU limit and its deadline.
+//! Holds a guest to its CPU limit, its memory limit and its deadline.
 //!
 //! The guest is a future that yields often. Every poll of it is charged, so start functions and
 //! the host's work on its behalf count, while waiting and other guests' work do not.
@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use torpor_model::{Code, Instant, Problem, Span};
 
-use super::Machine;
+use super::{Holding, Machine};
 
 pub(super) async fn run<T>(
     machine: &dyn Machine,
+    holding: &Holding,
     guest: impl Future<Output = T>,
     cpu_max: Span,
     deadline: Instant,
@@ -23,12 +24,16 @@ pub(super) async fn run<T>(
     let mut used = Duration::ZERO;
     let metered = poll_fn(|context| {
         let mut progress = Poll::Pending;
-        used += machine.charge(&mut || progress = guest.as_mut().poll(context));
+        let mut step = || match guest.as_mut().poll(context) {
+            Poll::Pending if let Err(problem) = holding.check() => Poll::Ready(Err(problem)),
+            progress => progress.map(Ok),
+        };
+        used += machine.charge(&mut || progress = holding.counting(&mut step));
         if progress.is_pending() && used >= cpu_max.0 {
             let cause = format!("the guest used up its CPU limit of {cpu_max}");
             return Poll::Ready(Err(Code::CpuExceeded.because(cause)));
         }
-        progress.map(Ok)
+        progress
     });
     tokio::select! {
         biased;

@@ -33,7 +33,7 @@ use self::exchange::Exchange;
 use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;
-pub(crate) use self::memory::{Budget, host_is_short};
+pub(crate) use self::memory::{Budget, Holding, host_is_short};
 pub(crate) use self::state::State;
 use crate::detail::plain;
 use crate::host::Switchboard;
@@ -77,11 +77,13 @@ pub(crate) async fn run(
     };
     let line = Line::open(machine.clone(), &holding, &mut activation);
     let Activation { lease, limits, response_bytes_max, request, .. } = activation;
+    // The host's count for the guest never had these bytes, so it must not see them freed.
+    let _request_body = request.body.clone();
     let exchange = match Exchange::new(request, response_bytes_max, holding.clone()) {
         Ok(exchange) => exchange,
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
-    let limiter = Limiter::new(holding.clone(), limits.memory);
+    let limiter = Limiter(holding.clone());
     let mut store = State::store(handler.engine(), machine.clone(), limiter, line.0.clone());
     store.data_mut().filling = handler.filling.clone();
     let now = machine.now();
@@ -96,7 +98,7 @@ pub(crate) async fn run(
             Err(error) => Ending::Failed(failure(error, store.data())),
         }
     };
-    let metered = pin!(meter::run(&*machine, guest, limits.cpu, lease.deadline));
+    let metered = pin!(meter::run(&*machine, &holding, guest, limits.cpu, lease.deadline));
     let ending = line.0.logging(metered).await.unwrap_or_else(Ending::Failed);
     if let Ending::Failed(problem) = &ending {
         line.0.remark(problem);
@@ -111,5 +113,5 @@ fn failure(error: wasmtime::Error, state: &State) -> Problem {
     if error.is::<FieldMapError>() {
         return collector::headers_too_large();
     }
-    state.limiter.denial().unwrap_or_else(|| Code::GuestTrapped.because(plain(&error)))
+    state.limiter.0.denial().unwrap_or_else(|| Code::GuestTrapped.because(plain(&error)))
 }

@@ -18,7 +18,8 @@ use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 use torpor_model::{Code, Outcome, Problem};
 use wasmtime_wasi_http::{Error, RequestOptions, WasiHttpHooks};
 
-use super::line::{Line, Room};
+use super::line::Line;
+use super::memory::Counted;
 use super::state::Body;
 
 pub(super) const BODY_CHUNK_BYTES: usize = 64 << 10;
@@ -35,10 +36,10 @@ impl WasiHttpHooks for Outgoing {
         _delivery: Attempt<()>,
     ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
         let line = self.0.clone();
-        Box::new(async move {
+        Box::new(Counted::new(line.holding.clone(), async move {
             let response = send(&line, request, options.unwrap_or_default()).await?;
-            Ok((to_http(response, line)?, Box::new(async { Ok(()) }) as Attempt<()>))
-        })
+            Ok((to_http(response)?, Box::new(async { Ok(()) }) as Attempt<()>))
+        }))
     }
 
     fn p2_outgoing_body_chunk_size(&mut self) -> usize {
@@ -56,8 +57,7 @@ async fn send(
     options: RequestOptions,
 ) -> Result<Response, Error> {
     let host = request.uri().host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
-    let mut room = Room::new(line.clone());
-    let request = collect(request, &mut room).await?;
+    let request = collect(request).await?;
     let call = match host.strip_suffix(SERVICE_DOMAIN) {
         Some(service) => HostCall::Service(ServiceCall {
             service: service.parse().map_err(|_| Error::HttpRequestUriInvalid)?,
@@ -89,7 +89,7 @@ async fn send(
 }
 
 /// Trailers are dropped.
-async fn collect(request: http::Request<Body>, room: &mut Room) -> Result<Request, Error> {
+async fn collect(request: http::Request<Body>) -> Result<Request, Error> {
     let (mut head, mut frames) = request.into_parts();
     if head.method == http::Method::CONNECT {
         return Err(Error::HttpRequestMethodInvalid);
@@ -108,17 +108,18 @@ async fn collect(request: http::Request<Body>, room: &mut Room) -> Result<Reques
     if head_bytes > HEADER_BYTES_MAX {
         return Err(Error::HttpRequestHeaderSectionSize(Some(HEADER_BYTES_MAX as u32)));
     }
-    room.grow(head_bytes).map_err(from_problem)?;
 
-    let mut body = Vec::new();
+    // In pieces, because the spare room of a growing buffer would count toward the memory limit.
+    let (mut pieces, mut bytes) = (Vec::new(), 0);
     while let Some(frame) = frames.frame().await {
         let data = frame?.into_data().unwrap_or_default();
-        if body.len() + data.len() > BODY_BYTES_MAX {
+        bytes += data.len();
+        if bytes > BODY_BYTES_MAX {
             return Err(Error::HttpRequestBodySize(Some(BODY_BYTES_MAX as u64)));
         }
-        room.grow(data.len()).map_err(from_problem)?;
-        body.extend_from_slice(&data);
+        pieces.push(data);
     }
+    let body = pieces.concat();
     if declared || !body.is_empty() {
         headers.push((CONTENT_LENGTH.to_string(), body.len().to_string().into()));
     }
@@ -155,8 +156,8 @@ fn from_service(reply: Reply) -> Response {
     response
 }
 
-fn to_http(response: Response, line: Arc<Line>) -> Result<http::Response<Body>, Error> {
-    let body = Full::new(Room::hold(line, response.body).map_err(from_problem)?);
+fn to_http(response: Response) -> Result<http::Response<Body>, Error> {
+    let body = Full::new(response.body);
     let mut http = http::Response::new(body.map_err(|never| match never {}).boxed_unsync());
     *http.status_mut() = StatusCode::from_u16(response.status).or(Err(Error::HttpProtocolError))?;
     for (name, value) in response.headers {

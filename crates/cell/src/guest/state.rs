@@ -1,15 +1,13 @@
-//! What one call's store holds: a WASI context that grants nothing, and the caps on what the guest
-//! can make the host allocate.
+//! What one call's store holds: a WASI context that grants nothing, and no cap but the memory limit.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
 use rand::RngExt;
-use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::logs::Stream;
 use wasmtime::component::ResourceTable;
-use wasmtime::{Engine, Store};
+use wasmtime::{CallHook, Engine, Result, Store, StoreContextMut};
 use wasmtime_wasi::{WasiCtx, WasiCtxView, WasiView};
 use wasmtime_wasi_http::{Error, WasiHttpCtx, WasiHttpCtxView, WasiHttpView};
 
@@ -22,14 +20,8 @@ use super::line::Line;
 use super::memory::Limiter;
 use super::outgoing::Outgoing;
 
-/// Host resources (streams, fields, pollables) that a guest may hold at once.
-const RESOURCES_MAX: usize = 256;
-/// Handles of all kinds, and Wasmtime's records of tasks, futures and streams.
-pub(super) const HANDLES_MAX: usize = 4096;
-/// What one host call may copy out of the guest, or be asked to make up.
-pub(super) const HOST_CALL_BYTES_MAX: usize = 1 << 20;
-/// Wasmtime adds its own overhead to each field, so the exact limit is checked on the response.
-const FIELDS_BYTES_MAX: usize = 2 * HEADER_BYTES_MAX;
+/// The host makes these up in one step, which nothing can interrupt.
+const RANDOM_BYTES_MAX: u64 = 1 << 20;
 
 pub(crate) struct State {
     pub(super) clocks: Clocks,
@@ -66,19 +58,30 @@ impl State {
             exports: None,
             task: None,
         };
-        state.table.set_max_capacity(RESOURCES_MAX);
-        state.http.set_field_size_limit(FIELDS_BYTES_MAX);
+        state.table.set_max_capacity(usize::MAX);
+        state.http.set_field_size_limit(usize::MAX);
 
         let mut store = Store::new(engine, state);
         store.limiter(|state| &mut state.limiter);
-        store.set_hostcall_fuel(HOST_CALL_BYTES_MAX);
-        store.set_max_component_handles(HANDLES_MAX);
+        store.call_hook(check_memory);
+        store.set_max_component_handles(usize::MAX);
         if let Some(tasks) = store.concurrent_resource_table() {
-            tasks.set_max_capacity(HANDLES_MAX);
+            tasks.set_max_capacity(usize::MAX);
         }
         machine.arm(&mut store);
         store
     }
+}
+
+/// A check after each turn would not do: code without loops can call the host many times in one.
+fn check_memory(mut store: StoreContextMut<State>, crossing: CallHook) -> Result<()> {
+    let Limiter(holding) = &store.data().limiter;
+    match crossing {
+        CallHook::CallingHost => store.set_hostcall_fuel(holding.copy_bytes_max()),
+        CallHook::ReturningFromHost | CallHook::CallingWasm => holding.check()?,
+        CallHook::ReturningFromWasm => {}
+    }
+    Ok(())
 }
 
 /// No folder is opened, and standard input is closed.
@@ -98,7 +101,7 @@ fn wasi(machine: &dyn Machine, clocks: Clocks, line: &Arc<Line>) -> WasiCtx {
         .secure_random(machine.random())
         .insecure_random_seed(insecure.random())
         .insecure_random(insecure)
-        .max_random_size(HOST_CALL_BYTES_MAX as u64)
+        .max_random_size(RANDOM_BYTES_MAX)
         .build()
 }
 

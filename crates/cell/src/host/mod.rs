@@ -28,6 +28,7 @@ use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 pub use self::courier::Courier;
 use self::process::Settings;
 pub use self::process::cell_host_main;
+use self::switchboard::Answer;
 pub(crate) use self::switchboard::Switchboard;
 use crate::child::{ChildCommand, Place, Supervisor};
 use crate::engine::CELLS_MAX;
@@ -47,7 +48,7 @@ pub struct HostsConfig {
     pub cache_bytes_max: u64,
     /// Loaded code ages this often, and is let go after a few rounds without a call.
     pub cache_round: Duration,
-    /// What the calls on each host may hold together: memories, tables and bodies.
+    /// What the calls on each host may hold together: memories, tables, handles and bodies.
     pub memory_bytes_max: u64,
     /// The threads that work the [`Courier`], and so get all events but `Up` and `Down`. With none,
     /// the hosts' own thread does, at the price of two more crossings for each call.
@@ -105,7 +106,7 @@ impl Link {
 enum Order {
     Run(Box<Activation>),
     Cancel(ActivationId),
-    Answer(HostCallId, Box<HostResult>),
+    Answer(HostCallId, Box<Answer>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -165,7 +166,7 @@ impl Hosts {
     }
 
     pub fn answer(&self, host: HostId, id: HostCallId, result: HostResult) {
-        self.order(host, Order::Answer(id, Box::new(result)));
+        self.order(host, Order::Answer(id, Box::new(Answer(result, 0))));
     }
 
     pub fn kill(&self, host: HostId) {

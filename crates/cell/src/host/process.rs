@@ -10,7 +10,7 @@ use tokio::time::MissedTickBehavior;
 use super::calls::Calls;
 use super::{BEAT_INTERVAL, Order, Report, Switchboard};
 use crate::wire::{Rings, Wire};
-use crate::{Role, ask_for_slices, child, now, wall};
+use crate::{Role, ask_for_slices, child, heap, now, wall};
 
 /// Turns follow each other for this long before answers are sent and new calls are read.
 const BATCH: Duration = Duration::from_micros(250);
@@ -31,6 +31,11 @@ pub(super) struct Settings {
 /// Serves the node that started this process, until it hangs up. Call it from `main`.
 pub fn cell_host_main() -> anyhow::Result<()> {
     ask_for_slices(Role::CellHost);
+    let (_, bytes) = heap::weigh(|| std::hint::black_box(Box::new(0_u8)));
+    anyhow::ensure!(
+        bytes > 0,
+        "a cell host needs `Heap` as its allocator, to limit guests' memory"
+    );
     crate::Heap::keep_spares();
     child::run(serve)
 }
@@ -59,7 +64,7 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
                 }
                 busy = true;
             }
-            Some(message) = from_guests.recv(), if may_run => wire.queue(&Report::Guest(message)),
+            Some(message) = from_guests.recv(), if may_run => switchboard.forward(message, &mut wire),
             () = pause(&calls, busy, may_run) => {
                 busy = calls.give_turns(now() + BATCH, may_run);
                 calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));

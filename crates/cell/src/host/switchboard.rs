@@ -1,21 +1,49 @@
 //! Carries the host calls of all of a host's guests to its node, and each answer back to its guest.
 //!
 //! A guest's task may run outside its turns, so messages go through a channel that wakes the loop.
+//! A host call counts toward its guest's memory until it is answered, as the node holds it that
+//! long. From then on the answer counts.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use torpor_model::activation::ActivationId;
 use torpor_model::host_call::{FromGuest, HostCall, HostCallId, HostResult};
+
+use super::Report;
+use crate::guest::Holding;
+use crate::heap;
+use crate::wire::Rings;
 
 /// When this many wait for the loop, guests wait too.
 const MESSAGES_MAX: usize = 256;
 
 pub(crate) struct Switchboard {
     to_node: mpsc::Sender<FromGuest>,
-    /// Bounded by the permits. A guest that stops waiting gets its permit back only with the answer.
-    waiting: Mutex<BTreeMap<HostCallId, (oneshot::Sender<HostResult>, OwnedSemaphorePermit)>>,
+    /// Bounded by the permits.
+    waiting: Mutex<BTreeMap<HostCallId, Waiting>>,
+}
+
+struct Waiting {
+    answer: oneshot::Sender<HostResult>,
+    /// A guest that stops waiting gets it back only with the answer.
+    _permit: OwnedSemaphorePermit,
+    holding: Arc<Holding>,
+    /// What the host call took on the heap.
+    sent_bytes: i64,
+}
+
+/// A result, and what decoding it took on the heap.
+#[derive(Debug, Serialize)]
+pub(super) struct Answer(pub HostResult, #[serde(skip)] pub i64);
+
+impl<'de> Deserialize<'de> for Answer {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Answer, D::Error> {
+        let (result, bytes) = heap::weigh(|| HostResult::deserialize(from));
+        Ok(Answer(result?, bytes))
+    }
 }
 
 impl Switchboard {
@@ -30,14 +58,18 @@ impl Switchboard {
         id: HostCallId,
         call: HostCall,
         permit: OwnedSemaphorePermit,
+        holding: Arc<Holding>,
     ) -> Option<HostResult> {
         let room = self.to_node.reserve().await.ok()?;
         if permit.semaphore().is_closed() {
             return None;
         }
         let (answer, answered) = oneshot::channel();
-        self.waiting().insert(id, (answer, permit));
-        room.send(FromGuest::Call(id, call));
+        // The table and the channel are the host's, so their growth is not the guest's.
+        heap::weigh(|| {
+            self.waiting().insert(id, Waiting { answer, _permit: permit, holding, sent_bytes: 0 });
+            room.send(FromGuest::Call(id, call));
+        });
         answered.await.ok()
     }
 
@@ -46,11 +78,28 @@ impl Switchboard {
         self.to_node.try_reserve().ok()
     }
 
-    pub fn answer(&self, id: HostCallId, result: HostResult) {
-        let waiting = self.waiting().remove(&id);
-        if let Some((answer, _permit)) = waiting {
-            let _guest_moved_on = answer.send(result);
+    /// For each message that the loop takes from the channel.
+    pub(super) fn forward(&self, message: FromGuest, wire: &mut Rings) {
+        let id = if let FromGuest::Call(id, _) = message { Some(id) } else { None };
+        let report = Report::Guest(message);
+        wire.queue(&report);
+        let ((), bytes) = heap::weigh(|| drop(report));
+        if let Some(id) = id
+            && let Some(waiting) = self.waiting().get_mut(&id)
+        {
+            waiting.sent_bytes = -bytes;
         }
+    }
+
+    /// An answer that the guest has no room for becomes an error.
+    pub(super) fn answer(&self, id: HostCallId, Answer(result, bytes): Answer) {
+        let waiting = self.waiting().remove(&id);
+        let Some(Waiting { answer, holding, sent_bytes, .. }) = waiting else { return };
+        holding.count(bytes - sent_bytes);
+        holding.counting(|| {
+            let fits = if bytes > sent_bytes { holding.check() } else { Ok(()) };
+            let _guest_moved_on = answer.send(fits.map_err(Into::into).and(result));
+        });
     }
 
     pub fn hang_up(&self, activation: ActivationId) {
@@ -58,10 +107,7 @@ impl Switchboard {
         self.waiting().extract_if(id(0)..=id(u32::MAX), |_, _| true).for_each(drop);
     }
 
-    fn waiting(
-        &self,
-    ) -> MutexGuard<'_, BTreeMap<HostCallId, (oneshot::Sender<HostResult>, OwnedSemaphorePermit)>>
-    {
+    fn waiting(&self) -> MutexGuard<'_, BTreeMap<HostCallId, Waiting>> {
         self.waiting.lock().expect("a panic ends the host")
     }
 }

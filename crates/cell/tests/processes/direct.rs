@@ -13,7 +13,7 @@ use wasmtime::{Engine, Precompiled};
 
 use crate::fixture::*;
 
-const TOUR: &[u8] = include_bytes!("../../../../guests/tour.wasm");
+pub const TOUR: &[u8] = include_bytes!("../../../../guests/tour.wasm");
 /// Where native code says that it is followed by the wiring of a 0.3 guest.
 const WIRED_OFFSET: usize = 14;
 

@@ -136,7 +136,6 @@ async fn what_the_component_model_forbids_is_a_trap() {
         ("drop-full-set", "before it was empty"),
         ("no-case", "is no case"),
         ("return-twice", "returned twice"),
-        ("too-many", "too many"),
     ];
     let each = || misuses.iter().flat_map(|(all, cause)| all.split(' ').map(move |it| (it, cause)));
     let calls = each().map(|(what, _)| get(TOUR, &format!("/misuse/{what}")));

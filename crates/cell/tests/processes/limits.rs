@@ -33,7 +33,6 @@ async fn a_guest_that_gives_no_whole_response_has_trapped() {
         (PROBE, "/error-code", "ConfigurationError"),
         (PROBE, "/status/103", "interim status 103"),
         (PROBE, "/short-body", "content-length of 9"),
-        (PROBE, "/handles", "table"),
         (PROBE_P3, "/trap", "unreachable"),
         (PROBE_P3, "/trap-mid-body", "unreachable"),
         (PROBE_P3, "/error-code", "ConfigurationError"),
@@ -66,6 +65,7 @@ async fn the_memory_limit_covers_growth_and_all_memories_together() {
         }
         assert_failed(node.call(call).await, code, cause);
     }
+    assert_failed(node.call(get(PROBE, "/handles")).await, Code::MemoryExceeded, "in its handles");
 }
 
 #[tokio::test]

@@ -9,6 +9,10 @@ mod direct_p3;
 mod fixture;
 mod lifecycle;
 mod limits;
+mod memory;
 mod sharing;
 mod split;
 mod wall;
+
+#[global_allocator]
+static HEAP: torpor_cell::Heap = torpor_cell::Heap;

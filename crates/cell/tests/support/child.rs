@@ -5,6 +5,9 @@ use std::fs;
 use anyhow::bail;
 use torpor_cell::{ChildCommand, HostEvent, Hosts, HostsConfig, wall};
 
+#[global_allocator]
+static HEAP: torpor_cell::Heap = torpor_cell::Heap;
+
 fn main() -> anyhow::Result<()> {
     match std::env::args().nth(1).as_deref() {
         Some("cell-host") => torpor_cell::cell_host_main(),

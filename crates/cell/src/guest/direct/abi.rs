@@ -10,7 +10,7 @@ use wasmtime::{Caller, Result, ensure};
 
 use super::Exports;
 use crate::guest::State;
-use crate::guest::state::HOST_CALL_BYTES_MAX;
+use crate::guest::memory::COPY_BYTES_MIN;
 
 /// Beyond this many, the ABI would pass arguments in memory. No import of ours has as many.
 pub(super) const SLOTS_MAX: usize = 16;
@@ -109,7 +109,7 @@ pub(super) struct Reader<'a> {
 
 /// Lifts a value that lies in memory, and takes over its handles.
 pub(super) fn take<T: Value>(memory: &[u8], table: &ResourceTable, address: usize) -> Result<T> {
-    let (slots, bytes_left) = (&Slots::default(), HOST_CALL_BYTES_MAX);
+    let (slots, bytes_left) = (&Slots::default(), COPY_BYTES_MIN);
     T::lift(
         &mut Reader { memory, table, slots, bytes_left, consumes: true },
         Place::Address(address),

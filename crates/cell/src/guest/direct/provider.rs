@@ -10,7 +10,6 @@ use wasmtime::{
 use super::abi::{self, Place, Reader, SLOTS_MAX, Shape, Slots, Value, Writer};
 use super::{Exports, imports, p3};
 use crate::guest::State;
-use crate::guest::state::HOST_CALL_BYTES_MAX;
 
 pub(super) type Waiting<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
@@ -166,10 +165,8 @@ const fn signature<A: Value, O: Outcome>() -> (Shape, Shape) {
 
 fn lift<A: Value>(caller: &Caller<State>, slots: &Slots, consumes: bool) -> Result<A> {
     let (memory, table) = (Exports::of(caller)?.memory.data(caller), &caller.data().table);
-    A::lift(
-        &mut Reader { memory, table, slots, bytes_left: HOST_CALL_BYTES_MAX, consumes },
-        Place::Slot(0),
-    )
+    let bytes_left = caller.data().limiter.0.copy_bytes_max();
+    A::lift(&mut Reader { memory, table, slots, bytes_left, consumes }, Place::Slot(0))
 }
 
 /// Returns the result's one slot, if it has one.

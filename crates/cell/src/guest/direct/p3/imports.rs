@@ -102,7 +102,7 @@ fn provide_task(to: &mut Provider) -> Result<()> {
         it.task.send(it.table.delete(response.map_err(error_code)?)?, it.memory)
     })?;
     scoped(to, (TASK, "cancel"), |_, ()| -> Result<()> { bail!("nobody has cancelled the task") })?;
-    scoped(to, (TASK, "new_set"), |it, ()| it.task.pipes.create_set())?;
+    scoped(to, (TASK, "new_set"), |it, ()| Ok(it.task.pipes.create_set()))?;
     scoped(to, (TASK, "drop_set"), |it, set| it.task.pipes.drop_set(set))?;
     scoped(to, (TASK, "join"), |it, (end, set)| it.task.pipes.join(end, set))?;
     scoped(to, (TASK, "poll"), |it, (set, address)| {
@@ -122,7 +122,7 @@ fn provide_task(to: &mut Provider) -> Result<()> {
 
 fn provide_pipes(to: &mut Provider, kind: Kind) -> Result<()> {
     scoped(to, (kind.name, "new"), move |it, ()| {
-        let (reader, writer) = it.task.pipes.create(kind)?;
+        let (reader, writer) = it.task.pipes.create(kind);
         Ok(u64::from(writer) << u32::BITS | u64::from(reader))
     })?;
     for (side, [copy, cancel, drop]) in [

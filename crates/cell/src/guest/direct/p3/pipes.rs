@@ -10,7 +10,6 @@ use wasmtime::error::Context;
 use wasmtime::{Result, ensure};
 
 use crate::guest::direct::abi::{self, Shape};
-use crate::guest::state::HANDLES_MAX;
 
 const BLOCKED: u32 = u32::MAX;
 const COMPLETED: u32 = 0;
@@ -95,11 +94,10 @@ fn other(end: u32) -> u32 {
 /// What a guest may do.
 impl Pipes {
     /// The reader and the writer.
-    pub fn create(&mut self, kind: Kind) -> Result<(u32, u32)> {
-        self.check_room()?;
+    pub fn create(&mut self, kind: Kind) -> (u32, u32) {
         let place = self.pipes.insert(Pipe { kind, ends: Default::default() }) as u32;
         let reader = place << PLACE_SHIFT | Side::Reader as u32;
-        Ok((reader, other(reader)))
+        (reader, other(reader))
     }
 
     /// Follow it with [`Pipes::outcome`], once the host has had its look.
@@ -174,9 +172,8 @@ impl Pipes {
         Ok(())
     }
 
-    pub fn create_set(&mut self) -> Result<u32> {
-        self.check_room()?;
-        Ok((self.sets.insert(()) as u32) << PLACE_SHIFT | SET)
+    pub fn create_set(&mut self) -> u32 {
+        (self.sets.insert(()) as u32) << PLACE_SHIFT | SET
     }
 
     /// The set 0 is none.
@@ -203,12 +200,6 @@ impl Pipes {
         let mut ends = self.pipes.iter().flat_map(|(_, pipe)| &pipe.ends);
         ensure!(ends.all(|end| end.set != Some(set)), "a set was dropped before it was empty");
         self.sets.remove(place(set));
-        Ok(())
-    }
-
-    fn check_room(&self) -> Result<()> {
-        let handles = 2 * self.pipes.len() + self.sets.len();
-        ensure!(handles + 2 <= HANDLES_MAX, "the guest has too many streams, futures and sets");
         Ok(())
     }
 
@@ -264,10 +255,10 @@ impl Pipes {
 /// What the host may do.
 impl Pipes {
     /// The guest's reader, and its writer.
-    pub fn create_for_guest(&mut self, kind: Kind) -> Result<(u32, HostEnd)> {
-        let (reader, writer) = self.create(kind)?;
+    pub fn create_for_guest(&mut self, kind: Kind) -> (u32, HostEnd) {
+        let (reader, writer) = self.create(kind);
         self.end(writer).holder = Holder::Host;
-        Ok((reader, HostEnd(writer)))
+        (reader, HostEnd(writer))
     }
 
     pub fn take_reader(&mut self, kind: Kind, reader: u32) -> Result<HostEnd> {

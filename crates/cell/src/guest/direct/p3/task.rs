@@ -80,8 +80,8 @@ impl Task {
     /// The readers of the body and of its trailers.
     pub(super) fn consume_request(&mut self, verdict: u32) -> Result<(u32, u32)> {
         self.verdict = Some(self.pipes.take_reader(VERDICT, verdict)?);
-        let contents = self.pipes.create_for_guest(BYTES)?;
-        let trailers = self.pipes.create_for_guest(TRAILERS)?;
+        let contents = self.pipes.create_for_guest(BYTES);
+        let trailers = self.pipes.create_for_guest(TRAILERS);
         self.feeding = Some((contents.1, trailers.1));
         Ok((contents.0, trailers.0))
     }
@@ -100,7 +100,7 @@ impl Task {
             self.end_request(memory);
             self.release([contents.take(), trailers.take()]);
         }
-        let ((reader, delivery), status) = (self.pipes.create_for_guest(VERDICT)?, StatusCode::OK);
+        let ((reader, delivery), status) = (self.pipes.create_for_guest(VERDICT), StatusCode::OK);
         Ok((Response { status, headers, passed_on, contents, trailers, delivery }, reader))
     }
 

@@ -23,13 +23,16 @@ fn no_order_of_calls_panics_the_host_or_leaves_an_outcome_unlisted() {
             let buffer = (random.random_range(0..MEMORY_BYTES / 7) * 8, count);
             match random.random_range(0..12) {
                 0 => _ = pipes.create(kind),
-                1 => _ = pipes.create_set().and_then(|it| pipes.drop_set(it.min(set))),
+                1 => {
+                    let new = pipes.create_set();
+                    _ = pipes.drop_set(new.min(set));
+                }
                 2 => _ = pipes.join(end, set),
                 3 => _ = pipes.cancel(kind, side, end),
                 4 => _ = pipes.drop_end(kind, side, end),
                 5 => events += usize::from(matches!(pipes.next_event(set), Ok(Some(_)))),
                 6 => ours.extend(pipes.take_reader(kind, end)),
-                7 => ours.extend(pipes.create_for_guest(kind).map(|it| it.1)),
+                7 => ours.push(pipes.create_for_guest(kind).1),
                 8 => ours.pop().into_iter().for_each(|it| give_up(&mut pipes, it, memory)),
                 _ => {
                     _ = pipes.create_set();

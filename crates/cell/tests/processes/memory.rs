@@ -1,0 +1,105 @@
+//! What a guest makes its host and its node hold counts toward its memory limit, and nothing else
+//! caps it.
+
+use torpor_cell::HostEvent;
+use torpor_model::activation::{Activation, Ending, Finished};
+use torpor_model::call::Response;
+use torpor_model::host_call::{FromGuest, HOST_CALLS_MAX, HostReply};
+use torpor_model::{Code, Size};
+
+use crate::direct::{TOUR, both_ways};
+use crate::fixture::*;
+
+const TOUR_P3: &[u8] = include_bytes!("../../../../guests/tour_p3.wasm");
+const MIB: u64 = 1 << 20;
+
+fn within(mebibytes: u64, guest: &[u8], target: &str) -> Activation {
+    let mut call = get(guest, target);
+    call.limits.memory = Size(mebibytes * MIB);
+    call
+}
+
+/// The node answers each request with this many bytes, or never.
+async fn with_answers(node: &mut Node, call: Activation, bytes: Option<usize>) -> Finished {
+    node.run(call);
+    let headers = vec![("x-more".to_owned(), "1".into()); 100];
+    let answer = bytes.map(|bytes| Response { status: 200, headers, body: vec![0; bytes].into() });
+    loop {
+        match (node.events.recv().await.unwrap(), &answer) {
+            (HostEvent::Finished(_, finished), _) => return finished,
+            (HostEvent::Guest(FromGuest::Call(id, _)), Some(answer)) => {
+                node.hosts.answer(HOST, id, Ok(HostReply::Outbound(answer.clone())));
+            }
+            _ => {}
+        }
+    }
+}
+
+#[track_caller]
+fn assert_over(ending: Ending, limit: &str) {
+    assert_failed(ending, Code::MemoryExceeded, &format!("memory limit of {limit}, with"));
+}
+
+#[tokio::test]
+async fn what_handles_hold_counts_toward_the_limit_and_their_number_does_not() {
+    for (kind, few, many) in [
+        ("paths", 200, 400),
+        ("authorities", 8, 240),
+        ("methods", 8, 240),
+        ("fields", 80, 240),
+        ("unfinished", 8, 30),
+        ("handles", 20_000, 2_000_000),
+    ] {
+        let calls = [few, many].map(|count| within(16, TOUR, &format!("/hoard/{kind}/{count}")));
+        let [few, many] = both_ways(TOUR, calls.into()).await.try_into().unwrap();
+        assert_eq!([few.0, few.1].map(text), ["Ok(())"; 2], "{kind}");
+        [many.0, many.1].into_iter().for_each(|ending| assert_over(ending, "16MiB"));
+    }
+}
+
+#[tokio::test]
+async fn the_same_goes_for_the_sets_and_streams_of_wasi_0_3() {
+    let calls = ["many", "endless-sets", "endless-streams"];
+    let calls = calls.map(|what| within(4, TOUR_P3, &format!("/misuse/{what}")));
+    let [many, sets, streams] = both_ways(TOUR_P3, calls.into()).await.try_into().unwrap();
+    assert_eq!([many.0, many.1].map(text), ["allowed"; 2]);
+    [sets.0, sets.1, streams.0, streams.1].into_iter().for_each(|it| assert_over(it, "4MiB"));
+}
+
+#[tokio::test]
+async fn a_request_counts_until_it_is_answered_and_an_answer_until_it_is_read() {
+    let mut node = Node::start(&[TOUR]).await;
+    let mut hoard = async |order, bytes| {
+        with_answers(&mut node, within(8, TOUR, &format!("/hoard/{order}")), bytes).await.ending
+    };
+    assert_over(hoard("unanswered/14", None).await, "8MiB");
+    assert_over(hoard("abandoned/14", None).await, "8MiB");
+    assert_eq!(text(hoard("unread/2", Some(2 << 20)).await), "Ok(())");
+    let refused = text(hoard("unread/10", Some(2 << 20)).await);
+    assert!(refused.contains("memory_exceeded"), "{refused}");
+}
+
+/// A count that drifted either way would show after so many. It does miss the record of one task
+/// that Wasmtime spawns for each response, which is 256 bytes.
+#[tokio::test]
+async fn every_host_call_that_a_guest_may_make_gives_its_memory_back() {
+    let mut node = Node::start(&[TOUR]).await;
+    let mut peak_after = async |fetches| {
+        let call = within(16, TOUR, &format!("/hoard/read/{fetches}/methods/8"));
+        let finished = with_answers(&mut node, call, Some(10_000)).await;
+        assert_eq!(text(finished.ending), "Ok(())");
+        finished.memory_bytes
+    };
+    let (first, last) = (peak_after(1).await, peak_after(HOST_CALLS_MAX).await);
+    assert!(first > 8_000_000 && first.abs_diff(last) < 3 * MIB, "{first} and {last}");
+}
+
+#[tokio::test]
+async fn what_handles_hold_counts_toward_the_hosts_budget() {
+    let mut node = Node::start_with(&[TOUR], |config| config.memory_bytes_max = 16 * MIB).await;
+    for _nothing_leaks in 0..3 {
+        let hoard = node.call(get(TOUR, "/hoard/methods/100")).await;
+        assert_failed(hoard, Code::MemoryExceeded, "host is short");
+        assert_eq!(text(node.call(get(TOUR, "/hoard/methods/8")).await), "Ok(())");
+    }
+}
