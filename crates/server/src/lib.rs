@@ -29,7 +29,7 @@ pub use ipnet::IpNet;
 pub use log::{log_to_node, logged};
 pub use outbound::OutboundConfig;
 pub use process::run;
-pub use setup::config::{DEFAULT_DOMAIN, NodeConfig};
+pub use setup::config::{DEFAULT_DOMAIN, NodeConfig, parse_network};
 pub use setup::founding::{Cluster, Founder, Founding, found, reopen};
 pub use setup::joining::{CONFIG_FILE, Inviter, join};
 pub use setup::rotation::{Holder, Rotated, Rotation, SignedUpdate, Step};

@@ -17,7 +17,7 @@ use torpor_store::{Condition, Opened};
 use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
-use crate::edge::{CallEdge, Certificates, ControlEdge, Health, Listener, Watched};
+use crate::edge::{CallEdge, Certificates, ControlEdge, Health, Listener, Proxies, Watched};
 use crate::links::{self, Links};
 use crate::log;
 use crate::metrics::Metrics;
@@ -131,10 +131,13 @@ fn serve(
     };
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
     let certificates = Certificates::open(&config.credentials, keyring.clone())?;
-    let call_listener =
-        Listener::new(call_listener, sizing.call_connections)?.with_tls(&certificates);
-    let control_listener =
-        Listener::new(control_listener, sizing.control_connections)?.with_tls(&certificates);
+    let proxies = Proxies::new(&config.trusted_proxies);
+    let listener = |socket, connections_max| {
+        let listener = Listener::new(socket, connections_max)?;
+        anyhow::Ok(listener.with_tls(&certificates).behind(proxies.clone()))
+    };
+    let call_listener = listener(call_listener, sizing.call_connections)?;
+    let control_listener = listener(control_listener, sizing.control_connections)?;
     let watched = Watched {
         calls: call_listener.occupancy(),
         control: control_listener.occupancy(),

@@ -184,6 +184,7 @@ fn found(dir: &Path, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
         peer_listen: address(2 * count + index),
         calls_listen: address(2 * index),
         control_listen: address(2 * index + 1),
+        trusted_proxies: Vec::new(),
     };
     let (backup, domain) = shape.backup.clone().unzip();
     let founding = Founding {

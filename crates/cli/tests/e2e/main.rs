@@ -27,6 +27,7 @@ mod metrics;
 mod openapi;
 mod overload;
 mod processes;
+mod proxies;
 mod recover;
 mod registry;
 mod released;

@@ -12,17 +12,9 @@ use torpor_model::Digest;
 use crate::harness::process::{self, Signal};
 use crate::harness::{Answer, Ask, Cluster, HELLO, HELLO_P3, PROBE, repo, wait_for, wait_until};
 
-/// Sets a key of a node's file, for its next start.
-fn configure(cluster: &Cluster, node: usize, key: &str, value: &str) {
-    let path = cluster.file.nodes[node].command.last().unwrap();
-    let mut file: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
-    file.insert(key.into(), value.into());
-    fs::write(path, file.to_string()).unwrap();
-}
-
 fn start(nodes: usize, notice: &str) -> Cluster {
     let mut cluster = Cluster::start(nodes);
-    cluster.nodes().for_each(|node| configure(&cluster, node, "stop_notice", notice));
+    cluster.nodes().for_each(|node| cluster.configure(node, "stop_notice", notice));
     cluster.power_cut();
     cluster.deploy("probe", PROBE, "limits.timeout = '15m'");
     cluster
@@ -213,7 +205,7 @@ fn a_change_of_engine_is_compiled_once_and_no_call_waits_for_it() {
     under_load(&mut cluster, |cluster, clients| {
         for (baseline, is_first) in [("x86-64-v3", false), ("x86-64-v2", true)] {
             for node in cluster.nodes() {
-                configure(cluster, node, "cpu_baseline", baseline);
+                cluster.configure(node, "cpu_baseline", baseline);
                 restart(cluster, clients, node);
                 assert_eq!(status(cluster, node)["engine"] == first, is_first);
                 let recompiled = metric(cluster, node, "torpor_components_recompiled");
@@ -237,7 +229,7 @@ fn a_stopping_node_finishes_its_calls_and_closes_connections_after_an_answer() {
     process::signal(cluster.pid(0), Signal::INT);
     process::wait_gone(&[cluster.pid(0)]);
 
-    configure(&cluster, 0, "stop_notice", "0s");
+    cluster.configure(0, "stop_notice", "0s");
     cluster.restart(0);
     cluster.wait_ready(0);
     let mut busy = TcpStream::connect(&cluster.file.nodes[0].calls).unwrap();
@@ -268,7 +260,7 @@ fn nodes_that_are_stopped_together_keep_their_quorum_for_the_last_call() {
 #[test]
 fn a_stop_waits_no_longer_than_its_timeout() {
     let mut cluster = start(1, "0s");
-    configure(&cluster, 0, "stop_timeout", "1s");
+    cluster.configure(0, "stop_timeout", "1s");
     cluster.power_cut();
     let _endless = wait_for("a call to run", || cluster.hold_cell(0, None));
     process::signal(cluster.pid(0), Signal::TERM);

@@ -8,13 +8,13 @@ use http::Method;
 use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, Headers, Reply, Request, Scheme, Standing, Timing};
+use torpor_model::call::{Call, Headers, Reply, Request, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::{
     Code, Executed, Instant, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId,
 };
 
-use super::{Answer, Body, Edge, Occupant, headers, invalid, reply};
+use super::{Answer, Body, Client, Edge, Occupant, headers, invalid, reply};
 use crate::budget::tie;
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
@@ -75,7 +75,8 @@ impl CallEdge {
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = || self.room.bodies.open(Some(tenant.clone()));
-        call.request = request(head, body.read_small_or(BODY_BYTES_MAX, time_max, claim).await?)?;
+        let body = body.read_small_or(BODY_BYTES_MAX, time_max, claim).await?;
+        call.request = request(head, body, &occupant.client)?;
         let answer_by = torpor_core::refuse_by(&call, arrived);
         let (fenced, place) = seat.call(call, arrived).await?;
         let room = self.room.settle(place, fenced.body_bytes(), answer_by - now()).await;
@@ -141,14 +142,15 @@ fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
     Ok(Call { service, key: headers::key(&head.headers)?, timeout: timeout(head)?, request })
 }
 
-fn request(head: &Parts, body: Bytes) -> Result<Request, Problem> {
+fn request(head: &Parts, body: Bytes, client: &Client) -> Result<Request, Problem> {
     let mut headers = guest_headers(head);
+    let scheme = client.introduce(&head.headers, &mut headers);
     if !body.is_empty() || head.headers.contains_key(CONTENT_LENGTH) {
         headers.push(("content-length".into(), body.len().to_string().into()));
     }
     Ok(Request {
         method: head.method.as_str().into(),
-        scheme: Scheme::Http,
+        scheme,
         authority: headers::authority(head)?.into(),
         target: match head.uri.query() {
             Some(query) => [head.uri.path(), "?", query].concat(),
@@ -173,7 +175,7 @@ fn timeout(head: &Parts) -> Result<Option<Duration>, Problem> {
 }
 
 fn guest_headers(head: &Parts) -> Headers {
-    let mut headers = Headers::with_capacity(head.headers.len() + 1);
+    let mut headers = Headers::with_capacity(head.headers.len() + 3);
     for name in
         head.headers.keys().filter(|name| *name == CONNECTION || headers::crosses(name.as_str()))
     {
@@ -202,7 +204,7 @@ mod tests {
         let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
         let head = request.body(()).unwrap().into_parts().0;
         let call = address(&head, "localhost")?;
-        Ok(Call { request: super::request(&head, Bytes::new())?, ..call })
+        Ok(Call { request: super::request(&head, Bytes::new(), &Client::default())?, ..call })
     }
 
     fn with(headers: &[(&str, &str)]) -> Result<Call, Problem> {
@@ -278,6 +280,8 @@ mod tests {
             ("cookie", "b=2"),
         ]);
         let expected = [("cookie".into(), "a=1; b=2".into()), ("accept".into(), "*/*".into())];
-        assert_eq!(call.unwrap().request.headers, expected);
+        let mut headers = call.unwrap().request.headers;
+        headers.retain(|(name, _)| !name.starts_with("x-forwarded-"));
+        assert_eq!(headers, expected);
     }
 }

@@ -6,7 +6,6 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
@@ -22,6 +21,7 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
+use torpor_model::call::Scheme;
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{Code, Problem};
 
@@ -29,7 +29,7 @@ use super::body::Body;
 use super::linger::Lingering;
 use super::outlet::{Answering, Outlet};
 use super::tls::HANDSHAKE_RECORD;
-use super::{Answer, Certificates, Edge, Occupant, headers};
+use super::{Answer, Certificates, Client, Edge, Occupant, Proxies, headers, proxy_protocol};
 use crate::budget::tie;
 use crate::responses::UNCOUNTED_BYTES_MAX;
 
@@ -71,8 +71,9 @@ pub(super) fn protocols() -> Builder<Eager> {
 }
 
 pub(super) async fn serve(
-    socket: TcpStream,
+    mut socket: TcpStream,
     certificates: Option<Arc<Certificates>>,
+    proxies: Proxies,
     mut occupant: Occupant,
     http: &Builder<Eager>,
     edge: Arc<impl Edge>,
@@ -88,11 +89,13 @@ pub(super) async fn serve(
         untaken,
     };
     let opened_by = Instant::now() + if occupant.is_unwelcome() { GRACE } else { PATIENCE };
-    let mut first = [0];
-    let Some(1) = opening(&occupant, opened_by, socket.peek(&mut first)).await else { return };
-    let tls = certificates.filter(|_| first == [HANDSHAKE_RECORD]);
-    let is_local = |peer: SocketAddr| peer.ip().to_canonical().is_loopback();
-    occupant.private = tls.is_some() || socket.peer_addr().is_ok_and(is_local);
+    let Ok(peer) = socket.peer_addr().map(|peer| peer.ip()) else { return };
+    let start = proxy_protocol::open(&mut socket, peer, &proxies);
+    let Some(start) = opening(&occupant, opened_by, start).await else { return };
+    let tls = certificates.filter(|_| start.first_byte == HANDSHAKE_RECORD);
+    let scheme = if tls.is_some() || start.was_secure { Scheme::Https } else { Scheme::Http };
+    occupant.private = tls.is_some() || peer.to_canonical().is_loopback();
+    occupant.client = Client::new(start.address, scheme, &proxies);
     let connection = Arc::new(Connection { edge, occupant, activity: activity.into() });
     let socket = Lingering::new(socket);
     let Some(tls) = tls else { return connection.run(http, socket).await };

@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use torpor_model::{Name, Problem};
 
 use super::closing::{Closing, HANDSHAKES_END_WITHIN, ignore_new_connections};
-use super::{Certificates, Edge, connection};
+use super::{Certificates, Client, Edge, Proxies, connection};
 use crate::metrics::Level;
 use crate::net::{self, Backlog};
 use crate::shares::{Claim, Shares, no_room_for};
@@ -27,6 +27,7 @@ pub(crate) struct Listener {
     refusing: Arc<Semaphore>,
     occupancy: Arc<Occupancy>,
     certificates: Option<Arc<Certificates>>,
+    proxies: Proxies,
 }
 
 pub(crate) struct Occupancy {
@@ -43,6 +44,7 @@ pub(crate) struct Occupant {
     unwelcome: bool,
     /// Whether what it carries is hidden from the network.
     pub(super) private: bool,
+    pub(super) client: Client,
     pub(super) closing: Arc<Closing>,
     tenants: Shares,
     charge: Mutex<Charge>,
@@ -66,12 +68,22 @@ impl Listener {
             closing: Arc::default(),
         });
         let refusing = Arc::new(Semaphore::new(refusing_max));
-        Ok(Listener { socket, refusing, occupancy, certificates: None })
+        Ok(Listener {
+            socket,
+            refusing,
+            occupancy,
+            certificates: None,
+            proxies: Proxies::default(),
+        })
     }
 
     /// The same port then takes TLS too.
     pub fn with_tls(self, certificates: &Arc<Certificates>) -> Listener {
         Listener { certificates: Some(certificates.clone()), ..self }
+    }
+
+    pub fn behind(self, proxies: Proxies) -> Listener {
+        Listener { proxies, ..self }
     }
 
     pub fn occupancy(&self) -> Arc<Occupancy> {
@@ -103,11 +115,11 @@ impl Listener {
             let socket = net::accept(&self.socket).await.into_std();
             let (Ok(socket), Some(occupant)) = (socket, self.occupy()) else { continue };
             let (edge, http) = (edge.clone(), http.clone());
-            let certificates = self.certificates.clone();
+            let (certificates, proxies) = (self.certificates.clone(), self.proxies.clone());
             workers.spawn(async move {
                 // A socket is watched by the runtime that it is made in.
                 if let Ok(socket) = TcpStream::from_std(socket) {
-                    connection::serve(socket, certificates, occupant, &http, edge).await;
+                    connection::serve(socket, certificates, proxies, occupant, &http, edge).await;
                 }
             });
         }
@@ -123,6 +135,7 @@ impl Listener {
             _permit,
             unwelcome,
             private: false,
+            client: Client::default(),
             closing: self.occupancy.closing.clone(),
             tenants,
             charge: Mutex::new(Charge::Nobody),

@@ -2,6 +2,7 @@
 
 mod body;
 mod call;
+mod client;
 mod closing;
 mod connection;
 mod control;
@@ -9,6 +10,7 @@ mod headers;
 mod linger;
 mod listener;
 mod outlet;
+mod proxy_protocol;
 mod reply;
 #[cfg(test)]
 mod tests;
@@ -22,6 +24,8 @@ use torpor_model::{Code, Problem};
 
 use self::body::Body;
 pub(crate) use self::call::CallEdge;
+use self::client::Client;
+pub(crate) use self::client::Proxies;
 pub(crate) use self::control::{ControlEdge, Health, Watched};
 pub(crate) use self::headers::{HEADERS_PARSED_MAX, strip as strip_hop_headers};
 use self::listener::Occupant;

@@ -9,6 +9,10 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
+    pub const fn new() -> Throttle {
+        Throttle { closed_until: AtomicU64::new(0) }
+    }
+
     pub fn passes(&self) -> bool {
         let now = torpor_cell::now();
         let close = |until| (now.0 >= until).then(|| (now + super::PERIOD).0);

@@ -1,10 +1,12 @@
 //! A node's TOML file: where its files lie, where it listens, and whom it dials.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
+use ipnet::IpNet;
+use serde::{Deserialize, Deserializer, Serialize};
 use torpor_cell::CpuBaseline;
 use torpor_model::{Name, Span};
 
@@ -34,6 +36,9 @@ pub struct NodeConfig {
     /// Takes tokens without TLS from other machines too, as from a proxy on a private network.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub control_without_tls: bool,
+    /// Those that are believed about who their clients are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "networks")]
+    pub trusted_proxies: Vec<IpNet>,
     #[serde(default = "default_domain")]
     pub domain: String,
     /// Without it, every core that the process may use.
@@ -58,6 +63,17 @@ pub struct NodeConfig {
 
 fn default_domain() -> String {
     DEFAULT_DOMAIN.into()
+}
+
+/// An address stands for the network of just itself.
+pub fn parse_network(text: &str) -> anyhow::Result<IpNet> {
+    let network = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)).ok();
+    network.with_context(|| format!("{text:?} is no address, nor a network such as 10.0.0.0/24"))
+}
+
+fn networks<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<IpNet>, D::Error> {
+    let parse = |text: &String| parse_network(text).map_err(serde::de::Error::custom);
+    Vec::deserialize(list)?.iter().map(parse).collect()
 }
 
 impl NodeConfig {
@@ -174,6 +190,7 @@ mod tests {
             (format!("{FILE}cores = 0"), "cores must be from 1"),
             (format!("{FILE}cores = 2\ncells = 70000"), "1 to 65536 cells, not 70000"),
             (format!("{FILE}replace_after = '1s'"), "replace_after must be at least 15s"),
+            (format!("{FILE}trusted_proxies = ['::1', 'lb']"), "\"lb\" is no address"),
             (format!("{FILE}domain = 'a..b'"), "the domain \"a..b\""),
             (format!("{FILE}[peers]\nn2 = 'host'"), "peers.n2 is \"host\""),
             (FILE.replace("/var/witness", "n1/witness"), "witness must lie outside"),

@@ -52,6 +52,7 @@ pub struct Founder {
     pub peer_listen: String,
     pub calls_listen: String,
     pub control_listen: String,
+    pub trusted_proxies: Vec<ipnet::IpNet>,
 }
 
 #[derive(Clone)]
@@ -161,6 +162,7 @@ impl Founder {
             calls_listen: self.calls_listen.clone(),
             control_listen: self.control_listen.clone(),
             control_without_tls: false,
+            trusted_proxies: self.trusted_proxies.clone(),
             domain: domain.into(),
             cores,
             cells,
@@ -271,6 +273,7 @@ pub(crate) mod tests {
             peer_listen: format!("127.0.0.1:{index}"),
             calls_listen: "127.0.0.1:1".into(),
             control_listen: "127.0.0.1:1".into(),
+            trusted_proxies: Vec::new(),
         };
         let members = (1..=count).map(founder).collect();
         Founding { members, domain: "localhost".into(), cores: None, cells: None, backup: None }

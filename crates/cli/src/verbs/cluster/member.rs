@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use http::uri::Authority;
 use torpor_model::Name;
 use torpor_model::cluster_file::ClusterFileNode;
-use torpor_server::Founder;
+use torpor_server::{Founder, IpNet, parse_network};
 
 use crate::exit::{Exit, Stop};
 
@@ -20,6 +20,9 @@ pub struct Listening {
     /// The address that a node listens on
     #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::UNSPECIFIED.into())]
     listen: IpAddr,
+    /// The address or network of a load balancer, which may say who its clients are. Repeatable.
+    #[arg(long = "trusted-proxy", value_name = "NETWORK", value_parser = parse_network)]
+    trusted_proxies: Vec<IpNet>,
 }
 
 #[derive(Clone)]
@@ -66,6 +69,7 @@ impl Member {
             peer_listen: listen(peer),
             calls_listen: listen(calls),
             control_listen: listen(control),
+            trusted_proxies: listening.trusted_proxies.clone(),
         };
         let listed = ClusterFileNode {
             name: name.to_string(),

@@ -103,6 +103,14 @@ impl Cluster {
         process::wait_gone(&[self.pid(node)]);
     }
 
+    /// Sets a key of a node's file, for its next start.
+    pub fn configure(&self, node: usize, key: &str, value: impl Into<toml::Value>) {
+        let path = self.file.nodes[node].command.last().unwrap();
+        let mut file: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+        file.insert(key.into(), value.into());
+        fs::write(path, file.to_string()).unwrap();
+    }
+
     /// Starts a node by its command, without waiting for it.
     pub fn restart(&mut self, node: usize) {
         let log = self.path(&format!("restarted-{node}.log"));

@@ -1,0 +1,129 @@
+//! What a guest learns of its client, directly and through HAProxy with the shipped configuration.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::process::Command;
+
+use torpor_model::limits::TIMEOUT_MAX;
+
+use crate::harness::process::Owned;
+use crate::harness::{Ask, Cluster, PROBE, repo, run, wait_for};
+
+/// All of 127.0.0.0/8 is this machine. HAProxy dials from 127.0.0.1.
+const CLIENT: &str = "127.0.0.9";
+const FORGED: [&str; 5] = [
+    "X-Forwarded-For: 192.0.2.1",
+    "X-Forwarded-Proto: gopher",
+    "X-Forwarded-Host: 192.0.2.2",
+    "X-Real-IP: 192.0.2.3",
+    "Forwarded: for=192.0.2.4",
+];
+
+/// The scheme and the address that the probe is given, for a call from `CLIENT` with forged headers.
+fn seen(scheme: &str, address: &str, flags: &[&str]) -> String {
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--fail", "--insecure", "--noproxy", "*", "--interface", CLIENT]);
+    curl.args(FORGED.iter().flat_map(|header| ["-H", header])).args(flags);
+    curl.args(["-H", "Host: probe.default.localhost", &format!("{scheme}://{address}/echo")]);
+    let echo = wait_for("an echo", || Some(run(&mut curl)).filter(|it| it.code == Some(0))).stdout;
+    assert!(!echo.contains("192.0.2.1") && !echo.contains("192.0.2.3"), "{echo}");
+    let header = |name| echo.lines().find_map(|line| line.strip_prefix(name)).expect(&echo);
+    let scheme = header("x-forwarded-proto: ");
+    assert_eq!(echo.starts_with("GET http://"), scheme == "http", "{echo}");
+    let host = if echo.contains("x-forwarded-host") { " with a host" } else { "" };
+    format!("{scheme} {}{host}", header("x-forwarded-for: "))
+}
+
+fn trusting_haproxy() -> Cluster {
+    let mut cluster = Cluster::start(1);
+    cluster.configure(0, "trusted_proxies", vec!["127.0.0.1"]);
+    cluster.power_cut();
+    cluster.deploy("probe", PROBE, "");
+    cluster
+}
+
+/// Runs the shipped configuration, after `edit`, before the first node. Also returns its address.
+fn haproxy(cluster: &Cluster, edit: impl Fn(&str) -> String) -> (Owned, String) {
+    let node = &cluster.file.nodes[0];
+    let shipped = fs::read_to_string(repo("deploy/haproxy.cfg")).unwrap();
+    let is_foreign =
+        |line: &&str| ["user haproxy", "10.0.0.2", "10.0.0.3"].iter().any(|it| line.contains(it));
+    let text: String =
+        shipped.lines().filter(|it| !is_foreign(it)).map(|line| edit(line) + "\n").collect();
+    let text = text.replace(":80,:443", "fd@0").replace("10.0.0.1:3000", &node.calls);
+    let text = text.replace("3001", node.control.rsplit_once(':').unwrap().1);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let file = cluster.path(&format!("haproxy-{}.cfg", address.port()));
+    fs::write(&file, text.replace("maxconn 8192", "maxconn 64")).unwrap();
+    let mut command = Command::new("haproxy");
+    command.args(["-db", "-f"]).arg(file).stdin(OwnedFd::from(listener));
+    (Owned::spawn(&mut command), address.to_string())
+}
+
+#[test]
+fn a_guest_sees_the_true_scheme_and_address_from_any_entry() {
+    // Of ten nodes, five hold the service and the others forward to them.
+    let cluster = Cluster::start(10);
+    cluster.deploy("probe", PROBE, "");
+    for node in &cluster.file.nodes {
+        assert_eq!(seen("https", &node.calls, &["--http2"]), "https 127.0.0.9");
+    }
+    let address = &cluster.file.nodes[0].calls;
+    assert_eq!(seen("https", address, &["--http1.1"]), "https 127.0.0.9");
+    assert_eq!(seen("http", address, &[]), "http 127.0.0.9");
+
+    let (_haproxy, untrusted) = haproxy(&cluster, str::to_owned);
+    assert_eq!(seen("https", &untrusted, &[]), "https 127.0.0.1");
+}
+
+#[test]
+fn a_named_proxy_is_believed_and_its_clients_are_not() {
+    let cluster = trusting_haproxy();
+    let (_shipped, address) = haproxy(&cluster, str::to_owned);
+    assert_eq!(seen("http", &address, &[]), "http 127.0.0.9");
+    assert_eq!(seen("https", &address, &["--http2"]), "https 127.0.0.9");
+    let (_older, address) = haproxy(&cluster, |line| line.replace("send-proxy-v2", "send-proxy"));
+    assert_eq!(seen("https", &address, &[]), "https 127.0.0.9");
+
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let pem = cluster.path("proxy.pem");
+    fs::write(&pem, made.cert.pem() + &made.signing_key.serialize_pem()).unwrap();
+    let ends_tls = |line: &str| line.replace(":443", &format!(":443 ssl crt {}", pem.display()));
+    let (_ending, address) = haproxy(&cluster, |line| ends_tls(line).replace("-v2", "-v2-ssl"));
+    assert_eq!(seen("https", &address, &[]), "https 127.0.0.9");
+
+    let (_reading, address) = haproxy(&cluster, |line| {
+        let headers = "option forwardfor\nhttp-request set-header X-Forwarded-Proto https";
+        let line = ends_tls(line).replace("mode tcp", "mode http").replace("send-proxy-v2", "");
+        line.replace("balance leastconn", headers)
+    });
+    assert_eq!(seen("https", &address, &[]), "https 127.0.0.9 with a host");
+}
+
+#[test]
+fn the_shipped_haproxy_waits_for_the_longest_call() {
+    const SPEED: u32 = 300;
+    let cluster = trusting_haproxy();
+    let (_haproxy, address) = haproxy(&cluster, |line| match line.trim().rsplit_once(' ') {
+        Some((setting @ ("timeout client" | "timeout server"), span)) => {
+            format!("{setting} {}", (humantime::parse_duration(span).unwrap() / SPEED).as_millis())
+        }
+        _ => line.into(),
+    });
+    let sleep = format!("/sleep/{}", (TIMEOUT_MAX.0 / SPEED).as_millis());
+    assert_eq!(Ask::new(&address, "probe.default.localhost", &sleep).send().text(), "slept");
+}
+
+#[test]
+fn init_names_the_proxies_in_every_nodes_file() {
+    let cluster = Cluster::unfounded(0);
+    let init = |proxy| {
+        cluster.cli(&["cluster", "init", "--trusted-proxy", proxy, "n1=127.0.0.1", "n2=127.0.0.2"])
+    };
+    init("balancer").fails(2, "is no address");
+    init("10.0.0.10").ok();
+    let config = torpor_server::NodeConfig::load(&cluster.path("cluster/n2/node.toml")).unwrap();
+    assert_eq!(config.trusted_proxies, ["10.0.0.10/32".parse().unwrap()]);
+}
