@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use torpor_model::{Generation, Instant};
+use torpor_model::{Code, Generation, Instant};
 
 use crate::history::{Action, Call, Change, ChangeResult};
 use crate::service::Service;
@@ -32,8 +32,12 @@ pub struct Catalog<'a> {
     /// The versions that a generation may run, where acknowledgments settle that. None are left
     /// after a delete.
     pub versions: BTreeMap<Generation, BTreeSet<u64>>,
+    /// What any answer of the control API has shown.
     pub acknowledged: Highest,
     pub sighted: Highest,
+    /// The generations that were seen before the control API was asked, and said that there is no
+    /// such service. That acknowledges a delete after them, whose number it does not show.
+    pub deleted: Highest,
 }
 
 impl<'a> Catalog<'a> {
@@ -44,12 +48,14 @@ impl<'a> Catalog<'a> {
             ChangeResult::Acknowledged(generation) => Some((change.end, generation)),
             _ => None,
         });
-        let current = service.reads.iter().filter(|read| read.asked.is_none());
-        let reads = current.filter_map(|read| Some((read.end, read.generation?)));
+        let reads = service.reads.iter().filter_map(|read| Some((read.end, read.generation?)));
         let sighted = sightings.iter().map(|it| (it.end, it.generation)).chain(changes.clone());
+        let sighted = Highest::new(sighted);
+        let deleted = absences(service).map(|(start, end)| (end, sighted.before(start)));
         Catalog {
             acknowledged: Highest::new(changes.chain(reads)),
-            sighted: Highest::new(sighted),
+            deleted: Highest::new(deleted),
+            sighted,
             versions: versions(&intents),
             intents,
             sightings,
@@ -108,6 +114,14 @@ fn intents(changes: &[&Change]) -> Vec<Intent> {
         }
     }
     intents
+}
+
+/// The start and the end of each control request that was told that there is no such service.
+pub fn absences(service: &Service) -> impl Iterator<Item = (Instant, Instant)> {
+    let missing = ChangeResult::Rejected(Code::ServiceNotFound);
+    let changes = service.changes.iter().filter(move |change| change.result == missing);
+    let reads = service.reads.iter().filter(|it| it.asked.is_none() && it.generation.is_none());
+    changes.map(|it| (it.start, it.end)).chain(reads.map(|it| (it.start, it.end)))
 }
 
 fn sightings<'a>(service: &Service<'a>) -> Vec<Sighting<'a>> {

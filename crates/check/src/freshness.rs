@@ -1,9 +1,10 @@
 //! Promise 1, for calls and reads: whatever starts after an acknowledgment sees that generation
-//! or a newer one. A delete is a generation too, and `GET S` is an acknowledgment.
+//! or a newer one. A delete is a generation too. Any answer of the control API is an acknowledgment
+//! of what it shows, be that a generation or that there is no such service.
 
 use torpor_model::{Code, Generation, Instant, OutcomeKind};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, absences};
 use crate::history::Call;
 use crate::service::Service;
 use crate::verdict::{At, Findings, Rule};
@@ -13,16 +14,24 @@ pub fn check(service: &Service, catalog: &Catalog, findings: &mut Findings) {
         let ran = matches!(seen.answer.outcome, OutcomeKind::Success | OutcomeKind::Failure);
         if seen.answer.code == Some(Code::ServiceNotFound) {
             judge(seen.call, (seen.start, seen.end), None, catalog, findings);
-        } else if ran && seen.answer.generation.is_some() {
+        } else if let Some(generation) = seen.answer.generation.filter(|_| ran) {
             // A replay shows what ran for an earlier request, perhaps the key's first.
             let earlier = seen.key.filter(|_| !seen.is_first_hand());
             let start = earlier.map_or(seen.start, |key| service.keys[key].start());
-            judge(seen.call, (start, seen.end), seen.answer.generation, catalog, findings);
+            judge(seen.call, (start, seen.end), Some(generation), catalog, findings);
+            if generation <= catalog.deleted.before(start) {
+                let detail = format_args!(
+                    "ran generation {generation}, though a later delete was shown by {}",
+                    At(start)
+                );
+                findings.blame(Rule::StaleGeneration, seen.call, detail);
+            }
         }
     }
-    for read in service.reads.iter().filter(|read| read.asked.is_none()) {
+    for read in service.reads.iter().filter(|it| it.asked.is_none() && it.generation.is_some()) {
         judge(None, (read.start, read.end), read.generation, catalog, findings);
     }
+    absences(service).for_each(|times| judge(None, times, None, catalog, findings));
 }
 
 fn judge(
@@ -48,7 +57,7 @@ fn judge(
 mod tests {
     use super::*;
     use crate::fixtures::*;
-    use crate::history::{Action, Change};
+    use crate::history::{Action, Change, ChangeResult, Read};
 
     const STALE: [Rule; 1] = [Rule::StaleGeneration];
 
@@ -71,6 +80,26 @@ mod tests {
         let old = || call(2, 15, 16).success(1, 1);
         assert_eq!(broken![first(), second(), call(1, 11, 12).success(2, 2), old()], []);
         assert_eq!(broken![first(), second(), read(11, 12, Some(2)), old()], STALE);
+    }
+
+    #[test]
+    fn a_generation_in_the_history_is_acknowledged() {
+        let listed = Read { asked: Some(Generation(2)), ..read(11, 12, Some(2)) };
+        assert_eq!(broken![first(), second(), listed, call(1, 15, 16).success(1, 1)], STALE);
+    }
+
+    #[test]
+    fn word_that_there_is_no_service_acknowledges_its_delete() {
+        let delete = || change(Action::Delete, 10, 90);
+        let result = ChangeResult::Rejected(Code::ServiceNotFound);
+        let repeat = || Change { result, ..change(Action::Delete, 11, 12) };
+        let old = |start| call(1, start, 20).success(1, 1);
+        assert_eq!(broken![first(), delete(), repeat(), old(12)], []);
+        assert_eq!(broken![first(), delete(), repeat(), old(13)], STALE);
+        assert_eq!(broken![first(), delete(), read(11, 12, None), old(13)], STALE);
+        assert_eq!(broken![first(), repeat()], STALE);
+        let revived = call(1, 15, 16).success(3, 2);
+        assert_eq!(broken![first(), delete(), repeat(), deploy(2, 13, 14), revived], []);
     }
 
     #[test]

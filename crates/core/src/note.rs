@@ -38,6 +38,7 @@ notes! {
     Recovered "recovered groups that had lost their quorum",
     LeaseLapsed "the route lease lapsed",
     HolderOutlived "acknowledged a change after a holder's lease ran out",
+    RejectionHeld "held a rejection back until a holder's lease ran out",
     OutpostOutlived "confirmed a change after an outpost's sublease ran out",
     OutpostSwitched "moved a hot service to its next generation",
     OutpostLackedCode "forwards a hot service's calls until its next generation's code is here",
@@ -85,6 +86,7 @@ impl Note {
                 | CodeRepaired
                 | ChangeReplayed
                 | HolderOutlived
+                | RejectionHeld
         )
     }
 }

@@ -18,6 +18,10 @@ bugs! {
     NoNewLeaderWait,
     /// A route change is acknowledged when it commits, whatever the holders know.
     NoHolderWait,
+    /// A rejection leaves at once, although it shows a change that is not in force yet.
+    EarlyRejection,
+    /// An empty list leaves at once, although it shows a delete that is not in force yet.
+    EarlyAbsence,
     /// A replica confirms a change, whatever the outposts under it know.
     NoOutpostWait,
     /// A node judges leases by the time of its last step.

@@ -5,7 +5,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::harness::{Cluster, HELLO, PROBE, repo};
+use crate::harness::{Answer, Ask, Cluster, HELLO, Link, Network, PROBE, repo, wait_until};
 
 #[test]
 fn history_and_status_show_every_change() {
@@ -81,6 +81,61 @@ fn a_delete_takes_effect_everywhere_and_numbers_keep_rising() {
     assert_eq!(cluster.deploy_hello("three"), 3);
     assert_eq!(cluster.change(&["rollback"]), 4);
     cluster.assert_hello(0..3, 4, "one");
+}
+
+/// Cuts off a replica of `hello`, and sends `change`. As soon as `look` gets an answer that `shows` it,
+/// that replica must not run the old generation any more.
+fn assert_in_force_once_shown(
+    change: impl Fn(&Cluster, usize) -> Ask,
+    look: impl Fn(&Cluster, usize) -> Ask,
+    shows: impl Fn(Answer) -> bool,
+) {
+    let mut cluster = Cluster::start(3);
+    let network = Network::between(&mut cluster);
+    // At most one of the two leads the shard at first.
+    for (cut, entry) in [(0, 1), (1, 2)] {
+        let old = cluster.deploy_hello("old");
+        cluster.assert_hello(0..3, old, "old");
+        network.set(&[cut], Link::Cut);
+        std::thread::scope(|scope| {
+            let change = change(&cluster, entry).key(&old.to_string());
+            scope.spawn(move || change.send());
+            // A call acknowledges nothing, and says when the change has been committed.
+            wait_until("the change to be committed", || {
+                let answer = cluster.call(entry, "hello", "/").send();
+                answer.status == 404 || answer.generation() > old
+            });
+            wait_until("an answer to show it", || shows(look(&cluster, entry).send()));
+            let answer = cluster.call(cut, "hello", "/").once().unwrap();
+            assert_ne!(answer.outcome(), "success", "{answer:?}");
+        });
+        network.set(&[], Link::WHOLE);
+        cluster.wait_ready(cut);
+    }
+}
+
+fn delete(cluster: &Cluster, node: usize) -> Ask {
+    cluster.control(node, "S/hello").method("DELETE")
+}
+
+#[test]
+fn a_rejected_guard_names_no_generation_that_an_older_one_can_follow() {
+    let rollback = |cluster: &Cluster, node| {
+        cluster.control(node, "S/hello/generations").post(json!({"rollback_to": 1}).to_string())
+    };
+    let guarded = |cluster: &Cluster, node| rollback(cluster, node).header("if-match", "\"1\"");
+    assert_in_force_once_shown(rollback, guarded, |answer| answer.status == 412);
+}
+
+#[test]
+fn a_service_answers_no_more_once_a_second_delete_has_not_found_it() {
+    assert_in_force_once_shown(delete, delete, |answer| answer.status == 404);
+}
+
+#[test]
+fn a_service_answers_no_more_once_a_list_has_left_it_out() {
+    let list = |cluster: &Cluster, node| cluster.control(node, "/v1/tenants/default/services");
+    assert_in_force_once_shown(delete, list, |answer| answer.json(200)["items"] == json!([]));
 }
 
 #[test]

@@ -9,8 +9,8 @@ pub(super) struct Listing {
 }
 
 impl Listing {
-    pub fn merge(&mut self, services: Vec<(ServiceSummary, u64)>, limit: usize) {
-        self.services.extend(services.into_iter().map(|(summary, _)| summary));
+    pub fn merge(&mut self, services: Vec<ServiceSummary>, limit: usize) {
+        self.services.extend(services);
         self.services.sort_by(|a, b| a.name.cmp(&b.name));
         self.services.truncate(limit + 1);
     }

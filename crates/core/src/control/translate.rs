@@ -134,7 +134,7 @@ pub(super) fn reply(
         (ControlRequest::Outcome { .. }, _) => {
             Err(Code::NotFound.because("no outcome is recorded under this key"))
         }
-        (ControlRequest::Schedules { service }, Found::Schedules { items, .. }) => {
+        (ControlRequest::Schedules { service }, Found::Schedules(items)) => {
             items.map(ControlReply::Schedules).ok_or_else(|| state::not_found(service))
         }
         (request, Found::Generations(stored)) => {

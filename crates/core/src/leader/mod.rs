@@ -3,6 +3,7 @@
 //! A leader takes no request until it is *established*: until it has applied an entry of its own
 //! term, and so everything that any earlier leader told a client.
 
+mod barrier;
 mod claims;
 mod clock;
 mod demands;
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use torpor_model::Instant;
 
+use self::barrier::Barrier;
 use self::claims::Claims;
 use self::clock::LeaderClock;
 use self::demands::Demands;
@@ -42,6 +44,7 @@ pub(crate) struct Leader {
     /// The last entry that may have changed a route. Grants carry it.
     route_index: u64,
     grantor: Grantor,
+    barrier: Barrier,
     claims: Claims,
     demands: Demands,
     requests: Requests,
@@ -113,6 +116,7 @@ impl Leader {
             clock: LeaderClock::new(first.clock, io.now),
             route_index: position.index,
             grantor: Grantor::new(presumed, elected),
+            barrier: Barrier::new(position.index),
             claims: Claims::new(io.now),
             demands: Demands::new(first.limited),
             requests: Requests::default(),
@@ -230,8 +234,14 @@ impl Leader {
             };
             match first {
                 Some(first) => {
-                    self.proposed
-                        .extend((first..).zip(purposes.into_iter().map(|it| (io.now, it))));
+                    for (index, purpose) in (first..).zip(purposes) {
+                        if let Purpose::Request(requester) = purpose
+                            && let Some(scope) = self.requests.scope(requester)
+                        {
+                            self.barrier.proposed(index, scope);
+                        }
+                        self.proposed.insert(index, (io.now, purpose));
+                    }
                 }
                 None => purposes.into_iter().for_each(|purpose| self.drop_proposal(purpose)),
             }
@@ -313,6 +323,9 @@ impl Leader {
         if applied.route.is_some() {
             self.route_index = position.index;
         }
+        for answer in self.barrier.applied(position.index, applied.route.is_some()) {
+            self.answer(answer.requester, answer.found, io);
+        }
         let (_, purpose) = self.proposed.remove(&position.index).expect("this leader proposed it");
         if let Some(outlook) = applied.schedules {
             let step = if let Purpose::Chore(Chore::Schedules(step)) = purpose {
@@ -323,7 +336,9 @@ impl Leader {
             self.scheduler.applied(step, *outlook, io);
         }
         match purpose {
-            Purpose::Request(requester) => self.found(requester, applied.found, io),
+            Purpose::Request(requester) => {
+                self.found_at(position.index, requester, applied.found, io);
+            }
             Purpose::Chore(chore) => {
                 self.chores.remove(&chore);
                 if chore == Chore::GiveUp {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
+use super::barrier::{Answer, Scope};
 use super::{Confirmable, Leader, Purpose};
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
@@ -26,12 +27,10 @@ pub(crate) struct Requester {
 #[derive(Default)]
 pub(super) struct Requests {
     /// A repeat of one of these is ignored.
-    open: BTreeMap<Requester, Subject>,
+    open: BTreeMap<Requester, (Subject, Option<Scope>)>,
     /// Those of them that are about calls, and those that are key-value operations.
     calls: Tally,
     accesses: Tally,
-    /// Answers that reveal a route change, by that change's index, until it may be acknowledged.
-    unacknowledged: BTreeMap<(u64, Requester), Found>,
     /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
     /// long as one can come.
     rejected: Shared<Requester, Rejection>,
@@ -73,17 +72,22 @@ impl Requests {
         self.open.len() + self.rejected.len()
     }
 
-    fn remember(&mut self, requester: Requester, subject: Subject) {
+    pub fn scope(&self, requester: Requester) -> Option<Scope> {
+        self.open[&requester].1
+    }
+
+    fn remember(&mut self, requester: Requester, op: &Op) {
+        let subject = Subject::of(op);
         match &subject {
             Subject::Call { service, .. } => self.calls.add(&service.tenant),
             Subject::Access { tenant } => self.accesses.add(tenant),
             _ => {}
         }
-        self.open.insert(requester, subject);
+        self.open.insert(requester, (subject, Scope::of(op)));
     }
 
     pub fn forget(&mut self, requester: Requester) {
-        match self.open.remove(&requester) {
+        match self.open.remove(&requester).map(|(subject, _)| subject) {
             Some(Subject::Call { service, .. }) => self.calls.remove(&service.tenant),
             Some(Subject::Access { tenant }) => self.accesses.remove(&tenant),
             _ => {}
@@ -126,6 +130,15 @@ fn accessor(op: &Op) -> Option<&Name> {
     }
 }
 
+/// Only ever with a planted bug.
+fn skips_barrier(found: &Found, io: &Io) -> bool {
+    match found {
+        Found::Rejected(_) => io.planted(Bug::EarlyRejection),
+        Found::Services(listed) => listed.is_empty() && io.planted(Bug::EarlyAbsence),
+        _ => false,
+    }
+}
+
 impl Leader {
     pub(super) fn take(&mut self, node: NodeId, boot: Boot, mut ask: Ask, io: &mut Io) {
         let requester = Requester { node, boot, ask: ask.id };
@@ -148,7 +161,7 @@ impl Leader {
             }
             return;
         }
-        self.requests.remember(requester, Subject::of(&ask.op));
+        self.requests.remember(requester, &ask.op);
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut ask.op {
             *age = age.saturating_sub(ask.expires - io.now);
         }
@@ -229,9 +242,16 @@ impl Leader {
         Ok(())
     }
 
-    /// Takes the result of a request's command or query.
+    /// Takes the result of a request's query, which may have read any entry that was proposed.
     pub(crate) fn found(&mut self, requester: Requester, found: Found, io: &mut Io) {
-        match (&self.requests.open[&requester], &found) {
+        self.found_at(u64::MAX, requester, found, io);
+    }
+
+    /// Takes a result that shows no entry after `index`.
+    pub(super) fn found_at(&mut self, index: u64, requester: Requester, found: Found, io: &mut Io) {
+        let (subject, scope) = &self.requests.open[&requester];
+        let scope = scope.filter(|_| !skips_barrier(&found, io));
+        match (subject, &found) {
             (Subject::Change { tenant }, Found::Rejected(problem)) => {
                 let until = io.now + stretch(CONTROL_TIMEOUT);
                 let rejection = Rejection { tenant: tenant.clone(), problem: problem.clone() };
@@ -254,9 +274,9 @@ impl Leader {
             }
             _ => {}
         }
-        match found.route_index() {
-            Some(index) => _ = self.requests.unacknowledged.insert((index, requester), found),
-            None => self.answer(requester, found, io),
+        let Some(scope) = scope else { return self.answer(requester, found, io) };
+        if let Some(free) = self.barrier.pass(Answer { requester, found, scope }, index) {
+            self.answer(requester, free.found, io);
         }
     }
 
@@ -267,7 +287,7 @@ impl Leader {
         record: &CallRecord,
         now: Instant,
     ) -> Option<Command> {
-        let Subject::Call { service, key, claim } = &self.requests.open[&requester] else {
+        let Subject::Call { service, key, claim } = &self.requests.open[&requester].0 else {
             unreachable!("only a request about a call finds one");
         };
         let token = record.token;
@@ -286,26 +306,28 @@ impl Leader {
         None
     }
 
-    /// Answers each request whose route change no node can miss any more.
+    /// Sends each answer whose route changes no node can miss any more.
     pub(super) fn acknowledge(&mut self, io: &mut Io) {
-        if self.requests.unacknowledged.is_empty() || io.now < self.parent_leases_end {
+        if self.barrier.is_empty() || io.now < self.parent_leases_end {
             return;
         }
-        // A query can also see a change before `route_index` does, while grants still lack it.
-        let waited = self.grantor.settled(io.now).min(self.route_index);
-        let settled = if io.planted(Bug::NoHolderWait) { u64::MAX } else { waited };
-        while let Some(first) = self.requests.unacknowledged.first_entry()
-            && first.key().0 <= settled
-        {
-            let ((index, requester), found) = first.remove_entry();
-            if matches!(found, Found::Changed { .. }) && !self.grantor.all_confirmed(index) {
-                io.note(Note::HolderOutlived, self.group);
+        let waited =
+            if io.planted(Bug::NoHolderWait) { u64::MAX } else { self.grantor.settled(io.now) };
+        // Grants lack any change after `route_index`, which has yet to be applied here.
+        while let Some((index, answers)) = self.barrier.pop_settled(waited.min(self.route_index)) {
+            for Answer { requester, found, .. } in answers {
+                match found {
+                    _ if self.grantor.all_confirmed(index) => {}
+                    Found::Changed { .. } => io.note(Note::HolderOutlived, self.group),
+                    Found::Rejected(_) => io.note(Note::RejectionHeld, self.group),
+                    _ => {}
+                }
+                self.answer(requester, found, io);
             }
-            self.answer(requester, found, io);
         }
     }
 
-    fn answer(&mut self, requester: Requester, found: Found, io: &mut Io) {
+    pub(super) fn answer(&mut self, requester: Requester, found: Found, io: &mut Io) {
         self.requests.forget(requester);
         self.send_answer(requester, found, io);
     }

@@ -16,7 +16,7 @@ use crate::map::Hash;
 /// Entries about a tenant itself. Beyond it, the oldest is forgotten.
 const TENANT_ENTRIES_MAX: usize = 1000;
 
-/// An entry, and the log index of the route change that it reveals.
+/// An entry, and the log index of its change.
 pub(super) type StoredEntry = (AuditEntry, u64);
 
 pub(super) fn trail(tenant: &Name) -> Key {

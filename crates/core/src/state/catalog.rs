@@ -118,10 +118,11 @@ pub(super) fn services(
     tenant: &Name,
     after: Option<&Name>,
     limit: usize,
-) -> Result<Vec<(ServiceSummary, u64)>, DiskError> {
+) -> Result<Vec<ServiceSummary>, DiskError> {
     let all = Key::new(Space::Listing).name(tenant.as_str());
     let start = after.map_or(all.clone(), |after| all.clone().name(after.as_str()).end());
-    start.scan(rows, &all.end(), limit)
+    let listed: Vec<(ServiceSummary, u64)> = start.scan(rows, &all.end(), limit)?;
+    Ok(listed.into_iter().map(|(summary, _)| summary).collect())
 }
 
 impl ChangeCommand {
@@ -133,12 +134,12 @@ impl ChangeCommand {
     ) -> Result<Changed, DiskError> {
         let change = Digest::of(&rows::encode(&self.change));
         let receipt_key = self.receipt_key();
-        if let Some(StoredReceipt { change: first, generation, index }) = receipt_key.get(rows)? {
+        if let Some(StoredReceipt { change: first, generation, .. }) = receipt_key.get(rows)? {
             if first != change {
                 let problem = Code::KeyReused.because("this key was used for a different change");
                 return Ok((Found::Rejected(problem), None));
             }
-            return Ok((Found::Changed { generation, index, replayed: true }, None));
+            return Ok((Found::Changed { generation, replayed: true }, None));
         }
         let record = match Stop::settle(self.next_generation(rows))? {
             Ok(record) => Arc::new(record),
@@ -149,7 +150,7 @@ impl ChangeCommand {
         code::changed(rows, &self.service, &record, &dropped, clock.now)?;
         let receipt = StoredReceipt { change, generation, index };
         clock.keep(rows, receipt_key, &receipt, clock.now + self.receipt.retention, None)?;
-        Ok((Found::Changed { generation, index, replayed: false }, Some((self.service, record))))
+        Ok((Found::Changed { generation, replayed: false }, Some((self.service, record))))
     }
 
     /// The same, with all that the entries of version 0.1.0 did not do where they were applied.

@@ -149,20 +149,16 @@ pub enum Found {
         created: bool,
     },
     Map(Arc<ClusterMap>),
-    /// `index` is the entry that made the generation, which is an earlier one if `replayed`.
+    /// An earlier entry made the generation if it is `replayed`.
     Changed {
         generation: Generation,
-        index: u64,
         replayed: bool,
     },
     Generations(Vec<StoredGeneration>),
-    Services(Vec<(ServiceSummary, u64)>),
+    Services(Vec<ServiceSummary>),
     Call(CallRecord),
-    /// None if there is no such service. `index` is the entry that made its generation.
-    Schedules {
-        items: Option<Vec<ScheduleStatus>>,
-        index: u64,
-    },
+    /// None if there is no such service.
+    Schedules(Option<Vec<ScheduleStatus>>),
     Due(Vec<Due>),
     KeyValue(Accessed),
     /// The answer would take this much, which is more than its asker has room for.
@@ -182,11 +178,7 @@ pub enum Found {
         growth: Holdings,
         is_deploy: bool,
     },
-    /// `index` is the newest entry that made a generation which the items name.
-    Survey {
-        items: Items,
-        index: Option<u64>,
-    },
+    Survey(Items),
     /// `index` is the entry itself, and `next` is where the review of unused code goes on.
     Collected {
         index: u64,
@@ -194,19 +186,6 @@ pub enum Found {
     },
     Code(ComponentFacts),
     Page(Page),
-}
-
-impl Found {
-    /// The newest route change that this reveals. Telling a client of a change acknowledges it.
-    pub(crate) fn route_index(&self) -> Option<u64> {
-        match self {
-            Found::Changed { index, .. } | Found::Schedules { index, .. } => Some(*index),
-            Found::Survey { index, .. } => *index,
-            Found::Generations(stored) => stored.iter().map(|stored| stored.index).max(),
-            Found::Services(listed) => listed.iter().map(|(_, index)| *index).max(),
-            _ => None,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

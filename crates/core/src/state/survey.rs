@@ -41,12 +41,11 @@ pub type Items = BTreeMap<Bytes, Item>;
 
 impl Survey {
     pub(super) fn query(&self, rows: &impl Rows) -> Result<Found, DiskError> {
-        let (items, index) = match &self.topic {
-            Topic::Tenants => (self.tenants(rows)?, None),
-            Topic::Holdings(tenant) => (self.holdings(rows, tenant)?, None),
+        Ok(Found::Survey(match &self.topic {
+            Topic::Tenants => self.tenants(rows)?,
+            Topic::Holdings(tenant) => self.holdings(rows, tenant)?,
             Topic::Audit(tenant) => self.audit(rows, tenant)?,
-        };
-        Ok(Found::Survey { items, index })
+        }))
     }
 
     fn tenants(&self, rows: &impl Rows) -> Result<Items, DiskError> {
@@ -81,19 +80,18 @@ impl Survey {
             Ok((place, Item::Holdings(held)))
         };
         let listed = catalog::services(rows, tenant, after.as_ref(), self.limit)?;
-        listed.into_iter().map(|(summary, _)| item(summary.name)).collect()
+        listed.into_iter().map(|summary| item(summary.name)).collect()
     }
 
-    fn audit(&self, rows: &impl Rows, tenant: &Name) -> Result<(Items, Option<u64>), DiskError> {
+    fn audit(&self, rows: &impl Rows, tenant: &Name) -> Result<Items, DiskError> {
         let trail = audit::trail(tenant);
         let start = trail.clone().bytes(&self.after).bytes(&[0]);
-        let (mut items, mut newest) = (Items::new(), None);
+        let mut items = Items::new();
         for row in rows.scan(&start.0, &trail.end().0, self.limit)? {
-            let (entry, index): StoredEntry = rows::decode(&row.value)?;
+            let (entry, _): StoredEntry = rows::decode(&row.value)?;
             items.insert(row.key.slice(trail.0.len()..), Item::Audit(entry));
-            newest = newest.max(Some(index));
         }
-        Ok((items, newest))
+        Ok(items)
     }
 }
 

@@ -212,7 +212,7 @@ fn a_listing_goes_on_after_a_name_that_prefixes_others() {
     }
     group.try_change("ab", Change::Delete, 1, None).unwrap();
     let listed = catalog::services(&group, &"t".parse().unwrap(), Some(&"a".parse().unwrap()), 9);
-    let names: Vec<_> = listed.unwrap().iter().map(|(it, _)| it.name.to_string()).collect();
+    let names: Vec<_> = listed.unwrap().iter().map(|it| it.name.to_string()).collect();
     assert_eq!(names, ["a-b", "b"]);
 }
 

@@ -1,7 +1,7 @@
 //! Control requests, from their sending to what their answers add to the history.
 
 use torpor_check::history::{self, Action, ChangeResult, Lookup, Read};
-use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
 use torpor_core::event::{Event, RequestId};
 use torpor_core::map::NodeId;
 use torpor_model::api::{Change, Page, ServiceSummary};
@@ -72,6 +72,9 @@ impl World {
         let (end, code) = (self.now, result.as_ref().err().map(|problem| problem.code));
         match (request, result) {
             (Request::Change { service, change, key, if_generation, .. }, _) => {
+                if let Some(generation) = result.as_ref().err().and_then(named_by_mismatch) {
+                    self.record_shown(service.clone(), None, start, generation);
+                }
                 let result = self.judge_change(&service, if_generation, result);
                 let action = self.action_of(&change);
                 self.history
@@ -83,7 +86,12 @@ impl World {
             (Request::Service { service }, Ok(Reply::Generation(record))) => {
                 self.record_read(service, None, start, Some(record));
             }
-            (Request::Service { service }, _) if code == Some(Code::ServiceNotFound) => {
+            (
+                Request::Service { service }
+                | Request::History { service, .. }
+                | Request::Schedules { service },
+                _,
+            ) if code == Some(Code::ServiceNotFound) => {
                 self.record_read(service, None, start, None);
             }
             (Request::Generation { service, generation }, Ok(Reply::Generation(record))) => {
@@ -108,6 +116,17 @@ impl World {
             (Request::Outcome { service, key }, Ok(Reply::Outcome(reply))) => {
                 let answer = answer_of(reply);
                 self.history.push(Lookup { service, key, start, end, answer }.into());
+            }
+            (
+                Request::Tenant(TenantRequest::Audit { tenant, .. }),
+                Ok(Reply::Tenant(TenantReply::Audit(page))),
+            ) => {
+                for entry in &page.items {
+                    if let (Some(service), Some(it)) = (entry.service.clone(), entry.generation) {
+                        let service = ServiceId { tenant: tenant.clone(), service };
+                        self.record_shown(service, Some(it), start, it);
+                    }
+                }
             }
             (Request::Tenant(_), Ok(Reply::Stored { .. } | Reply::Tenant(_)))
             | (Request::CheckToken { .. }, Ok(Reply::Authorized))
@@ -201,6 +220,18 @@ impl World {
             .push(Read { service, asked, start, end: self.now, generation, version }.into());
     }
 
+    /// An answer has named a generation, and none of its content.
+    fn record_shown(
+        &mut self,
+        service: ServiceId,
+        asked: Option<Generation>,
+        start: Instant,
+        shown: Generation,
+    ) {
+        let (end, generation) = (self.now, Some(shown).filter(|it| *it > Generation(0)));
+        self.history.push(Read { service, asked, start, end, generation, version: None }.into());
+    }
+
     /// A page reads each of the tenant's services in its range, also those that it leaves out.
     fn record_list(
         &mut self,
@@ -222,4 +253,13 @@ impl World {
             self.history.push(read.into());
         }
     }
+}
+
+/// The generation that a rejected `If-Match` says the service is at.
+fn named_by_mismatch(problem: &Problem) -> Option<Generation> {
+    (problem.code == Code::GenerationMismatch).then(|| {
+        let rest = problem.detail.split_once("is at generation ").map(|(_, rest)| rest);
+        let number = rest.and_then(|rest| rest.split(',').next()?.parse().ok());
+        Generation(number.expect("a mismatch names the generation"))
+    })
 }

@@ -8,6 +8,7 @@ mod data;
 mod errands;
 mod noise;
 mod quotas;
+mod reads;
 mod tenants;
 mod workload;
 

@@ -43,12 +43,12 @@ impl World {
         }
     }
 
-    fn any_service(&mut self) -> ServiceId {
+    pub(super) fn any_service(&mut self) -> ServiceId {
         self.dice.pick(&self.clients.services)
     }
 
     /// One of the last few, or else any.
-    fn keyed_call(&mut self) -> Option<CallDraft> {
+    pub(super) fn keyed_call(&mut self) -> Option<CallDraft> {
         let keyed = &self.clients.keyed;
         let skipped = if self.dice.percent(60) { keyed.len().saturating_sub(4) } else { 0 };
         self.dice.choose(&keyed[skipped..])
@@ -194,6 +194,7 @@ impl World {
         let known = self.clients.acknowledged.get(&service).copied().unwrap_or_default();
         let key = self.dice.percent(70).then(|| self.new_key());
         let if_generation = self.dice.percent(20).then_some(known);
+        self.plan_rivals(&service, &change);
         let impatient = key.is_some() && self.dice.percent(15);
         let request = ControlRequest::Change {
             service,
@@ -220,7 +221,7 @@ impl World {
             Box::new(move |world, result| {
                 let unknown = result.as_ref().is_err_and(|it| it.executed != Executed::No);
                 let open = unknown || result.as_ref().is_err_and(|it| it.code.is_transient());
-                if result.is_ok() {
+                if !open {
                     world.probe(&service);
                 }
                 if result.is_ok() && was_unknown {
@@ -239,7 +240,7 @@ impl World {
         );
     }
 
-    /// Calls a service the moment after its change was acknowledged, above all where it is hardest.
+    /// Calls a service the moment after an answer showed its state, above all where it is hardest.
     pub fn probe(&mut self, service: &ServiceId) {
         let mut entries = self.up_nodes();
         self.dice.shuffle(&mut entries);
@@ -252,32 +253,6 @@ impl World {
                 let request = ControlRequest::Service { service: service.clone() };
                 self.control(entry, request, Box::new(|_, _| {}));
             }
-        }
-    }
-
-    fn make_read(&mut self) {
-        let (service, limit) = (self.any_service(), self.dice.pick(&[1, 2, 100]));
-        let known = self.clients.acknowledged.get(&service).copied().unwrap_or_default();
-        let generation = Generation(self.dice.number(1..=known.0 + 1));
-        let request = match (self.dice.number(0..=9), self.keyed_call()) {
-            (0..=2, Some(CallDraft { service, key: Some(key), .. })) => {
-                ControlRequest::Outcome { service, key }
-            }
-            (0..=4, _) => ControlRequest::Service { service },
-            (5, _) => ControlRequest::Generation { service, generation },
-            (6, _) => {
-                let after = self.dice.pick(&[None, Some(generation)]);
-                ControlRequest::History { service, after, limit }
-            }
-            (7, _) => {
-                let after = self.dice.pick(&[None, Some(service.service)]);
-                ControlRequest::List { tenant: service.tenant, after, limit }
-            }
-            (8, _) => return self.use_token(service.tenant),
-            _ => self.dice.pick(&[ControlRequest::Node, ControlRequest::Cluster]),
-        };
-        if let Some(entry) = self.workload_entry() {
-            self.control(entry, request, Box::new(|_, _| {}));
         }
     }
 }

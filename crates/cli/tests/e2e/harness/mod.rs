@@ -3,6 +3,7 @@
 mod cluster;
 mod command;
 mod http;
+mod network;
 mod origin;
 pub mod process;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 pub use self::cluster::Cluster;
 pub use self::command::{Ran, admitted, run, torpor};
 pub use self::http::{Answer, Ask};
+pub use self::network::{Link, Network};
 pub use self::origin::{OPEN_LOOPBACK, Origin};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);

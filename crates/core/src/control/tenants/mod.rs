@@ -143,7 +143,7 @@ impl Errands {
         let errand = self.open.get_mut(id).expect("asks are cancelled with their errand");
         errand.asks.retain(|other| *other != ask);
         let heard = match (found, &mut errand.gathering) {
-            (Found::Survey { items, .. }, Some(gathering)) => {
+            (Found::Survey(items), Some(gathering)) => {
                 gathering.merge(items);
                 Heard::Gathered(errand.gathering.take_if(|_| errand.asks.is_empty())?)
             }

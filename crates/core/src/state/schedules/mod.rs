@@ -159,13 +159,13 @@ pub(super) fn due(
 
 pub(super) fn statuses(rows: &impl Rows, service: &ServiceId) -> Result<Found, DiskError> {
     let current = catalog::generations(rows, service, Generation(u64::MAX), 1)?.pop();
-    let Some(current) = current else { return Ok(Found::Schedules { items: None, index: 0 }) };
+    let Some(current) = current else { return Ok(Found::Schedules(None)) };
     let status = |schedule| -> Result<ScheduleStatus, DiskError> {
         Ok(Progress::load(rows, service, ScheduleId::of(service, schedule))?.into_status())
     };
     let release = current.record.release.as_ref();
     let items = release.map(|it| it.stable.schedules.iter().map(status).collect()).transpose()?;
-    Ok(Found::Schedules { items, index: current.index })
+    Ok(Found::Schedules(items))
 }
 
 /// Gives `service` the schedules of its new generation. One that it had before keeps its place.

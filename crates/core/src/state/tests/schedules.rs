@@ -56,7 +56,7 @@ impl Group {
 
     fn statuses(&self) -> Vec<ScheduleStatus> {
         match query(self, &Query::Schedules { service: service("s") }).unwrap() {
-            Found::Schedules { items, .. } => items.unwrap_or_default(),
+            Found::Schedules(items) => items.unwrap_or_default(),
             other => panic!("{other:?}"),
         }
     }

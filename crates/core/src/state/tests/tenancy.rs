@@ -161,7 +161,7 @@ impl Group {
         loop {
             let (rows, limit) = (Counted(self, Cell::new(0)), 100);
             let page = query(&rows, &Query::Survey(Survey { topic: Topic::Tenants, after, limit }));
-            let Ok(Found::Survey { items, .. }) = page else { panic!("{page:?}") };
+            let Ok(Found::Survey(items)) = page else { panic!("{page:?}") };
             assert!(rows.1.get() <= 2 * limit, "a page read {} rows", rows.1.get());
             all.extend(
                 items.keys().map(|name| str::from_utf8(name).unwrap().parse::<Name>().unwrap()),
