@@ -28,10 +28,18 @@ would need those nodes in the log first.
 **A grant carries the last route change, not the commit index.** With the commit index, a follower
 whose disk lags behind a flood of ledger entries would lose its lease although no route changed.
 
-**A read is an acknowledgment.** If `GET` showed generation 7 while a holder could still start 6, the
-client could see time run backwards. Each generation's row stores the index that made it, and every
-answer that reveals it (a replayed change, a history, a listing) passes the same barrier. For a
-generation that settled long ago, the barrier costs nothing.
+**Every answer is an acknowledgment.** If `GET` showed generation 7 while a holder could still start 6, the
+client could see time run backwards. The same goes for a 412 that names 7, and for a 404 after a delete.
+
+| Which answers wait | Verdict |
+|---|---|
+| Those that name a generation, for the index stored in its row | Our first design. It missed all rejections, lists that leave a deleted service out, a tenant's holdings, and backups: an absence has no row to carry an index. |
+| The same, with an index added to each kind of answer | Each new kind is wrong until somebody remembers it. |
+| All, for the shard's latest route change | One slow replica and one busy deployer would delay every tenant's reads, and keyed calls, by up to a lease. |
+| By what was asked: for the unsettled changes of that service, tenant or shard (chosen) | An ask that nobody has classified waits for the whole shard, so an oversight costs time and no answer. |
+
+The leader keeps its changes from their proposal until they are in force (`leader/barrier.rs`), and its first entry stands
+for a change to everything. With none unsettled, the barrier costs nothing. The indices in the rows are no longer read.
 
 ## Results
 

@@ -53,6 +53,26 @@ disks, and each bug got a scenario. With the fixes taken out again, of 24 seeds:
 
 The random scenario could not have found the second or the fourth: it heals before it asks for progress.
 
+## A bug that 100,000 seeds missed
+
+On real processes, with one replica cut off, a 412 named generation 2 and a later call ran 1. A second `DELETE` got 404 while the
+service still answered. The sweeps went through that state all the time, and had two blind spots:
+
+- **The checker shared the code's mistake.** Both took an acknowledgment to be an answer that carries a generation. The history kept
+  only a rejection's code, and a 404 raised no floor, because it has no number. Now a 412, a page of history and an audit entry count as
+  reads, and "no such service" rules out every generation that was seen before it was asked.
+- **Clients lost interest after a rejection.** They called at once only after a success, and nothing made a second request meet a
+  change within the 2 s in which it waits for a holder. Now reads and doomed changes follow a change, and each answer is followed by calls.
+
+Seeds of 1,000, on three nodes, in which a checker catches the planted bug:
+
+| Planted bug | New checker, old clients | New checker and clients |
+|---|---|---|
+| `EarlyRejection` | 26 | 162 |
+| `EarlyAbsence`, an empty list that does not wait | 0 | 5 |
+
+We first guessed that a random read after each delete would find the second. It did not in 1,000 seeds, so every delete is followed by a list.
+
 ## Limits of the design that it showed
 
 - **An entry that forwards a call could not enforce the service's timeout**, because it has no route. With a
