@@ -60,7 +60,8 @@ func allocate(_, _, _, _ uint32) unsafe.Pointer {
 func handle(request, out uint32) {
 	place := unsafe.Pointer(&result)
 	pathWithQuery(request, place)
-	text := behave(string(target[:result[2]]))
+	path := string(target[:result[2]])
+	text := behave(path)
 	response := newResponse(newFields())
 	responseBody(response, place)
 	body := result[1]
@@ -68,6 +69,9 @@ func handle(request, out uint32) {
 	bodyStream(body, place)
 	stream := result[1]
 	write(stream, text, place)
+	if path == "/throws" {
+		panic("as asked")
+	}
 	dropStream(stream)
 	finish(body, 0, 0, unsafe.Pointer(&target))
 }

@@ -1,6 +1,7 @@
 // The test guest in JavaScript, with no framework.
 
 import { behave } from "./behave.js";
+import { endings } from "./endings.js";
 
 /**
  * @param {Request} request
@@ -13,5 +14,7 @@ async function answer(request) {
 
 addEventListener("fetch", (event) => {
   const fetched = /** @type {FetchEvent} */ (event);
-  fetched.respondWith(answer(fetched.request));
+  const { pathname, search } = new URL(fetched.request.url);
+  const ending = endings[pathname.slice(1)];
+  fetched.respondWith(ending ? ending(fetched, search.slice(1)) : answer(fetched.request));
 });

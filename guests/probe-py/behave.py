@@ -26,3 +26,9 @@ def behave(target: str | None) -> bytes:
         case "trap":
             os.abort()
     return MARK
+
+
+def halfway(target: str | None) -> None:
+    """Runs once a part of the body is written."""
+    if target == "/throws":
+        raise RuntimeError("as asked")

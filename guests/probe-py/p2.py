@@ -1,6 +1,6 @@
 """The test guest in Python, for `wasi:http` 0.2."""
 
-from behave import behave
+from behave import behave, halfway
 from componentize_py_types import Ok
 from wit_world import exports
 from wit_world.imports.types import (
@@ -20,4 +20,5 @@ class IncomingHandler(exports.IncomingHandler):
         ResponseOutparam.set(response_out, Ok(response))
         with body.write() as stream:
             stream.blocking_write_and_flush(text)
+            halfway(request.path_with_query())
         OutgoingBody.finish(body, None)

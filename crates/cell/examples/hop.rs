@@ -108,7 +108,7 @@ impl Node {
     async fn finished(&mut self) -> Result<Finished> {
         loop {
             match self.events.recv().await {
-                Some(HostEvent::Beat(_) | HostEvent::Guest(_)) => {}
+                Some(HostEvent::Beat(_) | HostEvent::Guest(..)) => {}
                 Some(HostEvent::Finished(_, it)) if matches!(it.ending, Ending::Answered(_)) => {
                     return Ok(it);
                 }

@@ -51,6 +51,17 @@ impl fmt::Debug for Secrets {
     }
 }
 
+/// Sent at most once per activation, when its response is complete and the guest goes on. From then
+/// on the host holds it only to its service's limits, and not to the call's deadline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Responded {
+    pub id: ActivationId,
+    pub response: Response,
+    pub waited: Duration,
+    pub wake: Option<Duration>,
+    pub run: Duration,
+}
+
 /// Sent exactly once per activation, after the guest has really stopped and its cell is free.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finished {

@@ -1,7 +1,7 @@
 //! The behaviours of the test guest that take another path through a host in `wasi:http` 0.3.
 
-use wasip3::http::types::{ErrorCode, Fields, Request, Response};
-use wasip3::wit_bindgen::{StreamReader, StreamWriter};
+use wasip3::http::types::{ErrorCode, Fields, Request, Response, Scheme};
+use wasip3::wit_bindgen::{FutureReader, StreamReader, StreamWriter};
 use wasip3::{wit_future, wit_stream};
 
 struct Probe;
@@ -14,10 +14,15 @@ impl wasip3::exports::http::handler::Guest for Probe {
         let behaviour = segments.next().unwrap_or_default();
         let number: usize = segments.next().and_then(|text| text.parse().ok()).unwrap_or(0);
         match behaviour {
-            "echo" => {
-                let (_done, result) = wit_future::new(|| Ok(()));
-                let (body, _trailers) = Request::consume_body(request, result);
-                Ok(answer(body.collect().await))
+            "echo" => Ok(answer(Request::consume_body(request, accepted()).0.collect().await)),
+            "relay" => relay(request, number, segments.next().unwrap().parse().unwrap()).await,
+            "then-outbound" => {
+                let response = answer(b"accepted".into());
+                wasip3::spawn_local(async move {
+                    wasip3::clocks::monotonic_clock::wait_for(1_000_000).await;
+                    println!("{}", outbound(number).await);
+                });
+                Ok(response)
             }
             "bytes" => Ok(answer(vec![b'x'; number])),
             "sleep" => {
@@ -52,11 +57,29 @@ fn stream(write: impl AsyncFnOnce(StreamWriter<u8>) + 'static) -> Response {
     Response::new(Fields::new(), Some(body), trailers).0
 }
 
+fn accepted() -> FutureReader<Result<(), ErrorCode>> {
+    wit_future::new(|| Ok(())).1
+}
+
+/// Reads `bytes` of the request, and uploads the rest. Then does the same with the download.
+async fn relay(request: Request, port: usize, bytes: usize) -> Result<Response, ErrorCode> {
+    let (mut upload, _) = Request::consume_body(request, accepted());
+    drop(upload.read(Vec::with_capacity(bytes)).await);
+    let response = send(port, Some(upload)).await?;
+    let (mut download, trailers) = Response::consume_body(response, accepted());
+    drop(download.read(Vec::with_capacity(bytes)).await);
+    Ok(Response::new(Fields::new(), Some(download), trailers).0)
+}
+
 async fn outbound(port: usize) -> String {
+    send(port, None).await.map_or_else(|error| format!("denied: {error}"), |_| "allowed".into())
+}
+
+async fn send(port: usize, body: Option<StreamReader<u8>>) -> Result<Response, ErrorCode> {
     let (_, trailers) = wit_future::new(|| Ok(None));
-    let (request, _sent) = Request::new(Fields::new(), None, trailers, None);
+    let (request, _sent) = Request::new(Fields::new(), body, trailers, None);
+    request.set_scheme(Some(&Scheme::Http)).unwrap();
     request.set_authority(Some(&format!("127.0.0.1:{port}"))).unwrap();
     request.set_path_with_query(Some("/")).unwrap();
-    let response = wasip3::http::client::send(request).await;
-    response.map_or_else(|error| format!("denied: {error}"), |_| "allowed".into())
+    wasip3::http::client::send(request).await
 }

@@ -7,6 +7,7 @@ use std::fmt::Write;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::Poll;
+use std::time::Duration;
 
 use http_body_util::{BodyExt, Full};
 use wasip3::http::types::{ErrorCode, Fields, Request, Response};
@@ -48,8 +49,12 @@ impl wasip3::exports::http::handler::Guest for Tour {
             }
             "pass-on-rest" => {
                 let (mut body, trailers) = consume(request);
-                drop(body.read(Vec::with_capacity(2)).await);
+                drop(body.read(Vec::with_capacity(rest.parse().unwrap())).await);
                 Response::new(Fields::new(), Some(body), trailers).0
+            }
+            "pass-on-abandoned" => {
+                let trailers = wit_future::new(|| Err(ErrorCode::HttpResponseIncomplete)).1;
+                Response::new(Fields::new(), Some(consume(request).0), trailers).0
             }
             "pass-trailers" => {
                 let (body, trailers) = consume(request);
@@ -59,6 +64,8 @@ impl wasip3::exports::http::handler::Guest for Tour {
             }
             "declare" => answer(declared(), b"four".into(), Ok(None)),
             "describe" => Response::new(declared(), None, no_trailers().1).0,
+            "frame" => frame(rest),
+            "then" => then(rest.into()),
             "bytes" => answer(Fields::new(), vec![b'x'; rest.parse().unwrap()], Ok(None)),
             "trailers" => answer(Fields::new(), b"whole".into(), Ok(Some(Fields::new()))),
             "abandon" => {
@@ -66,6 +73,12 @@ impl wasip3::exports::http::handler::Guest for Tour {
             }
             "trap-mid-body" => stream(Fields::new(), async |mut writer| {
                 writer.write_all(b"half".into()).await;
+                std::process::abort()
+            }),
+            "unwind" => stream(Fields::new(), async |mut writer| {
+                writer.write_all(b"half".into()).await;
+                yield_async().await;
+                drop(writer);
                 std::process::abort()
             }),
             "write-too-soon" => {
@@ -109,6 +122,47 @@ fn answer(headers: Fields, body: Vec<u8>, trailers: Trailers) -> Response {
         drop(ending.0.write(trailers).await);
     });
     Response::new(headers, Some(contents), ending.1).0
+}
+
+/// `STATUS/LENGTH/BODY`. With no third part, there is no stream.
+fn frame(parts: &str) -> Response {
+    let parts: Vec<_> = parts.split('/').collect();
+    let headers = Fields::from_list(&[("content-length".into(), parts[1].into())]).unwrap();
+    let response = match parts.get(2) {
+        Some(&text) => answer(headers, text.into(), Ok(None)),
+        None => Response::new(headers, None, no_trailers().1).0,
+    };
+    response.set_status_code(parts[0].parse().unwrap()).unwrap();
+    response
+}
+
+/// Answers, and goes on.
+fn then(work: String) -> Response {
+    let ((mut writer, contents), (ending, trailers)) = (wit_stream::new(), no_trailers());
+    spawn_local(async move {
+        writer.write_all(b"accepted".into()).await;
+        drop(writer);
+        drop(ending.write(Ok(None)).await);
+        match work.split_once('/').unwrap_or((&work, "")) {
+            ("sleep", time_ms) => {
+                yield_async().await;
+                std::thread::sleep(Duration::from_millis(time_ms.parse().unwrap()));
+            }
+            ("spin", _) => loop {
+                std::hint::spin_loop();
+            },
+            ("hog", _) => loop {
+                std::mem::forget(std::hint::black_box(vec![1_u8; 1 << 20]));
+            },
+            ("trap", _) => std::process::abort(),
+            ("exit", _) => std::process::exit(0),
+            _ => {}
+        }
+        println!("done");
+    });
+    let response = Response::new(Fields::new(), Some(contents), trailers).0;
+    response.set_status_code(202).unwrap();
+    response
 }
 
 async fn waits(mut operation: Pin<&mut impl Future>) -> bool {

@@ -3,11 +3,14 @@
 //! | Path | What it does |
 //! |---|---|
 //! | `/error/N` | Gives one of five errors in place of a response |
+//! | `/frame/STATUS/LENGTH/BODY` | Answers with a `content-length` that may be wrong |
 //! | `/hoard/KIND/N` | Makes its host hold N things |
 //! | `/misuse/WHAT` | Breaks a rule of the canonical ABI |
 //! | `/spin` | Never ends |
+//! | `/then/WORK` | Answers, and goes on |
 //! | Any other | The tour |
 
+mod endings;
 mod hoard;
 
 use std::fmt::Write;
@@ -34,6 +37,8 @@ impl wasip2::exports::http::incoming_handler::Guest for Tour {
         let path = request.path_with_query().unwrap();
         match path[1..].split_once('/').unwrap_or((&path[1..], "")) {
             ("error", index) => ResponseOutparam::set(out, Err(error(index))),
+            ("frame", parts) => endings::frame(parts, out),
+            ("then", work) => endings::then(work, out),
             ("hoard", orders) => hoard::hoard(orders, out),
             ("misuse", what) => misuse(what, &request),
             ("spin", _) => loop {

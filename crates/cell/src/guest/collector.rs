@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, StatusCode};
+use http_body::Body as _;
 use http_body_util::BodyExt;
 use torpor_model::call::{Headers, Response};
 use torpor_model::limits::HEADER_BYTES_MAX;
@@ -12,6 +13,7 @@ use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure, format_err};
 
+use super::exchange::Answer;
 use super::memory::{Holding, host_is_short};
 use super::state::Body;
 use crate::heap;
@@ -21,6 +23,7 @@ const HEADER_FRAMING_BYTES: usize = 4;
 
 pub(super) struct Collector {
     pub holding: Arc<Holding>,
+    pub answer: Arc<Answer>,
     pub body_bytes_max: usize,
     pub head_only: bool,
 }
@@ -42,10 +45,14 @@ impl Collector {
         Ok(Collecting { collector: self, status, headers, declared, body: Vec::new() })
     }
 
-    /// Trailers are dropped.
-    pub async fn collect(self, response: http::Response<Body>) -> Result<Response> {
+    /// For a 0.2 response. Trailers are dropped.
+    pub async fn collect(self, response: http::Response<Body>) -> Result<()> {
         let (head, mut frames) = response.into_parts();
         let mut collecting = self.begin(head.status, &head.headers)?;
+        if frames.is_end_stream() {
+            // The guest opened no body, so any length is left over from another response.
+            collecting.declared = None;
+        }
         while let Some(frame) = frames.frame().await {
             let Ok(frame) = frame else { return collecting.end(true) };
             collecting.push(&frame.into_data().unwrap_or_default())?;
@@ -55,15 +62,6 @@ impl Collector {
 }
 
 impl Collecting {
-    /// What the body lacks of its declared length.
-    pub fn bytes_owed(&self) -> Option<u64> {
-        self.declared.map(|declared| declared.saturating_sub(self.body.len() as u64))
-    }
-
-    pub fn is_overrun_by(&self, data: &[u8]) -> bool {
-        self.bytes_owed().is_some_and(|owed| data.len() as u64 > owed)
-    }
-
     pub fn push(&mut self, data: &[u8]) -> Result<(), Problem> {
         let Collector { holding, body_bytes_max, .. } = &self.collector;
         if self.body.len() + data.len() > *body_bytes_max {
@@ -79,18 +77,21 @@ impl Collecting {
         Ok(())
     }
 
-    pub fn end(self, is_abandoned: bool) -> Result<Response> {
-        let Collecting { collector, status, headers, declared, body } = self;
-        // These declare the length of a body that they need not send.
-        let describes_only = collector.head_only || status == StatusCode::NOT_MODIFIED;
-        match declared {
-            Some(_) if describes_only && body.is_empty() => {}
-            Some(declared) if declared != body.len() as u64 => {
+    /// Gives the answer, unless the body is broken.
+    pub fn end(self, is_abandoned: bool) -> Result<()> {
+        let Collecting { collector, status, headers, declared, mut body } = self;
+        let is_sent = !collector.head_only && !matches!(status.as_u16(), 204 | 205 | 304);
+        match declared.filter(|declared| *declared != body.len() as u64) {
+            // The length is that of a body which some other request would get.
+            Some(_) if !is_sent => body.clear(),
+            // An empty redirect or error may keep the length of the response that it replaced.
+            Some(declared) if !body.is_empty() || status.is_success() => {
                 bail!("the guest's body does not match its content-length of {declared}")
             }
             _ => ensure!(!is_abandoned, "the guest abandoned its response in mid-body"),
         }
-        Ok(Response { status: status.as_u16(), headers, body: body.into() })
+        collector.answer.give(Response { status: status.as_u16(), headers, body: body.into() });
+        Ok(())
     }
 }
 

@@ -14,8 +14,9 @@ use torpor_model::Size;
 use torpor_model::activation::Secrets;
 use torpor_model::logs::{CALL_BYTES_MAX, CALL_LINES_MAX, LINE_BYTES_MAX, Stream};
 use wasmtime_wasi::cli::{IsTerminal, StdoutStream};
-use wasmtime_wasi::p2::{OutputStream, Pollable, StreamResult};
+use wasmtime_wasi::p2::{OutputStream, Pollable, StreamError, StreamResult};
 
+use super::javascript::Warnings;
 use super::line::Line;
 
 const MASK: &str = "[secret]";
@@ -118,7 +119,7 @@ fn masked(line: &str, secrets: &Secrets) -> String {
     text
 }
 
-/// One of the two streams, in the forms that WASI 0.2 and 0.3 want.
+/// One of the two streams.
 #[derive(Clone)]
 pub(super) struct Printer(pub Arc<Line>, pub Stream);
 
@@ -134,13 +135,19 @@ impl StdoutStream for Printer {
     }
 
     fn p2_stream(&self) -> Box<dyn OutputStream> {
-        Box::new(self.clone())
+        Box::new(PrinterP2(self.clone(), Warnings::default()))
     }
 }
 
-impl OutputStream for Printer {
+struct PrinterP2(Printer, Warnings);
+
+impl OutputStream for PrinterP2 {
     fn write(&mut self, bytes: Bytes) -> StreamResult<()> {
-        self.0.print(self.1, &bytes);
+        let PrinterP2(Printer(line, stream), warnings) = self;
+        line.print(*stream, &bytes);
+        if *stream == Stream::Stderr {
+            warnings.follow(&bytes).map_err(|gave_up| StreamError::Trap(gave_up.into()))?;
+        }
         Ok(())
     }
 
@@ -154,7 +161,7 @@ impl OutputStream for Printer {
 }
 
 #[async_trait::async_trait]
-impl Pollable for Printer {
+impl Pollable for PrinterP2 {
     async fn ready(&mut self) {}
 }
 

@@ -12,7 +12,7 @@ use wasmtime_wasi_http::p3::bindings::ServicePre;
 use super::direct::{self, Provider, p3};
 use super::image::{self, Filling};
 use super::memory::Initial;
-use super::{State, clocks, config, key_value};
+use super::{State, clocks, config, exchange, key_value};
 
 pub(crate) struct Linker {
     components: ComponentLinker,
@@ -47,6 +47,7 @@ impl Linker {
             wasmtime_wasi_http::p3::add_to_linker(&mut linker)?;
         }
         clocks::link(&mut linker)?;
+        exchange::link(&mut linker)?;
         config::link(&mut linker)?;
         key_value::link(&mut linker)?;
         Ok(Linker { components: linker, modules: Provider::new(engine)?.into() })

@@ -10,6 +10,7 @@ mod console;
 pub(crate) mod direct;
 mod exchange;
 mod image;
+mod javascript;
 mod key_value;
 mod line;
 mod linker;
@@ -18,8 +19,10 @@ mod meter;
 mod outgoing;
 mod state;
 
+use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -29,7 +32,8 @@ use wasmtime::Store;
 use wasmtime_wasi_http::FieldMapError;
 
 use self::cell::Cell;
-use self::exchange::Exchange;
+use self::exchange::{Answer, Exchange};
+use self::javascript::GaveUp;
 use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;
@@ -79,7 +83,9 @@ pub(crate) async fn run(
     let Activation { lease, limits, response_bytes_max, request, .. } = activation;
     // The host's count for the guest never had these bytes, so it must not see them freed.
     let _request_body = request.body.clone();
-    let exchange = match Exchange::new(request, response_bytes_max, holding.clone()) {
+    let answer = Arc::new(Answer::default());
+    let exchange = match Exchange::new(request, response_bytes_max, holding.clone(), answer.clone())
+    {
         Ok(exchange) => exchange,
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
@@ -89,21 +95,30 @@ pub(crate) async fn run(
     let now = machine.now();
     let mut cell = Cell::new(store, &*machine, now);
     let store = cell.store();
+    if now >= lease.start_by {
+        return Ending::TooLate;
+    }
     let guest = async {
-        if now >= lease.start_by {
-            return Ending::TooLate;
-        }
-        match exchange.run(store, handler).await {
-            Ok(response) => Ending::Answered(response),
-            Err(error) => Ending::Failed(failure(error, store.data())),
-        }
+        let ended = tokio::select! {
+            biased;
+            ended = exchange.run(store, handler) => ended,
+            () = poll_fn(|_| if answer.is_given() { Poll::Ready(()) } else { Poll::Pending }) => Ok(()),
+        };
+        ended.map_err(|error| {
+            if error.downcast_ref() == Some(&GaveUp::BadChunk) {
+                answer.take();
+            }
+            failure(error, store.data())
+        })
     };
     let metered = pin!(meter::run(&*machine, &holding, guest, limits.cpu, lease.deadline));
-    let ending = line.0.logging(metered).await.unwrap_or_else(Ending::Failed);
-    if let Ending::Failed(problem) = &ending {
-        line.0.remark(problem);
+    let ended = line.0.logging(metered).await.flatten();
+    if let Some(response) = answer.take() {
+        return Ending::Answered(response);
     }
-    ending
+    let problem = ended.expect_err("an exchange ends well only with an answer");
+    line.0.remark(&problem);
+    Ending::Failed(problem)
 }
 
 fn failure(error: wasmtime::Error, state: &State) -> Problem {

@@ -175,7 +175,7 @@ impl Channel {
             match report {
                 Report::Beat => {}
                 Report::Finished(it) => events.push(HostEvent::Finished(self.host, it)),
-                Report::Guest(it) => events.push(HostEvent::Guest(it)),
+                Report::Guest(it) => events.push(HostEvent::Guest(self.host, it)),
             }
         }
         Ok(())

@@ -83,7 +83,8 @@ pub enum HostEvent {
     /// The host's event loop is turning.
     Beat(HostId),
     Finished(HostId, Finished),
-    Guest(FromGuest),
+    /// Comes before the `Finished` of its activation.
+    Guest(HostId, FromGuest),
     /// The process is dead and reaped, and its unfinished calls will never finish.
     Down(HostId),
 }

@@ -67,6 +67,10 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
             Some(message) = from_guests.recv(), if may_run => switchboard.forward(message, &mut wire),
             () = pause(&calls, busy, may_run) => {
                 busy = calls.give_turns(now() + BATCH, may_run);
+                // The node drops what a guest says once its call has finished.
+                while let Ok(message) = from_guests.try_recv() {
+                    switchboard.forward(message, &mut wire);
+                }
                 calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));
                 wire.send_now();
                 if busy {

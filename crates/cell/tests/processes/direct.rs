@@ -95,7 +95,7 @@ async fn a_request_goes_out_and_its_response_comes_back() {
     let (id, outbound) = loop {
         let event = node.events.recv().await.unwrap();
         assert!(!matches!(event, HostEvent::Finished(..)), "{event:?}");
-        if let HostEvent::Guest(FromGuest::Call(id, HostCall::Outbound(outbound))) = event {
+        if let HostEvent::Guest(_, FromGuest::Call(id, HostCall::Outbound(outbound))) = event {
             break (id, outbound);
         }
     };

@@ -10,7 +10,7 @@ use wasmtime::{Engine, Precompiled};
 use crate::direct::{both_ways, warm_node};
 use crate::fixture::*;
 
-const TOUR: &[u8] = include_bytes!("../../../../guests/tour_p3.wasm");
+pub const TOUR: &[u8] = include_bytes!("../../../../guests/tour_p3.wasm");
 
 fn post(target: &str, body: &[u8]) -> Activation {
     let mut call = get(TOUR, target);
@@ -61,14 +61,24 @@ async fn a_body_that_is_passed_on_is_held_to_its_declared_length() {
     assert_eq!([exact, described].map(text), ["four", ""]);
     assert_failed(long, Code::GuestTrapped, "content-length of 3");
     assert_failed(short, Code::GuestTrapped, "content-length of 5");
-    assert_failed(none, Code::GuestTrapped, "mid-body");
+    assert_failed(none, Code::GuestTrapped, "content-length of 0");
 }
 
-/// Wasmtime's own streams lose the rest. Once they do not, `docs/writing-services.md` can drop its warning.
 #[tokio::test]
 async fn a_body_that_is_passed_on_after_a_read_keeps_its_rest() {
-    let (direct, whole) = both_ways(TOUR, vec![post("/pass-on-rest", b"0123")]).await.remove(0);
-    assert_eq!([direct, whole].map(text), ["23", ""]);
+    let large: Vec<u8> = (0..300_000_u32).map(|it| (it % 251) as u8).collect();
+    let cases: [(usize, &[u8]); 4] =
+        [(4, b"0123456789"), (0, b"0123456789"), (4, &large), (0, &large)];
+    let calls = cases.map(|(read, body)| post(&format!("/pass-on-rest/{read}"), body));
+    for (ending, (read, body)) in alike(calls).await.into_iter().zip(cases) {
+        assert!(response(ending).body == body[read..], "after {read} of {}", body.len());
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_is_passed_on_still_ends_as_its_trailers_say() {
+    let [ending] = alike([post("/pass-on-abandoned", b"half")]).await;
+    assert_failed(ending, Code::GuestTrapped, "mid-body");
 }
 
 #[tokio::test]

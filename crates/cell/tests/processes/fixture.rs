@@ -128,8 +128,8 @@ impl Node {
         let next = async {
             loop {
                 match self.events.recv().await.unwrap() {
-                    HostEvent::Beat(_) | HostEvent::Guest(FromGuest::Output(_)) => {}
-                    HostEvent::Guest(FromGuest::Call(id, _)) => {
+                    HostEvent::Beat(_) | HostEvent::Guest(_, FromGuest::Output(_)) => {}
+                    HostEvent::Guest(_, FromGuest::Call(id, _)) => {
                         self.hosts.answer(HOST, id, Err(HostFailure::Denied("no grant".into())));
                     }
                     event => return event,

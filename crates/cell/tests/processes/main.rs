@@ -6,6 +6,7 @@ mod compiler;
 mod deterministic;
 mod direct;
 mod direct_p3;
+mod endings;
 mod fixture;
 mod lifecycle;
 mod limits;

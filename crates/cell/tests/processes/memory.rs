@@ -27,7 +27,7 @@ async fn with_answers(node: &mut Node, call: Activation, bytes: Option<usize>) -
     loop {
         match (node.events.recv().await.unwrap(), &answer) {
             (HostEvent::Finished(_, finished), _) => return finished,
-            (HostEvent::Guest(FromGuest::Call(id, _)), Some(answer)) => {
+            (HostEvent::Guest(_, FromGuest::Call(id, _)), Some(answer)) => {
                 node.hosts.answer(HOST, id, Ok(HostReply::Outbound(answer.clone())));
             }
             _ => {}

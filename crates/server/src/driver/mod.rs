@@ -175,7 +175,7 @@ impl Driver {
             }
             Input::Host(HostEvent::Beat(host)) => Event::HostBeat(host),
             Input::Host(HostEvent::Finished(host, finished)) => Event::Finished(host, finished),
-            Input::Host(HostEvent::Guest(message)) => Event::Guest(message),
+            Input::Host(HostEvent::Guest(_, message)) => Event::Guest(message),
             Input::Host(HostEvent::Down(host)) => Event::HostDown(host),
         })
     }

@@ -24,6 +24,7 @@ use super::Exports;
 use super::abi::Value;
 use super::provider::{Outcome, Provider};
 use crate::guest::State;
+use crate::guest::exchange::open_body;
 
 /// `$view` leads from the state to what implements the trait. `async` marks functions that wait.
 macro_rules! provide {
@@ -151,8 +152,7 @@ fn provide_http(to: &mut Provider) -> Result<()> {
             path_with_query(this) set_path_with_query(this, path)
         }
         "wasi:http/types.outgoing-response" types::HostOutgoingResponse {
-            new(headers) status_code(this) set_status_code(this, status) headers(this) body(this)
-            drop(this)
+            new(headers) status_code(this) set_status_code(this, status) headers(this) drop(this)
         }
         "wasi:http/types.outgoing-body" types::HostOutgoingBody {
             write(this) finish(this, trailers) drop(this)
@@ -172,7 +172,7 @@ fn provide_http(to: &mut Provider) -> Result<()> {
             subscribe(this) get(this) drop(this)
         }
     }
-    Ok(())
+    to.prompt(("wasi:http/types.outgoing-response", "body"), open_body)
 }
 
 impl<T: Value> Outcome for Result<T> {

@@ -88,7 +88,8 @@ impl Wired {
 }
 
 impl Linked {
-    /// Ends once the task has answered. One that never can is left to its deadline.
+    /// Ends once the task has answered and can do no more. One that never can answer is left to its
+    /// deadline.
     pub async fn run(&self, store: &mut Store<State>, request: Resource<Request>) -> Result<()> {
         const EXIT: u32 = 0;
         const YIELD: u32 = 1;
@@ -101,8 +102,8 @@ impl Linked {
         let mut wish = handle.call_async(&mut *store, abi::handle(request)).await?;
         loop {
             let task = running(&mut store.data_mut().task)?;
+            task.end_if_over()?;
             let event = match wish % (1 << SET_SHIFT) {
-                _ if task.has_answered() => return Ok(()),
                 EXIT => {
                     ensure!(task.has_returned(), "the guest gave no response");
                     None
@@ -111,7 +112,9 @@ impl Linked {
                 WAIT => task.pipes.next_event(wish >> SET_SHIFT)?,
                 other => bail!("{other} is no code that a callback may return"),
             };
-            let Some(event) = event else { return std::future::pending().await };
+            let Some(event) = event else {
+                return if task.has_answered() { Ok(()) } else { std::future::pending().await };
+            };
             wish = callback.call_async(&mut *store, event.into()).await?;
         }
     }

@@ -2,8 +2,6 @@
 
 use bytes::{Buf, Bytes};
 use http::StatusCode;
-use tokio::sync::oneshot;
-use torpor_model::call;
 use wasmtime::Result;
 use wasmtime::component::{Resource, ResourceTable};
 use wasmtime::error::Context;
@@ -37,14 +35,14 @@ pub(in crate::guest) struct Task {
     verdict: Option<HostEnd>,
     /// None once the task has returned.
     collector: Option<Collector>,
+    /// From then until the response is complete.
     sending: Option<Sending>,
-    answer: Option<oneshot::Sender<Result<call::Response>>>,
 }
 
 pub(super) struct Response {
     pub status: StatusCode,
     pub headers: FieldMap,
-    /// The request's body, if the guest has passed it on. There are then no contents and no trailers.
+    /// The request's body, if the guest has passed it on. There are then no contents.
     passed_on: Bytes,
     contents: Option<HostEnd>,
     trailers: Option<HostEnd>,
@@ -59,14 +57,9 @@ struct Sending {
 }
 
 impl Task {
-    pub fn new(
-        request: Bytes,
-        collector: Collector,
-        answer: oneshot::Sender<Result<call::Response>>,
-    ) -> Task {
+    pub fn new(request: Bytes, collector: Collector) -> Task {
         let (pipes, context, feeding, verdict, sending) = Default::default();
-        let (collector, answer) = (Some(collector), Some(answer));
-        Task { pipes, context, request, feeding, verdict, collector, sending, answer }
+        Task { pipes, context, request, feeding, verdict, collector: Some(collector), sending }
     }
 
     pub(super) fn has_returned(&self) -> bool {
@@ -74,7 +67,7 @@ impl Task {
     }
 
     pub(super) fn has_answered(&self) -> bool {
-        self.answer.is_none()
+        self.has_returned() && self.sending.is_none()
     }
 
     /// The readers of the body and of its trailers.
@@ -93,12 +86,12 @@ impl Task {
         memory: &mut [u8],
     ) -> Result<(Response, u32)> {
         let mut contents = contents.map(|it| self.pipes.take_reader(BYTES, it)).transpose()?;
-        let mut trailers = Some(self.pipes.take_reader(TRAILERS, trailers)?);
+        let trailers = Some(self.pipes.take_reader(TRAILERS, trailers)?);
         let mut passed_on = Bytes::new();
         if contents.iter().zip(&self.feeding).any(|(it, (fed, _))| it.is_opposite(fed)) {
             passed_on = std::mem::take(&mut self.request);
             self.end_request(memory);
-            self.release([contents.take(), trailers.take()]);
+            self.release([contents.take(), None]);
         }
         let ((reader, delivery), status) = (self.pipes.create_for_guest(VERDICT), StatusCode::OK);
         Ok((Response { status, headers, passed_on, contents, trailers, delivery }, reader))
@@ -113,15 +106,9 @@ impl Task {
         let collector = self.collector.take().context("the task returned twice")?;
         let Response { status, headers, passed_on, contents, trailers, delivery } = response;
         let mut body = collector.begin(status, &headers)?;
-        let is_abandoned = body.is_overrun_by(&passed_on);
-        if !is_abandoned {
-            body.push(&passed_on)?;
-        }
-        // A body may yet break its declared length. The call is over by the time that is known.
-        if body.bytes_owed().is_none() {
-            self.pipes.fulfil(delivery, memory);
-        }
-        self.sending = Some(Sending { body, contents, trailers, is_abandoned });
+        body.push(&passed_on)?;
+        self.pipes.fulfil(delivery, memory);
+        self.sending = Some(Sending { body, contents, trailers, is_abandoned: false });
         Ok(())
     }
 
@@ -130,12 +117,17 @@ impl Task {
         self.feed(memory);
         take_value::<Verdict>(&mut self.pipes, &mut self.verdict, memory, table)?;
         let Some(sending) = &mut self.sending else { return Ok(()) };
-        if let Some(is_abandoned) = sending.advance(&mut self.pipes, memory, table)?
-            && let (Some(sent), Some(answer)) = (self.sending.take(), self.answer.take())
-        {
-            let _call_ended = answer.send(sent.body.end(is_abandoned));
+        sending.take_contents(&mut self.pipes, memory)?;
+        if sending.take_trailers(&mut self.pipes, memory, table)? {
+            self.end_if_over()?;
         }
         Ok(())
+    }
+
+    /// After the trailers and between callbacks, as for a whole component.
+    pub(super) fn end_if_over(&mut self) -> Result<()> {
+        let over = self.sending.take_if(|it| it.contents.is_none() && it.trailers.is_none());
+        over.map_or(Ok(()), |it| it.body.end(it.is_abandoned))
     }
 
     fn feed(&mut self, memory: &mut [u8]) {
@@ -164,33 +156,33 @@ impl Task {
 }
 
 impl Sending {
-    /// Once the body is over, says whether it was abandoned. Breaking its declared length counts as that.
-    fn advance(
-        &mut self,
-        pipes: &mut Pipes,
-        memory: &[u8],
-        table: &mut ResourceTable,
-    ) -> Result<Option<bool>> {
+    fn take_contents(&mut self, pipes: &mut Pipes, memory: &[u8]) -> Result<()> {
         if let Some(contents) = self.contents.take_if(|it| pipes.is_alone(it)) {
             pipes.release(contents);
         } else if let Some(contents) = &self.contents
             && let Some(buffer) = pipes.buffer_opposite(contents)
         {
             let chunk = &memory[buffer.bytes(BODY_CHUNK_BYTES)];
-            if self.body.is_overrun_by(chunk) {
-                return Ok(Some(true));
-            }
             self.body.push(chunk)?;
             pipes.complete(contents, chunk.len());
         }
+        Ok(())
+    }
+
+    /// Says whether they came just now.
+    fn take_trailers(
+        &mut self,
+        pipes: &mut Pipes,
+        memory: &[u8],
+        table: &mut ResourceTable,
+    ) -> Result<bool> {
+        let were_awaited = self.trailers.is_some();
         match take_value::<Trailers>(pipes, &mut self.trailers, memory, table)? {
             Some(Ok(Some(fields))) => _ = table.delete(fields)?,
             Some(Err(_)) => self.is_abandoned = true,
             Some(Ok(None)) | None => {}
         }
-        let is_short = self.body.bytes_owed().is_some_and(|owed| owed > 0);
-        let is_over = self.contents.is_none() && (is_short || self.trailers.is_none());
-        Ok(is_over.then_some(self.is_abandoned || is_short))
+        Ok(were_awaited && self.trailers.is_none())
     }
 }
 
