@@ -29,6 +29,7 @@ mod placement;
 pub mod planted;
 pub mod recovery;
 pub mod repair;
+pub mod room;
 mod schedule;
 mod shares;
 pub mod state;

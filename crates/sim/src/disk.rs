@@ -5,15 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use torpor_model::Digest;
-use torpor_store::Part;
+use torpor_store::{Blocks, Part};
 
 use crate::dice::Dice;
 
 const PAGE_BYTES: usize = 4096;
 const SECTOR_BYTES: usize = 512;
+const DISK_BYTES_USUAL: u64 = 1 << 40;
 
 const NO_DRAFT: &str = "a simulated store has no earlier format";
 
@@ -32,6 +34,8 @@ pub struct File {
     cached: Image,
     /// Each page as it was after each write since the last sync.
     unsynced: Vec<(usize, Arc<Page>)>,
+    /// The pages that have blocks.
+    reserved: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -58,6 +62,7 @@ pub struct Code {
 pub enum Trouble {
     PowerFails,
     SyncFails,
+    /// Even blocks that were reserved cannot be written, as on a file system that copies on write.
     Full,
 }
 
@@ -68,6 +73,10 @@ pub struct Contents {
     pub code: Code,
     /// What goes wrong, after how many more operations that it applies to.
     pub trouble: Option<(Trouble, u64)>,
+    /// What the database may take, if that is little.
+    pub small_bytes: Option<u64>,
+    /// What other files take of that.
+    pub filled_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -91,6 +100,10 @@ impl Image {
         }
         Ok(offset as usize / PAGE_BYTES)
     }
+}
+
+fn pages(offset: u64, bytes: u64) -> Range<u64> {
+    offset / PAGE_BYTES as u64..(offset + bytes).div_ceil(PAGE_BYTES as u64)
 }
 
 impl File {
@@ -208,6 +221,13 @@ impl Contents {
         }
     }
 
+    fn blocks(&self) -> Blocks {
+        let held = (self.database.reserved.len() * PAGE_BYTES) as u64;
+        let total = self.small_bytes.unwrap_or(DISK_BYTES_USUAL);
+        let available = total.saturating_sub(held + self.filled_bytes);
+        Blocks { total, available, held }
+    }
+
     /// Counts an operation that is open to `danger`, and to a failure of the power.
     fn attempt(&mut self, danger: Trouble) -> io::Result<()> {
         match &mut self.trouble {
@@ -310,8 +330,27 @@ impl torpor_store::File for Handle {
         })
     }
 
+    fn reserve(&self, offset: u64, bytes: u64) -> io::Result<bool> {
+        let mut contents = self.0.contents();
+        let (available, pages) = (contents.blocks().available, pages(offset, bytes));
+        let reserved = &mut contents.file(self.1).reserved;
+        let lacking = pages.clone().count() - reserved.range(pages.clone()).count();
+        let fits = (lacking * PAGE_BYTES) as u64 <= available;
+        reserved.extend(pages.filter(|_| fits));
+        Ok(fits)
+    }
+
+    fn blocks(&self) -> io::Result<Blocks> {
+        Ok(self.0.contents().blocks())
+    }
+
     fn discard(&self, offset: u64, bytes: u64) {
-        let _cut_short = self.0.contents().file(self.1).write(offset, &vec![0; bytes as usize]);
+        let mut contents = self.0.contents();
+        let file = contents.file(self.1);
+        let held: Vec<_> = file.reserved.extract_if(pages(offset, bytes), |_| true).collect();
+        for page in held {
+            let _cut_short = file.write(page * PAGE_BYTES as u64, &[0; PAGE_BYTES]);
+        }
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {

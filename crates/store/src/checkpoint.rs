@@ -21,7 +21,7 @@ use crate::space::Span;
 use crate::state::{Facts, State};
 use crate::table::Place;
 use crate::tree::{Keys, Memtable, Run, RunWriter, Sequence, TreeId};
-use crate::volume::{Address, Blob, Extent, ROOT_OFFSETS, Volume};
+use crate::volume::{Address, Blob, Extent, FIXED_BYTES, ROOT_OFFSETS, Volume};
 
 const ROOT_BYTES: usize = 64;
 const ROOT_SEAL: &[u8] = b"torpor root";
@@ -133,6 +133,14 @@ impl<B, R> Checkpoint<B, R> {
         self.trees.iter().map(|tree| (tree.id, &tree.runs[..])).collect()
     }
 
+    /// Drops the entries that were applied. The journal after it has no use for them.
+    pub fn drop_applied_entries(&mut self) {
+        for SavedGroup { record, log } in self.groups.values_mut() {
+            record.compacted = record.applied;
+            log.retain(|(last_index, _)| *last_index > record.compacted.index);
+        }
+    }
+
     fn convert<C, S>(
         &self,
         blob: impl Fn(&B) -> Result<C, DiskError>,
@@ -159,6 +167,7 @@ impl Saved {
         checkpoint: Checkpoint,
         before: Option<&Saved>,
     ) -> Result<Saved, DiskError> {
+        volume.reserve(Span { offset: 0, bytes: FIXED_BYTES })?;
         let manifest = checkpoint.convert(|it| Ok(it.address), |it| Ok(it.directory.address))?;
         let manifest = Blob::write(volume, encode(&manifest))?;
         volume.sync()?;

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use torpor_core::disk::{LogPosition, Recovered};
 use torpor_core::map::GroupId;
 use torpor_core::state::DiskError;
+use torpor_core::wire::size_of;
 
 use crate::checkpoint::{Checkpoint, Frozen, Saved};
 use crate::codec::{decode, encode};
@@ -43,7 +44,7 @@ pub(crate) struct Database {
 pub(crate) struct View {
     pub tables: Tables,
     pub applied: BTreeMap<GroupId, LogPosition>,
-    memory_bytes: usize,
+    pub memory_bytes: usize,
 }
 
 impl View {
@@ -147,6 +148,12 @@ impl Database {
         Ok(result)
     }
 
+    /// Makes sure that the journal has room for a commit that adds `bytes` to the steps so far.
+    pub fn reserve(&self, bytes: usize) -> Result<(), DiskError> {
+        let waiting = self.inspect(|state| size_of(&state.unjournaled));
+        lock(&self.journal).reserve((waiting + bytes) as u64)
+    }
+
     /// Makes a change, and makes it durable with all before it as the commit `number`.
     pub fn commit<T>(
         &self,
@@ -154,6 +161,7 @@ impl Database {
         change: impl FnOnce(&mut State) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
         let mut journal = lock(&self.journal);
+        journal.reserve(0)?;
         let (result, steps) = self.change(|state| {
             state.facts.commits = number;
             Ok((change(state)?, std::mem::take(&mut state.unjournaled)))
@@ -188,7 +196,9 @@ impl Database {
 
     pub fn finish_checkpoint(&self) -> Result<(), DiskError> {
         while self.is_frozen() {
-            self.upkeep()?;
+            if !self.upkeep()? && lock(&self.upkeep).lacks_room() {
+                return Err(DiskError::Full);
+            }
         }
         Ok(())
     }
@@ -197,25 +207,36 @@ impl Database {
         lock(&self.frozen).is_some()
     }
 
-    /// Takes one step. Returns whether there was anything to do.
+    pub fn compact(&self) {
+        lock(&self.upkeep).compact();
+    }
+
+    /// For a database that was just opened, and is dropped next: its groups still have the entries.
+    pub fn drop_applied_entries(&self) -> Result<(), DiskError> {
+        let upkeep = &mut *lock(&self.upkeep);
+        let mut checkpoint = upkeep.current.clone();
+        checkpoint.drop_applied_entries();
+        upkeep.save(checkpoint)
+    }
+
+    /// Takes one step. Returns whether there was anything to do, and room to do it.
     pub fn upkeep(&self) -> Result<bool, DiskError> {
         let upkeep = &mut *lock(&self.upkeep);
         self.volume.check_running()?;
         let frozen = lock(&self.frozen).clone().filter(|_| !upkeep.is_crowded());
-        let worked = match &frozen {
-            Some(frozen) => upkeep.checkpoint(frozen).map(|()| true),
-            None => upkeep.step(),
-        };
-        if !worked.inspect_err(|error| self.volume.stop(error))? {
+        let stop = |error: &DiskError| self.volume.stop(error);
+        let thawed = frozen.map_or(Ok(false), |it| upkeep.checkpoint(&it)).inspect_err(stop)?;
+        // Where a checkpoint does not fit, merges may make room for it.
+        if !thawed && !upkeep.step().inspect_err(stop)? {
             return Ok(false);
         }
         let runs = upkeep.current.runs_by_tree();
         self.change(|state| {
             for tree in state.live.trees_mut().values_mut() {
                 tree.runs = runs.get(&tree.id).map_or(Vec::new(), |runs| runs.to_vec());
-                tree.frozen.take_if(|_| frozen.is_some());
+                tree.frozen.take_if(|_| thawed);
             }
-            lock(&self.frozen).take_if(|_| frozen.is_some());
+            lock(&self.frozen).take_if(|_| thawed);
             Ok(true)
         })
     }

@@ -46,6 +46,15 @@ pub trait Disk: Send + Sync {
     fn code_needs_check(&self) -> bool;
 }
 
+/// How a file's file system is used, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Blocks {
+    pub total: u64,
+    pub available: u64,
+    /// By this file.
+    pub held: u64,
+}
+
 /// Reads and writes stay within the file's size.
 pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
@@ -54,6 +63,9 @@ pub trait File: Send + Sync {
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Makes these bytes durable, without waiting for any others.
     fn write_durably(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Gives these bytes blocks, so that no write to them finds the disk full. False if there are none.
+    fn reserve(&self, offset: u64, bytes: u64) -> io::Result<bool>;
+    fn blocks(&self) -> io::Result<Blocks>;
     /// Gives the room of these bytes back to the file system, if it can take it.
     fn discard(&self, offset: u64, bytes: u64);
     /// Makes the size and every write durable.
@@ -67,6 +79,14 @@ pub(crate) fn failed(error: impl fmt::Display) -> DiskError {
 
 pub(crate) fn damaged(cause: impl fmt::Display) -> DiskError {
     DiskError::Damaged(cause.to_string())
+}
+
+/// None if the disk is full.
+pub(crate) fn if_room<T>(result: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
+    match result {
+        Err(DiskError::Full) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -15,7 +15,7 @@ use torpor_core::state::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::codec::{decode, encode};
-use crate::disk::PAGE_BYTES;
+use crate::disk::{PAGE_BYTES, failed};
 use crate::space::Span;
 use crate::volume::{Extent, Volume};
 
@@ -53,13 +53,22 @@ pub(crate) struct Journal {
     position: Position,
     /// All since the last cut. The last holds `position`.
     extents: Vec<Extent>,
+    /// For the next records, so that a full disk is found before a commit has changed anything.
+    ahead: Vec<Extent>,
+    /// Whether the last of `extents` is known to have its blocks.
+    is_reserved: bool,
 }
 
 impl Journal {
     pub fn create(volume: &Arc<Volume>, extent_bytes: u64, seed: u64) -> Result<Self, DiskError> {
         let extent = volume.allocate(extent_bytes)?;
         let position = Position { extent: extent.span, used: 0, checksum: seed };
-        Ok(Journal { volume: volume.clone(), extent_bytes, position, extents: vec![extent] })
+        Ok(Journal::at(position, extent, extent_bytes))
+    }
+
+    fn at(position: Position, extent: Extent, extent_bytes: u64) -> Journal {
+        let (volume, extents) = (extent.volume.clone(), vec![extent]);
+        Journal { volume, extent_bytes, position, extents, ahead: Vec::new(), is_reserved: false }
     }
 
     /// Gives `take` each whole record from `start` on. Nothing may be allocated until it returns.
@@ -69,9 +78,7 @@ impl Journal {
         start: Position,
         mut take: impl FnMut(&[u8]) -> Result<(), DiskError>,
     ) -> Result<Journal, DiskError> {
-        let extents = vec![volume.claim(start.extent)?];
-        let mut journal =
-            Journal { volume: volume.clone(), extent_bytes, position: start, extents };
+        let mut journal = Journal::at(start, volume.claim(start.extent)?, extent_bytes);
         let (mut position, mut content) = (start, volume.read_unchecked(start.extent)?);
         let (mut record, mut entered) = (Vec::new(), Vec::new());
         while let Some((checksum, body)) = frame_at(&content, position) {
@@ -90,6 +97,27 @@ impl Journal {
             }
         }
         Ok(journal)
+    }
+
+    /// Makes sure of room for a record of `bytes`.
+    pub fn reserve(&mut self, bytes: u64) -> Result<(), DiskError> {
+        let Position { extent, used, .. } = self.position;
+        if !self.is_reserved {
+            self.volume.reserve(extent)?;
+            self.is_reserved = true;
+        }
+        // The frame that fills an extent must name the next.
+        let beyond = (bytes + 2 * PAGE_BYTES).saturating_sub(extent.bytes - used);
+        while (self.ahead.len() as u64) < beyond.div_ceil(self.extent_bytes - OVERHEAD_BYTES) {
+            self.ahead.push(self.volume.allocate(self.extent_bytes)?);
+        }
+        Ok(())
+    }
+
+    /// The change is made in memory by now, so it cannot wait for room.
+    fn next_extent(&mut self) -> Result<Extent, DiskError> {
+        let next = self.ahead.pop().map_or_else(|| self.volume.allocate(self.extent_bytes), Ok);
+        next.map_err(failed).inspect_err(|error| self.volume.stop(error))
     }
 
     /// Durable when it returns.
@@ -113,7 +141,7 @@ impl Journal {
         let data;
         (data, *record) = record.split_at(record.len().min((room - OVERHEAD_BYTES) as usize));
         let padded = (OVERHEAD_BYTES + data.len() as u64).next_multiple_of(PAGE_BYTES);
-        let next = (padded == room).then(|| self.volume.allocate(self.extent_bytes)).transpose()?;
+        let next = (padded == room).then(|| self.next_extent()).transpose()?;
         let next_extent = next.as_ref().map(|extent| extent.span);
         self.extents.extend(next);
 

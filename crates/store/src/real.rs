@@ -2,20 +2,21 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
 
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
-use rustix::io::{ReadWriteFlags, pwritev2};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use torpor_model::Digest;
 
-use crate::disk::{self, Disk, Part, failed, lock};
+use crate::disk::{self, Blocks, Disk, Part, failed, lock};
 use crate::open::OpenError;
 
 const DATABASE_NAME: &str = "store";
 const DRAFT_NAME: &str = "store.draft";
 const SET_ASIDE_NAME: &str = "store.damaged";
+const STAT_BLOCK_BYTES: u64 = 512;
 
 /// Holds a lock on the data folder for as long as it lives.
 pub struct RealDisk {
@@ -185,6 +186,25 @@ impl disk::File for RealFile {
             (offset, data) = (offset + written as u64, &data[written..]);
         }
         Ok(())
+    }
+
+    fn reserve(&self, offset: u64, bytes: u64) -> io::Result<bool> {
+        let reserve = || fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, bytes);
+        match rustix::io::retry_on_intr(reserve) {
+            Ok(()) => Ok(true),
+            Err(Errno::NOSPC | Errno::DQUOT) => Ok(false),
+            Err(Errno::OPNOTSUPP) => Ok(self.blocks()?.available >= bytes),
+            Err(error) => self.named(Err(error.into())),
+        }
+    }
+
+    fn blocks(&self) -> io::Result<Blocks> {
+        let disk = self.named(fstatvfs(&self.file).map_err(Into::into))?;
+        Ok(Blocks {
+            total: disk.f_blocks * disk.f_frsize,
+            available: disk.f_bavail * disk.f_frsize,
+            held: self.named(self.file.metadata())?.blocks() * STAT_BLOCK_BYTES,
+        })
     }
 
     fn discard(&self, offset: u64, bytes: u64) {

@@ -20,15 +20,17 @@ impl Span {
 pub(crate) struct Space {
     /// All from here on is free.
     end: u64,
-    /// Since [`Space::take_gaps`] last returned any.
-    released_bytes: u64,
+    /// Since the last [`Space::take_gaps`].
+    pub released_bytes: u64,
+    pub used_bytes: u64,
     gaps: BTreeMap<u64, u64>,
     by_size: BTreeSet<(u64, u64)>,
 }
 
 impl Space {
     pub fn after(end: u64) -> Space {
-        Space { end, released_bytes: 0, gaps: BTreeMap::new(), by_size: BTreeSet::new() }
+        let (gaps, by_size) = Default::default();
+        Space { end, released_bytes: 0, used_bytes: end, gaps, by_size }
     }
 
     /// Takes the smallest gap that fits.
@@ -44,6 +46,7 @@ impl Space {
         if span.offset >= self.end {
             self.add_gap(self.end, span.offset);
             self.end = span.end();
+            self.used_bytes += span.bytes;
             return true;
         }
         let Some(gap) = self.gap_from(span.offset).filter(|gap| gap.end() >= span.end()) else {
@@ -52,15 +55,12 @@ impl Space {
         self.remove_gap(gap.offset);
         self.add_gap(gap.offset, span.offset);
         self.add_gap(span.end(), gap.end());
+        self.used_bytes += span.bytes;
         true
     }
 
-    /// All that is free below `size`, small gaps first, if a quarter of `size` was released since
-    /// the last time.
+    /// All that is free below `size`, small gaps first.
     pub fn take_gaps(&mut self, size: u64) -> Vec<Span> {
-        if self.released_bytes < size / 4 {
-            return Vec::new();
-        }
         self.released_bytes = 0;
         let gaps = self.by_size.iter().map(|&(bytes, offset)| Span { offset, bytes });
         gaps.chain([Span { offset: self.end, bytes: size - self.end }]).collect()
@@ -68,6 +68,7 @@ impl Space {
 
     pub fn release(&mut self, span: Span) {
         self.released_bytes += span.bytes;
+        self.used_bytes -= span.bytes;
         let before = self.gap_from(span.offset).filter(|gap| gap.end() == span.offset);
         let start = span.offset - before.map_or(0, |gap| self.remove_gap(gap.offset));
         match span.end() + self.remove_gap(span.end()) {
@@ -118,5 +119,6 @@ mod tests {
         assert!(space.end < 2000, "gaps are used again");
         held.into_iter().for_each(|span| space.release(span));
         assert_eq!((space.end, space.gaps.len(), space.by_size.len()), (4, 0, 0));
+        assert_eq!(space.used_bytes, 4);
     }
 }

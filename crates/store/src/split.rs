@@ -11,6 +11,7 @@ use torpor_core::map::GroupId;
 use torpor_core::state::{self, DiskError};
 
 use crate::database::Database;
+use crate::disk::if_room;
 use crate::state::State;
 use crate::table::{LiveTables, Name, Writer};
 use crate::tree::Keys;
@@ -96,7 +97,13 @@ pub(crate) fn advance(database: &Database, splits: &[Split]) -> Result<(), DiskE
         unwanted.into_iter().for_each(|parent| state.end_split(parent));
         Ok(())
     })?;
-    splits.iter().try_for_each(|split| step(database, split).map(drop))
+    for split in splits {
+        // The copy's own rows may be what fills the disk.
+        if if_room(step(database, split))?.is_none() {
+            return advance(database, &[]);
+        }
+    }
+    Ok(())
 }
 
 /// Returns once the heirs durably have all their rows. The parent changes no more.

@@ -11,7 +11,7 @@ use torpor_core::state::{self, DiskError};
 use torpor_model::Digest;
 
 use crate::database::Database;
-use crate::disk::{Disk, lock};
+use crate::disk::{Disk, if_room, lock};
 use crate::handover;
 use crate::scrub::Scrub;
 use crate::snapshot::{self, Pins};
@@ -26,7 +26,7 @@ const UNJOURNALED_STEPS_MAX: usize = 16_384;
 /// A store at rest keeps at most this part of [`crate::Options::memory_bytes`] in memory.
 const RESTING_DIVISOR: usize = 16;
 
-/// After any error, the node must stop.
+/// After any error but [`DiskError::Full`], the node must stop.
 pub struct Store {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) database: Database,
@@ -48,6 +48,7 @@ impl Store {
     }
 
     /// Commits all of `write` or none of it. One that needs no sync may overlap one that does.
+    /// After [`DiskError::Full`] none of it is committed, and the same write may be tried again.
     pub fn write(&self, write: &Write) -> Result<Written, DiskError> {
         for handover in &write.handovers {
             self.guarded(|| handover::stage_parts(&self.database, handover))?;
@@ -55,6 +56,9 @@ impl Store {
         }
         if let Some(splits) = &write.splits {
             self.guarded(|| split::advance(&self.database, splits))?;
+        }
+        if write.must_sync() {
+            self.guarded(|| self.make_way(write))?;
         }
         self.change(write.must_sync(), |state| state.write(write, &*self.disk))
     }
@@ -67,11 +71,12 @@ impl Store {
         let database = &self.database;
         self.guarded(|| {
             let is_overdue = |state: &State| state.unjournaled.len() >= UNJOURNALED_STEPS_MAX;
-            let result = match must_sync || database.inspect(is_overdue) {
+            let has_room = || if_room(database.reserve(0)).map(|room| room.is_some());
+            let result = match must_sync || (database.inspect(is_overdue) && has_room()?) {
                 true => self.commit(change)?,
                 false => database.change(change)?,
             };
-            database.freeze_at(database.memory_bytes).map(|()| result)
+            if_room(database.freeze_at(database.memory_bytes)).map(|_| result)
         })
     }
 
@@ -134,8 +139,10 @@ impl Store {
     /// a restart.
     pub fn rest(&self) -> Result<(), DiskError> {
         let bytes = self.database.memory_bytes;
-        self.database.volume.discard_gaps(bytes as u64)?;
-        self.guarded(|| self.database.freeze_at(bytes / RESTING_DIVISOR))
+        if self.database.volume.has_freed_much() {
+            self.database.volume.discard_gaps(bytes as u64)?;
+        }
+        self.guarded(|| if_room(self.database.freeze_at(bytes / RESTING_DIVISOR)).map(drop))
     }
 
     /// Checks about `bytes` more of the file for damage.

@@ -3,6 +3,9 @@
 //! An extent is free again once its last owner drops it, and the last durable checkpoint is among
 //! the owners. So nothing that a reader or a recovery could need is ever overwritten. After a write
 //! fails nobody knows what the disk holds, and the volume refuses everything.
+//!
+//! An extent has its blocks before it is handed out. So a full disk fails an allocation, which changes
+//! nothing, and never a write. The *spare* extents hold blocks for when something else has filled it.
 
 use std::sync::{Arc, Mutex, OnceLock};
 use std::{fmt, io};
@@ -27,14 +30,23 @@ pub(crate) const FIXED_BYTES: u64 = 4 * PAGE_BYTES;
 
 /// The file grows by this part of itself, so that few writes wait for it to.
 const GROWTH_DIVISOR: u64 = 8;
+/// The spare is given up piece by piece, so that whatever is filling the disk gets little of it.
+const SPARE_PIECES: u64 = 32;
 
 pub(crate) struct Volume {
     file: Box<dyn File>,
-    /// With the size of the file, which is always durable.
-    space: Mutex<(Space, u64)>,
+    layout: Mutex<Layout>,
     failure: OnceLock<String>,
     damage: OnceLock<String>,
     pub summaries: SummaryCache,
+}
+
+struct Layout {
+    space: Space,
+    /// Of the file. It is always durable.
+    size: u64,
+    spare: Vec<Span>,
+    spare_piece_bytes: u64,
 }
 
 /// Where some bytes lie, and what they must be.
@@ -63,10 +75,11 @@ pub(crate) struct Blob {
 
 impl Volume {
     pub fn new(file: Box<dyn File>, cache_bytes: usize) -> Result<Arc<Volume>, DiskError> {
-        let space = Mutex::new((Space::after(FIXED_BYTES), file.size().map_err(failed)?));
+        let (space, size) = (Space::after(FIXED_BYTES), file.size().map_err(failed)?);
+        let layout = Mutex::new(Layout { space, size, spare: Vec::new(), spare_piece_bytes: 0 });
         let (failure, damage) = Default::default();
         let summaries = SummaryCache::new(cache_bytes);
-        Ok(Arc::new(Volume { file, space, failure, damage, summaries }))
+        Ok(Arc::new(Volume { file, layout, failure, damage, summaries }))
     }
 
     pub fn check_running(&self) -> Result<(), DiskError> {
@@ -78,7 +91,9 @@ impl Volume {
     }
 
     pub fn stop(&self, error: &DiskError) {
-        self.failure.get_or_init(|| format!("an earlier write failed: {error}"));
+        if !matches!(error, DiskError::Full) {
+            self.failure.get_or_init(|| format!("an earlier write failed: {error}"));
+        }
     }
 
     /// Only what comes through here counts as damage, because a damaged database is given up.
@@ -109,7 +124,7 @@ impl Volume {
     }
 
     fn check_within(&self, span: Span) -> Result<(), DiskError> {
-        let fits = span.end() <= lock(&self.space).1;
+        let fits = span.end() <= lock(&self.layout).size;
         fits.then_some(()).ok_or_else(|| self.found_damage("the file is cut short"))
     }
 
@@ -133,7 +148,7 @@ impl Volume {
         self.verify(address, &bytes).map(|()| bytes)
     }
 
-    pub fn change(&self, call: impl FnOnce(&dyn File) -> io::Result<()>) -> Result<(), DiskError> {
+    pub fn change<T>(&self, call: impl FnOnce(&dyn File) -> io::Result<T>) -> Result<T, DiskError> {
         self.check_running()?;
         call(&*self.file).map_err(failed).inspect_err(|error| self.stop(error))
     }
@@ -143,36 +158,115 @@ impl Volume {
     }
 
     pub fn allocate(self: &Arc<Self>, bytes: u64) -> Result<Extent, DiskError> {
-        let (space, size) = &mut *lock(&self.space);
-        let span = space.allocate(bytes.next_multiple_of(PAGE_BYTES));
-        if span.end() > *size {
-            let grown = (span.end() + span.end() / GROWTH_DIVISOR).next_multiple_of(PAGE_BYTES);
-            self.change(|file| file.resize(grown).and_then(|()| file.sync()))?;
-            *size = grown;
-        }
+        let layout = &mut *lock(&self.layout);
+        let span = self.place(layout, bytes)?;
+        self.reserve_in(layout, span).inspect_err(|_| layout.space.release(span))?;
         Ok(Extent { volume: self.clone(), span })
     }
 
-    /// Gives the file system what is free beyond `kept_bytes`, if much has been freed. The small
-    /// gaps are kept: they are used first, and writing over blocks is quicker than getting new ones.
-    pub fn discard_gaps(&self, mut kept_bytes: u64) -> Result<(), DiskError> {
+    /// Gives blocks to bytes that are in use, but that this process did not allocate.
+    pub fn reserve(&self, span: Span) -> Result<(), DiskError> {
+        self.reserve_in(&mut lock(&self.layout), span)
+    }
+
+    fn place(&self, layout: &mut Layout, bytes: u64) -> Result<Span, DiskError> {
+        let span = layout.space.allocate(bytes.next_multiple_of(PAGE_BYTES));
+        if span.end() > layout.size {
+            self.grow(layout, span.end() + span.end() / GROWTH_DIVISOR)?;
+        }
+        Ok(span)
+    }
+
+    fn grow(&self, layout: &mut Layout, size: u64) -> Result<(), DiskError> {
+        let size = size.next_multiple_of(PAGE_BYTES);
+        self.change(|file| file.resize(size).and_then(|()| file.sync()))?;
+        layout.size = size;
+        Ok(())
+    }
+
+    fn has_blocks(&self, span: Span) -> Result<bool, DiskError> {
+        self.change(|file| file.reserve(span.offset, span.bytes))
+    }
+
+    /// On a full disk it takes the blocks of the gaps, and then those of the spare.
+    fn reserve_in(&self, layout: &mut Layout, span: Span) -> Result<(), DiskError> {
+        if self.has_blocks(span)? {
+            return Ok(());
+        }
+        self.discard(layout, 0);
+        while !self.has_blocks(span)? {
+            let piece = layout.spare.pop().ok_or(DiskError::Full)?;
+            self.file.discard(piece.offset, piece.bytes);
+            layout.space.release(piece);
+        }
+        self.fill_spare(layout)
+    }
+
+    /// Holds `bytes` spare from now on, or as much of that as the disk has.
+    pub fn hold_spare(&self, bytes: u64) -> Result<(), DiskError> {
+        let layout = &mut *lock(&self.layout);
+        layout.spare_piece_bytes = (bytes / SPARE_PIECES).next_multiple_of(PAGE_BYTES);
+        // With one sync, where growing piece by piece would take many.
+        if layout.size < bytes {
+            self.grow(layout, layout.size + bytes)?;
+        }
+        self.fill_spare(layout)
+    }
+
+    fn fill_spare(&self, layout: &mut Layout) -> Result<(), DiskError> {
+        while layout.spare_piece_bytes > 0 && (layout.spare.len() as u64) < SPARE_PIECES {
+            let piece = self.place(layout, layout.spare_piece_bytes)?;
+            if !self.has_blocks(piece)? {
+                layout.space.release(piece);
+                break;
+            }
+            layout.spare.push(piece);
+        }
+        Ok(())
+    }
+
+    /// The size of the disk, and what the store could still write to it.
+    pub fn total_and_free(&self) -> Result<(u64, u64), DiskError> {
+        let blocks = self.file.blocks().map_err(failed)?;
+        let layout = lock(&self.layout);
+        let used = layout.space.used_bytes - layout.spare.iter().map(|it| it.bytes).sum::<u64>();
+        Ok((blocks.total, blocks.available + blocks.held.saturating_sub(used)))
+    }
+
+    pub fn free_bytes(&self) -> Result<u64, DiskError> {
+        Ok(self.total_and_free()?.1)
+    }
+
+    /// Whether a quarter of the file was freed since gaps were last discarded.
+    pub fn has_freed_much(&self) -> bool {
+        let layout = lock(&self.layout);
+        layout.space.released_bytes >= layout.size / 4
+    }
+
+    /// Gives the file system what is free beyond `kept_bytes`. The small gaps are kept: they are used
+    /// first, and writing over blocks is quicker than getting new ones.
+    pub fn discard_gaps(&self, kept_bytes: u64) -> Result<(), DiskError> {
         self.check_running()?;
-        let (space, size) = &mut *lock(&self.space);
-        for gap in space.take_gaps(*size) {
+        let layout = &mut *lock(&self.layout);
+        self.discard(layout, kept_bytes);
+        self.fill_spare(layout)
+    }
+
+    fn discard(&self, layout: &mut Layout, mut kept_bytes: u64) {
+        for gap in layout.space.take_gaps(layout.size) {
             let kept = gap.bytes.min(kept_bytes / PAGE_BYTES * PAGE_BYTES);
             kept_bytes -= kept;
             if kept < gap.bytes {
                 self.file.discard(gap.offset + kept, gap.bytes - kept);
             }
         }
-        Ok(())
     }
 
     /// Takes an extent that an earlier process allocated.
     pub fn claim(self: &Arc<Self>, span: Span) -> Result<Extent, DiskError> {
         let span = Span { bytes: span.bytes.next_multiple_of(PAGE_BYTES), ..span };
         self.check_within(span)?;
-        if !lock(&self.space).0.claim(span) {
+        if !lock(&self.layout).space.claim(span) {
             return Err(self.found_damage(format_args!("two extents overlap at {}", span.offset)));
         }
         Ok(Extent { volume: self.clone(), span })
@@ -181,7 +275,7 @@ impl Volume {
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        lock(&self.volume.space).0.release(self.span);
+        lock(&self.volume.layout).space.release(self.span);
     }
 }
 

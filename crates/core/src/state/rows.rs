@@ -26,6 +26,9 @@ pub enum DiskError {
     Failed(String),
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// Nothing was changed, so the store goes on.
+    #[error("the disk is full")]
+    Full,
 }
 
 /// Why a command or a query ends early.

@@ -2,9 +2,11 @@
 //! one for upkeep.
 //!
 //! The core bounds the reads that it has outstanding, so the queues here need no bound of their
-//! own. Any error ends the process, because nobody knows any more what the disk holds.
+//! own. A write waits while the disk is full. Any other error ends the process, because nobody knows
+//! any more what the disk holds.
 
 mod jobs;
+mod room;
 mod upkeep;
 
 use std::io;
@@ -20,7 +22,7 @@ use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::state::{DiskError, Query};
 use torpor_model::{Digest, Instant, Name};
-use torpor_store::{Opened, Options, RealDisk, Store};
+use torpor_store::{OpenError, Opened, Options, RealDisk, Store};
 
 use self::jobs::Jobs;
 use super::Inputs;
@@ -40,9 +42,16 @@ pub(crate) fn open_store(
     let cannot_open = || format!("cannot open the store in {place}");
     let mut disk = RealDisk::new(&config.data, &config.witness, move |digest| held.is_here(digest))
         .with_context(cannot_open)?;
-    files.open().with_context(|| format!("cannot keep code in {place}"))?;
+    let options = options(charter, node).within(room::disk_bytes(&config.data));
+    Store::make_room(&disk, &options).with_context(cannot_open)?;
+    let is_full = |error: &io::Error| error.kind() == io::ErrorKind::StorageFull;
+    room::when_there_is_room(|| files.open(), is_full)
+        .with_context(|| format!("cannot keep code in {place}"))?;
     disk.code_needs_check = !files.is_complete();
-    let opened = Store::open(Arc::new(disk), &options(charter, node)).with_context(cannot_open)?;
+    let disk = Arc::new(disk);
+    let is_full = |error: &_| matches!(error, OpenError::Disk(DiskError::Full));
+    let opened = room::when_there_is_room(|| Store::open(disk.clone(), &options), is_full)
+        .with_context(cannot_open)?;
     files.checked();
     Ok(opened)
 }
@@ -199,7 +208,13 @@ impl Worker {
         let store = &self.store;
         self.inputs.complete_blocking(match job {
             Job::Write(write) => {
-                let written = or_exit("write to", store.write(&write));
+                let written = or_exit(
+                    "write to",
+                    room::when_there_is_room(
+                        || store.write(&write),
+                        |error| matches!(error, DiskError::Full),
+                    ),
+                );
                 if store.needs_upkeep() {
                     self.upkeep.unpark();
                 }
@@ -215,7 +230,7 @@ fn or_exit<T>(action: &str, result: Result<T, DiskError>) -> T {
     result.unwrap_or_else(|error| {
         let advice = match error {
             DiskError::Damaged(_) => "Start it again, and it rebuilds from its peers",
-            DiskError::Failed(_) => {
+            DiskError::Failed(_) | DiskError::Full => {
                 "Make room on the disk or replace it, then start the node again"
             }
         };

@@ -24,14 +24,75 @@ pub(crate) struct Run {
     pub directory: Arc<Blob>,
     pub totals: Totals,
     pub segments: Vec<Arc<Segment>>,
+    /// What its segments take on the disk.
+    pub stored_bytes: u64,
+}
+
+/// Segments in the order of their keys, which have no directory yet.
+#[derive(Clone, Default)]
+pub(crate) struct Stretch {
+    totals: Totals,
+    segments: Vec<Arc<Segment>>,
+}
+
+fn stored_bytes(segments: &[Arc<Segment>]) -> u64 {
+    segments.iter().map(|segment| segment.blob.address.span.bytes).sum()
+}
+
+impl Stretch {
+    /// All keys of `later` follow its own.
+    pub fn followed_by(mut self, later: Stretch) -> Stretch {
+        self.totals.bytes += later.totals.bytes;
+        self.totals.rows += later.totals.rows;
+        self.totals.deletions += later.totals.deletions;
+        self.segments.extend(later.segments);
+        self
+    }
+
+    /// None if it is empty.
+    pub fn into_run(self, volume: &Arc<Volume>) -> Result<Option<Arc<Run>>, DiskError> {
+        if self.segments.is_empty() {
+            return Ok(None);
+        }
+        let outlines: Vec<_> = self.segments.iter().map(|segment| &segment.outline).collect();
+        let directory = Blob::write(volume, encode(&(self.totals, outlines)))?;
+        Ok(Some(Run::new(directory, self.totals, self.segments)))
+    }
 }
 
 impl Run {
+    fn new(directory: Arc<Blob>, totals: Totals, segments: Vec<Arc<Segment>>) -> Arc<Run> {
+        Arc::new(Run { directory, totals, stored_bytes: stored_bytes(&segments), segments })
+    }
+
     pub fn load(volume: &Arc<Volume>, address: Address) -> Result<Arc<Run>, DiskError> {
         let directory = Blob::claim(volume, address)?;
         let (totals, outlines): (_, Vec<Outline>) = decode(&directory.read()?)?;
         let segments = outlines.into_iter().map(|outline| Segment::claim(volume, outline));
-        Ok(Arc::new(Run { directory, totals, segments: segments.collect::<Result<_, _>>()? }))
+        Ok(Run::new(directory, totals, segments.collect::<Result<_, _>>()?))
+    }
+
+    /// Its entries from `start` on. Only the segment that `start` cuts is written again, so the totals
+    /// are an estimate.
+    pub fn rest(
+        self: &Arc<Self>,
+        volume: &Arc<Volume>,
+        start: &Bytes,
+    ) -> Result<Stretch, DiskError> {
+        let mut segments = self.segments[self.seek(start)..].to_vec();
+        if let Some(cut) = segments.first_mut().filter(|it| it.outline.first < *start) {
+            let end = Some([&cut.outline.last[..], &[0]].concat().into());
+            let mut writer = SegmentWriter::default();
+            for entry in self.entries(Keys { start: start.clone(), end }) {
+                writer.add(entry?, cut.blob.address.span.bytes as usize);
+            }
+            *cut = writer.finish(volume)?;
+        }
+        let (kept, all) = (u128::from(stored_bytes(&segments)), u128::from(self.stored_bytes));
+        let Totals { bytes, rows, deletions } = self.totals;
+        let [bytes, rows, deletions] =
+            [bytes, rows, deletions].map(|total| (u128::from(total) * kept).div_ceil(all) as u64);
+        Ok(Stretch { totals: Totals { bytes, rows, deletions }, segments })
     }
 
     /// The first segment that does not end before `key`.
@@ -73,11 +134,12 @@ pub(crate) struct RunWriter {
     volume: Arc<Volume>,
     segment_bytes: usize,
     entries: Entries,
+    /// The key of the last entry that was taken.
+    taken_to: Bytes,
     /// The runs under the new one. A deletion is kept only for their sake.
     older: Vec<Arc<Run>>,
     segment: SegmentWriter,
-    segments: Vec<Arc<Segment>>,
-    totals: Totals,
+    written: Stretch,
 }
 
 impl RunWriter {
@@ -88,8 +150,8 @@ impl RunWriter {
         older: &[Arc<Run>],
     ) -> RunWriter {
         let (volume, older) = (volume.clone(), older.to_vec());
-        let (segment, segments, totals) = Default::default();
-        RunWriter { volume, segment_bytes, entries, older, segment, segments, totals }
+        let (taken_to, segment, written) = Default::default();
+        RunWriter { volume, segment_bytes, entries, taken_to, older, segment, written }
     }
 
     /// Works through about `bytes` of entries. Returns whether any may be left.
@@ -98,6 +160,7 @@ impl RunWriter {
         while taken < bytes {
             let Some(entry) = self.entries.next().transpose()? else { return Ok(false) };
             taken += entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
+            self.taken_to = entry.key.clone();
             self.add(entry)?;
         }
         Ok(true)
@@ -105,8 +168,8 @@ impl RunWriter {
 
     fn add(&mut self, entry: Entry) -> Result<(), DiskError> {
         match entry.value {
-            Some(_) => self.totals.rows += 1,
-            None if self.older_may_hold(&entry.key)? => self.totals.deletions += 1,
+            Some(_) => self.written.totals.rows += 1,
+            None if self.older_may_hold(&entry.key)? => self.written.totals.deletions += 1,
             None => return Ok(()),
         }
         self.segment.add(entry, self.segment_bytes);
@@ -122,21 +185,26 @@ impl RunWriter {
 
     fn close_segment(&mut self) -> Result<(), DiskError> {
         let segment = std::mem::take(&mut self.segment);
-        self.totals.bytes += segment.bytes as u64;
-        self.segments.push(segment.finish(&self.volume)?);
+        self.written.totals.bytes += segment.bytes as u64;
+        self.written.segments.push(segment.finish(&self.volume)?);
         Ok(())
     }
 
-    /// Follows the last [`RunWriter::advance`]. None if no entry was worth keeping.
-    pub fn finish(mut self) -> Result<Option<Arc<Run>>, DiskError> {
+    /// All that was written so far, and the first key that it does not cover.
+    pub fn pause(&mut self) -> Result<(Stretch, Bytes), DiskError> {
         if self.segment.bytes > 0 {
             self.close_segment()?;
         }
-        if self.segments.is_empty() {
-            return Ok(None);
-        }
-        let outlines: Vec<_> = self.segments.iter().map(|segment| &segment.outline).collect();
-        let directory = Blob::write(&self.volume, encode(&(self.totals, outlines)))?;
-        Ok(Some(Arc::new(Run { directory, totals: self.totals, segments: self.segments })))
+        Ok((self.written.clone(), [&self.taken_to[..], &[0]].concat().into()))
+    }
+
+    /// Goes on with `entries` in place of those that were left.
+    pub fn resume(&mut self, entries: Entries) {
+        self.entries = entries;
+    }
+
+    /// Follows the last [`RunWriter::advance`]. None if no entry was worth keeping.
+    pub fn finish(&mut self) -> Result<Option<Arc<Run>>, DiskError> {
+        self.pause()?.0.into_run(&self.volume)
     }
 }

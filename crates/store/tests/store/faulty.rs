@@ -7,12 +7,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use torpor_model::Digest;
-use torpor_store::{Disk, Opened, Part, Store};
+use torpor_store::{Blocks, Disk, Opened, Part, Store};
 
 use crate::model::{map, options};
 
 /// What a torn write is torn into. Finer than any real sector, so that a label can be torn too.
 const PIECE_BYTES: usize = 16;
+const PAGE_BYTES: u64 = 4096;
+const DISK_BYTES: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -36,11 +38,21 @@ pub enum Unsynced {
 pub struct File {
     pub bytes: Vec<u8>,
     synced_len: usize,
+    /// The pages that have blocks.
+    reserved: BTreeSet<u64>,
     /// Each unsynced write's offset, and what it overwrote.
     undo: Vec<(usize, Vec<u8>)>,
 }
 
+fn pages(offset: u64, bytes: u64) -> std::ops::Range<u64> {
+    offset / PAGE_BYTES..(offset + bytes).div_ceil(PAGE_BYTES)
+}
+
 impl File {
+    fn held_bytes(&self) -> u64 {
+        self.reserved.len() as u64 * PAGE_BYTES
+    }
+
     fn sync(&mut self) {
         self.undo.clear();
         self.synced_len = self.bytes.len();
@@ -86,6 +98,8 @@ pub struct State {
     pub aside: Option<File>,
     pub code: BTreeSet<Digest>,
     pub code_needs_check: bool,
+    /// What other files take of the disk.
+    pub filled_bytes: u64,
     adoptions: u32,
     pub calls: u64,
     pub syncs: u64,
@@ -96,6 +110,23 @@ pub struct State {
 }
 
 impl State {
+    /// Something else takes all but `bytes` of what is available.
+    pub fn fill_up_to(&mut self, bytes: u64) {
+        self.filled_bytes = DISK_BYTES - self.database.held_bytes() - bytes;
+    }
+
+    fn available_bytes(&self) -> u64 {
+        DISK_BYTES - self.filled_bytes - self.database.held_bytes()
+    }
+
+    /// Only the database counts.
+    fn reserve(&mut self, offset: u64, bytes: u64) -> bool {
+        let lacking = pages(offset, bytes).filter(|page| !self.database.reserved.contains(page));
+        let fits = lacking.count() as u64 * PAGE_BYTES <= self.available_bytes();
+        self.database.reserved.extend(pages(offset, bytes).filter(|_| fits));
+        fits
+    }
+
     fn file(&mut self, part: Part) -> &mut File {
         match part {
             Part::Database => &mut self.database,
@@ -228,8 +259,21 @@ impl torpor_store::File for Handle {
         Ok(())
     }
 
+    fn reserve(&self, offset: u64, bytes: u64) -> io::Result<bool> {
+        Ok(self.0.call()?.reserve(offset, bytes))
+    }
+
+    fn blocks(&self) -> io::Result<Blocks> {
+        let state = self.0.state();
+        let (available, held) = (state.available_bytes(), state.database.held_bytes());
+        Ok(Blocks { total: DISK_BYTES, available, held })
+    }
+
     fn discard(&self, offset: u64, bytes: u64) {
-        self.file(&mut self.0.state()).bytes[offset as usize..][..bytes as usize].fill(0);
+        let mut state = self.0.state();
+        let file = self.file(&mut state);
+        file.bytes[offset as usize..][..bytes as usize].fill(0);
+        pages(offset, bytes).for_each(|page| _ = file.reserved.remove(&page));
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -249,6 +293,9 @@ impl torpor_store::File for Handle {
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut state = self.0.call()?;
+        if self.1 == Part::Database && !state.reserve(offset, data.len() as u64) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         state.trace.push((offset, Digest::of(data)));
         let file = self.file(&mut state);
         let place = &mut file.bytes[offset as usize..][..data.len()];

@@ -8,5 +8,6 @@ mod files;
 mod handover;
 mod model;
 mod released;
+mod room;
 mod rows;
 mod witness;
