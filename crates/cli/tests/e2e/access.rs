@@ -1,6 +1,10 @@
 //! Tokens, and what keeps tenants apart.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
 use serde_json::json;
+use torpor_model::Digest;
 
 use crate::harness::{Ask, Cluster, HELLO, admitted, repo, run};
 
@@ -50,4 +54,59 @@ fn a_tenants_token_is_good_for_that_tenant_alone() {
         acme(arguments).fails(1, "token");
     }
     cluster.assert_hello(0..3, 1, "the default tenant's");
+}
+
+/// A request whose token was accepted, and whose body is yet to be sent.
+struct Opened(BufReader<TcpStream>, Vec<u8>);
+
+impl Opened {
+    fn new(cluster: &Cluster, token: &str, line: &str, body: impl Into<Vec<u8>>) -> Opened {
+        let stream = TcpStream::connect(&cluster.file.nodes[0].control).unwrap();
+        let mut opened = Opened(BufReader::new(stream), body.into());
+        let head = format!(
+            "{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\
+             Expect: 100-continue\r\nContent-Length: {}\r\n\r\n",
+            opened.1.len()
+        );
+        opened.0.get_mut().write_all(head.as_bytes()).unwrap();
+        assert_eq!(opened.status(), 100);
+        opened
+    }
+
+    fn status(&mut self) -> u16 {
+        let mut lines = (&mut self.0).lines().map(Result::unwrap);
+        lines.find_map(|line| line.strip_prefix("HTTP/1.1 ")?[..3].parse().ok()).unwrap()
+    }
+
+    fn finish(mut self) -> u16 {
+        self.0.get_mut().write_all(&self.1).unwrap();
+        self.status()
+    }
+}
+
+#[test]
+fn a_request_that_was_opened_with_a_token_ends_with_that_token() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("kept");
+    let made = cluster.cli(&["tenant", "token", "default", "--json"]).json();
+    let (token, hello) = (made["token"].as_str().unwrap(), "/v1/tenants/default/services/hello");
+    let component = std::fs::read(repo(HELLO)).unwrap();
+    let digest = Digest::of(&component);
+    let deploy = json!({"component": digest}).to_string();
+    let requests = [
+        (format!("POST {hello}/generations"), deploy.into_bytes()),
+        (format!("PUT {hello}/secrets/greeting"), b"planted".into()),
+        (format!("PUT {hello}-2/components/{digest}"), component),
+    ];
+    let opened = requests.map(|(line, body)| Opened::new(&cluster, token, &line, body));
+    cluster.cli(&["tenant", "revoke", "default", made["id"].as_str().unwrap()]).ok();
+    assert_eq!(opened.map(Opened::finish), [401; 3]);
+    cluster.assert_hello(0..1, 1, "kept");
+
+    let lines =
+        ["POST /v1/tenants/default/tokens", "PUT /v1/tenants/a", "POST /v1/cluster/recover"];
+    let opened = lines.map(|line| Opened::new(&cluster, &cluster.file.token, line, "{}"));
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    assert_eq!(opened.map(Opened::finish), [401; 3]);
+    assert_eq!(cluster.cli(&["tenant", "tokens", "default", "--json"]).json(), json!([]));
 }

@@ -15,7 +15,7 @@ pub fn invite(cluster: &Cluster, name: &str, host: &str) -> String {
 }
 
 /// Returns the new member's place in the cluster file.
-fn join(cluster: &mut Cluster, name: &str, token: &str) -> usize {
+pub fn join(cluster: &mut Cluster, name: &str, token: &str) -> usize {
     fs::write(cluster.path("token"), token).unwrap();
     cluster.cli(&["node", "join", "token"]).ok();
     start_joined(cluster, name)

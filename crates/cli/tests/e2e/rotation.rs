@@ -8,21 +8,29 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use torpor_server::{Holder, Rotated, Rotation, Step};
 
-use crate::harness::{Cluster, Ran, files_under, run, wait_until};
+use crate::harness::{Cluster, Ran, files_under, run, wait_for, wait_until};
+use crate::members;
 
 fn list_over_tls(cluster: &Cluster, node: usize, authority: &str) -> Ran {
     let server = format!("https://{}", cluster.file.nodes[node].control);
     cluster.cli(&["list", "--server", &server, "--ca", authority])
 }
 
-/// Takes a rotation as far as the first node's first step.
-fn interrupt(cluster: &Cluster, rotated: Rotated, step: Step) {
+/// Has one node alone take one step of a rotation.
+fn take_step(cluster: &Cluster, node: usize, rotated: Rotated, step: Step) {
     let rotation = Rotation::open(&cluster.path(".torpor"), rotated).unwrap();
-    let credentials = || cluster.control(0, "/v1/node/credentials");
+    let credentials = || cluster.control(node, "/v1/node/credentials");
     let holder: Holder = serde_json::from_value(credentials().send().json(200)).unwrap();
     rotation.begin().unwrap();
     let update = serde_json::to_vec(&rotation.update(step, &holder).unwrap()).unwrap();
     credentials().post(update).method("PUT").send().json(200);
+}
+
+/// Returns what puts the copy back.
+fn copy_credentials(cluster: &Cluster, name: &str) -> impl Fn() + use<> {
+    let files = files_under(&cluster.path(&format!(".torpor/{name}.credentials"))).into_iter();
+    let copy: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    move || copy.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
 }
 
 #[test]
@@ -30,11 +38,9 @@ fn new_certificates_cost_no_call_and_void_the_old_ones() {
     let mut cluster = Cluster::start(3);
     let generation = cluster.deploy_hello("hi");
     fs::copy(cluster.path(".torpor/ca.pem"), cluster.path("old.pem")).unwrap();
-    let read = |path| (fs::read(&path).unwrap(), path);
-    let old = files_under(&cluster.path(".torpor/n3.credentials")).into_iter().map(read);
-    let old: Vec<_> = old.collect();
+    let put_back = copy_credentials(&cluster, "n3");
 
-    interrupt(&cluster, Rotated::Certificates, Step::TrustBoth);
+    take_step(&cluster, 0, Rotated::Certificates, Step::TrustBoth);
     cluster.cli(&["node", "invite", "n4=127.0.0.1"]).fails(1, "rotate certificates` again");
     let done = AtomicBool::new(false);
     let rotations = std::thread::scope(|scope| {
@@ -70,7 +76,7 @@ fn new_certificates_cost_no_call_and_void_the_old_ones() {
     cluster.assert_hello(0..3, cluster.deploy_hello("again"), "again");
 
     cluster.kill(2);
-    old.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    put_back();
     cluster.restart(2);
     wait_until("the old credentials to be of no use", || {
         fs::read_to_string(cluster.path("restarted-2.log")).unwrap().contains("invalid peer cert")
@@ -82,7 +88,7 @@ fn a_new_token_voids_the_old_one_and_later_members_have_all_that_is_new() {
     let mut cluster = Cluster::start(2);
     let old = cluster.file.token.clone();
     let tenants = cluster.cli(&["tenant", "token", "default"]).ok();
-    interrupt(&cluster, Rotated::Token, Step::TakeToken);
+    take_step(&cluster, 0, Rotated::Token, Step::TakeToken);
     cluster.cli(&["cluster", "rotate", "certificates"]).fails(1, "rotate token` again");
     for what in ["token", "certificates"] {
         cluster.cli(&["cluster", "rotate", what]).ok();
@@ -112,4 +118,59 @@ fn a_new_token_voids_the_old_one_and_later_members_have_all_that_is_new() {
     let [ours, theirs] = both("charter.json").map(|it| it.parse::<serde_json::Value>().unwrap());
     assert_eq!(ours["operator_token"], theirs["operator_token"]);
     list_over_tls(&cluster, 0, "n3/credentials/ca.pem").ok();
+}
+
+/// Asks with `token` from the moment that a node listens, and returns the first answer's status.
+fn first_status(cluster: &Cluster, node: usize, token: &str) -> u16 {
+    let ask = cluster.anonymous(node, "/v1/node").token(token);
+    wait_for("the node to listen", || ask.once().ok()).status
+}
+
+#[test]
+fn an_old_token_stays_void_on_a_node_that_is_restored_or_made_again() {
+    let mut cluster = Cluster::start(3);
+    let old = cluster.file.token.clone();
+    let invitation = members::invite(&cluster, "n4", "127.0.0.2");
+    let joined = members::join(&mut cluster, "n4", &invitation);
+    cluster.wait_ready(joined);
+    let put_back = copy_credentials(&cluster, "n1");
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    let new = fs::read_to_string(cluster.path(".torpor/operator.token")).unwrap();
+    cluster.file.token = new.trim().into();
+
+    cluster.kill(0);
+    put_back();
+    cluster.restart(0);
+    assert_eq!(first_status(&cluster, 0, &old), 401);
+    cluster.control(0, "/v1/node").send().json(200);
+
+    // With no member to ask, it takes no token for the operator's.
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(cluster.path("n4")).unwrap();
+    cluster.cli(&["node", "join", "token"]).ok();
+    cluster.restart(joined);
+    assert_eq!(first_status(&cluster, joined, &old), 503);
+
+    // The first node has stored what it learned.
+    cluster.restart(0);
+    let mint = cluster.anonymous(joined, "/v1/tenants/default/tokens").post("");
+    mint.clone().token(&old).send().problem(401, "unauthorized");
+    (1..3).for_each(|node| cluster.restart(node));
+    mint.token(&cluster.file.token).send().json(201);
+}
+
+#[test]
+fn an_open_link_lasts_only_while_its_peer_shows_a_trusted_certificate() {
+    let cluster = Cluster::start(3);
+    let step = |node, step| take_step(&cluster, node, Rotated::Certificates, step);
+    cluster.nodes().for_each(|node| step(node, Step::TrustBoth));
+    (0..2).for_each(|node| step(node, Step::ShowNew));
+    step(0, Step::TrustNew);
+    let lost = |peer: &str| {
+        let log = fs::read_to_string(cluster.path(".torpor/n1.log")).unwrap();
+        log.lines().any(|line| line.contains("no longer trusted") && line.contains(peer))
+    };
+    wait_until("the link to end", || lost("n3"));
+    cluster.assert_hello(0..2, cluster.deploy_hello("linked"), "linked");
+    assert!(!lost("n2"));
 }

@@ -17,6 +17,19 @@ use crate::map::{ClusterMap, Hash};
 
 use super::{TenantReply, TenantRequest};
 
+/// Whose token a request came with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Bearer {
+    /// `serial` rises with each rotation.
+    Operator {
+        serial: u64,
+    },
+    Tenant {
+        tenant: Name,
+        token: Digest,
+    },
+}
+
 /// Each variant names the [`ControlReply`] that it gets when it succeeds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "a request is kept only while it is in flight")]

@@ -10,7 +10,7 @@ mod upload;
 use torpor_model::api::Change;
 use torpor_model::{Code, Instant, Name, Problem};
 
-pub use self::api::{ControlReply, ControlRequest};
+pub use self::api::{Bearer, ControlReply, ControlRequest};
 use self::greeting::Greeting;
 use self::listing::Listing;
 use self::tenants::{Ended, Ending, Errands};

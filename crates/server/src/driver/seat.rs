@@ -4,7 +4,7 @@
 
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::oneshot;
-use torpor_core::control::ControlRequest;
+use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_model::call::Call;
 use torpor_model::{Instant, Problem};
@@ -24,6 +24,8 @@ pub(crate) struct Seat<'a> {
 pub(crate) struct ControlSeat<'a> {
     inputs: &'a Inputs,
     claim: Claim,
+    /// None for what the edge asks by itself.
+    pub bearer: Option<Bearer>,
 }
 
 impl Inputs {
@@ -42,6 +44,7 @@ impl Inputs {
         Ok(ControlSeat {
             inputs: self,
             claim: claim.ok_or_else(|| no_room_for("control requests"))?,
+            bearer: None,
         })
     }
 }
@@ -53,7 +56,7 @@ impl ControlSeat<'_> {
 
     /// `bundle` is the code of an upload.
     pub async fn ask(self, request: ControlRequest, bundle: Option<Bundle>) -> ControlResult {
-        let (ControlSeat { inputs, claim }, (answer, reply)) = (self, oneshot::channel());
+        let (ControlSeat { inputs, claim, .. }, (answer, reply)) = (self, oneshot::channel());
         let (request, client) =
             (request.into(), ControlClient { answer, bundle, _seat: claim }.into());
         let sent =

@@ -18,7 +18,7 @@ use crate::setup::credentials::Credentials;
 /// Covers the greeting, the framing of lanes, and the requests for code.
 const VERSION: u8 = 3;
 /// When many nodes start on few cores, giving up sooner only adds to the handshakes that they owe.
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+pub(super) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The other end proved who it is, and then hung up.
 pub(super) const REFUSED: io::ErrorKind = io::ErrorKind::PermissionDenied;

@@ -2,6 +2,7 @@
 //!
 //! A frame is a little-endian length and an encoded envelope. Two lengths stand alone: `PING`, which
 //! shows that an idle connection lives and may now rest for longer, and `GAP`, which says that the sender dropped envelopes.
+//! A third, `PROOF`, comes before a proof of the sender's credentials.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -11,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use torpor_cell::now;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
@@ -19,11 +20,13 @@ use torpor_core::map::NodeId;
 use torpor_core::wire::{self, ENVELOPE_BYTES_MAX, Envelope, Lane};
 use torpor_model::Instant;
 
+use super::proof;
 use crate::driver::LaneInput;
 use crate::net::within;
 
 const PING: u32 = 0;
 const GAP: u32 = u32::MAX;
+const PROOF: u32 = u32::MAX - 1;
 /// A lane pings after this part of the silence that would end it.
 const PING_PARTS: u32 = 3;
 /// The silence allowed after a ping. Most lanes of a large cluster are idle, and each ping costs.
@@ -56,6 +59,15 @@ struct Contents {
     /// Includes the envelope that is being written.
     bytes: usize,
     overflowed: bool,
+    /// Only the latest counts.
+    proof: Option<Vec<u8>>,
+}
+
+impl Queue {
+    pub fn push_proof(&self, proof: Vec<u8>) {
+        lock(&self.contents).proof = Some(proof);
+        self.filled.notify_one();
+    }
 }
 
 impl Outbox {
@@ -113,10 +125,17 @@ pub(super) async fn run(
     queue: &Queue,
     peer: NodeId,
     input: &LaneInput,
+    proofs: &mpsc::Sender<Vec<u8>>,
 ) -> io::Result<Infallible> {
     let (reader, writer) = tokio::io::split(stream);
     let silence_max = silence_max(lane);
-    let read = pin!(read(BufReader::with_capacity(BUFFER_BYTES, reader), silence_max, peer, input));
+    let read = pin!(read(
+        BufReader::with_capacity(BUFFER_BYTES, reader),
+        silence_max,
+        peer,
+        input,
+        proofs
+    ));
     tokio::select! {
         ended = input.feed(read) => ended,
         ended = write(BufWriter::with_capacity(BUFFER_BYTES, writer), silence_max / PING_PARTS, queue) => ended,
@@ -136,10 +155,18 @@ async fn write(
             pause = REST_MAX / PING_PARTS;
         }
         // Only what is there now, so that a gap is reported even if the queue never empties.
-        let (waiting, overflowed) = {
+        let (waiting, overflowed, proof) = {
             let mut contents = contents();
-            (contents.envelopes.len(), std::mem::take(&mut contents.overflowed))
+            (
+                contents.envelopes.len(),
+                std::mem::take(&mut contents.overflowed),
+                contents.proof.take(),
+            )
         };
+        if let Some(proof) = proof {
+            writer.write_u32_le(PROOF).await?;
+            proof::write(&mut writer, &proof).await?;
+        }
         for _ in 0..waiting {
             let (envelope, bytes, _) = contents().envelopes.pop_front().expect("it was counted");
             let frame = wire::encode(&envelope);
@@ -162,12 +189,17 @@ async fn read(
     silence_max: Duration,
     peer: NodeId,
     input: &LaneInput,
+    proofs: &mpsc::Sender<Vec<u8>>,
 ) -> io::Result<Infallible> {
     let mut patience = silence_max;
     loop {
         match within(patience, reader.read_u32_le()).await? {
             PING => patience = REST_MAX,
             GAP => input.queue(Event::LinkBroke { peer }, None).await,
+            PROOF => {
+                let proof = within(silence_max, proof::read(&mut reader)).await?;
+                proofs.send(proof).await.map_err(io::Error::other)?;
+            }
             length if length as usize > ENVELOPE_BYTES_MAX => {
                 return Err(io::Error::other(format!("it sent a frame of {length} bytes")));
             }

@@ -9,6 +9,7 @@
 
 mod handshake;
 mod lane;
+mod proof;
 mod redial;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub(crate) use self::handshake::Stream;
 use self::handshake::{CHANNELS, Channel};
 use self::lane::Outbox;
 pub(crate) use self::lane::Wakes;
+use self::proof::Prover;
 use self::redial::Redial;
 use crate::code::CodeService;
 use crate::driver::Inputs;
@@ -51,6 +53,8 @@ use crate::workers::Workers;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Handshakes beyond those that all peers together need.
 const HANDSHAKES_SPARE: usize = 64;
+/// A rotation makes a peer send three, and its heartbeats must not wait behind them.
+const PROOFS_MAX: usize = 8;
 
 /// The most sockets that a node holds while its cluster grows from this size to twice that.
 pub(crate) fn sockets_max(members: usize) -> usize {
@@ -77,6 +81,8 @@ pub(crate) struct Links {
     inputs: Inputs,
     code: Arc<CodeService>,
     resolver: Pool,
+    /// Writes the credentials, when a peer has newer ones.
+    files: Pool,
     heartbeats: Handle,
     workers: Workers,
 }
@@ -114,6 +120,7 @@ impl Links {
             inputs,
             code,
             resolver,
+            files: Pool::start("credentials", 1)?,
             heartbeats,
             workers,
         });
@@ -163,7 +170,7 @@ impl Links {
         linked.accepted.clone()
     }
 
-    fn map(&self) -> Arc<ClusterMap> {
+    pub fn map(&self) -> Arc<ClusterMap> {
         self.map.lock().expect(UNPOISONED).clone()
     }
 
@@ -291,6 +298,7 @@ impl Links {
     /// `streams` are in the order of `CHANNELS`. Dropping the future closes them all.
     async fn session(&self, peer: &Peer, mut streams: Vec<Stream>) -> io::Result<Infallible> {
         let id = peer.id;
+        let prover = Prover::begin(self, id, &mut streams[0]).await?;
         tracing::info!(event = "Linked", peer = self.name_of(id), "linked to a peer");
         let mut last = || streams.pop().expect("a session has every channel");
         let (to_dialer, from_dialer) = (last(), last());
@@ -299,9 +307,11 @@ impl Links {
             false => (to_dialer, from_dialer),
         };
         let (mut lanes, mut open) = (JoinSet::new(), Vec::new());
+        let (mut queues, (told, proofs)) = (Vec::new(), mpsc::channel(PROOFS_MAX));
         for (lane, stream) in Lane::ALL.into_iter().zip(streams) {
             let (outbox, queue) = peer.outboxes[lane as usize].open();
             open.push(outbox);
+            queues.push(queue.clone());
             if lane == Lane::Control {
                 // The peer of an idle lane may be silent for long, but its machine must acknowledge.
                 set_tcp_user_timeout(stream.get_ref().0, LEASE.as_millis() as u32)?;
@@ -312,8 +322,9 @@ impl Links {
                 Lane::Log | Lane::Bodies => Handle::current(),
             };
             let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
+            let told = told.clone();
             lanes.spawn_on(
-                async move { lane::run(lane, stream, &queue, id, &input).await },
+                async move { lane::run(lane, stream, &queue, id, &input, &told).await },
                 &runtime,
             );
         }
@@ -321,6 +332,7 @@ impl Links {
             (move_to(&self.code.runtime, asking)?, move_to(&self.code.runtime, serving)?);
         tokio::select! {
             Some(ended) = lanes.join_next() => ended?,
+            ended = prover.keep(&queues[Lane::Control as usize], proofs) => ended,
             ended = self.code.connect(id, asking, serving) => ended,
         }
     }

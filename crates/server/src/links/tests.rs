@@ -105,6 +105,12 @@ async fn a_member_that_is_newer_than_the_map_gets_in_and_a_removed_one_does_not(
     assert!(meet(&n3, ANSWERER, &n1).await.is_err());
 }
 
+async fn prove(sender: &Credentials, control: &mut Stream) {
+    let challenge = proof::challenge(control, sender.node).unwrap();
+    let made = proof::make(&sender.keyring.keys(), &challenge).unwrap();
+    proof::write(control, &made).await.unwrap();
+}
+
 struct End {
     links: Arc<Links>,
     inbox: Inbox,
@@ -233,6 +239,7 @@ async fn a_silent_peer_is_dropped_and_dialled_again() {
         handshake::welcome(&mut stream).await.unwrap();
         open.push(stream);
     }
+    prove(&mute, &mut open[0]).await;
     assert_eq!(dialer.next(ANSWERER).await, None);
 
     let mut answerer = End::start(dir.path(), ANSWERER, second, &address);
@@ -255,10 +262,11 @@ async fn a_new_session_replaces_the_old_and_a_bad_frame_ends_it() {
 
     let (control, frame) =
         (&mut sessions[CHANNELS.len()], torpor_core::wire::encode(&envelope(7, 0)));
+    prove(&dialer, control).await;
     control.write_u32_le(frame.len() as u32).await.unwrap();
     control.write_all(&frame).await.unwrap();
     assert_eq!(answerer.next(DIALER).await, Some(7));
-    control.write_u32_le(u32::MAX - 1).await.unwrap();
+    control.write_u32_le(torpor_core::wire::ENVELOPE_BYTES_MAX as u32 + 1).await.unwrap();
     assert_eq!(answerer.next(DIALER).await, None);
 }
 

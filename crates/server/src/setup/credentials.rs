@@ -24,11 +24,12 @@ use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, MEMBERS_DOMAIN};
 use torpor_model::{Digest, Name};
 
 use super::keyring::Keyring;
-use super::rotation::Holder;
+use super::operator::{OperatorToken, Origin};
 use super::token;
 use crate::durable::{create_folder, write_durably};
 
-const VERSION: u32 = 1;
+/// Version 1 lacks the origin of the operator's token.
+const VERSION: u32 = 2;
 pub(super) const CHARTER_FILE: &str = "charter.json";
 pub(super) const CERTIFICATE_FILE: &str = "node.pem";
 pub(super) const KEY_FILE: &str = "node.key";
@@ -39,6 +40,8 @@ pub(crate) struct Charter {
     version: u32,
     pub cluster_id: Name,
     pub operator_token: Digest,
+    #[serde(default)]
+    pub operator_token_origin: Origin,
     /// The map as of this member's start in the cluster, which one with an empty disk goes by.
     #[serde(serialize_with = "write_map", deserialize_with = "read_map")]
     pub map: Arc<ClusterMap>,
@@ -71,7 +74,16 @@ fn read_map<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<ClusterMap>, D::Er
 impl Charter {
     pub fn new(map: ClusterMap, operator_token: Digest) -> Charter {
         let cluster_id = hex::encode(token::random::<16>()).parse().expect("hex is a name");
-        Charter { version: VERSION, cluster_id, operator_token, map: Arc::new(map) }
+        let (operator_token_origin, map) = (Origin::Founding, Arc::new(map));
+        Charter { version: VERSION, cluster_id, operator_token, operator_token_origin, map }
+    }
+
+    pub fn operator(&self) -> OperatorToken {
+        OperatorToken { digest: self.operator_token, origin: self.operator_token_origin.clone() }
+    }
+
+    pub fn set_operator(&mut self, OperatorToken { digest, origin }: OperatorToken) {
+        (self.operator_token, self.operator_token_origin) = (digest, origin);
     }
 
     pub fn with_map(&self, map: Arc<ClusterMap>) -> Charter {
@@ -85,8 +97,9 @@ impl Charter {
         }
         read_file(path, |bytes| {
             let Versioned { version } = serde_json::from_slice(bytes)?;
-            ensure!(version == VERSION, "it has version {version}, and this build reads {VERSION}");
-            Ok(serde_json::from_slice(bytes)?)
+            let is_known = (1..=VERSION).contains(&version);
+            ensure!(is_known, "it has version {version}, and this build reads 1 to {VERSION}");
+            Ok(Charter { version: VERSION, ..serde_json::from_slice(bytes)? })
         })
     }
 
@@ -212,9 +225,7 @@ impl Credentials {
     pub fn load(dir: &Path, name: &Name) -> anyhow::Result<Credentials> {
         let charter = Charter::read(&dir.join(CHARTER_FILE))?;
         let node = charter.member_named(name)?.id;
-        let holder =
-            Holder { cluster: charter.cluster_id.clone(), name: name.clone(), number: node.0 };
-        Ok(Credentials { keyring: Keyring::load(dir, &charter, holder)?, charter, node })
+        Ok(Credentials { keyring: Keyring::load(dir, &charter, name, node)?, charter, node })
     }
 }
 

@@ -16,8 +16,9 @@ use torpor_model::api::Admission;
 use torpor_model::{Digest, Name};
 
 use super::config::NodeConfig;
-use super::credentials::{Authority, Charter, read_file};
+use super::credentials::{self, Authority, Charter, read_file};
 use super::founding::{AUTHORITY_KEY_FILE, CHARTER_FILE};
+use super::operator::Origin;
 use super::rotation::settled_authority;
 use super::secret_key;
 use crate::durable::{create_folder, folder_of, sync_folder, write_durably};
@@ -102,6 +103,10 @@ pub fn join(token: &str, dir: Option<&Path>) -> anyhow::Result<PathBuf> {
             ensure!(Path::new(name).file_name() == Some(name.as_ref()), "{name:?} is no file name");
             write_durably(&config.credentials.join(name), &BASE64.decode(text)?)?;
         }
+        let path = config.credentials.join(credentials::CHARTER_FILE);
+        let mut charter = Charter::read(&path)?;
+        charter.operator_token_origin = Origin::JoinToken;
+        charter.write(&path)?;
         config.save(&staging.path().join(CONFIG_FILE))?;
         fs::rename(staging.path(), dir)?;
         anyhow::Ok(sync_folder(folder_of(dir))?)

@@ -3,10 +3,11 @@
 //!
 //! An update must be signed by an authority that the node trusts, so the operator's token alone can
 //! neither admit a stranger nor lock the operator out. Each replaces one file, and only if the node
-//! can start from the result. Connections that are open stay as they are.
+//! can start from the result.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustls::RootCertStore;
@@ -14,23 +15,34 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use torpor_core::map::NodeId;
 use torpor_model::cluster_file::AUTHORITY_FILE_NAME;
-use torpor_model::{Code, Digest, Problem};
+use torpor_model::{Code, Name, Problem};
 
 use super::credentials::{
     CERTIFICATE_FILE, CHARTER_FILE, Charter, KEY_FILE, mutual_tls, provider, read_file,
 };
+use super::operator::{OperatorToken, Origin};
 use super::rotation::{Holder, Replacement, SignedUpdate, Update};
 use crate::durable::write_durably;
 
 const UNPOISONED: &str = "a panic ends the process";
+/// How long after its start a node waits to hear a peer's record of the operator's token. Peers dial
+/// it again within 2 s, even in the largest cluster.
+const PEER_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Keyring {
-    pub holder: Holder,
+    pub cluster: Name,
+    name: Name,
+    node: NodeId,
     dir: PathBuf,
-    current: RwLock<Arc<Keys>>,
+    current: watch::Sender<Arc<Keys>>,
+    /// Whether a peer has told its record of the operator's token.
+    compared: watch::Sender<bool>,
+    loaded: Instant,
     /// Held for a whole update. Readers of `current` never wait for the disk.
     stored: Mutex<Stored>,
 }
@@ -38,7 +50,8 @@ pub(crate) struct Keyring {
 pub(crate) struct Keys {
     pub acceptor: TlsAcceptor,
     pub connector: TlsConnector,
-    pub operator_token: Digest,
+    pub operator: OperatorToken,
+    roots: Arc<RootCertStore>,
     shown: Arc<CertifiedKey>,
 }
 
@@ -51,7 +64,12 @@ struct Stored {
 }
 
 impl Keyring {
-    pub fn load(dir: &Path, charter: &Charter, holder: Holder) -> anyhow::Result<Arc<Keyring>> {
+    pub fn load(
+        dir: &Path,
+        charter: &Charter,
+        name: &Name,
+        node: NodeId,
+    ) -> anyhow::Result<Arc<Keyring>> {
         let read = |file| read_file(&dir.join(file), |bytes| Ok(bytes.to_vec()));
         let mut identity = read(CERTIFICATE_FILE)?;
         if PrivateKeyDer::from_pem_slice(&identity).is_err() {
@@ -59,17 +77,68 @@ impl Keyring {
         }
         let (charter, authorities) = (charter.clone(), read(AUTHORITY_FILE_NAME)?);
         let stored = Stored { charter, authorities, identity };
-        let (name, place) = (&holder.name, dir.display());
+        let place = dir.display();
         let unusable = || format!("cannot use the credentials in {place}");
-        let is_own = stored.is_of(&holder).with_context(unusable)?;
+        let is_own = stored.is_of(node).with_context(unusable)?;
         ensure!(is_own, "the certificate in {place} is not that of {name} in this cluster");
         let keys = stored.keys().with_context(unusable)?;
-        let (current, stored) = (Arc::new(keys).into(), stored.into());
-        Ok(Arc::new(Keyring { holder, dir: dir.into(), current, stored }))
+        Ok(Arc::new(Keyring {
+            cluster: stored.charter.cluster_id.clone(),
+            name: name.clone(),
+            node,
+            dir: dir.into(),
+            current: watch::Sender::new(Arc::new(keys)),
+            compared: watch::Sender::new(false),
+            loaded: Instant::now(),
+            stored: stored.into(),
+        }))
     }
 
     pub fn keys(&self) -> Arc<Keys> {
-        self.current.read().expect(UNPOISONED).clone()
+        self.current.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<Keys>> {
+        self.current.subscribe()
+    }
+
+    pub fn holder(&self) -> Holder {
+        let token_serial = self.keys().operator.serial().unwrap_or_default();
+        let (cluster, name) = (self.cluster.clone(), self.name.clone());
+        Holder { cluster, name, number: self.node.0, token_serial }
+    }
+
+    /// Comes before judging the operator's token, as a node that has just started may have an old one.
+    pub async fn await_peer(&self) {
+        let mut compared = self.compared.subscribe();
+        let told = compared.wait_for(|compared| *compared);
+        // The operator must be able to look at a node that is cut off, and to recover from it.
+        let _cut_off = tokio::time::timeout_at(self.loaded + PEER_WAIT, told).await.is_err();
+    }
+
+    /// Takes a peer's record of the operator's token, if that is newer. Waits for the disk.
+    pub fn learn(&self, told: OperatorToken) {
+        let mut stored = self.stored.lock().expect(UNPOISONED);
+        let own = stored.charter.operator().serial();
+        let is_record = told.serial().is_some();
+        let vouched = match &told.origin {
+            _ if told.serial() <= own => None,
+            // The authority that signed it may have been replaced since.
+            _ if own.is_none() => Some(told),
+            Origin::Rotation { update, .. } if stored.vouches_for(update) => {
+                OperatorToken::rotated_by(update).filter(|it| it.serial() > own)
+            }
+            _ => None,
+        };
+        if let Some(token) = vouched {
+            stored.charter.set_operator(token);
+            self.current.send_replace(stored.keys().expect("only the token is new").into());
+            tracing::info!(event = "TokenLearned", "took the operator's token from a peer");
+            if let Err(error) = stored.charter.write(&self.dir.join(CHARTER_FILE)) {
+                tracing::warn!(event = "TokenUnsaved", cause = %error, "must learn it at each start");
+            }
+        }
+        self.compared.send_modify(|compared| *compared |= is_record);
     }
 
     /// Waits for the disk.
@@ -81,11 +150,14 @@ impl Keyring {
         let (mut next, dir) = (stored.clone(), &self.dir);
         let mut check = || {
             let Update { holder, replacement } = serde_json::from_str(&signed.update)?;
-            ensure!(holder == self.holder, "it is for {}", holder.name);
-            let (file, bytes) = next.replace(replacement);
-            ensure!(next.is_of(&holder)?, "the certificate is another member's");
-            next.check_signed()?;
-            Ok((file, bytes, next.keys()?))
+            let is_own = holder == Holder { token_serial: holder.token_serial, ..self.holder() };
+            ensure!(is_own, "it is for {}", holder.name);
+            let (file, bytes) = next.replace(replacement, signed)?;
+            ensure!(next.is_of(self.node)?, "the certificate is another member's");
+            let keys = next.keys()?;
+            // Peers trust what this node does, so steps out of order would cut it off.
+            keys.trust(&next.certificate()?).context("it would not trust its own certificate")?;
+            Ok((file, bytes, keys))
         };
         let (file, bytes, keys) = check().map_err(|error: anyhow::Error| {
             Code::Conflict.because(format!("this node cannot use the update: {error:#}"))
@@ -97,16 +169,46 @@ impl Keyring {
         if file == CERTIFICATE_FILE {
             let _unused_if_it_stays = std::fs::remove_file(dir.join(KEY_FILE));
         }
-        (*stored, *self.current.write().expect(UNPOISONED)) = (next, Arc::new(keys));
+        *stored = next;
+        self.current.send_replace(keys.into());
         tracing::info!(event = "CredentialsReplaced", file, "took new credentials");
         Ok(())
     }
 }
 
+impl Keys {
+    pub fn trust(&self, certificate: &CertificateDer) -> Result<(), rustls::Error> {
+        rustls::client::verify_server_cert_signed_by_trust_anchor(
+            &ParsedCertificate::try_from(certificate)?,
+            &self.roots,
+            &[],
+            UnixTime::now(),
+            provider().signature_verification_algorithms.all,
+        )
+    }
+
+    /// This node's certificate, and its signature of `message`.
+    pub fn sign(&self, message: &[u8]) -> Result<(Vec<u8>, Vec<u8>), rustls::Error> {
+        let schemes = provider().signature_verification_algorithms.supported_schemes();
+        let signer = self.shown.key.choose_scheme(&schemes).expect("the provider loaded this key");
+        Ok((self.shown.end_entity_cert()?.to_vec(), signer.sign(message)?))
+    }
+}
+
+pub(crate) fn is_signed_by(certificate: &CertificateDer, message: &[u8], signature: &[u8]) -> bool {
+    let mut algorithms = provider().signature_verification_algorithms.all.iter();
+    webpki::EndEntityCert::try_from(certificate)
+        .is_ok_and(|key| algorithms.any(|it| key.verify_signature(*it, message, signature).is_ok()))
+}
+
 impl Stored {
     /// Returns the file that holds the change, and its content.
-    fn replace(&mut self, replacement: Replacement) -> (&'static str, Vec<u8>) {
-        match replacement {
+    fn replace(
+        &mut self,
+        replacement: Replacement,
+        signed: &SignedUpdate,
+    ) -> anyhow::Result<(&'static str, Vec<u8>)> {
+        Ok(match replacement {
             Replacement::Authorities(pem) => {
                 self.authorities = pem.into();
                 (AUTHORITY_FILE_NAME, self.authorities.clone())
@@ -115,25 +217,23 @@ impl Stored {
                 self.identity = pem.into();
                 (CERTIFICATE_FILE, self.identity.clone())
             }
-            Replacement::OperatorToken(digest) => {
-                self.charter.operator_token = digest;
+            Replacement::OperatorToken(_) => {
+                let new = OperatorToken::rotated_by(signed).context("its serial is too high")?;
+                let own = self.charter.operator();
+                match new.serial() > own.serial() {
+                    true => self.charter.set_operator(new),
+                    false => ensure!(new.digest == own.digest, "it has a newer token"),
+                }
                 (CHARTER_FILE, self.charter.encode())
             }
-        }
+        })
     }
 
     fn vouches_for(&self, SignedUpdate { update, signatures }: &SignedUpdate) -> bool {
-        let algorithms = provider().signature_verification_algorithms.all;
-        let signed = |authority: &CertificateDer, signature: &[u8]| {
-            webpki::EndEntityCert::try_from(authority).is_ok_and(|key| {
-                let verify = |it| key.verify_signature(it, update.as_bytes(), signature).is_ok();
-                algorithms.iter().copied().any(verify)
-            })
-        };
         // One by the authority that goes, and one by the authority that comes.
         signatures.iter().take(2).flat_map(hex::decode).any(|signature| {
             let mut authorities = CertificateDer::pem_slice_iter(&self.authorities).flatten();
-            authorities.any(|authority| signed(&authority, &signature))
+            authorities.any(|authority| is_signed_by(&authority, update.as_bytes(), &signature))
         })
     }
 
@@ -149,29 +249,17 @@ impl Stored {
         Ok(roots)
     }
 
-    fn is_of(&self, holder: &Holder) -> anyhow::Result<bool> {
-        Ok(self.charter.proves(&self.certificate()?, NodeId(holder.number), &self.charter.map))
-    }
-
-    /// Peers trust what this node does, so steps out of order would cut it off.
-    fn check_signed(&self) -> anyhow::Result<()> {
-        rustls::client::verify_server_cert_signed_by_trust_anchor(
-            &ParsedCertificate::try_from(&self.certificate()?)?,
-            &self.roots()?,
-            &[],
-            UnixTime::now(),
-            provider().signature_verification_algorithms.all,
-        )
-        .context("it would not trust its own certificate")
+    fn is_of(&self, node: NodeId) -> anyhow::Result<bool> {
+        Ok(self.charter.proves(&self.certificate()?, node, &self.charter.map))
     }
 
     fn keys(&self) -> anyhow::Result<Keys> {
         let key = PrivateKeyDer::from_pem_slice(&self.identity).context(KEY_FILE)?;
         let shown =
             CertifiedKey::from_der(vec![self.certificate()?], key.clone_key(), &provider())?;
-        let (acceptor, connector) = mutual_tls(self.roots()?.into(), self.certificate()?, key)?;
-        let operator_token = self.charter.operator_token;
-        Ok(Keys { acceptor, connector, operator_token, shown: shown.into() })
+        let (roots, operator) = (Arc::new(self.roots()?), self.charter.operator());
+        let (acceptor, connector) = mutual_tls(roots.clone(), self.certificate()?, key)?;
+        Ok(Keys { acceptor, connector, operator, roots, shown: shown.into() })
     }
 }
 
@@ -183,6 +271,6 @@ impl ResolvesServerCert for Keyring {
 
 impl std::fmt::Debug for Keyring {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        self.holder.fmt(f)
+        self.holder().fmt(f)
     }
 }

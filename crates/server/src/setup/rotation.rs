@@ -26,10 +26,12 @@ pub struct Holder {
     pub cluster: Name,
     pub name: Name,
     pub number: u16,
+    /// Rises with each rotation of the operator's token. An update's token comes after this one.
+    pub token_serial: u64,
 }
 
 /// The body of that `PUT`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignedUpdate {
     /// An [`Update`] in JSON, as it was signed.
@@ -195,6 +197,7 @@ mod tests {
     use crate::setup::credentials::Credentials;
     use crate::setup::founding::found;
     use crate::setup::founding::tests::founding_of;
+    use crate::setup::operator::OperatorToken;
 
     #[test]
     fn a_node_takes_only_updates_that_are_signed_for_it_and_leave_it_able_to_start() {
@@ -207,7 +210,7 @@ mod tests {
             let dir = dirs[0].path().join(format!("{name}.credentials"));
             Credentials::load(&dir, &name.parse().unwrap()).unwrap().keyring
         };
-        let (holder, other) = (load("n1").holder.clone(), load("n2").holder.clone());
+        let (holder, other) = (load("n1").holder(), load("n2").holder());
         let take = |update: SignedUpdate| load("n1").update(&update).map_err(|it| it.code);
         let update = |step| ours.update(step, &holder).unwrap();
 
@@ -225,5 +228,31 @@ mod tests {
         let mut by_the_old_alone = update(Step::TrustBoth);
         by_the_old_alone.signatures.pop();
         assert_eq!(take(by_the_old_alone), Err(Code::Forbidden));
+    }
+
+    #[test]
+    fn the_token_goes_only_forward_and_only_as_the_authority_wants() {
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        dirs.iter().for_each(|dir| _ = found(dir.path(), &founding_of(2)).unwrap());
+        let load = |cluster: usize, name: &str| {
+            let dir = dirs[cluster].path().join(format!("{name}.credentials"));
+            Credentials::load(&dir, &name.parse().unwrap()).unwrap().keyring
+        };
+        let record = |cluster, name| load(cluster, name).keys().operator.clone();
+        let rotate = |cluster: usize| {
+            let rotation = Rotation::open(dirs[cluster].path(), Rotated::Token).unwrap();
+            let update = rotation.update(Step::TakeToken, &load(cluster, "n1").holder()).unwrap();
+            (0..2).for_each(|_| load(cluster, "n1").update(&update).unwrap());
+            (update, record(cluster, "n1"))
+        };
+        let ((first_update, first), (_, second)) = (rotate(0), rotate(0));
+        assert_eq!(load(0, "n1").update(&first_update).unwrap_err().code, Code::Conflict);
+
+        let (_, foreign) = [(); 3].map(|()| rotate(1))[2].clone();
+        let altered = OperatorToken { digest: foreign.digest, ..second.clone() };
+        for told in [foreign, altered, first, record(1, "n2")] {
+            load(0, "n2").learn(told);
+        }
+        assert_eq!((record(0, "n2").digest, record(0, "n2").serial()), (second.digest, Some(2)));
     }
 }

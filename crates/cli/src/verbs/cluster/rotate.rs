@@ -76,20 +76,23 @@ pub async fn run(
             Step::TakeToken => "All members take the new token, and not the old one.",
         });
     }
-    let (changed, holds) = match rotation.new_token() {
+    let (changed, holds, outdated) = match rotation.new_token() {
         Some(token) => {
             settings.edit_cluster_file_at(&path, |file| file.token = token.into())?;
-            (&path, "token")
+            (&path, "token", "")
         }
         None => {
             write_durably(&authority, rotation.new_authority().as_bytes())?;
-            (&authority, "authority")
+            (
+                &authority,
+                "authority",
+                "\nCopies of nodes' credentials and join tokens are now void.",
+            )
         }
     };
     rotation.finish()?;
     let text = format!(
-        "The new {holds} is in {}: give it to all who used the old one.\n\
-         Copies of nodes' credentials and join tokens are now out of date.",
+        "The new {holds} is in {}: give it to all who used the old one.{outdated}",
         changed.display()
     );
     let members: Vec<_> = members.iter().map(|holder| &holder.name).collect();
@@ -108,7 +111,9 @@ impl Nodes<'_> {
             ensure!(holder.name == name, "{} answers at the address of {name}", holder.name);
             holders.push(holder);
         }
-        Ok(holders)
+        // After a rotation that was interrupted they may differ.
+        let token_serial = holders.iter().map(|it| it.token_serial).max().unwrap_or_default();
+        Ok(holders.into_iter().map(|holder| Holder { token_serial, ..holder }).collect())
     }
 
     /// From the first node that gives it. Each is asked alone, because they may differ in the token.

@@ -9,7 +9,7 @@ use crate::edge::{Answer, Body};
 
 impl ControlEdge {
     pub(super) fn holder(&self) -> Answer {
-        render::json(StatusCode::OK, &self.keyring.holder)
+        render::json(StatusCode::OK, &self.keyring.holder())
     }
 
     pub(super) async fn update_credentials(

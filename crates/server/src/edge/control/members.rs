@@ -43,7 +43,7 @@ impl ControlEdge {
                 let JoinBody { cluster, zone, peer } =
                     parse::object(&self.read_json(&seat, body).await?)?;
                 check_member(&name, &zone, &peer).map_err(invalid)?;
-                if cluster != self.keyring.holder.cluster {
+                if cluster != self.keyring.cluster {
                     return Err(
                         Code::Conflict.because("the inviter's secrets are of another cluster")
                     );

@@ -2,6 +2,7 @@
 //!
 //! No body is read before its sender has shown a token that is good for the path.
 
+mod access;
 mod console;
 mod credentials;
 mod download;
@@ -19,18 +20,19 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use http::header::{ALLOW, AUTHORIZATION, WWW_AUTHENTICATE};
+use http::header::{ALLOW, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use serde::Serialize;
 use serde_json::json;
-use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::control::{Bearer, ControlRequest};
 use torpor_model::api::Change;
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenId;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
 
+use self::rescue::RescueRoute;
 use self::route::Route;
 pub(crate) use self::watch::Watched;
 use super::{Answer, Body, Edge, Occupant, headers, problem_answer};
@@ -38,7 +40,6 @@ use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
 use crate::pool::Pool;
 use crate::setup::keyring::Keyring;
-use crate::setup::token;
 use crate::shares::Shares;
 
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
@@ -94,24 +95,31 @@ impl ControlEdge {
         if !matches!(route, Ok(Route::Health | Route::Ready)) {
             self.require_privacy(occupant)?;
         }
-        if !matches!(route, Ok(Route::Health | Route::Ready | Route::Console(_)))
-            && let Some(tenant) = self.authenticate(head).await?
-        {
-            route.as_ref().map_or(Ok(()), |route| route.admit(&tenant))?;
+        // These and the metrics need no seat, so that an overloaded node can still be watched.
+        let (bearer, route) = match route {
+            Ok(Route::Health) => return Ok(render::json(StatusCode::OK, &self.health)),
+            Ok(Route::Ready) => return self.ready().await,
+            Ok(Route::Console(route)) => return Ok(route.answer()),
+            route => (self.authenticate(head).await?, route?),
+        };
+        if let Bearer::Tenant { tenant, .. } = &bearer {
+            route.admit(tenant)?;
         }
-        let route = route?;
-        // These need no seat, so that an overloaded node can still be watched.
-        match route {
-            Route::Health => Ok(render::json(StatusCode::OK, &self.health)),
-            Route::Ready => self.ready().await,
+        let only_reads = head.method.is_safe()
+            || matches!(route, Route::Rescue(RescueRoute::Rows | RescueRoute::Code));
+        let answer = match route {
             Route::Metrics => Ok(self.metrics(head).await),
-            Route::Console(route) => Ok(route.answer()),
             route => {
                 occupant.serve(head, route.owner())?;
-                let seat = self.inputs.control_seat(route.owner().cloned())?;
+                let mut seat = self.inputs.control_seat(route.owner().cloned())?;
+                seat.bearer = Some(bearer.clone());
                 self.ask(route, seat, head, body).await
             }
+        };
+        if only_reads {
+            self.confirm(&bearer).await?;
         }
+        answer
     }
 
     async fn ask(
@@ -137,10 +145,10 @@ impl ControlEdge {
             Route::SetSecret(service, name) => {
                 let secret =
                     self.set_secret(&service, name, &self.read_json(&seat, body).await?)?;
-                change(head, service, secret)?
+                change(head, &seat, service, secret)?
             }
             Route::DeleteSecret(service, name) => {
-                change(head, service, Change::Secret { name, value: None })?
+                change(head, &seat, service, Change::Secret { name, value: None })?
             }
             Route::Member(route) => return self.change_member(route, seat, body).await,
             Route::Activity(tenant) => {
@@ -172,9 +180,9 @@ impl ControlEdge {
             Route::Change(service) => {
                 let body = self.read_json(&seat, body).await?;
                 let asked = parse::change(&body, |name, value| self.seal(&service, name, value))?;
-                change(head, service, asked)?
+                change(head, &seat, service, asked)?
             }
-            Route::Delete(service) => change(head, service, Change::Delete)?,
+            Route::Delete(service) => change(head, &seat, service, Change::Delete)?,
         };
         let reply = seat.ask(request, None).await?;
         Ok(render::reply(reply, service.as_ref(), &head.method))
@@ -189,26 +197,20 @@ impl ControlEdge {
         Ok(())
     }
 
-    /// The tenant whose token the request bears, or None for the operator's.
-    async fn authenticate(&self, head: &Parts) -> Result<Option<Name>, Problem> {
-        let unauthorized = |detail| Code::Unauthorized.because(detail);
-        let bearer = bearer(head);
-        let bearer = bearer
-            .ok_or_else(|| unauthorized("send one header \"Authorization: Bearer TOKEN\""))?;
-        if token::matches(bearer, self.keyring.keys().operator_token) {
-            return Ok(None);
-        }
-        let tenant = token::tenant_of(bearer);
-        let tenant = tenant.ok_or_else(|| unauthorized("the token is not one of this cluster"))?;
-        let check =
-            ControlRequest::CheckToken { tenant: tenant.clone(), token: token::digest(bearer) };
-        let reply = self.inputs.control_seat(Some(tenant.clone()))?.ask(check, None).await?;
-        assert_eq!(reply, ControlReply::Authorized);
-        Ok(Some(tenant))
+    async fn read_json(&self, seat: &ControlSeat<'_>, body: &mut Body) -> Result<Bytes, Problem> {
+        self.read(seat, body, CHANGE_BYTES_MAX, JSON_TIME_MAX).await
     }
 
-    async fn read_json(&self, seat: &ControlSeat<'_>, body: &mut Body) -> Result<Bytes, Problem> {
-        body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, self.uploads.open(seat.tenant())).await
+    async fn read(
+        &self,
+        seat: &ControlSeat<'_>,
+        body: &mut Body,
+        bytes_max: usize,
+        time_max: Duration,
+    ) -> Result<Bytes, Problem> {
+        let bytes = body.read(bytes_max, time_max, self.uploads.open(seat.tenant())).await?;
+        self.confirm(seat.bearer.as_ref().expect("only a token gets a body read")).await?;
+        Ok(bytes)
     }
 
     async fn upload(
@@ -218,8 +220,7 @@ impl ControlEdge {
         seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let claim = self.uploads.open(seat.tenant());
-        let component = body.read(COMPONENT_BYTES_MAX, COMPONENT_TIME_MAX, claim).await?;
+        let component = self.read(&seat, body, COMPONENT_BYTES_MAX, COMPONENT_TIME_MAX).await?;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
         let request = ControlRequest::Upload { service, component: digest, facts };
         let reply = seat.ask(request, Some(bundle));
@@ -240,21 +241,24 @@ impl ControlEdge {
     }
 }
 
-fn change(head: &Parts, service: ServiceId, change: Change) -> Result<ControlRequest, Problem> {
-    let tenants_token = bearer(head).filter(|bearer| token::tenant_of(bearer).is_some());
+fn change(
+    head: &Parts,
+    seat: &ControlSeat<'_>,
+    service: ServiceId,
+    change: Change,
+) -> Result<ControlRequest, Problem> {
+    let author = match seat.bearer {
+        Some(Bearer::Tenant { token, .. }) => Some(TokenId::of(token)),
+        _ => None,
+    };
     Ok(ControlRequest::Change {
         service,
         change,
         key: headers::key(&head.headers)?,
         if_generation: parse::if_match(head)?,
         unix_ms: unix_ms(),
-        author: tenants_token.map(|bearer| TokenId::of(token::digest(bearer))),
+        author,
     })
-}
-
-fn bearer(head: &Parts) -> Option<&str> {
-    let (scheme, bearer) = headers::single(&head.headers, AUTHORIZATION).ok()??.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| bearer.trim())
 }
 
 fn unix_ms() -> u64 {

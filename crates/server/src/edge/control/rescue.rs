@@ -39,8 +39,7 @@ impl ControlEdge {
                 let ControlReply::Page(page) = seat.ask(request, None).await? else {
                     unreachable!("a cursor gets a page");
                 };
-                let (cluster, domain) =
-                    (self.keyring.holder.cluster.clone(), self.health.domain.clone());
+                let (cluster, domain) = (self.keyring.cluster.clone(), self.health.domain.clone());
                 let engine = torpor_cell::artifact::fingerprint();
                 let answer = encode(&RowsAnswer { cluster, domain, engine, page });
                 Ok(answer_of(StatusCode::OK, BINARY, answer))
