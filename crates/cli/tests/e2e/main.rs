@@ -7,6 +7,7 @@ mod authoring;
 mod backup;
 mod bad_input;
 mod bare_component;
+mod bodies;
 mod calls;
 mod capabilities;
 mod changes;

@@ -1,0 +1,37 @@
+//! Tells when the JavaScript engine, StarlingMonkey, gives up on a body.
+//!
+//! If the stream of a response or an upload fails, the engine finishes the body as if it were whole.
+//! All that sets this apart is a warning on standard error, so the end of that line is a trap.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum GaveUp {
+    #[error("the stream of a body threw an exception")]
+    Threw,
+    /// The engine has finished the response just before it says this.
+    #[error("the stream of the response gave a chunk that is no Uint8Array")]
+    BadChunk,
+    #[error("the event loop stopped with work unfinished")]
+    Stopped,
+}
+
+/// Follows the writes to standard error.
+#[derive(Default)]
+pub(super) struct Warnings(Option<GaveUp>);
+
+impl Warnings {
+    /// The engine's own words are one whole write, and the cause may follow them on the line.
+    pub fn follow(&mut self, written: &[u8]) -> Result<(), GaveUp> {
+        self.0 = self.0.or(match written {
+            b"Warning: body ReadableStream closed during body streaming. Exception: " => {
+                Some(GaveUp::Threw)
+            }
+            b"Error: read operation on body ReadableStream didn't respond with a Uint8Array. \
+              Received value: " => Some(GaveUp::BadChunk),
+            b"Warning: JS event loop terminated without completing the request.\n" => {
+                Some(GaveUp::Stopped)
+            }
+            _ => None,
+        });
+        self.0.filter(|_| written.ends_with(b"\n")).map_or(Ok(()), Err)
+    }
+}

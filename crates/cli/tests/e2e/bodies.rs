@@ -1,0 +1,69 @@
+//! A client gets a guest's body whole, or a failure, from every toolchain.
+
+use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, wait_until};
+
+pub const PLAIN_JS: &str = "guests/target/large/plain.wasm";
+
+/// With each component as a service that may reach the origin.
+pub fn serving(services: &[(&str, &str)]) -> (Cluster, Origin) {
+    let (cluster, origin) = (Cluster::start_with(1, &OPEN_LOOPBACK), Origin::start("http"));
+    let grant = format!("capabilities.allowed_outbound_hosts = [{:?}]", origin.url);
+    for (service, component) in services {
+        cluster.deploy(service, component, &grant);
+    }
+    (cluster, origin)
+}
+
+pub fn wait_logged(cluster: &Cluster, service: &str, text: &str) {
+    wait_until(text, || cluster.cli(&["logs", service]).ok().contains(text));
+}
+
+#[test]
+fn a_half_read_body_keeps_its_rest_as_an_upload_and_as_a_download() {
+    let (cluster, origin) = serving(&[("p3", "guests/probe_p3.wasm")]);
+    let port = origin.url.rsplit(':').next().unwrap();
+    for body in ["0123456789".into(), "0123456789".repeat(300_000)] {
+        for read in [0, 4] {
+            let call = cluster.call(0, "p3", &format!("/relay/{port}/{read}"));
+            let answer = call.post(body.clone()).send();
+            assert!(origin.requests().pop().unwrap().ends_with(&format!("\n{}", &body[read..])));
+            assert!(answer.text() == &body[2 * read..], "after {read} of {}", body.len());
+        }
+    }
+}
+
+#[test]
+fn a_left_over_length_does_not_reach_the_client() {
+    let (cluster, _) = serving(&[("p2", "guests/tour.wasm"), ("p3", "guests/tour_p3.wasm")]);
+    for service in ["p2", "p3"] {
+        let answer = cluster.call(0, service, "/frame/301/13").send();
+        assert_eq!((answer.status, answer.header("content-length")), (301, Some("0")));
+        cluster.call(0, service, "/frame/301/13/short").send().problem(502, "guest_trapped");
+    }
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn javascript_gives_a_whole_body_or_a_failure() {
+    let (cluster, origin) = serving(&[("js", PLAIN_JS)]);
+    let call = |path: &str| cluster.call(0, "js", &format!("/{path}?{}", origin.url));
+    assert_eq!(call("whole").send().text(), "the first half");
+    assert_eq!(call("redirects").send().status, 301);
+    for path in ["throws", "gives-text", "stalls", "timer-throws", "upload-throws"] {
+        call(path).send().problem(502, "guest_trapped");
+    }
+    wait_logged(&cluster, "js", r#"Exception: (new Error("as asked""#);
+    assert_eq!(call("proxies").post("passed on").send().text(), "passed on");
+    assert_eq!(origin.requests().len(), 1, "half an upload was sent");
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn python_and_go_fail_when_they_throw_in_mid_body() {
+    let cluster = Cluster::start(1);
+    for service in ["python-p2", "python-p3", "go"] {
+        cluster.deploy(service, &format!("guests/target/large/{service}.wasm"), "");
+        cluster.call(0, service, "/throws").send().problem(502, "guest_trapped");
+        wait_logged(&cluster, service, "as asked");
+    }
+}
