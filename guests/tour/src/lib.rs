@@ -182,7 +182,7 @@ fn outgoing(log: &mut String) {
     note! { log: response, future.get() }
 
     let sized = Fields::from_list(&[("content-length".into(), "1".into())]).unwrap();
-    let unsent = OutgoingResponse::new(sized);
+    let unsent = OutgoingRequest::new(sized);
     let body = unsent.body().unwrap();
     let Err(StreamError::LastOperationFailed(error)) = body.write().unwrap().write(b"more") else {
         panic!("a body may be longer than it was declared")
