@@ -35,6 +35,8 @@ impl World {
         self.wind_down();
         if self.setup.churn.is_some() || self.map.epoch > 1 {
             self.wait_until_placed()?;
+        } else {
+            self.check_placement()?;
         }
         let placed = self.map.clone();
         self.wait_until_ready()?;

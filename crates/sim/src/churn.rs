@@ -141,17 +141,20 @@ impl World {
     }
 
     /// What must hold once placement is at rest, judged without the planner's help.
-    fn check_placement(&self) -> Script {
+    pub fn check_placement(&self) -> Script {
         let map = &self.map;
         let is_active = |node: &NodeId| map.seats[node].membership == Membership::Active;
         let active: Vec<_> = self.nodes().filter(is_active).collect();
         let zones = [0, 1, 2].map(|zone| active.iter().filter(|it| it.0 % 3 == zone).count());
+        let has_three_zones = !zones.contains(&0);
+        // Five replicas leave no zone with half only if two zones have two members.
+        let is_lopsided = has_three_zones && zones.iter().filter(|it| **it > 1).count() < 2;
+        let replicas_min = if is_lopsided { 3 } else { active.len().min(5) };
         for shard in map.all() {
             let (replicas, count) = (&shard.replicas, shard.replicas.len());
             let in_zone = |zone| replicas.iter().filter(|node| node.0 % 3 == zone).count();
-            let avoidable = zones.iter().map(|it| (count / 2).min(*it)).sum::<usize>() >= count;
-            let crowded = avoidable && (0..3).any(|zone| in_zone(zone) > count / 2);
-            if !replicas.iter().all(is_active) || count < active.len().min(5) || crowded {
+            let crowded = has_three_zones && (0..3).any(|zone| in_zone(zone) * 2 >= count);
+            if !replicas.iter().all(is_active) || count < replicas_min || crowded {
                 return Err(failure("Misplaced", format_args!("{shard:?} among {active:?}")));
             }
         }

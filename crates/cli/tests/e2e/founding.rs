@@ -4,7 +4,8 @@ use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 
-use crate::harness::{Ask, Cluster, HELLO, files_under, repo, run};
+use crate::harness::{Ask, Cluster, HELLO, files_under, repo, run, wait_until};
+use crate::members::start_joined;
 
 fn port(address: &str) -> u16 {
     address.rsplit_once(':').unwrap().1.parse().unwrap()
@@ -79,16 +80,17 @@ fn up_founds_nothing_when_it_refuses() {
     assert_eq!(files_under(&cluster.path("")), [cluster.path("notes.txt")]);
 }
 
-#[test]
-fn each_folder_from_init_runs_its_node_wherever_it_is_moved() {
-    // `up` only lends its nine ports: it keeps other tests from picking them.
-    let mut cluster = Cluster::start(3);
+/// Founds a cluster with a member in each of `zones`, and starts each from a folder that was moved.
+fn init_in(zones: &[u8]) -> Cluster {
+    // `up` only lends its ports: it keeps other tests from picking them.
+    let mut cluster = Cluster::start(zones.len());
     let base = port(&cluster.file.nodes[0].calls);
     cluster.nodes().for_each(|node| cluster.kill(node));
-    let members = [0, 1, 2].map(|n| format!("m{n}=127.0.0.1:{}@zone{n}", base + 3 * n));
+    let member = |(n, zone): (u16, _)| format!("m{n}=127.0.0.1:{}@zone{zone}", base + 3 * n);
+    let members: Vec<String> = (0..).zip(zones).map(member).collect();
     let flags =
         ["cluster", "init", "--listen", "127.0.0.1", "--cores", "1", "--domain", "A.example"];
-    let init = [&flags[..], &members.each_ref().map(String::as_str)].concat();
+    let init: Vec<&str> = flags.into_iter().chain(members.iter().map(String::as_str)).collect();
     cluster.cli(&init).ok();
     cluster.cli(&init).fails(1, "not empty");
 
@@ -105,14 +107,56 @@ fn each_folder_from_init_runs_its_node_wherever_it_is_moved() {
         cluster.restart(node);
     }
     cluster.nodes().for_each(|node| cluster.wait_ready(node));
-
     cluster.change(&["deploy", &repo(HELLO), "--cluster", "cluster"]);
+    cluster
+}
+
+#[test]
+fn each_folder_from_init_runs_its_node_wherever_it_is_moved() {
+    let cluster = init_in(&[0, 1, 2]);
     assert_eq!(
         cluster.cli(&["call", "hello", "--cluster", "cluster"]).ok(),
         "Hello from Torpor!\n"
     );
     Ask::new(&cluster.file.nodes[2].calls, "hello.default.a.example", "/").send().text();
     assert!(cluster.cli(&["cluster", "status", "--cluster", "cluster"]).ok().contains("zone2"));
+}
+
+/// Destroys the first and the fourth node, and expects the other two to take changes and calls.
+fn assert_outlives_its_largest_zone(cluster: &Cluster) {
+    let status = cluster.control(1, "/v1/cluster").send().json(200);
+    for group in status["groups"].as_array().unwrap() {
+        let replicas = group["replicas"].as_array().unwrap();
+        let in_zone = replicas.iter().filter(|name| *name == "m0" || *name == "m3").count();
+        assert!(in_zone * 2 < replicas.len(), "{status}");
+    }
+    cluster.kill(0);
+    cluster.kill(3);
+    let rollback = cluster.control(1, "S/hello/generations").key("k").post(r#"{"rollback_to":1}"#);
+    assert_eq!(rollback.send().json(201)["generation"], 2);
+    let call = Ask::new(&cluster.file.nodes[2].calls, "hello.default.a.example", "/").send();
+    assert_eq!((call.text(), call.generation()), ("Hello from Torpor!\n", 2));
+}
+
+#[test]
+fn four_founders_in_three_zones_outlive_the_zone_that_has_two() {
+    assert_outlives_its_largest_zone(&init_in(&[0, 1, 2, 0]));
+}
+
+#[test]
+fn a_fourth_member_leaves_a_cluster_able_to_lose_its_zone() {
+    let mut cluster = init_in(&[0, 1, 2]);
+    let member = format!("m3=127.0.0.2:{}@zone0", port(&cluster.file.nodes[0].calls));
+    let flags = ["--listen", "127.0.0.2", "--cores", "1", "--cluster", "cluster"];
+    let token = cluster.cli(&[&["node", "invite", &member], &flags[..]].concat()).ok();
+    fs::write(cluster.path("token"), token).unwrap();
+    cluster.cli(&["node", "join", "token"]).ok();
+    start_joined(&mut cluster, "m3");
+    wait_until("the new member to have its share", || {
+        let status = cluster.control(1, "/v1/cluster").send().json(200);
+        status["members"][3]["groups"].as_u64() > Some(0) && status["moves"] == 0
+    });
+    assert_outlives_its_largest_zone(&cluster);
 }
 
 #[test]

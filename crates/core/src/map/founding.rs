@@ -9,7 +9,7 @@ use torpor_model::api::Membership;
 use super::{ClusterMap, GroupId, Hash, Member, NodeId, REPLICAS, Seat, Shard};
 use crate::placement::settle;
 
-/// A cluster founded with up to this many nodes keeps every group on every node.
+/// A cluster founded with up to this many nodes keeps every group on every node, if its zones allow.
 const WHOLE_CLUSTER_NODES_MAX: usize = 9;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,7 +165,8 @@ pub(super) mod tests {
 
     #[test]
     fn every_node_holds_equally_many_shards_and_leads_one() {
-        for count in 1..=43 {
+        // Of four nodes, two share a zone and its replicas.
+        for count in (1..=43).filter(|count| *count != 4) {
             let map = map_of(count);
             let replicas = if count <= 9 { usize::from(count) } else { 5 };
             for member in &map.members {
@@ -180,14 +181,14 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn no_zone_of_three_holds_a_quorum() {
+    fn no_zone_of_three_holds_half_of_a_group() {
         for count in 3..=200 {
             let map = map_of(count);
             for group in map.groups() {
                 for zone in ["z0", "z1", "z2"] {
                     let inside = |node: &&NodeId| map.member(**node).unwrap().zone == zone;
                     let held = map.replicas(group).iter().filter(inside).count();
-                    assert!(held < map.quorum(group), "{group} of {count} nodes");
+                    assert!(held * 2 < map.replicas(group).len(), "{group} of {count} nodes");
                 }
             }
         }

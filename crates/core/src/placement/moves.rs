@@ -193,7 +193,7 @@ impl Board<'_> {
     fn mend(&self, part: &Part) -> Option<Sets> {
         let replicas = &part.shard.replicas;
         // A dead replica that nobody can replace stays, as it may come back.
-        if self.spread.replicas < replicas.len().min(self.spread.replicas_wanted) {
+        if self.spread.sites.len() < replicas.len().min(self.spread.replicas_wanted) {
             return None;
         }
         let nodes = match self.pool_of(replicas) {

@@ -1,14 +1,15 @@
 //! How far apart a group's replicas must lie.
 //!
-//! No zone holds a quorum, and no machine two replicas, wherever the active members allow it. Where
-//! they do not, the limits are the lowest that can be met. Machines lie within zones, so taking
-//! candidates greedily, in any order, fills a set whenever that is possible.
+//! A group has as many replicas as leave no zone with half of them, so that it outlives any one zone.
+//! Where the members lie in fewer than three zones, the same goes for machines. Beyond that, each zone
+//! and each machine holds as few as can be. Machines lie within zones, so taking candidates greedily,
+//! in any order, fills a set whenever that is possible.
 
 use std::collections::BTreeMap;
 
 use torpor_model::api::Membership;
 
-use crate::map::{ClusterMap, NodeId, REPLICAS};
+use crate::map::{ClusterMap, Member, NodeId, REPLICAS};
 
 /// Capacities are counted in this many parts of a node.
 const NODE_PARTS: usize = 100;
@@ -34,25 +35,44 @@ fn number<T: Ord>(numbers: &mut BTreeMap<T, usize>, key: T) -> usize {
     *numbers.entry(key).or_insert(next)
 }
 
+/// The most replicas, up to `most`, that outlive the loss of any zone, or else of any machine. If none
+/// do, as many as there can be.
+fn group_size(sites: &[Site], most: usize) -> usize {
+    let outliving = |domain: fn(&Site) -> usize| {
+        let mut nodes = BTreeMap::<usize, usize>::new();
+        sites.iter().for_each(|site| *nodes.entry(domain(site)).or_default() += 1);
+        let room = |size| nodes.values().map(|count| minority(size).min(*count)).sum::<usize>();
+        (1..=most).rev().find(|size| room(*size) >= *size)
+    };
+    let size = outliving(|site| site.zone).or_else(|| outliving(|site| site.machine));
+    size.unwrap_or(most.min(sites.len()))
+}
+
+/// How many of `replicas` can be lost with a quorum left.
+fn minority(replicas: usize) -> usize {
+    replicas.saturating_sub(1) / 2
+}
+
 impl Spread {
     /// None if no member is active.
     pub fn of(map: &ClusterMap) -> Option<Spread> {
         let (mut zones, mut machines) = (BTreeMap::new(), BTreeMap::new());
-        let (mut sites, mut staying) = (BTreeMap::new(), 0);
-        for member in &map.members {
-            let membership = map.seats[&member.id].membership;
-            staying += usize::from(matches!(membership, Membership::Active | Membership::Dead));
-            if membership == Membership::Active {
-                let zone = number(&mut zones, &member.zone);
-                let machine = number(&mut machines, (zone, member.machine()));
-                sites.insert(member.id, Site { zone, machine });
-            }
-        }
-        let replicas_wanted =
-            staying.min(if staying <= map.whole_up_to { staying } else { REPLICAS });
-        let replicas = replicas_wanted.min(sites.len());
+        let mut sites_of = |wanted: Membership| -> BTreeMap<NodeId, Site> {
+            let members = map.members.iter().filter(|it| map.seats[&it.id].membership == wanted);
+            let site = |member: &Member| {
+                let zone = number(&mut zones, member.zone.clone());
+                let machine = number(&mut machines, (zone, member.machine().to_owned()));
+                (member.id, Site { zone, machine })
+            };
+            members.map(site).collect()
+        };
+        let (sites, dead) = (sites_of(Membership::Active), sites_of(Membership::Dead));
+        let staying: Vec<Site> = sites.values().chain(dead.values()).copied().collect();
+        let most = if staying.len() <= map.whole_up_to { staying.len() } else { REPLICAS };
+        let replicas_wanted = group_size(&staying, most);
+        let replicas = group_size(&staying[..sites.len()], replicas_wanted);
         let mut spread = Spread { sites, replicas_wanted, replicas, per_zone: 0, per_machine: 0 };
-        for per_zone in (replicas.saturating_sub(1) / 2).max(1)..=replicas {
+        for per_zone in minority(replicas).max(1)..=replicas {
             for per_machine in 1..=per_zone {
                 (spread.per_zone, spread.per_machine) = (per_zone, per_machine);
                 if spread.pick(spread.sites.keys().copied()).len() == replicas {

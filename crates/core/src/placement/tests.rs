@@ -140,6 +140,16 @@ fn many_nodes_per_machine_and_uneven_zones_are_founded_apart() {
     assert_eq!(most_together(&ClusterMap::found(uneven.collect()), |it| &it.zone), 2);
 }
 
+/// A founding map as a charter stores it, with any layout.
+fn stored_map(
+    members: Vec<Member>,
+    root: Vec<u16>,
+    shards: Vec<(u32, u64, Vec<u16>)>,
+) -> ClusterMap {
+    let stored = postcard::to_stdvec(&(1u64, members, root, shards)).unwrap();
+    ClusterMap::from(&postcard::from_bytes::<FoundingMap>(&stored).unwrap())
+}
+
 #[test]
 fn a_ring_of_seven_with_a_quorum_in_one_zone_is_mended() {
     let order: Vec<u16> = (1..=12).collect();
@@ -149,11 +159,84 @@ fn a_ring_of_seven_with_a_quorum_in_one_zone_is_mended() {
     };
     let shard = |at: usize| (at as u32 + 1, u64::MAX / 12 * at as u64, replicas(at));
     let members: Vec<_> = order.iter().map(|id| member(*id, id % 3, *id)).collect();
-    let released = (1u64, members, replicas(0), (0..12).map(shard).collect::<Vec<_>>());
-    let released: FoundingMap =
-        postcard::from_bytes(&postcard::to_stdvec(&released).unwrap()).unwrap();
-    let mut map = ClusterMap::from(&released);
+    let mut map = stored_map(members, replicas(0), (0..12).map(shard).collect());
     assert_eq!(most_together(&map, |it| &it.zone), 3);
     run(&mut map);
     assert_eq!(most_together(&map, |it| &it.zone), 2);
+}
+
+/// Every way to put up to `most` members into each of three or four zones.
+fn mixes(most: u16) -> impl Iterator<Item = [u16; 4]> {
+    let digit = move |mix: u16, place| mix / (most + 1).pow(place) % (most + 1);
+    let all = (0..(most + 1).pow(4)).map(move |mix| [0, 1, 2, 3].map(|place| digit(mix, place)));
+    all.filter(|mix| mix.is_sorted() && mix[1] > 0)
+}
+
+/// Each on a machine of its own.
+fn members_in(mix: [u16; 4]) -> Vec<Member> {
+    let zones = (0..4).flat_map(|zone| std::iter::repeat_n(zone, mix[usize::from(zone)].into()));
+    zones.zip(1..).map(|(zone, id)| member(id, zone, id)).collect()
+}
+
+/// Checks that the loss of no place stops a group, if the active members lie in three or more.
+#[track_caller]
+fn assert_outlives<'a>(map: &'a ClusterMap, place: impl Fn(&'a Member) -> &'a str) {
+    let active = map.members.iter().filter(|it| map.seats[&it.id].membership == Membership::Active);
+    let places: BTreeSet<&str> = active.map(&place).collect();
+    for (shard, lost) in map.all().flat_map(|shard| places.iter().map(move |it| (shard, it))) {
+        let left = shard.replicas.iter().filter(|it| place(map.member(**it).unwrap()) != *lost);
+        let outlives = left.count() >= map.quorum(shard.group);
+        assert!(outlives || places.len() < 3, "{shard:?} needs {lost}, among {:?}", map.members);
+    }
+}
+
+#[test]
+fn every_mix_of_zones_outlives_a_zone_when_founded_and_after_any_change_of_members() {
+    for mix in mixes(5) {
+        let founded = ClusterMap::found(members_in(mix));
+        assert_outlives(&founded, |it| &it.zone);
+        let changed = |change: &dyn Fn(&mut ClusterMap)| {
+            let mut map = founded.clone();
+            change(&mut map);
+            run(&mut map);
+            assert_outlives(&map, |it| &it.zone);
+            map
+        };
+        (0..4).for_each(|zone| _ = changed(&|map| join(map, zone, 99)));
+        for node in founded.members.iter().map(|member| member.id) {
+            let drained = changed(&|map| set(map, node.0, Membership::Draining));
+            assert!(!drained.nodes_in_use().contains(&node), "{node:?} stays in {mix:?}");
+            let replaced = changed(&|map| set(map, node.0, Membership::Dead));
+            let has_spare = founded.members.len() > founded.root.replicas.len();
+            assert_eq!(replaced.nodes_in_use().contains(&node), !has_spare, "{node:?} of {mix:?}");
+        }
+    }
+}
+
+#[test]
+fn a_group_gives_up_no_more_replicas_than_its_zones_require() {
+    let sizes = [[0, 1, 1, 2], [0, 1, 1, 9], [0, 1, 2, 3], [0, 2, 2, 4], [1; 4], [0, 0, 2, 2]]
+        .map(|mix| ClusterMap::found(members_in(mix)).root.replicas.len());
+    assert_eq!(sizes, [3, 3, 5, 7, 4, 4]);
+}
+
+#[test]
+fn in_fewer_than_three_zones_a_group_outlives_any_machine() {
+    for (mix, zones) in mixes(4).flat_map(|mix| [(mix, 1), (mix, 2)]) {
+        let machines = members_in(mix).into_iter().map(|it| it.zone[1..].parse::<u16>().unwrap());
+        let members = machines.zip(1..).map(|(machine, id)| member(id, machine % zones, machine));
+        assert_outlives(&ClusterMap::found(members.collect()), Member::machine);
+    }
+}
+
+#[test]
+fn a_cluster_with_every_group_on_every_node_of_uneven_zones_is_mended() {
+    for members in mixes(5).map(members_in).filter(|members| members.len() <= 9) {
+        let all: Vec<u16> = members.iter().map(|member| member.id.0).collect();
+        let start = |at: usize| u64::MAX / all.len() as u64 * at as u64;
+        let shards = (0..all.len()).map(|at| (at as u32 + 1, start(at), all.clone()));
+        let mut map = stored_map(members, all.clone(), shards.collect());
+        run(&mut map);
+        assert_outlives(&map, |it| &it.zone);
+    }
 }
