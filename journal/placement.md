@@ -35,6 +35,22 @@ We tested zones only at 30 nodes, and missed that a ring of seven puts one zone 
 42 and so on, one zone of three holds a quorum of some shards. No order of seven helps, so those sizes now end in two
 rings of six, and the test covers every size up to 200.
 
+## How many replicas
+
+The number of replicas first followed from the number of members alone, and the limit for a zone was then raised until it could be met.
+So zones of 2, 1 and 1 members gave four replicas, two of them in one zone, and its loss stopped every shard. Our tests and the simulator's
+audit asked only that no zone hold a *quorum*, which two of four is not, and the audit excused whatever the chosen size made unavoidable.
+
+| Option | Verdict |
+|---|---|
+| Only odd sizes | Mends 2, 1, 1, but not 3, 1, 1 or 4, 2, 2 |
+| Refuse such members | A death or a removal makes the same mixes, and clusters have them already. |
+| Keep all nodes as replicas, some without a vote | A second kind of replica in every protocol |
+| The largest size at which each zone can stay under half (chosen) | One function. 3, 1, 1 has three replicas, and outlives a zone but no longer any two nodes. |
+
+An operator who names zones says that those fail together, so we rank that above two separate failures. A test tries every mix of up to five
+members in each of three or four zones: as founded, after each join, drain and death, and from a map with every group on every node.
+
 ## Keeping the sets few as members change
 
 Laying out the rings anew after each change would move most shards for one new node. Replacing each dead replica with the

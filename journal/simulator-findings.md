@@ -60,7 +60,8 @@ service still answered. The sweeps went through that state all the time, and had
 
 - **The checker shared the code's mistake.** Both took an acknowledgment to be an answer that carries a generation. The history kept
   only a rejection's code, and a 404 raised no floor, because it has no number. Now a 412, a page of history and an audit entry count as
-  reads, and "no such service" rules out every generation that was seen before it was asked.
+  reads, and "no such service" rules out every generation that was acknowledged before it was asked. It first ruled out all that a
+  call had run, and failed 1 seed of 300 wrongly: a follower can apply a change, and run it, before its leader's reads see it.
 - **Clients lost interest after a rejection.** They called at once only after a success, and nothing made a second request meet a
   change within the 2 s in which it waits for a holder. Now reads and doomed changes follow a change, and each answer is followed by calls.
 
