@@ -83,7 +83,7 @@ fn deletes(service: &Service) -> (Vec<Step>, Vec<Step>) {
 }
 
 impl Effect {
-    fn writes(&self) -> bool {
+    pub fn writes(&self) -> bool {
         matches!(self, Effect::Set(_) | Effect::Increment { .. } | Effect::Swap { .. })
     }
 

@@ -12,6 +12,7 @@ use crate::call::CallId;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::peers::Peers;
+use crate::state::schedules::Place;
 use crate::wire::{Ask, AskId, Guard, Op};
 
 const RESEND_AFTER: Duration = Duration::from_millis(400);
@@ -22,6 +23,7 @@ pub(crate) enum Asker {
     Keyed(CallId),
     Collector(GroupId),
     Account,
+    Firing(Place),
     Bearings,
 }
 
@@ -36,13 +38,20 @@ struct Pending {
     op: Op,
     asker: Asker,
     expires: Instant,
-    /// The term and the time of the latest attempt.
-    attempt: Option<(u64, Instant)>,
+    attempts: Option<Attempts>,
+}
+
+/// Those in the latest term.
+#[derive(Clone, Copy)]
+struct Attempts {
+    term: u64,
+    first: Instant,
+    next: Instant,
 }
 
 impl Asks {
     pub fn insert(&mut self, id: AskId, group: GroupId, op: Op, asker: Asker, expires: Instant) {
-        self.pending.insert(id, Pending { group, op, asker, expires, attempt: None });
+        self.pending.insert(id, Pending { group, op, asker, expires, attempts: None });
     }
 
     pub fn len(&self) -> usize {
@@ -88,17 +97,28 @@ impl Asks {
         now: Instant,
     ) -> Option<Ask> {
         let pending = self.pending.get_mut(&id)?;
-        let due = |(last, at)| term > last || (term == last && now - at >= RESEND_AFTER);
-        if now >= pending.expires || !pending.attempt.is_none_or(due) {
+        let due = |it: Attempts| term > it.term || (term == it.term && now >= it.next);
+        if now >= pending.expires || !pending.attempts.is_none_or(due) {
             return None;
         }
-        pending.attempt = Some((term, now));
+        let first = pending.attempts.filter(|it| it.term == term).map_or(now, |it| it.first);
+        pending.attempts = Some(Attempts { term, first, next: now + RESEND_AFTER });
         let mut op = pending.op.clone();
-        if let Op::Command(_, Guard::Fence(valid_until)) = &mut op {
+        if let Op::Command(_, Guard::Fence(valid_until) | Guard::FenceWhileActing(valid_until)) =
+            &mut op
+        {
             *valid_until = peers.translate(leader, *valid_until, now);
         }
         let expires = peers.translate(leader, pending.expires, now);
         Some(Ask { id, term, era: Default::default(), expires, op })
+    }
+
+    /// Gives a command a later fence, and makes its next attempt due.
+    pub fn refence(&mut self, id: AskId, valid_until: Instant) {
+        let pending = self.pending.get_mut(&id).expect("it is pending");
+        let Op::Command(_, guard) = &mut pending.op else { unreachable!("a query has no fence") };
+        *guard = Guard::Fence(valid_until);
+        pending.attempts.iter_mut().for_each(|attempts| attempts.next = Instant(0));
     }
 
     /// No command that is pending is sent any more.
@@ -107,14 +127,15 @@ impl Asks {
         commands.for_each(|pending| pending.expires = now);
     }
 
-    /// Ends an ask whose answer came from `term`, if that answer counts.
-    pub fn answer(&mut self, id: AskId, term: u64) -> Option<Asker> {
-        self.pending.get(&id)?.attempt.filter(|(latest, _)| *latest == term)?;
-        self.pending.remove(&id).map(|pending| pending.asker)
+    /// Ends an ask whose answer came from `term`, if that answer counts. Also returns when that
+    /// term's leader was first asked.
+    pub fn answer(&mut self, id: AskId, term: u64) -> Option<(Asker, Instant)> {
+        let attempts = self.pending.get(&id)?.attempts.filter(|it| it.term == term)?;
+        self.pending.remove(&id).map(|pending| (pending.asker, attempts.first))
     }
 
     /// Returns whether the ask was ever sent, and so may still take effect.
     pub fn cancel(&mut self, id: AskId) -> bool {
-        self.pending.remove(&id).is_some_and(|pending| pending.attempt.is_some())
+        self.pending.remove(&id).is_some_and(|pending| pending.attempts.is_some())
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
+use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
 use torpor_model::activity::Traffic;
 use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
@@ -84,12 +84,16 @@ pub enum Event {
     HostBeat(HostId),
     /// The host's process is dead, and none of its activations will report.
     HostDown(HostId),
+    /// This and the next two name the host that really sent them, whatever they say.
+    Responded(HostId, Responded),
     Finished(HostId, Finished),
-    Guest(FromGuest),
+    Guest(HostId, FromGuest),
     Outbound {
         id: HostCallId,
         result: HostResult,
     },
+    /// The request's fence had passed when it could have been written, so none of it was.
+    OutboundFenced(HostCallId),
 
     /// The process is to end. It may do so at any time, and costs no call once `Node::has_left`.
     Stop(Stop),
@@ -168,11 +172,13 @@ pub enum Effect {
         id: HostCallId,
         result: HostResult,
     },
-    /// Gets one `Event::Outbound`, unless it is aborted first. It is never sent twice.
+    /// Gets one `Event::Outbound` or `Event::OutboundFenced`, unless it is aborted first. Read the
+    /// clock directly before writing the request, which may happen only before `valid_until`.
     SendOutbound {
         id: HostCallId,
         tenant: Name,
         outbound: Box<Outbound>,
+        valid_until: Instant,
     },
     AbortOutbound(HostCallId),
 
@@ -190,6 +196,9 @@ pub enum Effect {
 pub struct FencedReply {
     pub(crate) reply: Reply,
     pub(crate) valid_until: Instant,
+    /// The guest was told that its client has a success, and may go on acting. So the client must
+    /// get this reply or none, and never a failure in its place.
+    pub is_confirmed: bool,
     /// How many holders sent the call back untouched, before this reply.
     pub redirects: u8,
 }

@@ -13,6 +13,7 @@ use crate::leader::Leader;
 use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId, Verdict};
 use crate::note::Note;
+use crate::schedule::Scheduler;
 use crate::wire::{GroupMessage, HeirReport, LeaderMessage};
 
 pub(crate) struct Group {
@@ -21,6 +22,8 @@ pub(crate) struct Group {
     /// The term that the replica leads, and when it won.
     elected: Option<(u64, Instant)>,
     pub leader: Option<Leader>,
+    /// The scheduler of the last term that it led, for a claim that is applied after that term's end.
+    deposed: Option<(u64, Box<Scheduler>)>,
     /// When this node's replica started.
     started: Instant,
     /// What the leader was last told of this replica's progress toward a heir, within this tick.
@@ -29,7 +32,7 @@ pub(crate) struct Group {
 
 impl Group {
     pub fn new(id: GroupId, replica: Replica, started: Instant) -> Group {
-        Group { id, replica, elected: None, leader: None, started, reported: None }
+        Group { id, replica, elected: None, leader: None, deposed: None, started, reported: None }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -37,9 +40,17 @@ impl Group {
     }
 
     /// Returns whether it must be polled again.
-    pub fn close(&mut self, base: Option<LogPosition>) -> bool {
-        (self.elected, self.leader) = (None, None);
+    pub fn close(&mut self, base: Option<LogPosition>, io: &mut Io) -> bool {
+        self.elected = None;
+        self.end_term(io);
         self.replica.close(base)
+    }
+
+    fn end_term(&mut self, io: &mut Io) {
+        if let Some(Leader { term, mut scheduler, .. }) = self.leader.take() {
+            scheduler.bequeath(Vec::new(), io);
+            self.deposed = Some((term, Box::new(scheduler)));
+        }
     }
 
     pub fn next_due(&self) -> Instant {
@@ -50,7 +61,7 @@ impl Group {
     fn follow_role(&mut self, io: &mut Io) {
         let term = (self.replica.leads() && !self.is_closed()).then(|| self.replica.term());
         if self.elected.take_if(|(elected, _)| Some(*elected) != term).is_some() {
-            self.leader = None;
+            self.end_term(io);
             io.note(Note::Deposed, self.id);
         }
         if let (Some(term), None) = (term, self.elected) {
@@ -92,11 +103,9 @@ impl Group {
         self.leader.iter_mut().for_each(|leader| leader.tick(self.replica.applied(), io));
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
         let successor = self.successor(io);
-        if let Some(leader) = &mut self.leader
-            && leader.retire(successor.is_some(), io)
-            && let Some(successor) = successor
-        {
-            self.replica.yield_to(successor);
+        if let Some(leader) = &mut self.leader {
+            leader.scheduler.paused = successor.is_some() || io.stopping.closed;
+            successor.into_iter().for_each(|successor| self.replica.yield_to(successor));
         }
     }
 
@@ -180,7 +189,12 @@ impl Group {
                     self.leader =
                         Some(Leader::establish(self.id, position, applied, at, self.started, io));
                 }
-                (None, _) => {}
+                (None, _) => {
+                    let deposed = self.deposed.as_mut().filter(|(term, _)| *term == position.term);
+                    if let (Some((_, scheduler)), Some(outlook)) = (deposed, applied.schedules) {
+                        scheduler.bequeath(outlook.claimed, io);
+                    }
+                }
             }
         }
         leases.applied(self.id, self.replica.applied(), io);

@@ -6,26 +6,29 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use torpor_model::activation::ActivationId;
 use torpor_model::call::Call;
 use torpor_model::host_call::{HostCallId, HostResult};
+use torpor_model::logs::Output;
 use torpor_model::{Digest, Instant, ServiceId};
 
 use crate::accounts::Accounts;
 use crate::asks::{Asker, Asks};
 use crate::backup::Exports;
-use crate::call::{CallId, Conclusion, Held, Job};
+use crate::call::{CallId, Client, Conclusion, Held, Job};
 use crate::config::Config;
 use crate::control::ControlRequest;
 use crate::disk::{Read, ReadId};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::leader::Requester;
+use crate::lease::HeldClaims;
 use crate::map::{Era, GroupId, Hash, NodeId};
 use crate::node::Stopping;
 use crate::note::Note;
 use crate::peers::Peers;
 use crate::placement::Gossip;
 use crate::planted::Bug;
-use crate::schedule::WallClocks;
+use crate::schedule::{Bequests, WallClocks};
 use crate::state::Token;
 use crate::wire::{Ask, AskId, GroupMessage, LeaderMessage, Message, Op};
 
@@ -40,16 +43,24 @@ pub(crate) enum Signal {
     Admit(Job),
     /// A keyed call has ended, and its outcome is to be recorded.
     Record(CallId, Conclusion),
+    /// Its success is recorded, and its guest goes on.
+    Succeeded(CallId),
+    /// A guest's host has been told to stop it.
+    Cancelled(ActivationId),
+    /// A line for a service's log.
+    Remark(Box<Output>),
     /// A schedule's tick is due.
     Fire {
-        id: RequestId,
+        client: Client,
         call: Call,
         holder: NodeId,
     },
     /// The entry's reply to that.
     Fired(RequestId, FencedReply),
     /// A guest calls another service.
-    Nest(RequestId, Call),
+    Nest(Client, Call),
+    /// The callee may act until then.
+    Inherit(RequestId, Instant),
     /// The entry's reply to that.
     Nested(RequestId, FencedReply),
     /// The guest no longer waits for it.
@@ -91,6 +102,8 @@ pub(crate) struct Io {
     pub gossip: Gossip,
     pub wall_clocks: WallClocks,
     pub asks: Asks,
+    pub claims: HeldClaims,
+    pub bequests: Bequests,
     pub accounts: Accounts,
     pub exports: Exports,
     pub stopping: Stopping,
@@ -110,6 +123,8 @@ impl Io {
             config,
             wall_clocks: WallClocks::default(),
             asks: Asks::default(),
+            claims: HeldClaims::default(),
+            bequests: Bequests::default(),
             accounts: Accounts::default(),
             exports: Exports::default(),
             stopping: Stopping::default(),
@@ -219,7 +234,7 @@ impl Io {
         }
     }
 
-    fn send_ask(&mut self, id: AskId) {
+    pub fn send_ask(&mut self, id: AskId) {
         let group = self.asks.group(id);
         let Some((leader, term)) = self.leader(group) else { return self.chase(group) };
         if let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now) {

@@ -20,19 +20,20 @@ pub(crate) use self::stop::Stopping;
 use self::writes::Writes;
 use crate::accounts;
 use crate::activity::Activities;
-use crate::call::{Cells, Entry, HostCalls, Keyed, Resolver};
-use crate::config::{Config, TICK};
+use crate::call::{Cells, Client, Entry, HostCalls, Keyed, Resolver};
+use crate::config::{Boot, Config, TICK};
 use crate::consensus::Replica;
 use crate::control::{Control, ControlReply, ControlRequest};
 use crate::disk::Recovered;
 use crate::event::{Effect, Event};
 use crate::group::Group;
-use crate::io::Io;
-use crate::lease::RouteLeases;
+use crate::io::{Io, Signal};
+use crate::lease::{RouteLeases, renew_claims};
 use crate::logs::Logs;
 use crate::map::GroupId;
 use crate::planted::Bug;
 use crate::repair::Repair;
+use crate::schedule;
 use crate::wire::Message;
 
 pub struct Node {
@@ -107,7 +108,8 @@ impl Node {
         let (io, leases) = (&mut self.io, &self.leases);
         match event {
             Event::Call { id, call, arrived } => {
-                self.entry.call(id, call, arrived, &self.cells, leases, io);
+                let client = Client::new(id, &call, arrived, Instant::NEVER);
+                self.entry.call(client, call, &self.cells, leases, io);
             }
             Event::HungUp { id } => self.entry.hung_up(id, io),
             Event::Control { id, request: ControlRequest::Node } => {
@@ -138,15 +140,20 @@ impl Node {
                 self.host_calls.host_down(host, io);
                 self.cells.host_down(host, io);
             }
-            Event::Finished(_, finished) => {
-                self.host_calls.activation_ended(finished.id, io);
-                self.cells.finished(finished, leases, io);
+            Event::Responded(host, responded) => self.cells.responded(host, responded, leases, io),
+            Event::Finished(host, finished) => {
+                let activation = finished.id;
+                if self.cells.finished(host, finished, leases, io) {
+                    self.host_calls.activation_ended(activation, io);
+                }
             }
-            Event::Guest(FromGuest::Call(id, call)) => {
-                self.host_calls.call(id, call, &self.cells, leases, io);
+            Event::Guest(host, message) if !self.cells.believes(host, &message, io) => {}
+            Event::Guest(_, FromGuest::Call(id, call)) => {
+                self.host_calls.call(id, call, &mut self.cells, leases, io);
             }
-            Event::Guest(FromGuest::Output(output)) => self.logs.add(*output, io),
-            Event::Outbound { id, result } => self.host_calls.answer(id, result, io),
+            Event::Guest(_, FromGuest::Output(output)) => self.logs.add(*output, io),
+            Event::Outbound { id, result } => io.signal(Signal::Answer(id, result)),
+            Event::OutboundFenced(id) => self.host_calls.refence(id, &mut self.cells, leases, io),
             Event::Stop(stop) => io.stopping.advance(stop, io.now),
         }
         self.settle();
@@ -166,7 +173,8 @@ impl Node {
         loop {
             let (io, leases) = (&mut self.io, &self.leases);
             self.cells.poll(leases, io);
-            self.host_calls.poll(io);
+            self.host_calls.poll(&mut self.cells, leases, io);
+            schedule::poll_bequests(io);
             self.keyed.poll(io);
             self.resolver.poll(io);
             self.entry.poll(&self.cells, leases, io);
@@ -198,11 +206,16 @@ impl Node {
         self.io.peers.flush(now, effects);
     }
 
+    pub fn boot(&self) -> Boot {
+        self.io.config.boot
+    }
+
     pub fn next_wakeup(&self) -> Instant {
         let calls = [self.entry.next_due(), self.resolver.next_due(), self.keyed.next_due()];
         let others = [
             self.cells.next_due(),
             self.host_calls.next_due(),
+            self.io.bequests.next_due(),
             self.logs.next_due(),
             self.activities.next_due(),
             self.control.next_due(),
@@ -229,7 +242,7 @@ impl Node {
         self.leases.sublessor.tick(io);
         self.leases.outposts.tick(io);
         self.cells.tick(io);
-        self.keyed.tick(io);
+        renew_claims(io);
         self.control.tick(io);
         accounts::tick(io);
         self.repair.tick(io);

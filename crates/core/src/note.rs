@@ -49,6 +49,12 @@ notes! {
     DispatchTooOld "dropped a call that its entry may have given up",
     HolderLost "gave up on a call's holder",
     ResultFenced "dropped a result whose lease had ended",
+    EffectFenced "stopped a guest that would act after a lease of its call had ended",
+    EffectRefenced "gave an effect that is under way a later fence",
+    VerdictHeld "holds a failure back until its guest's effects can no longer land",
+    ReadBehindWrite "makes a read wait for a write whose fence has passed",
+    GuestWentOn "a guest goes on after its response",
+    FiringsBequeathed "goes on with the firings of a term that has ended",
     ClaimExpired "closed a claim whose holder fell silent",
     FinishFenced "recorded a late result as lost",
     LedgerFull "refused a key because the ledger is full",
@@ -60,6 +66,7 @@ notes! {
     CodeAwaited "a call waits for code that is missing or damaged",
     CodeRepaired "fetched code that was new to it, missing or damaged",
     HostLost "a cell host died with calls on it",
+    HostLied "killed a cell host that reported what cannot be true",
     HostKilled "killed a cell host that stopped answering",
 }
 
@@ -75,6 +82,11 @@ impl Note {
                 | DispatchTooOld
                 | HolderLost
                 | ResultFenced
+                | EffectFenced
+                | EffectRefenced
+                | VerdictHeld
+                | ReadBehindWrite
+                | GuestWentOn
                 | ClaimExpired
                 | FinishFenced
                 | LedgerFull

@@ -40,6 +40,16 @@ bugs! {
     RunAbandoned,
     /// A node acts for a guest whose lease has ended.
     HostCallWithoutLease,
+    /// The guest of a keyed call acts whether or not its claim was renewed.
+    ActWithoutClaim,
+    /// A guest acts until its holder's own reckoning of the deadline, whatever its entry has promised.
+    ActWithoutPatience,
+    /// A firing acts whether or not another leader has recorded it as lost.
+    FireWithoutClaim,
+    /// An entry says `lease_lost` as soon as a link breaks.
+    Impatient,
+    /// A holder reports a failure while a write or a callee may still take effect.
+    HastyVerdict,
     /// A keyed call is answered before its outcome is recorded.
     ReplyBeforeFinish,
     /// An overloaded holder calls its refusal of a keyed call final, without recording it.

@@ -72,11 +72,6 @@ impl<K: Copy + Ord + Hash, V> Timed<K, V> {
         Some((key, self.remove(key).expect("the first deadline has its entry")))
     }
 
-    /// In no useful order.
-    pub fn values(&self) -> impl Iterator<Item = &V> {
-        self.entries.values().map(|(_, value)| value)
-    }
-
     /// The keys of the entries that match, collected so that the table can then be changed.
     pub fn keys_where(&self, matches: impl Fn(K, &V) -> bool) -> Vec<K> {
         let matching = self.entries.iter().filter(|(key, (_, value))| matches(**key, value));

@@ -89,6 +89,8 @@ pub enum Ending {
     CodeUnusable,
     /// Stopped on the node's request, before or after it started.
     Cancelled,
+    /// The guest had responded, and has now stopped too. If it was cut short, its log says why.
+    AfterResponse,
 }
 
 /// What the compiler learned about a component, kept with the record of its upload.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_core::map::NodeId;
-use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId};
+use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
 use torpor_model::{Code, Instant};
 use torpor_turns::{Decision, Turns};
 
@@ -47,6 +47,8 @@ struct Guest {
     work: Duration,
     sleep: Duration,
     ending: Ending,
+    /// Its call's deadline, and after a response the end of its service's `timeout`.
+    stops_at: Instant,
 }
 
 /// What follows a turn.
@@ -144,7 +146,22 @@ impl World {
             Ok(guest) => call.guest.insert(guest),
             Err(ending) => return (LAST_TURN_COST, Next::End(ending)),
         };
-        guest.take_turn(call.activation.lease.deadline - now)
+        let Activation { lease, limits, request, .. } = &call.activation;
+        if guests::goes_on(request)
+            && guest.work.is_zero()
+            && now < guest.stops_at
+            && let Ending::Answered(response) = guest.ending.clone()
+        {
+            (guest.ending, guest.stops_at) = (Ending::AfterResponse, now + limits.timeout.0);
+            self.observe_run_end(guest.place);
+            let (waited, run) = (Duration::ZERO, call.cpu);
+            self.respond(
+                node,
+                host,
+                Responded { id: lease.id, response, waited, wake: call.wake, run },
+            );
+        }
+        guest.take_turn(now, guests::goes_on(request))
     }
 
     fn start_guest(&mut self, node: NodeId, host: HostId, call: &Call) -> Result<Guest, Ending> {
@@ -159,7 +176,7 @@ impl World {
         }
         let (place, ending, took) = self.run_guest(node, &call.activation);
         let sleep = guests::sleep_of(request).min(took);
-        Ok(Guest { place, work: took - sleep, sleep, ending })
+        Ok(Guest { place, work: took - sleep, sleep, ending, stops_at: lease.deadline })
     }
 
     fn leave_cpu(&mut self, cell @ (node, host, id): Cell, ending: Ending) {
@@ -172,7 +189,8 @@ impl World {
         let now = self.clock(node);
         let call = self.cpu(node, host).calls.remove(&id).expect("a call ends once");
         let (cpu, memory_bytes) = (call.cpu, call.guest.as_ref().map_or(0, |_| 1 << 16));
-        if let Some(guest) = call.guest {
+        // A run's result is what the checkers judge, so it ends with its response.
+        if let Some(guest) = call.guest.filter(|guest| guest.ending != Ending::AfterResponse) {
             self.observe_run_end(guest.place);
         }
         let (since, wake) = (call.first_turn.unwrap_or(now), call.wake);
@@ -182,15 +200,22 @@ impl World {
 }
 
 impl Guest {
-    fn take_turn(&mut self, time_left: Duration) -> (Duration, Next) {
-        if time_left.is_zero() {
-            let problem = Code::DeadlineExceeded.because("the guest ran out of time");
-            return (LAST_TURN_COST, Next::End(Ending::Failed(problem)));
+    /// One that `goes_on` takes a turn to respond, between its work and its sleep.
+    fn take_turn(&mut self, now: Instant, goes_on: bool) -> (Duration, Next) {
+        if now >= self.stops_at {
+            let ending = match self.ending {
+                Ending::AfterResponse => Ending::AfterResponse,
+                _ => Ending::Failed(Code::DeadlineExceeded.because("the guest ran out of time")),
+            };
+            return (LAST_TURN_COST, Next::End(ending));
         }
         let slice = self.work.min(SLICE);
         self.work -= slice;
         let next = match (self.work.is_zero(), self.sleep.is_zero()) {
             (false, _) => Next::Pause(Duration::ZERO),
+            _ if goes_on && matches!(self.ending, Ending::Answered(_)) => {
+                Next::Pause(Duration::ZERO)
+            }
             (true, false) => Next::Pause(std::mem::take(&mut self.sleep)),
             (true, true) => Next::End(self.ending.clone()),
         };

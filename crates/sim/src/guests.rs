@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_cell::DeterministicRunner;
-use torpor_check::history::{GuestReply, Run};
+use torpor_check::history::{GuestReply, Record, Run};
 use torpor_core::map::NodeId;
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::call::{Headers, Request, Response};
@@ -18,7 +18,7 @@ use torpor_model::{Code, Digest};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::dice::{ms, us};
-use crate::observer::node_index;
+use crate::observer::{Actor, Purpose, node_index};
 use crate::trace::trace;
 use crate::world::World;
 
@@ -98,7 +98,11 @@ impl World {
             true => RUNNER.with_borrow_mut(|runner| {
                 runner.run(REAL[version as usize], activation, now, self.dice.any())
             }),
-            false => model(activation, self.dice.scale(us(50), ms(2)), lease.deadline - now),
+            false => {
+                let own_limit = goes_on(request).then_some(activation.limits.timeout.0);
+                let time_left = own_limit.unwrap_or(lease.deadline - now);
+                model(activation, self.dice.scale(us(50), ms(2)), time_left)
+            }
         };
         if let Ending::Answered(response) = &mut ending {
             let (service, request) = (service.clone(), hash_of(request));
@@ -110,12 +114,19 @@ impl World {
         if settings.iter().any(|it| it.get(VERSION_VARIABLE) != Some(&version.to_string())) {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
         }
-        self.start_data_use(node, activation);
-        if let Some(run) = self.firing_run(activation) {
+        let firing = self.firing_run(activation);
+        let purpose = match &firing {
+            Some(Record::FiringRun(run)) => Purpose::of_firing(run),
+            _ => Purpose::Call(call_of(request)),
+        };
+        let silence = if goes_on(request) { Duration::ZERO } else { sleep_of(request).min(took) };
+        let actor = Actor { purpose, started: self.now, responds: self.now + silence * 9 / 10 };
+        self.start_data_use(node, activation, &actor);
+        if let Some(run) = firing {
             return (self.observe_run_start(node, service, nonce, run), ending, took);
         }
         let call = call_of(request);
-        self.run_errand(node, activation);
+        self.run_errand(node, activation, actor);
         trace!(self, "n{} starts a guest for call {call}, with the nonce {nonce}", node.0);
         let run = Run {
             unwarned: false,
@@ -139,6 +150,11 @@ fn behaviour_of(request: &Request) -> (Option<&str>, Option<u64>) {
 /// The part of a guest's time for which it needs no CPU.
 pub fn sleep_of(request: &Request) -> Duration {
     if let (Some("sleep"), Some(span)) = behaviour_of(request) { ms(span) } else { Duration::ZERO }
+}
+
+/// Whether the guest responds before it sleeps.
+pub fn goes_on(request: &Request) -> bool {
+    request.target.split('/').nth(3) == Some("after")
 }
 
 fn model(activation: &Activation, work: Duration, time_left: Duration) -> (Ending, Duration) {

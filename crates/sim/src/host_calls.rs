@@ -11,12 +11,13 @@ use torpor_core::map::NodeId;
 use torpor_model::activation::{Activation, HostId};
 use torpor_model::call::Response;
 use torpor_model::host_call::{
-    FromGuest, HostCall, HostCallId, HostFailure, HostReply, HostResult, NetworkFailure, Outbound,
+    HostCall, HostCallId, HostFailure, HostReply, HostResult, NetworkFailure, Outbound,
 };
 use torpor_model::{Instant, ServiceId};
 
-use crate::dice::{secs, us};
+use crate::dice::{ms, secs, us};
 use crate::guests;
+use crate::observer::Actor;
 use crate::world::{Then, World};
 
 #[derive(Default)]
@@ -26,26 +27,29 @@ struct Open {
     service: ServiceId,
     /// Whether a lease can have been good when the core took the call.
     leased: Option<bool>,
+    actor: Actor,
     sent: bool,
+    /// Its request waits for a connection.
+    connecting: bool,
     /// None once it is answered.
     then: Option<Then<Option<HostResult>>>,
 }
 
 impl World {
     /// `then` gets None if the guest's sleep ends first, and nothing if its node does.
-    /// `number` counts the guest's host calls.
     pub fn host_call(
         &mut self,
         node: NodeId,
-        (activation, number): (&Activation, u32),
+        (activation, actor): (&Activation, Actor),
         call: HostCall,
         then: Then<Option<HostResult>>,
     ) {
-        let id = HostCallId { activation: activation.lease.id, number };
+        let id = HostCallId { activation: activation.lease.id, number: 0 };
         let service = activation.service.clone();
-        let open = Open { service, leased: None, sent: false, then: Some(then) };
+        let open =
+            Open { service, leased: None, actor, sent: false, connecting: false, then: Some(then) };
         self.clients.host_calls.0.insert((node, id), open);
-        self.tell(node, Event::Guest(FromGuest::Call(id, call)));
+        self.tell_as_guest(node, id, call);
         self.after_in(node, guests::sleep_of(&activation.request), move |world| {
             let open = world.clients.host_calls.0.remove(&(node, id));
             open.and_then(|open| open.then).into_iter().for_each(|then| then(world, None));
@@ -86,10 +90,34 @@ impl World {
         }
     }
 
+    /// A request is written once it has a connection, unless its fence has passed by then.
+    pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, it: Outbound, fence: Instant) {
+        self.set_connecting(node, id, true);
+        let longest = self.dice.weighted(&[(6, ms(1)), (3, ms(100)), (1, secs(4))]);
+        let connecting = self.dice.scale(us(100), longest);
+        self.after_in(node, connecting, move |world| {
+            if world.set_connecting(node, id, false) == Some(false) {
+                return;
+            }
+            match world.clock(node) < fence {
+                true => world.write_outbound(node, id, it),
+                false => world.tell(node, Event::OutboundFenced(id)),
+            }
+        });
+    }
+
+    /// Returns what it was before, while the guest is still followed.
+    pub fn set_connecting(&mut self, node: NodeId, id: HostCallId, to: bool) -> Option<bool> {
+        let open = self.clients.host_calls.0.get_mut(&(node, id))?;
+        Some(std::mem::replace(&mut open.connecting, to))
+    }
+
     /// The server echoes the body, sooner or later, or it is down.
-    pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, outbound: Outbound) {
+    fn write_outbound(&mut self, node: NodeId, id: HostCallId, outbound: Outbound) {
         if let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) {
             let (leased, again) = (open.leased, std::mem::replace(&mut open.sent, true));
+            let actor = open.actor.clone();
+            self.observe_act(&actor, &outbound);
             if again || leased != Some(true) {
                 let rule = if again { "SentTwice" } else { "ActedWithoutLease" };
                 self.fail(rule, format_args!("n{} sent {outbound:?}", node.0));

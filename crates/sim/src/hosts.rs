@@ -7,7 +7,8 @@ use std::time::Duration;
 use torpor_core::config::TICK;
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
-use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
+use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
+use torpor_model::host_call::{FromGuest, HostCall, HostCallId};
 use torpor_model::{Digest, Instant};
 
 use crate::cpu::Cpu;
@@ -182,6 +183,35 @@ impl World {
         usable
     }
 
+    /// A guest that has ended, or whose host has, says nothing.
+    pub fn tell_as_guest(&mut self, node: NodeId, id: HostCallId, call: HostCall) {
+        if let Some(host) = self.host_of(node, id.activation) {
+            self.tell(node, Event::Guest(host, FromGuest::Call(id, call)));
+        }
+    }
+
+    pub fn host_of(&mut self, node: NodeId, activation: ActivationId) -> Option<HostId> {
+        self.hosts(node).find(|host| self.host(node, *host).busy.contains(&activation))
+    }
+
+    /// The host reports the end of an activation that is another's, or nobody's.
+    pub fn corrupt_host(&mut self, node: NodeId, host: HostId) {
+        let hosts = &self.process(node).hosts;
+        let others = (0..).zip(hosts).filter(|(id, _)| HostId(*id) != host);
+        let id = others.flat_map(|(_, other)| other.busy.first()).next().copied();
+        let ending = Ending::Failed(torpor_model::Code::GuestTrapped.because("a lie"));
+        let (waited, wake, run, cpu, memory_bytes) = Default::default();
+        let id = id.unwrap_or(ActivationId(u64::MAX));
+        let lie = Finished { id, ending, waited, wake, run, cpu, memory_bytes };
+        if self.host(node, host).takes_orders() {
+            self.tell(node, Event::Finished(host, lie));
+        }
+    }
+
+    pub fn respond(&mut self, node: NodeId, host: HostId, responded: Responded) {
+        self.tell_after(node, PIPE_DELAY, Event::Responded(host, responded));
+    }
+
     pub fn finish(&mut self, node: NodeId, host: HostId, finished: Finished) {
         self.host(node, host).busy.remove(&finished.id);
         self.tell_after(node, PIPE_DELAY, Event::Finished(host, finished));
@@ -192,8 +222,8 @@ pub type Cell = (NodeId, HostId, ActivationId);
 
 #[cfg(test)]
 mod tests {
-    use torpor_model::Code;
     use torpor_model::limits::BODY_BYTES_MAX;
+    use torpor_model::{Code, ServiceId};
 
     use super::*;
     use crate::Plan;
@@ -201,21 +231,40 @@ mod tests {
     use crate::dice::{Dice, secs};
     use crate::setup::Setup;
 
-    /// The problem, if any, of a call to an idle node that takes twice the longest wait to reach its host.
-    fn after_slow_passage(body_bytes: usize) -> Option<Code> {
+    fn one_node() -> (World, NodeId, ServiceId) {
         let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
         let (node, service) = (NodeId(1), world.name_services(1).remove(0));
         world.start(node);
         world.wait_until_ready().unwrap();
         world.deploy(&service, None).unwrap();
         world.call_until_success(node, &service).unwrap();
+        (world, node, service)
+    }
 
+    /// The problem, if any, of a call to an idle node that takes twice the longest wait to reach its host.
+    fn after_slow_passage(body_bytes: usize) -> Option<Code> {
+        let (mut world, node, service) = one_node();
         let passage = 2 * world.setup.bounds[0].queue_wait;
         world.hosts(node).for_each(|host| world.freeze_host(node, host, passage));
         let (body, target) = (vec![0; body_bytes].into(), "/work/1".into());
         let draft = CallDraft { body, target, ..CallDraft::plain(&service) };
         let call = |world: &mut World, then| _ = world.call(node, draft, then);
         world.wait_on(secs(10), call).unwrap().unwrap().code
+    }
+
+    #[test]
+    fn a_host_that_reports_on_the_call_of_another_is_killed_and_the_call_goes_on() {
+        let (mut world, node, service) = one_node();
+        let draft = CallDraft { target: "/sleep/500".into(), ..CallDraft::plain(&service) };
+        let answer = world.wait_on(secs(10), |world, then| {
+            world.call(node, draft, then);
+            world.run_for(ms(100));
+            let liar = world.hosts(node).find(|host| !world.host(node, *host).is_busy()).unwrap();
+            world.corrupt_host(node, liar);
+            world.run_for(ms(1));
+            assert!(!world.host(node, liar).is_alive());
+        });
+        assert_eq!(answer.unwrap().unwrap().code, None);
     }
 
     #[test]

@@ -45,6 +45,8 @@ scenarios! {
     HotService      "hot-service"       10 "One service gets more than its replicas can take, spreads, is rolled out, and shrinks back",
     HotFaults       "hot-faults"        10 "Random faults, in a cluster where every call makes its service hot",
     FrozenTimeout   "frozen-timeout"    10 "A holder freezes, and its entry still keeps to the service's timeout",
+    GivenUp         "given-up"          10 "Guests write while their entry, their caller's entry, their ledger or their scheduler gives them up",
+    DrainFirings    "drain-firings"     4 "A shard's leader is drained during long firings and keyed calls, and none is lost",
     Collection      "collection"        1 "Random faults while code is collected, and then only named code is left",
     SlowCollector   "slow-collector"    3 "A replica collects code while its disk is seconds behind the log",
     NoRoomForCode   "no-room-for-code"  3 "One disk takes no more code, and calls go to the other replicas",

@@ -207,8 +207,10 @@ impl World {
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),
             Effect::KillHost(host) => self.kill_attached_host(node, host),
             Effect::Answer { host, id, result } => self.answer_guest(node, host, id, result),
-            Effect::SendOutbound { id, outbound, .. } => self.send_outbound(node, id, *outbound),
-            Effect::AbortOutbound(_) => {}
+            Effect::SendOutbound { id, outbound, valid_until, .. } => {
+                self.send_outbound(node, id, *outbound, valid_until);
+            }
+            Effect::AbortOutbound(id) => _ = self.set_connecting(node, id, false),
             Effect::Map(_) => {}
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }

@@ -23,11 +23,13 @@ use crate::world::{Script, World, failure};
 const SCHEDULES_VARIABLE: &str = "schedules";
 
 /// Few enough that a new revision often keeps some. The first always succeeds.
-const SCHEDULES: [(&str, &str); 4] = [
+const SCHEDULES: [(&str, &str); 6] = [
     ("* * * * * *", "/echo"),
     ("*/2 * * * * *", "/sleep/700"),
     ("*/3 * * * * *", "/trap"),
     ("* * * * * *", "/sleep/1300"),
+    ("*/3 * * * * *", "/sleep/2800/data"),
+    ("*/2 * * * * *", "/sleep/900/after/data"),
 ];
 
 const READ_GAP: Duration = ms(400);
@@ -85,6 +87,7 @@ impl World {
                 _ => {}
             }
         }
+        all.iter().for_each(|it| self.observer.effects.schedule_read(&service, it, self.now));
         let schedules = all.to_vec();
         self.history.push(torpor_check::history::ScheduleRead { service, start, schedules }.into());
     }

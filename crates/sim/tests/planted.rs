@@ -12,6 +12,7 @@ fn assert_caught(bug: Bug) {
     // The random scenario catches these too, and takes longer.
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
+        Bug::ActWithoutClaim | Bug::ActWithoutPatience | Bug::FireWithoutClaim => Scenario::GivenUp,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::CollectWhileBehind => Scenario::SlowCollector,
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
@@ -28,7 +29,8 @@ fn assert_caught(bug: Bug) {
         let larger = [Scenario::HotFaults, Scenario::StalePeer, Scenario::UnawareReplica];
         // Only there do healthy shards lie beside a lost one.
         let nodes = match scenario {
-            Scenario::Recover => Some(10),
+            Scenario::Recover | Scenario::GivenUp => Some(10),
+            Scenario::Random if bug == Bug::Impatient => Some(10),
             _ => (!larger.contains(&scenario)).then_some(3),
         };
         let plan = Plan { seed, scenario, nodes, planted: Planted::with(bug) };

@@ -1,15 +1,13 @@
 //! A guest's key-value operation, on its way to the leader of its service's shard and back.
 //!
 //! A read is a query, so the leader confirms its leadership first. A write carries a token, which
-//! makes it count once however often it is sent, and the end of its activation lease: the leader
-//! takes it only before then. So whatever a stale activation still has under way is either dropped,
-//! or ahead in the log of every write that began after its lease ended.
+//! makes it count once however often it is sent, and a fence: the leader drops it after that. So what a
+//! stale activation has under way is dropped, or ahead in the log of all that began after its failure.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::host_call::{HostCallId, HostReply};
-use torpor_model::key_value::KeyValueOp;
 use torpor_model::{Code, Instant, Name, Problem};
 
 use super::{Purpose, Silence, standing};
@@ -17,7 +15,7 @@ use crate::io::{Io, Signal};
 use crate::planted::Bug;
 use crate::shares::may_take;
 use crate::state::{Access, Command, Found, KeyValueCommand, Query};
-use crate::wire::{self, Guard, Op};
+use crate::wire::{self, AskId, Guard, Op};
 
 /// Outlasts an election, and leaves most guests time to answer for themselves.
 const ASK_FOR: Duration = Duration::from_secs(5);
@@ -32,6 +30,8 @@ const ANSWER_BYTES_USUAL: usize = 8 << 10;
 pub(super) struct InFlight {
     bytes_by_tenant: BTreeMap<Name, usize>,
     bytes: usize,
+    /// Each write's latest fence, and its ask once its quota is known.
+    writes: BTreeMap<HostCallId, (Instant, Option<AskId>)>,
 }
 
 pub(super) struct Operation {
@@ -53,31 +53,41 @@ enum Kind {
 pub(super) struct Write {
     operation: Operation,
     access: Access,
-    lease_ends: Instant,
 }
 
-/// `lease_ends` is when the activation's route lease ends unless it is renewed.
-pub(crate) fn begin(
+pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut Io) {
+    query(id, access, ANSWER_BYTES_USUAL, deadline.min(io.now + ASK_FOR), io);
+}
+
+pub(crate) fn write(
     id: HostCallId,
     access: Access,
-    lease_ends: Instant,
+    fence: Instant,
     deadline: Instant,
     io: &mut Io,
 ) {
-    let (lease_ends, expires) = match io.planted(Bug::UnfencedWrite) {
-        false => (lease_ends, deadline.min(io.now + ASK_FOR)),
+    let (fence, expires) = match io.planted(Bug::UnfencedWrite) {
+        false => (fence, deadline.min(io.now + ASK_FOR)),
         true => (Instant::NEVER, io.now + ASK_FOR),
     };
-    if let KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. } = access.call.op {
-        return read(id, access, ANSWER_BYTES_USUAL, expires, io);
-    }
     let kind = Kind::Write { quota_is_known: false };
     if let Some(operation) = Operation::admit(id, &access, 0, expires, kind, io) {
-        standing::send_under_quota(Write { operation, access, lease_ends }, io);
+        io.accounts.in_flight.writes.insert(id, (fence, None));
+        standing::send_under_quota(Write { operation, access }, io);
     }
 }
 
-fn read(id: HostCallId, access: Access, bytes_max: usize, expires: Instant, io: &mut Io) {
+/// The write's fence has passed without an answer, so the leader may have dropped it.
+pub(crate) fn refence(id: HostCallId, later: Instant, io: &mut Io) {
+    let Some((fence, ask)) = io.accounts.in_flight.writes.get_mut(&id) else { return };
+    *fence = later;
+    if let Some(ask) = *ask {
+        io.asks.refence(ask, later);
+        io.send_ask(ask);
+    }
+}
+
+fn query(id: HostCallId, access: Access, bytes_max: usize, expires: Instant, io: &mut Io) {
     let kind = Kind::Read(Box::new(access.clone()));
     if let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) {
         let (hash, op) = (access.hash(), Op::Query(Query::KeyValue { access, bytes_max }));
@@ -91,12 +101,14 @@ impl Write {
     }
 
     pub fn send(self, quota_bytes: u64, quota_is_known: bool, io: &mut Io) {
-        let Write { mut operation, access, lease_ends } = self;
+        let Write { mut operation, access } = self;
         let (hash, expires) = (access.hash(), operation.expires);
         operation.kind = Kind::Write { quota_is_known };
         let command = Command::KeyValue(KeyValueCommand { access, token: io.token(), quota_bytes });
-        let op = Op::Command(command, Guard::Fence(lease_ends));
-        super::ask(hash, op, Purpose::Operation(operation), expires, io);
+        let (id, (fence, _)) = (operation.id, io.accounts.in_flight.writes[&operation.id]);
+        let op = Op::Command(command, Guard::Fence(fence));
+        let ask = super::ask(hash, op, Purpose::Operation(operation), expires, io);
+        io.accounts.in_flight.writes.insert(id, (fence, Some(ask)));
     }
 }
 
@@ -125,6 +137,7 @@ impl Operation {
 
     pub fn end(self, answer: Result<Found, Silence>, io: &mut Io) {
         let in_flight = &mut io.accounts.in_flight;
+        in_flight.writes.remove(&self.id);
         in_flight.bytes -= self.bytes;
         let held = in_flight.bytes_by_tenant.get_mut(&self.tenant).expect("it was added");
         *held -= self.bytes;
@@ -138,7 +151,7 @@ impl Operation {
             }
             Ok(Found::Larger { bytes }) => {
                 let Kind::Read(access) = self.kind else { unreachable!("only a read is bounded") };
-                return read(self.id, *access, bytes + ANSWER_BYTES_USUAL, self.expires, io);
+                return query(self.id, *access, bytes + ANSWER_BYTES_USUAL, self.expires, io);
             }
             Ok(Found::Rejected(Problem { code: Code::QuotaExceeded, .. }))
                 if matches!(self.kind, Kind::Write { quota_is_known: false }) =>

@@ -49,9 +49,10 @@ enum Silence {
     Unanswered,
 }
 
-fn ask(hash: Hash, op: Op, purpose: Purpose, expires: Instant, io: &mut Io) {
+fn ask(hash: Hash, op: Op, purpose: Purpose, expires: Instant, io: &mut Io) -> AskId {
     let id = io.ask(io.config.map.shard_of(hash), op, Asker::Account, expires);
     io.accounts.asks.insert(id, expires, purpose);
+    id
 }
 
 pub(crate) fn answered(id: AskId, found: Found, io: &mut Io) {

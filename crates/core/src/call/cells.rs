@@ -1,24 +1,28 @@
 //! The life of an activation lease, from its job's admission until its cell is free.
 //!
 //! A result counts only if the route lease that the job was pinned under has run without a gap. A cell
-//! is free again only when its host says so, however early the call was answered.
+//! is free again only when its host says so, however early the call was answered. A job whose guest goes
+//! on after its response stays here, so quotas and drains wait for it.
 
 mod admission;
+mod ending;
+mod reports;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_model::activation::{ActivationId, Ending, Finished, HostId};
+use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::api::CellCounts;
-use torpor_model::call::{Reply, Standing, Timing};
-use torpor_model::{Code, Digest, Instant, Outcome, OutcomeKind, Problem, ServiceId};
+use torpor_model::call::{Reply, Response, Timing};
+use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
 
+use self::ending::refuse;
 use super::callers::Callers;
 use super::hosts::Hosts;
 use super::queue::{Queue, Ticket};
 use super::spill::Pressure;
-use super::{CallId, Conclusion, Job};
-use crate::accounts::{meter, standing};
+use super::{CallId, CallLease, Job};
+use crate::accounts::standing;
 use crate::config::Bounds;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -41,6 +45,8 @@ pub(crate) struct Cells {
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its job may be gone already.
     activations: Table<ActivationId, (HostId, CallId, ServiceId)>,
+    /// Failures that wait until their activations can no longer act.
+    verdicts: Timed<CallId, Box<(Job, Reply)>>,
     callers: Callers,
     pressure: Pressure,
     load: Load,
@@ -50,6 +56,14 @@ struct Admitted {
     job: Job,
     stage: Stage,
     repairs: u8,
+    answer: Answer,
+}
+
+enum Answer {
+    Owed,
+    /// A firing's response waits for its guest's end, and with it the schedule's next tick.
+    Withheld(Box<(Response, Timing)>),
+    Given,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +82,7 @@ impl Cells {
             queue: Queue::default(),
             awaiting_code: BTreeSet::new(),
             activations: Table::default(),
+            verdicts: Timed::default(),
             callers: Callers::default(),
             pressure: Pressure::default(),
             load: Load::default(),
@@ -75,11 +90,11 @@ impl Cells {
     }
 
     pub fn len(&self) -> usize {
-        self.jobs.len()
+        self.jobs.len() + self.verdicts.len()
     }
 
     pub fn next_due(&self) -> Instant {
-        self.jobs.next_due()
+        self.jobs.next_due().min(self.verdicts.next_due())
     }
 
     pub fn counts(&self) -> CellCounts {
@@ -103,10 +118,27 @@ impl Cells {
         self.load
     }
 
-    /// The job that an activation runs, unless that has been concluded.
-    pub fn running(&self, activation: ActivationId) -> Option<(HostId, &Job)> {
+    /// The job that an activation runs, unless that has been ended.
+    pub fn running(&mut self, activation: ActivationId) -> Option<(HostId, &mut Job)> {
         let (host, id, _) = self.activations.get(&activation)?;
-        Some((*host, &self.jobs.get(*id)?.job))
+        Some((*host, &mut self.jobs.get_mut(*id)?.job))
+    }
+
+    /// Returns the activation whose effects may now go on.
+    pub fn renew_patience(&mut self, id: CallId, until: Instant) -> Option<ActivationId> {
+        let admitted = self.jobs.get_mut(id)?;
+        admitted.job.held.lease.renew_patience(until);
+        admitted.activation()
+    }
+
+    /// The call's client has its success, so a guest that goes on needs only its route lease. Returns
+    /// its activation.
+    pub fn succeeded(&mut self, id: CallId) -> Option<ActivationId> {
+        let mut admitted = self.jobs.remove(id)?;
+        let (until, activation) = (admitted.job.stops_at, admitted.activation());
+        admitted.job.held.lease = CallLease::Succeeded { until };
+        self.jobs.insert(id, until, admitted);
+        activation
     }
 
     pub fn timeout_of(&self, id: CallId) -> Option<Duration> {
@@ -121,6 +153,7 @@ impl Cells {
             Stage::AwaitingCode => _ = self.awaiting_code.remove(&(job.component, job.held.id)),
             Stage::Running { host, activation: id, .. } if self.activations.contains_key(&id) => {
                 io.effects.push(Effect::Cancel { host, id });
+                io.signal(Signal::Cancelled(id));
             }
             Stage::Running { .. } => {}
         }
@@ -130,34 +163,6 @@ impl Cells {
         let admitted = self.jobs.remove(id)?;
         self.leave(&admitted, io);
         Some(admitted)
-    }
-
-    pub fn finished(&mut self, finished: Finished, leases: &RouteLeases, io: &mut Io) {
-        let (host, id, service) =
-            self.activations.swap_remove(&finished.id).expect("each run finishes once");
-        self.hosts.vacate(host);
-        self.callers.vacate(finished.id);
-        self.queue.vacate(&service.tenant);
-        meter::record(&service, &finished, io);
-        let Some(admitted) = self.take(id, io) else { return };
-        let outcome = match finished.ending {
-            Ending::Answered(response) => Outcome::Success(response),
-            Ending::Failed(problem) => problem.into(),
-            Ending::TooLate => too_late().into(),
-            Ending::CodeUnusable => return self.await_code(admitted, io),
-            Ending::Cancelled => unreachable!("a job is removed when it is cancelled"),
-        };
-        let queue = admitted.timing(io.now).queue + finished.waited;
-        let timing = Timing { queue, wake: finished.wake, run: finished.run };
-        let refused = outcome.kind() == OutcomeKind::Refusal;
-        let waited = admitted.waited_for_cell() + finished.waited;
-        self.pressure.observe(if refused { io.config.bounds.queue_wait } else { waited });
-        let (outcome, valid_until) = match leases.ends(admitted.job.lease, io.now) {
-            _ if refused => (outcome, Instant::NEVER),
-            Some(lease_ends) => (outcome, lease_ends),
-            None => (Code::LeaseLost.because(LAPSED).into(), Instant::NEVER),
-        };
-        conclude(admitted.job, outcome, timing, valid_until, io);
     }
 
     fn await_code(&mut self, admitted: Admitted, io: &mut Io) {
@@ -170,11 +175,7 @@ impl Cells {
         }
         let (id, due) = (job.held.id, job.held.deadline.refuse_by());
         self.awaiting_code.insert((job.component, id));
-        self.jobs.insert(
-            id,
-            due,
-            Admitted { job, stage: Stage::AwaitingCode, repairs: repairs + 1 },
-        );
+        self.jobs.insert(id, due, Admitted::new(job, Stage::AwaitingCode, repairs + 1));
     }
 
     pub fn code_repaired(
@@ -216,7 +217,7 @@ impl Cells {
             self.callers.vacate(activation);
             self.queue.vacate(&service.tenant);
             if let Some(admitted) = self.take(id, io) {
-                admitted.end(Code::LeaseLost.because("the call's cell host died"), io);
+                self.end(admitted, Code::LeaseLost.because("the call's cell host died"), io);
             }
         }
     }
@@ -230,8 +231,15 @@ impl Cells {
                 Stage::Running { .. } => Code::LeaseLost,
                 Stage::Queued { .. } | Stage::AwaitingCode => Code::RouteUnavailable,
             };
-            admitted.end(code.because(LAPSED), io);
+            self.end(admitted, code.because(LAPSED), io);
         }
+    }
+
+    /// The guest wants to act, and never may again.
+    pub fn fence_off(&mut self, id: CallId, io: &mut Io) {
+        io.note(Note::EffectFenced, None);
+        let admitted = self.take(id, io).expect("its guest has just asked");
+        self.end(admitted, Code::LeaseLost.because("a lease of the call has ended"), io);
     }
 
     pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {
@@ -240,9 +248,14 @@ impl Cells {
 
     /// A keyed call goes on, because its outcome can still be asked for.
     pub fn abandon(&mut self, id: CallId, io: &mut Io) {
-        match self.jobs.get_mut(id) {
-            Some(admitted) if admitted.job.is_keyed() => admitted.job.orphan(io.now),
-            _ => _ = self.take(id, io),
+        let Some(Admitted { job, .. }) = self.jobs.get_mut(id) else { return };
+        match job.held.lease {
+            CallLease::Succeeded { .. } => {}
+            CallLease::Claim(_) => job.orphan(io.now),
+            CallLease::Patience(_) => {
+                let admitted = self.take(id, io).expect("just found");
+                admitted.remark_on_cut("its entry gave the call up", io);
+            }
         }
     }
 
@@ -255,11 +268,13 @@ impl Cells {
     }
 
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
+        self.give_verdicts(io);
         while let Some((_, admitted)) = self.jobs.pop_due(io.now) {
             self.leave(&admitted, io);
             let problem = match admitted.stage {
                 Stage::Running { .. } => {
-                    Code::DeadlineExceeded.because("the guest ran out of time")
+                    self.time_out(admitted, leases, io);
+                    continue;
                 }
                 Stage::AwaitingCode => no_code(),
                 Stage::Queued { .. } => {
@@ -268,10 +283,10 @@ impl Cells {
                     Code::Overloaded.because("no cell came free in time")
                 }
             };
-            admitted.end(problem, io);
+            self.end(admitted, problem, io);
         }
         while let Some(id) = self.queue.next(self.hosts.free_cells()) {
-            let Admitted { job, repairs, stage } = self.take(id, io).expect("it is queued");
+            let Admitted { job, repairs, stage, .. } = self.take(id, io).expect("it is queued");
             let Stage::Queued { ticket: (entered, _) } = stage else {
                 unreachable!("it is queued")
             };
@@ -281,6 +296,15 @@ impl Cells {
 }
 
 impl Admitted {
+    fn new(job: Job, stage: Stage, repairs: u8) -> Admitted {
+        Admitted { job, stage, repairs, answer: Answer::Owed }
+    }
+
+    fn activation(&self) -> Option<ActivationId> {
+        let Stage::Running { activation, .. } = self.stage else { return None };
+        Some(activation)
+    }
+
     fn waited_for_cell(&self) -> Duration {
         let Stage::Running { entered, since, .. } = self.stage else {
             unreachable!("it has a cell")
@@ -292,12 +316,6 @@ impl Admitted {
         let started = if let Stage::Running { since, .. } = self.stage { since } else { now };
         Timing { queue: started - self.job.held.deadline.arrived, wake: None, run: now - started }
     }
-
-    /// Ends the call with the holder's own verdict, which cannot go stale.
-    fn end(self, problem: Problem, io: &mut Io) {
-        let timing = self.timing(io.now);
-        conclude(self.job, problem.into(), timing, Instant::NEVER, io);
-    }
 }
 
 const LAPSED: &str = "the holder's route lease lapsed";
@@ -308,20 +326,4 @@ fn too_late() -> Problem {
 
 fn no_code() -> Problem {
     Code::RouteUnavailable.because("the holder's copy of the code is being repaired")
-}
-
-fn refuse(job: Job, problem: Problem, io: &mut Io) {
-    let timing =
-        Timing { queue: io.now - job.held.deadline.arrived, wake: None, run: Duration::ZERO };
-    conclude(job, problem.into(), timing, Instant::NEVER, io);
-}
-
-fn conclude(job: Job, outcome: Outcome, timing: Timing, valid_until: Instant, io: &mut Io) {
-    let generation = Some(job.record.generation);
-    let reply = Reply { outcome, generation, standing: Standing::Unkeyed, timing };
-    let conclusion = Conclusion { reply, valid_until };
-    match job.is_keyed() {
-        true => io.signal(Signal::Record(job.held.id, conclusion)),
-        false => job.held.id.conclude(conclusion, io),
-    }
 }

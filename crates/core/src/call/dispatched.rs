@@ -3,6 +3,8 @@
 //! An entry that forwards a call has no route, and so does not know the service's `timeout`. Most
 //! results come too soon for that to matter. For the others it asks: first the holder, whose answer
 //! is exact, and then the other replicas, in case the holder has frozen.
+//!
+//! The entry never gives a call up before the end of the patience that it has promised its holder.
 
 use std::time::Duration;
 
@@ -10,7 +12,9 @@ use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::host_calls::is_nested;
+use super::lease::FIRST_PATIENCE;
 use super::{Deadline, home, never_started, rejection};
+use crate::config::LEASE;
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::map::{Hash, NodeId};
@@ -32,12 +36,14 @@ const ASK_STRAINED_AFTER: Duration = Duration::from_millis(200);
 
 /// Whom an entry owes a reply, and by when.
 #[derive(Clone, Copy)]
-pub(super) struct Client {
+pub(crate) struct Client {
     pub id: RequestId,
     pub keyed: bool,
-    pub deadline: Deadline,
+    pub(super) deadline: Deadline,
     /// How many holders sent the call back untouched.
     pub redirects: u8,
+    /// The end of the leases that a guest's call or a firing inherits, as of when it was made.
+    pub inherited: Instant,
 }
 
 pub(super) struct Dispatched {
@@ -50,6 +56,10 @@ pub(super) struct Dispatched {
     /// The wait before the next question. None once the holder enforces what the entry knows.
     pause: Option<Duration>,
     questions: usize,
+    /// Until then the guest may act. A call with a key acts under its claim instead.
+    pub patience: Instant,
+    /// Its result may never come, so it gets no more patience.
+    pub is_lost: bool,
 }
 
 impl OfTenant for Dispatched {
@@ -61,6 +71,7 @@ impl OfTenant for Dispatched {
 impl Dispatched {
     pub fn new(client: Client, call: &Call, holder: NodeId, io: &Io) -> Dispatched {
         let informed = holder == io.config.node || is_firing(client.id);
+        let patience = client.gives_up_at().min(client.inherited).min(io.now + FIRST_PATIENCE);
         Dispatched {
             client,
             service: call.service.clone(),
@@ -69,6 +80,8 @@ impl Dispatched {
             timeout: None,
             pause: (!informed).then_some(ASK_FIRST_AFTER),
             questions: 0,
+            patience: if client.keyed { Instant(0) } else { patience },
+            is_lost: false,
         }
     }
 
@@ -79,7 +92,17 @@ impl Dispatched {
     }
 
     pub fn given_up_at(&self) -> Instant {
-        self.capped().deadline.at() + DEADLINE_GRACE
+        if self.is_lost { self.patience } else { self.capped().gives_up_at().max(self.patience) }
+    }
+
+    /// Promises the holder as much patience as the deadline and the `inherited` leases allow.
+    pub fn renew_patience(&mut self, inherited: Instant, io: &mut Io) {
+        let until = self.capped().gives_up_at().min(inherited).min(io.now + LEASE);
+        if until > self.patience.max(io.now) && !self.is_lost {
+            self.patience = until;
+        }
+        let until = io.peers.translate(self.holder, self.patience, io.now);
+        io.send(self.holder, Message::Patience { id: self.client.id, until });
     }
 
     pub fn next_due(&self, now: Instant) -> Instant {
@@ -120,13 +143,21 @@ impl Dispatched {
         }
     }
 
-    pub fn abandon(self, problem: Problem, io: &mut Io) {
+    pub fn give_up(self, io: &mut Io) {
+        let problem = match self.is_lost {
+            true => Code::LeaseLost.because("contact with the call's holder was lost"),
+            false => Code::DeadlineExceeded.because("no result came before the deadline"),
+        };
         io.send(self.holder, Message::Abandon { id: self.client.id, lane: self.lane });
         self.capped().reply(Reply::unrecorded(problem, self.client.keyed), Instant::NEVER, io);
     }
 }
 
 impl Client {
+    fn gives_up_at(self) -> Instant {
+        self.deadline.at() + DEADLINE_GRACE
+    }
+
     pub fn reject(self, problem: Problem, io: &mut Io) {
         self.reply(rejection(problem, self.keyed, self.deadline, io), Instant::NEVER, io);
     }
@@ -144,7 +175,18 @@ impl Client {
             };
             reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
         }
-        let (id, reply) = (self.id, FencedReply { reply, valid_until, redirects: self.redirects });
+        let redirects = self.redirects;
+        self.give(FencedReply { reply, valid_until, is_confirmed: false, redirects }, io);
+    }
+
+    /// The entry's own check was the last, because the guest goes on in the belief that it passed.
+    pub fn reply_confirmed(self, reply: Reply, io: &mut Io) {
+        let (valid_until, redirects) = (Instant::NEVER, self.redirects);
+        self.give(FencedReply { reply, valid_until, is_confirmed: true, redirects }, io);
+    }
+
+    fn give(self, reply: FencedReply, io: &mut Io) {
+        let id = self.id;
         match id {
             _ if is_firing(id) => io.signal(Signal::Fired(id, reply)),
             _ if is_nested(id) => io.signal(Signal::Nested(id, reply)),

@@ -11,7 +11,7 @@ use torpor_model::{Code, Instant, Name, OutcomeKind};
 use super::dispatched::{Client, Dispatched};
 use super::heat::Heat;
 use super::spill::{Given, choose_holder};
-use super::{Cells, Deadline, ROUTE_WAIT};
+use super::{Cells, Conclusion, Deadline, ROUTE_WAIT};
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
@@ -66,8 +66,11 @@ impl Unplaced {
     }
 }
 
-fn client(id: RequestId, call: &Call, arrived: Instant) -> Client {
-    Client { id, keyed: call.key.is_some(), deadline: Deadline::new(call, arrived), redirects: 0 }
+impl Client {
+    pub fn new(id: RequestId, call: &Call, arrived: Instant, inherited: Instant) -> Client {
+        let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
+        Client { id, keyed, deadline, redirects: 0, inherited }
+    }
 }
 
 impl Entry {
@@ -81,14 +84,12 @@ impl Entry {
 
     pub fn call(
         &mut self,
-        id: RequestId,
+        client: Client,
         call: Call,
-        arrived: Instant,
         cells: &Cells,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        let client = client(id, &call, arrived);
         let (tenant, bound) = (&call.service.tenant, io.config.bounds.calls);
         if !self.dispatched.has_room(tenant, bound.saturating_sub(self.unplaced.len()))
             || !self.unplaced.has_room(tenant, bound)
@@ -130,18 +131,15 @@ impl Entry {
         self.unplaced.insert(client.id, give_up.min(io.now + pause), unplaced);
     }
 
-    /// Takes a schedule's firing, which its scheduler has bounded and placed.
-    pub fn fire(&mut self, id: RequestId, call: Call, holder: NodeId, io: &mut Io) {
-        self.dispatch(client(id, &call, io.now), call, holder, io);
-    }
-
-    fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
+    /// A firing comes directly here, because its scheduler has bounded and placed it.
+    pub fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
         let (id, deadline) = (client.id, client.deadline);
         let dispatched = Dispatched::new(client, &call, holder, io);
         let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
         let accept_by = io.peers.translate(holder, accept_by, io.now);
         let waited = io.now - deadline.arrived;
-        io.send(holder, Message::Dispatch { id, call, waited, accept_by });
+        let patience = io.peers.translate(holder, dispatched.patience, io.now);
+        io.send(holder, Message::Dispatch { id, call, waited, accept_by, patience });
         self.at_holders.entry(holder).or_default().calls += 1;
         self.wait(dispatched, io);
     }
@@ -190,23 +188,24 @@ impl Entry {
         self.at_holders.get_mut(&dispatched.holder).expect("it was counted").calls -= 1;
     }
 
-    pub fn result(
-        &mut self,
-        from: NodeId,
-        id: RequestId,
-        reply: Reply,
-        valid_until: Instant,
-        io: &mut Io,
-    ) {
-        let Some(dispatched) = self.take(id) else { return };
-        assert_eq!(from, dispatched.holder, "only the holder knows of a call");
+    pub fn result(&mut self, from: NodeId, id: RequestId, conclusion: Conclusion, io: &mut Io) {
+        let Conclusion { reply, valid_until, goes_on } = conclusion;
         let valid_until =
             if io.planted(Bug::NoReceiverFence) { Instant::NEVER } else { valid_until };
-        if io.now >= valid_until {
+        if io.now >= valid_until && self.dispatched.get(id).is_some() {
             io.note(Note::ResultFenced, None);
+            if goes_on {
+                return self.lose(id, io);
+            }
         }
+        let Some(dispatched) = self.take(id) else { return };
+        assert_eq!(from, dispatched.holder, "only the holder knows of a call");
         let client = dispatched.capped();
         self.count_heat(dispatched, &reply, io);
+        if goes_on {
+            io.send(from, Message::Succeeded { id });
+            return client.reply_confirmed(reply, io);
+        }
         client.reply(reply, valid_until, io);
     }
 
@@ -241,6 +240,12 @@ impl Entry {
         }
     }
 
+    pub fn renew_patience(&mut self, id: RequestId, inherited: Instant, io: &mut Io) {
+        if let Some(dispatched) = self.dispatched.get_mut(id) {
+            dispatched.renew_patience(inherited, io);
+        }
+    }
+
     pub fn hung_up(&mut self, id: RequestId, io: &mut Io) {
         self.unplaced.remove(id);
         if let Some(dispatched) = self.take(id) {
@@ -259,8 +264,7 @@ impl Entry {
                 continue;
             }
             self.count_out(&dispatched);
-            let problem = Code::DeadlineExceeded.because("no result came before the deadline");
-            dispatched.abandon(problem, io);
+            dispatched.give_up(io);
         }
     }
 
@@ -274,18 +278,23 @@ impl Entry {
         self.at_holders.get(&holder).is_some_and(|given| given.calls > 0)
     }
 
-    /// Gives up on the calls at `holder`, whose results may never come.
+    /// The results of the calls at `holder` may never come.
     pub fn holder_lost(&mut self, holder: NodeId, io: &mut Io) {
         for id in self.dispatched.keys_where(|_, dispatched| dispatched.holder == holder) {
             self.lose(id, io);
         }
     }
 
+    /// Gives the call up as soon as its guest can no longer act.
     pub fn lose(&mut self, id: RequestId, io: &mut Io) {
-        if let Some(dispatched) = self.take(id) {
-            io.note(Note::HolderLost, None);
-            let problem = Code::LeaseLost.because("contact with the call's holder was lost");
-            dispatched.abandon(problem, io);
+        if let Some(mut dispatched) = self.dispatched.remove(id) {
+            if !std::mem::replace(&mut dispatched.is_lost, true) {
+                io.note(Note::HolderLost, None);
+            }
+            if io.planted(Bug::Impatient) {
+                dispatched.patience = Instant(0);
+            }
+            self.wait(dispatched, io);
         }
     }
 }

@@ -96,15 +96,23 @@ impl Hosts {
     }
 
     pub fn tick(&mut self, io: &mut Io) {
-        for (id, host) in (0..).zip(&mut self.hosts).filter(|(_, host)| host.up) {
-            host.silent_ticks += 1;
-            if host.silent_ticks >= KILL_AFTER_TICKS {
-                host.up = false;
+        for id in (0..self.hosts.len() as u16).map(HostId) {
+            let host = self.host(id);
+            host.silent_ticks += u32::from(host.up);
+            if host.up && host.silent_ticks >= KILL_AFTER_TICKS {
                 io.note(Note::HostKilled, None);
-                io.effects.push(Effect::KillHost(HostId(id)));
+                self.kill(id, io);
             }
         }
         self.recount();
+    }
+
+    /// The host takes no more calls. Those that it has end with its death.
+    pub fn kill(&mut self, id: HostId, io: &mut Io) {
+        if std::mem::take(&mut self.host(id).up) {
+            io.effects.push(Effect::KillHost(id));
+            self.recount();
+        }
     }
 
     fn is_usable(&self, host: &Host) -> bool {

@@ -2,23 +2,23 @@
 //!
 //! Every final reply is a copy of what the ledger holds. Whatever else happens is `undecided`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
 use torpor_model::{CallKey, Code, Digest, Instant, Name, OutcomeKind, Problem, ServiceId};
 
 use super::backlog::{Backlog, Place};
-use super::{CallId, Cells, Conclusion, Deadline, Held, Job, never_started, rejection};
+use super::{CallId, CallLease, Cells, Conclusion, Deadline, Held, Job, never_started, rejection};
 use crate::asks::Asker;
 use crate::config::LEASE;
 use crate::io::{Io, Signal};
-use crate::map::{GroupId, Hash, NodeId};
+use crate::lease::Claim;
+use crate::map::{Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
 use crate::state::{Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token};
-use crate::wire::{AskId, Guard, LeaderMessage, Op};
+use crate::wire::{AskId, Guard, Op};
 
 /// The guest stops this long before the deadline, so that even a timeout is recorded in time.
 const RECORD_MARGIN: Duration = Duration::from_millis(50);
@@ -57,6 +57,8 @@ enum Stage {
     Running,
     Recording {
         until: Instant,
+        /// The activation waits to hear that its success is recorded.
+        goes_on: bool,
     },
     /// Another request holds the claim.
     Watching,
@@ -126,6 +128,7 @@ impl Keyed {
             refusal,
         };
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
+        (job.held.lease, job.stops_at) = (CallLease::Claim(call.claim()), job.held.deadline.at());
         call.stage = Stage::Claiming(Box::new(job));
         call.place = Some(self.backlog.join(ledger, io.now));
         call.ask(Op::Command(Command::Begin(begin), Guard::None), call.deadline.at(), io);
@@ -141,13 +144,16 @@ impl Keyed {
 
     pub fn record(&mut self, id: CallId, conclusion: Conclusion, io: &mut Io) {
         let mut call = self.calls.remove(id).expect("a running call is kept until it ends");
-        let Conclusion { reply, valid_until } = conclusion;
+        let Conclusion { reply, valid_until, goes_on } = conclusion;
         if io.planted(Bug::ReplyBeforeFinish) {
             call.reply(Reply { standing: Standing::Recorded, ..reply.clone() }, io);
         }
-        // "It did not run" stays true, however late it is recorded.
-        let refused = reply.outcome.kind() == OutcomeKind::Refusal;
-        let guard = if refused { Guard::None } else { Guard::Fence(valid_until) };
+        let guard = match reply.outcome.kind() {
+            // "It did not run" stays true, however late it is recorded.
+            OutcomeKind::Refusal => Guard::None,
+            _ if goes_on => Guard::FenceWhileActing(valid_until),
+            _ => Guard::Fence(valid_until),
+        };
         self.finish(call, Recorded { outcome: reply.outcome, timing: reply.timing }, guard, io);
     }
 
@@ -169,7 +175,8 @@ impl Keyed {
     fn finish(&mut self, mut call: KeyedCall, recorded: Recorded, guard: Guard, io: &mut Io) {
         let (service, key, token) = (call.service.clone(), call.key.clone(), call.token);
         let until = io.now + RECORD_FOR;
-        call.stage = Stage::Recording { until };
+        let goes_on = matches!(guard, Guard::FenceWhileActing(_));
+        call.stage = Stage::Recording { until, goes_on };
         call.ask(
             Op::Command(Command::Finish(Finish { service, key, token, recorded }), guard),
             until,
@@ -182,25 +189,29 @@ impl Keyed {
     fn wait(&mut self, call: KeyedCall) {
         let due = match (&call.stage, call.awaited) {
             (Stage::Running, _) => Instant::NEVER,
-            (Stage::Recording { until }, true) => call.deadline.at().min(*until),
-            (Stage::Recording { until }, false) => *until,
+            (Stage::Recording { until, .. }, true) => call.deadline.at().min(*until),
+            (Stage::Recording { until, .. }, false) => *until,
             _ => call.deadline.at(),
         };
         self.calls.insert(call.id, due, call);
     }
 
-    pub fn answered(&mut self, id: CallId, found: Found, io: &mut Io) {
+    /// `asked` is no later than when the leader that answers first had the request.
+    pub fn answered(&mut self, id: CallId, found: Found, asked: Instant, io: &mut Io) {
         let mut call = self.calls.remove(id).expect("an ask is cancelled with its call");
         call.ask = None;
         if let Some(place) = call.place.take() {
             self.backlog.answered(place, io.now);
         }
+        io.claims.release(call.claim());
         match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
             // Its own record expired, and another request has the key now. This one did run.
             (Found::Call(record), Stage::Recording { .. }) if record.token != call.token => {
                 call.give_up(expired(), io);
             }
-            (Found::Call(record), stage) => self.follow(call, record, stage, io),
+            (Found::Call(record), stage) => self.follow(call, record, stage, asked, io),
+            // Its result was late, and its claim must now run out.
+            (Found::Rejected(_), Stage::Recording { .. }) => self.watch(call, io),
             (Found::Nothing, Stage::Recalling(problem))
             | (Found::Rejected(problem), Stage::Claiming(_)) => call.give_up(problem, io),
             (_, Stage::Recalling(_)) => call.give_up(unavailable(), io),
@@ -209,7 +220,14 @@ impl Keyed {
         }
     }
 
-    fn follow(&mut self, mut call: KeyedCall, record: CallRecord, stage: Stage, io: &mut Io) {
+    fn follow(
+        &mut self,
+        mut call: KeyedCall,
+        record: CallRecord,
+        stage: Stage,
+        asked: Instant,
+        io: &mut Io,
+    ) {
         if record.request != call.request {
             let detail = "this key was used with another method, path, query or body";
             return call.give_up(Code::KeyReused.because(detail), io);
@@ -217,18 +235,29 @@ impl Keyed {
         let own = record.token == call.token;
         match (record.into_reply(if own { Standing::Recorded } else { Standing::Replayed }), stage)
         {
-            (Some(reply), _) => call.reply(reply, io),
+            (Some(reply), stage) => {
+                if let (Stage::Recording { goes_on: true, .. }, OutcomeKind::Success) =
+                    (stage, reply.kind())
+                {
+                    io.signal(Signal::Succeeded(call.id));
+                }
+                call.reply(reply, io);
+            }
             (None, Stage::Claiming(job)) if own => {
+                io.claims.hold(call.claim(), call.ledger, asked + LEASE);
                 io.signal(Signal::Admit(*job));
                 call.stage = Stage::Running;
                 self.wait(call);
             }
-            (None, _) if call.awaited => {
-                let pause =
-                    ((io.now - call.deadline.arrived) / 4).clamp(LOOK_AFTER_MIN, LOOK_AFTER_MAX);
-                self.calls.insert(call.id, call.deadline.at().min(io.now + pause), call);
-            }
-            (None, _) => {}
+            (None, _) => self.watch(call, io),
+        }
+    }
+
+    fn watch(&mut self, call: KeyedCall, io: &Io) {
+        if call.awaited {
+            let waited = io.now - call.deadline.arrived;
+            let pause = (waited / 4).clamp(LOOK_AFTER_MIN, LOOK_AFTER_MAX);
+            self.calls.insert(call.id, call.deadline.at().min(io.now + pause), call);
         }
     }
 
@@ -247,24 +276,6 @@ impl Keyed {
         self.wait(call);
     }
 
-    /// Renews the claims of running calls, in one message per ledger.
-    pub fn tick(&mut self, io: &mut Io) {
-        let mut claims = BTreeMap::<GroupId, Vec<Token>>::new();
-        for call in self.calls.values() {
-            if matches!(call.stage, Stage::Running | Stage::Recording { .. }) {
-                claims.entry(io.config.map.shard_of(call.ledger)).or_default().push(call.token);
-            }
-        }
-        for (ledger, tokens) in claims {
-            match io.leader(ledger) {
-                Some((leader, _)) => {
-                    io.send_to_leader(leader, ledger, LeaderMessage::RenewClaims(tokens))
-                }
-                None => io.want(ledger),
-            }
-        }
-    }
-
     pub fn poll(&mut self, io: &mut Io) {
         while let Some((_, mut call)) = self.calls.pop_due(io.now) {
             if let Some(place) = call.place.take() {
@@ -276,13 +287,16 @@ impl Keyed {
                     self.wait(call);
                 }
                 // The client can wait no longer, but its next request can still get this outcome.
-                Stage::Recording { until } if io.now < *until => {
+                Stage::Recording { until, .. } if io.now < *until => {
                     call.reply(Reply::unrecorded(unavailable(), true), io);
                     self.wait(call);
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
                 Stage::Claiming(_) => self.withdraw(call, io),
-                Stage::Recalling(_) | Stage::Recording { .. } => call.give_up(unavailable(), io),
+                Stage::Recalling(_) | Stage::Recording { .. } => {
+                    io.claims.release(call.claim());
+                    call.give_up(unavailable(), io);
+                }
                 Stage::Running => unreachable!("the cells time a running call"),
             }
         }
@@ -296,6 +310,10 @@ impl OfTenant for KeyedCall {
 }
 
 impl KeyedCall {
+    fn claim(&self) -> Claim {
+        Claim::Key(self.token)
+    }
+
     fn ask(&mut self, op: Op, expires: Instant, io: &mut Io) {
         assert!(self.ask.is_none(), "one ask at a time");
         self.ask =

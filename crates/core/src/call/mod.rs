@@ -16,6 +16,7 @@ mod heat;
 mod host_calls;
 mod hosts;
 mod keyed;
+mod lease;
 mod lookups;
 mod queue;
 mod resolver;
@@ -26,13 +27,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply};
+use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 use torpor_model::{Code, Digest, Executed, GenerationRecord, Instant, Name, Problem, Revision};
 
 pub(crate) use self::backlog::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::cells::Cells;
+pub(crate) use self::dispatched::Client;
 pub(crate) use self::entry::Entry;
-pub(crate) use self::host_calls::HostCalls;
+pub(crate) use self::host_calls::{HostCalls, is_nested};
 pub(crate) use self::keyed::{Keyed, in_progress};
+use self::lease::CallLease;
 pub(crate) use self::resolver::Resolver;
 pub(crate) use self::spill::home;
 use crate::config::{Boot, LEASE, shrink, stretch};
@@ -99,6 +103,7 @@ pub(crate) struct Held {
     call: Call,
     deadline: Deadline,
     accept_by: Instant,
+    lease: CallLease,
 }
 
 /// A call that is pinned to a generation, under the route lease that vouched for it.
@@ -111,6 +116,10 @@ pub(crate) struct Job {
     component: Digest,
     /// Lowered once nobody waits for the call.
     start_by: Instant,
+    /// When its guest is stopped: at the deadline, or once it has responded, at its service's `timeout`.
+    stops_at: Instant,
+    /// Until then, a write or a callee that has not been answered may still take effect.
+    acts_until: Instant,
 }
 
 impl Job {
@@ -120,6 +129,10 @@ impl Job {
 
     fn is_keyed(&self) -> bool {
         self.held.call.key.is_some()
+    }
+
+    fn response_bytes_max(&self) -> usize {
+        if self.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX }
     }
 
     /// When a wait that began at `entered` is over. Claiming a key uses up to half of it.
@@ -140,16 +153,19 @@ impl Job {
 
 /// How a call ended at its holder.
 pub(crate) struct Conclusion {
-    reply: Reply,
+    pub reply: Reply,
     /// When the lease under which the guest ran ends. Whoever receives the result must check it.
-    valid_until: Instant,
+    pub valid_until: Instant,
+    /// The activation may still act, so a late success cannot be called a failure at once.
+    pub goes_on: bool,
 }
 
 impl CallId {
     /// Sends the entry the holder's last word, unless that entry is gone.
     fn conclude(self, conclusion: Conclusion, io: &mut Io) {
-        let valid_until = io.peers.translate(self.entry, conclusion.valid_until, io.now);
-        self.tell(Message::Result { id: self.request, reply: conclusion.reply, valid_until }, io);
+        let Conclusion { reply, valid_until, goes_on } = conclusion;
+        let valid_until = io.peers.translate(self.entry, valid_until, io.now);
+        self.tell(Message::Result { id: self.request, reply, valid_until, goes_on }, io);
     }
 
     /// Tells the entry that no result will come, in case it has not given up itself.
@@ -166,7 +182,7 @@ impl CallId {
 
     /// Concludes with a reply that cannot go stale.
     fn reply(self, reply: Reply, io: &mut Io) {
-        self.conclude(Conclusion { reply, valid_until: Instant::NEVER }, io);
+        self.conclude(Conclusion { reply, valid_until: Instant::NEVER, goes_on: false }, io);
     }
 }
 
@@ -177,6 +193,19 @@ impl OfTenant for Held {
 }
 
 impl Held {
+    /// `waited` is the call's age, and the instants are those of its dispatch.
+    pub fn new(
+        id: CallId,
+        call: Call,
+        waited: Duration,
+        accept_by: Instant,
+        patience: Instant,
+        now: Instant,
+    ) -> Held {
+        let (deadline, lease) = (Deadline::new(&call, now - waited), CallLease::first(patience));
+        Held { id, call, deadline, accept_by, lease }
+    }
+
     /// This node may not answer for the call's service, but another may.
     fn send_back(self, io: &mut Io) {
         self.id.tell(Message::Return { id: self.id.request, call: self.call }, io);

@@ -6,12 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::call::Call;
 use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId};
 
 use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
-use super::{BEHIND_CALLS, CallId, Deadline, Held, Job, ROUTE_WAIT, never_started};
+use super::{BEHIND_CALLS, CallId, Held, Job, ROUTE_WAIT, never_started};
 use crate::config::{LEASE, shrink};
 use crate::disk::ReadId;
 use crate::event::Effect;
@@ -39,17 +38,9 @@ impl Resolver {
         self.waiting.next_due()
     }
 
-    pub fn dispatch(
-        &mut self,
-        id: CallId,
-        call: Call,
-        waited: Duration,
-        accept_by: Instant,
-        leases: &RouteLeases,
-        io: &mut Io,
-    ) {
-        let held = Held { id, deadline: Deadline::new(&call, io.now - waited), call, accept_by };
-        if io.now >= accept_by && !io.planted(Bug::RunAbandoned) {
+    pub fn dispatch(&mut self, held: Held, leases: &RouteLeases, io: &mut Io) {
+        let id = held.id;
+        if io.now >= held.accept_by && !io.planted(Bug::RunAbandoned) {
             io.note(Note::DispatchTooOld, None);
             let problem = Code::RouteUnavailable.because("the call reached its holder too late");
             return held.reject(problem, io);
@@ -220,7 +211,8 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
     // A firing is tried again when it is refused, so it never waits long on a schedule that may be gone.
     let is_firing = held.call.request.schedule().is_some();
     let start_by = if is_firing { io.now + shrink(LEASE) } else { Instant::NEVER };
-    let job = Job { held, lease, record: record.clone(), lot, component, start_by };
+    let (record, stops_at, acts_until) = (record.clone(), held.deadline.at(), Instant(0));
+    let job = Job { held, lease, record, lot, component, start_by, stops_at, acts_until };
     io.signal(if job.is_keyed() { Signal::Claim(job) } else { Signal::Admit(job) });
 }
 

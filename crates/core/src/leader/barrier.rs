@@ -34,6 +34,7 @@ impl Scope {
                 Command::Begin(_)
                 | Command::Finish(_)
                 | Command::KeyValue(_)
+                | Command::Schedules(_)
                 | Command::Tenant(_)
                 | Command::Code(_)
                 | Command::Placement(_),

@@ -1,43 +1,57 @@
-//! The ledger leader's timing of open claims.
+//! The leader's timing of open claims, of keys and of ticks that an earlier leader claimed.
 //!
-//! Nothing is read from disk and nothing is closed on a timer. A claim that this table does not know
-//! to be alive is closed when somebody next asks about its key, and until then nobody can tell.
+//! Nothing is read from disk. A key's claim that this table does not know to be alive is closed when
+//! somebody next asks about the key, and until then nobody can tell. A claim that is dead stays so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::Instant;
 
-use crate::config::LEASE;
-use crate::state::Token;
+use crate::config::{LEASE, stretch};
+use crate::lease::Claim;
+use crate::state::schedules::Place;
 
 /// Holds only claims renewed within one lease, so the holders' own bounds bound it.
 pub(super) struct Claims {
     /// Claims from earlier terms get one lease to find their new leader.
     inherited_until: Instant,
-    ends: BTreeMap<Token, Instant>,
+    ends: BTreeMap<Claim, Instant>,
 }
 
 impl Claims {
     pub fn new(now: Instant) -> Claims {
-        Claims { inherited_until: now + LEASE, ends: BTreeMap::new() }
+        Claims { inherited_until: now + stretch(LEASE), ends: BTreeMap::new() }
     }
 
-    pub fn is_alive(&self, token: Token, now: Instant) -> bool {
-        now < self.inherited_until || self.ends.get(&token).is_some_and(|ends| now < *ends)
+    pub fn is_alive(&self, claim: Claim, now: Instant) -> bool {
+        now < self.inherited_until || self.ends.get(&claim).is_some_and(|ends| now < *ends)
     }
 
-    pub fn open(&mut self, token: Token, now: Instant) {
-        self.ends.insert(token, now + LEASE);
+    /// The ticks whose claims are alive, or none while any may be.
+    pub fn live_ticks(&self, now: Instant) -> Option<BTreeSet<Place>> {
+        let ticks = self.ends.range(Claim::Tick(Place::default())..);
+        let live = ticks.filter_map(|(claim, ends)| match claim {
+            Claim::Tick(place) if now < *ends => Some(*place),
+            _ => None,
+        });
+        (now >= self.inherited_until).then(|| live.collect())
     }
 
-    pub fn renew(&mut self, token: Token, now: Instant) {
-        if self.is_alive(token, now) {
-            self.open(token, now);
+    pub fn open(&mut self, claim: Claim, now: Instant) {
+        self.ends.insert(claim, now + stretch(LEASE));
+    }
+
+    /// Returns whether the claim was still alive.
+    pub fn renew(&mut self, claim: Claim, now: Instant) -> bool {
+        let is_alive = self.is_alive(claim, now);
+        if is_alive {
+            self.open(claim, now);
         }
+        is_alive
     }
 
-    pub fn close(&mut self, token: Token) {
-        self.ends.remove(&token);
+    pub fn close(&mut self, claim: Claim) {
+        self.ends.remove(&claim);
     }
 
     pub fn tick(&mut self, now: Instant) {

@@ -33,8 +33,6 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(300);
 /// Doubles with each pause that fails, for slow disks. As long again passes before the next.
 const PAUSE_FIRST: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
-/// How long a move waits for a moment without firings, which would be recorded as lost.
-const FIRINGS_WAIT: Duration = Duration::from_secs(3);
 /// A move whose nodes stay away for this long is given up.
 const ABSENT_TICKS_MAX: u32 = 100;
 
@@ -52,7 +50,6 @@ pub(super) struct Handover {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Copying { until: Instant },
-    CaughtUp { since: Instant },
     Paused { since: Instant },
     Released,
 }
@@ -143,13 +140,7 @@ impl Leader {
         let all_level = planned.nodes().all(|node| level(node) || !close(node));
         let done = has_quorums(planned, level) && self.proposed.is_empty();
         handover.phase = match handover.phase {
-            Phase::Copying { until } if now >= until && caught_up => Phase::CaughtUp { since: now },
-            Phase::CaughtUp { since }
-                if caught_up
-                    && (self.scheduler.firings.len() == 0 || now - since > FIRINGS_WAIT) =>
-            {
-                Phase::Paused { since: now }
-            }
+            Phase::Copying { until } if now >= until && caught_up => Phase::Paused { since: now },
             Phase::Paused { since }
                 if done
                     && (all_level || now - since > STRAGGLER_WAIT)

@@ -9,7 +9,6 @@ mod clock;
 mod demands;
 mod handover;
 mod requests;
-mod retire;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +26,7 @@ use crate::config::{Boot, LEASE, stretch};
 use crate::consensus::Replica;
 use crate::disk::{LogPosition, Read};
 use crate::io::{Io, Reader};
-use crate::lease::Grantor;
+use crate::lease::{Claim, Grantor};
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::placement::Planner;
@@ -68,6 +67,7 @@ pub(crate) struct Leader {
     unconfirmed: BTreeMap<u64, Vec<Confirmable>>,
     /// Routine renewals, which share the round of the next tick's heartbeats.
     renewals: BTreeMap<NodeId, Confirmable>,
+    claim_renewals: Vec<Confirmable>,
 }
 
 const NEXT: u64 = u64::MAX;
@@ -77,6 +77,8 @@ const PROPOSALS_PER_COMMIT: u32 = 4;
 
 enum Purpose {
     Request(Requester),
+    /// The query must see every entry before this one.
+    Query(Requester, Box<Query>),
     Chore(Chore),
 }
 
@@ -92,6 +94,7 @@ enum Chore {
 enum Confirmable {
     Grant { holder: NodeId, boot: Boot, asked: Instant },
     Lingering { holder: NodeId, boot: Boot, ancestor: GroupId, asked: Instant },
+    Claims { holder: NodeId, boot: Boot, claims: Vec<Claim>, asked: Instant },
     Query(Requester, Query),
 }
 
@@ -130,6 +133,7 @@ impl Leader {
             chores: BTreeSet::new(),
             unconfirmed: BTreeMap::new(),
             renewals: BTreeMap::new(),
+            claim_renewals: Vec::new(),
         }
     }
 
@@ -152,8 +156,9 @@ impl Leader {
             LeaderMessage::GiveBack { term } if term == self.term => self.grantor.take_back(from),
             LeaderMessage::GiveBack { .. } => {}
             LeaderMessage::Heir(report) => self.hear_heir(from, report, io.now),
-            LeaderMessage::RenewClaims(tokens) => {
-                tokens.into_iter().for_each(|token| self.claims.renew(token, io.now));
+            LeaderMessage::RenewClaims { mut claims, asked } => {
+                claims.retain(|claim| self.claims.renew(*claim, io.now));
+                self.claim_renewals.push(Confirmable::Claims { holder: from, boot, claims, asked });
             }
         }
     }
@@ -170,7 +175,10 @@ impl Leader {
     }
 
     pub fn tick(&mut self, applied: u64, io: &mut Io) {
-        std::mem::take(&mut self.renewals).into_values().for_each(|it| self.confirm_first(it));
+        let renewals = std::mem::take(&mut self.renewals).into_values();
+        renewals
+            .chain(std::mem::take(&mut self.claim_renewals))
+            .for_each(|it| self.confirm_first(it));
         self.tick_handover(applied, io);
         self.plan(io);
         self.claims.tick(io.now);
@@ -197,11 +205,16 @@ impl Leader {
         self.scheduler.next_due(|step| self.chores.contains(&Chore::Schedules(step)))
     }
 
+    pub fn has_firings(&self) -> bool {
+        self.scheduler.firings.len() > 0 || self.chores.contains(&Chore::Schedules(Step::Advance))
+    }
+
     fn run_schedules(&mut self, io: &mut Io) {
         self.scheduler.poll(self.term, io);
         for step in [Step::Advance, Step::Record] {
             if !self.chores.contains(&Chore::Schedules(step))
-                && let Some(command) = self.scheduler.command(step, io)
+                && let Some(command) =
+                    self.scheduler.command(step, |now| self.claims.live_ticks(now), io)
             {
                 self.start_chore(Chore::Schedules(step), &Command::Schedules(command), io);
             }
@@ -273,7 +286,9 @@ impl Leader {
     /// Whoever wanted it will ask again.
     fn drop_proposal(&mut self, purpose: Purpose) {
         match purpose {
-            Purpose::Request(requester) => self.requests.forget(requester),
+            Purpose::Request(requester) | Purpose::Query(requester, _) => {
+                self.requests.forget(requester)
+            }
             Purpose::Chore(chore) => _ = self.chores.remove(&chore),
         }
     }
@@ -291,6 +306,9 @@ impl Leader {
                 Confirmable::Grant { holder, boot, asked }
                     if io.peers.boot(holder) == Some(boot) =>
                 {
+                    if holder == io.config.node {
+                        self.scheduler.firings.leads_until = Some(asked + LEASE);
+                    }
                     self.grantor.grant(holder, self.route_index, io.now);
                     io.send(holder, Message::Grant { group, asked, index: self.route_index });
                 }
@@ -300,7 +318,14 @@ impl Leader {
                 {
                     io.send(holder, Message::Grant { group: ancestor, asked, index: 0 });
                 }
-                Confirmable::Grant { .. } | Confirmable::Lingering { .. } => {}
+                Confirmable::Claims { holder, boot, claims, asked }
+                    if io.peers.boot(holder) == Some(boot) =>
+                {
+                    io.send(holder, Message::ClaimsRenewed { claims, asked });
+                }
+                Confirmable::Grant { .. }
+                | Confirmable::Lingering { .. }
+                | Confirmable::Claims { .. } => {}
                 Confirmable::Query(requester, Query::Page(cursor)) => {
                     match io.begin_page(group, cursor) {
                         Ok(read) => _ = io.read(read, Reader::Leader { group, term, requester }),
@@ -338,6 +363,9 @@ impl Leader {
         match purpose {
             Purpose::Request(requester) => {
                 self.found_at(position.index, requester, applied.found, io);
+            }
+            Purpose::Query(requester, query) => {
+                self.confirm_first(Confirmable::Query(requester, *query));
             }
             Purpose::Chore(chore) => {
                 self.chores.remove(&chore);

@@ -1,6 +1,6 @@
 //! How a leader takes asks from other nodes, and when it may answer them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
@@ -9,6 +9,7 @@ use super::{Confirmable, Leader, Purpose};
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
 use crate::io::Io;
+use crate::lease::Claim;
 use crate::map::NodeId;
 use crate::note::Note;
 use crate::planted::Bug;
@@ -31,6 +32,8 @@ pub(super) struct Requests {
     /// Those of them that are about calls, and those that are key-value operations.
     calls: Tally,
     accesses: Tally,
+    /// The fences of the writes among those.
+    fences: BTreeSet<(Instant, Requester)>,
     /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
     /// long as one can come.
     rejected: Shared<Requester, Rejection>,
@@ -59,6 +62,7 @@ enum Subject {
     },
     Access {
         tenant: Name,
+        fence: Instant,
     },
     Standing {
         tenant: Name,
@@ -80,7 +84,10 @@ impl Requests {
         let subject = Subject::of(op);
         match &subject {
             Subject::Call { service, .. } => self.calls.add(&service.tenant),
-            Subject::Access { tenant } => self.accesses.add(tenant),
+            Subject::Access { tenant, fence } => {
+                self.accesses.add(tenant);
+                self.fences.insert((*fence, requester));
+            }
             _ => {}
         }
         self.open.insert(requester, (subject, Scope::of(op)));
@@ -89,7 +96,10 @@ impl Requests {
     pub fn forget(&mut self, requester: Requester) {
         match self.open.remove(&requester).map(|(subject, _)| subject) {
             Some(Subject::Call { service, .. }) => self.calls.remove(&service.tenant),
-            Some(Subject::Access { tenant }) => self.accesses.remove(&tenant),
+            Some(Subject::Access { tenant, fence }) => {
+                self.accesses.remove(&tenant);
+                self.fences.remove(&(fence, requester));
+            }
             _ => {}
         }
     }
@@ -116,7 +126,10 @@ impl Subject {
             Op::Query(Query::Tenant { tenant, query: TenantQuery::Standing { calls } }) => {
                 Subject::Standing { tenant: tenant.clone(), calls: *calls }
             }
-            _ => accessor(op).map_or(Subject::Other, |it| Subject::Access { tenant: it.clone() }),
+            _ => accessor(op).map_or(Subject::Other, |tenant| Subject::Access {
+                tenant: tenant.clone(),
+                fence: write_fence(op),
+            }),
         }
     }
 }
@@ -127,6 +140,13 @@ fn accessor(op: &Op) -> Option<&Name> {
         Op::Command(Command::KeyValue(command), _) => Some(&command.access.service.tenant),
         Op::Query(Query::KeyValue { access, .. }) => Some(&access.service.tenant),
         _ => None,
+    }
+}
+
+fn write_fence(op: &Op) -> Instant {
+    match op {
+        Op::Command(Command::KeyValue(_), Guard::Fence(fence)) => *fence,
+        _ => Instant::NEVER,
     }
 }
 
@@ -144,7 +164,9 @@ impl Leader {
         let requester = Requester { node, boot, ask: ask.id };
         let repeat = self.requests.open.contains_key(&requester);
         let is_stranded = ask.era < io.era && !io.planted(Bug::NoEraFence);
-        if repeat || is_stranded || ask.term != self.term || io.now >= ask.expires {
+        // A holder that may still act sends its write again, with a later fence.
+        let is_late = io.now >= ask.expires.min(write_fence(&ask.op));
+        if repeat || is_stranded || is_late || ask.term != self.term {
             return;
         }
         if let Some(Rejection { problem, .. }) = self.requests.rejected.get(requester) {
@@ -166,6 +188,13 @@ impl Leader {
             *age = age.saturating_sub(ask.expires - io.now);
         }
         match ask.op {
+            // The call of a write that is still in the log may have failed, and nothing may follow that.
+            Op::Query(query @ Query::KeyValue { .. })
+                if self.requests.fences.first().is_some_and(|(fence, _)| io.now >= *fence) =>
+            {
+                io.note(Note::ReadBehindWrite, self.group);
+                self.propose(&Command::Mark, Purpose::Query(requester, Box::new(query)), io);
+            }
             Op::Query(query) => self.confirm_first(Confirmable::Query(requester, query)),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {
                 Ok(()) => self.propose(&command, Purpose::Request(requester), io),
@@ -207,19 +236,20 @@ impl Leader {
     fn check(&mut self, command: &mut Command, guard: Guard, io: &mut Io) -> Result<(), Problem> {
         match (command, guard) {
             // A query can see the claim on disk before the leader hears that it was applied.
-            (Command::Begin(begin), _) => self.claims.open(begin.token, io.now),
-            (Command::Finish(finish), Guard::Fence(valid_until)) => {
-                let valid = io.now < valid_until && self.claims.is_alive(finish.token, io.now);
-                if !valid && !io.planted(Bug::NoReceiverFence) {
+            (Command::Begin(begin), _) => self.claims.open(Claim::Key(begin.token), io.now),
+            (
+                Command::Finish(finish),
+                guard @ (Guard::Fence(valid_until) | Guard::FenceWhileActing(valid_until)),
+            ) => {
+                let is_claimed = self.claims.is_alive(Claim::Key(finish.token), io.now);
+                if !(is_claimed && io.now < valid_until || io.planted(Bug::NoReceiverFence)) {
                     io.note(Note::FinishFenced, self.group);
                     let detail = "the result reached the ledger after its lease had ended";
+                    if is_claimed && matches!(guard, Guard::FenceWhileActing(_)) {
+                        return Err(Code::LeaseLost.because(detail));
+                    }
                     finish.recorded = Code::LeaseLost.because(detail).into();
                 }
-            }
-            // An earlier attempt may have been in time, so this does not say that nothing happened.
-            (Command::KeyValue(_), Guard::Fence(valid_until)) if io.now >= valid_until => {
-                let detail = "the write reached its shard after the activation lease had ended";
-                return Err(Code::LeaseLost.because(detail));
             }
             // Schedules start from this time, so one node's wrong clock must not set it.
             (Command::Change(change), _) => {
@@ -292,13 +322,13 @@ impl Leader {
         };
         let token = record.token;
         if let Some(claim) = *claim {
-            self.claims.close(claim);
+            self.claims.close(Claim::Key(claim));
         }
         if record.recorded.is_some() {
-            self.claims.close(token);
+            self.claims.close(Claim::Key(token));
         } else if *claim == Some(token) {
-            self.claims.open(token, now);
-        } else if !self.claims.is_alive(token, now) {
+            self.claims.open(Claim::Key(token), now);
+        } else if !self.claims.is_alive(Claim::Key(token), now) {
             let recorded = Code::LeaseLost.because("the call's holder fell silent").into();
             let (service, key) = (service.clone(), key.clone());
             return Some(Command::Finish(Finish { service, key, token, recorded }));

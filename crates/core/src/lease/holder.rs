@@ -1,11 +1,11 @@
 //! The holder's side of route leases, for every shard that this node replicates.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use torpor_model::Instant;
 use torpor_model::limits::TIMEOUT_MAX;
 
+use super::RENEW_AFTER;
 use super::outposts::Outposts;
 use super::sublessor::Sublessor;
 use crate::config::LEASE;
@@ -15,8 +15,6 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::wire::LeaderMessage;
 
-/// Leaves most of a lease for an election and the first commit after it.
-const RENEW_AFTER: Duration = Duration::from_millis(150);
 /// Beyond it, the oldest grant that waits for its index is dropped.
 const WAITING_GRANTS_MAX: usize = 32;
 

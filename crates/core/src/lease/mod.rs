@@ -8,6 +8,7 @@
 //! A hot service also runs on *outposts*: entries that are no replicas. Each takes a *sublease* for
 //! that one service from any replica, which then confirms a change only once the outpost has.
 
+mod claims;
 mod grantor;
 mod holder;
 mod outposts;
@@ -15,6 +16,8 @@ mod sublessor;
 
 use std::time::Duration;
 
+pub use claims::Claim;
+pub(crate) use claims::{HeldClaims, renew_claims};
 pub(crate) use grantor::Grantor;
 pub(crate) use holder::{LeaseRun, RouteLeases};
 pub(crate) use sublessor::Stay;
@@ -24,6 +27,8 @@ use crate::call::Resolver;
 use crate::io::Io;
 use crate::wire::SubleaseMessage;
 
+/// A lease is renewed at this age, which leaves most of it for an election and the first commit after it.
+const RENEW_AFTER: Duration = Duration::from_millis(150);
 /// How long an outpost can do without replicas, and how long a change waits for a silent outpost.
 const SUBLEASE: Duration = Duration::from_secs(1);
 

@@ -63,7 +63,8 @@ impl Node {
         let mut roused = false;
         for (id, group) in self.groups.iter_mut().filter(|(id, _)| !followed.contains(id)) {
             let origins = followed.iter().filter_map(|heir| map.group(*heir)?.origin);
-            roused |= group.close(origins.filter(|it| it.parent == *id).map(|it| it.base).next());
+            let base = origins.filter(|it| it.parent == *id).map(|it| it.base).next();
+            roused |= group.close(base, &mut self.io);
         }
         // A group that was closed is ended even if a later move wants it here again.
         if self.groups.keys().eq(&followed) && !self.groups.values().any(Group::is_closed) {
@@ -202,7 +203,7 @@ impl Node {
         self.io.asks.redirect(&earlier, &map);
         while let Some((ask, asker)) = self.io.asks.take_stranded(&map) {
             let problem = Code::ShardUnavailable.because("a shard was split during the request");
-            self.answered(asker, ask, Found::Rejected(problem));
+            self.answered(asker, ask, Found::Rejected(problem), self.io.now);
         }
         self.io.resend_asks();
     }

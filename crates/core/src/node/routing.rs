@@ -2,16 +2,20 @@
 
 use std::collections::BTreeSet;
 
+use torpor_model::Instant;
+
 use super::Node;
 use crate::accounts;
 use crate::asks::Asker;
-use crate::call::CallId;
+use crate::call::{CallId, Conclusion, Held, is_nested};
 use crate::control::ControlRequest;
 use crate::disk::{ReadId, ReadResult};
-use crate::io::{Reader, Signal};
+use crate::event::RequestId;
+use crate::io::{Io, Reader, Signal};
 use crate::lease::{Stay, receive_sublease};
 use crate::map::NodeId;
 use crate::note::Note;
+use crate::schedule::{self, Firings, is_firing};
 use crate::state::Found;
 use crate::wire::{AskId, Envelope, Message};
 
@@ -30,21 +34,24 @@ impl Node {
                 Signal::Recall(held, problem) => self.keyed.recall(held, problem, io),
                 Signal::Admit(job) => self.cells.admit(job, leases, io),
                 Signal::Record(id, conclusion) => self.keyed.record(id, conclusion, io),
-                Signal::Fire { id, call, holder } => self.entry.fire(id, call, holder, io),
+                Signal::Succeeded(id) => self.succeeded(id),
+                Signal::Cancelled(activation) => self.host_calls.activation_ended(activation, io),
+                Signal::Remark(output) => self.logs.add(*output, io),
+                Signal::Fire { client, call, holder } => {
+                    self.entry.dispatch(client, call, holder, io)
+                }
                 Signal::Fired(id, reply) => {
-                    // A scheduler ends with its term, and its firings are then recorded as lost.
-                    let leaders = self.groups.values_mut().filter_map(|it| it.leader.as_mut());
-                    let mut firings = leaders.map(|leader| &mut leader.scheduler.firings);
-                    if let Some(firings) = firings.find(|firings| firings.is_calling(id)) {
-                        firings.replied(id, reply, io);
-                    }
+                    self.with_firing(id, |firings, io| firings.replied(id, reply, io))
                 }
-                Signal::Nest(id, call) => {
-                    self.entry.call(id, call, io.now, &self.cells, leases, io)
+                Signal::Nest(client, call) => {
+                    self.entry.call(client, call, &self.cells, leases, io)
                 }
+                Signal::Inherit(id, until) => self.entry.renew_patience(id, until, io),
                 Signal::Nested(id, reply) => self.host_calls.replied(id, reply, io),
                 Signal::HangUp(id) => self.entry.hung_up(id, io),
-                Signal::Answer(id, result) => self.host_calls.answer(id, result, io),
+                Signal::Answer(id, result) => {
+                    self.host_calls.answer(id, result, &mut self.cells, io)
+                }
                 Signal::Recount(tenant) => self.control.recount(tenant, io),
                 Signal::Gather(id, request) => match *request {
                     ControlRequest::Logs { service, after, limit } => {
@@ -105,16 +112,28 @@ impl Node {
             Message::Report(round, report) => self.hear_report(from, round, report),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
             Message::Answer { ask, term, found } => {
-                if let Some(asker) = io.asks.answer(ask, term) {
-                    self.answered(asker, ask, found);
+                if let Some((asker, asked)) = io.asks.answer(ask, term) {
+                    self.answered(asker, ask, found, asked);
                 }
             }
-            Message::Dispatch { id, call, waited, accept_by } => {
-                self.resolver.dispatch(call_id(id), call, waited, accept_by, &self.leases, io);
+            Message::ClaimsRenewed { claims, asked } => io.claims.renewed(&claims, asked, io.now),
+            Message::Dispatch { id, call, waited, accept_by, patience } => {
+                let held = Held::new(call_id(id), call, waited, accept_by, patience, io.now);
+                self.resolver.dispatch(held, &self.leases, io);
             }
-            Message::Result { id, reply, valid_until } => {
-                self.entry.result(from, id, reply, valid_until, io);
+            Message::RenewPatience { id, timeout } => {
+                self.entry.learn_timeout(id, timeout, true, io);
+                self.renew_patience(id);
             }
+            Message::Patience { id, until } => {
+                if let Some(activation) = self.cells.renew_patience(call_id(id), until) {
+                    self.host_calls.resume(activation, &mut self.cells, &self.leases, io);
+                }
+            }
+            Message::Result { id, reply, valid_until, goes_on } => {
+                self.entry.result(from, id, Conclusion { reply, valid_until, goes_on }, io);
+            }
+            Message::Succeeded { id } => self.succeeded(call_id(id)),
             Message::Return { id, call } => self.entry.returned(id, call, io),
             Message::AskTimeout { id, service } => {
                 let pinned =
@@ -147,14 +166,43 @@ impl Node {
         }
     }
 
-    pub(super) fn answered(&mut self, asker: Asker, ask: AskId, found: Found) {
+    pub(super) fn answered(&mut self, asker: Asker, ask: AskId, found: Found, asked: Instant) {
         let io = &mut self.io;
         match asker {
             Asker::Control(id) => self.control.answered(id, ask, found, io),
             Asker::Bearings => self.root_answered(found),
             Asker::Account => accounts::answered(ask, found, io),
             Asker::Collector(group) => self.repair.collector.answered(group, found),
-            Asker::Keyed(id) => self.keyed.answered(id, found, io),
+            Asker::Keyed(id) => self.keyed.answered(id, found, asked, io),
+            Asker::Firing(place) => schedule::bequest_recorded(ask, place, io),
+        }
+    }
+
+    /// A guest's call and a firing get no more patience than their own leases allow.
+    fn renew_patience(&mut self, id: RequestId) {
+        if is_firing(id) {
+            let mut claimed_until = Instant(0);
+            self.with_firing(id, |firings, io| claimed_until = firings.claimed_until(id, io));
+            self.entry.renew_patience(id, claimed_until, &mut self.io);
+        } else if !is_nested(id) {
+            self.entry.renew_patience(id, Instant::NEVER, &mut self.io);
+        } else if let Some(caller) = self.host_calls.caller_of(id) {
+            self.host_calls.refence(caller, &mut self.cells, &self.leases, &mut self.io);
+        }
+    }
+
+    fn with_firing(&mut self, id: RequestId, act: impl FnOnce(&mut Firings, &mut Io)) {
+        let leaders = self.groups.values_mut().filter_map(|group| group.leader.as_mut());
+        let mut own = leaders.map(|leader| &mut leader.scheduler.firings);
+        match own.find(|firings| firings.is_calling(id)) {
+            Some(firings) => act(firings, &mut self.io),
+            None => schedule::with_bequests(&mut self.io, act),
+        }
+    }
+
+    fn succeeded(&mut self, id: CallId) {
+        if let Some(activation) = self.cells.succeeded(id) {
+            self.host_calls.resume(activation, &mut self.cells, &self.leases, &mut self.io);
         }
     }
 

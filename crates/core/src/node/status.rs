@@ -34,7 +34,7 @@ impl Node {
             serves: self.groups.keys().copied().filter(serves).collect(),
             ready: self.is_ready(now),
             map: self.io.gossip.version(),
-            lingers: self.leases.lingers(),
+            lingers: self.leases.lingers() || self.io.bequests.len() > 0,
             stopping: self.io.stopping.has_begun(),
             engine: Some(self.io.config.engine),
             lacks_code: self.repair.is_behind(&self.io),
@@ -71,8 +71,9 @@ impl Node {
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 12] {
+    pub fn gauges(&self) -> [(&'static str, usize); 13] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
+        let firings = leaders.clone().map(|leader| leader.scheduler.firings.len());
         [
             ("entry_calls", self.entry.len()),
             ("resolving_calls", self.resolver.len()),
@@ -84,7 +85,8 @@ impl Node {
             ("control_requests", self.control.len() + self.logs.len() + self.activities.len()),
             ("asks", self.io.asks.len()),
             ("reads", self.io.reads.len()),
-            ("firings", leaders.clone().map(|leader| leader.scheduler.firings.len()).sum()),
+            ("claims", self.io.claims.len()),
+            ("firings", firings.sum::<usize>() + self.io.bequests.len()),
             ("leader_requests", leaders.map(|leader| leader.requests()).sum()),
         ]
     }

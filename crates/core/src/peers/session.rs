@@ -144,11 +144,12 @@ impl Session {
                     (self.advert, self.advert_sequence) = (advert, sequence);
                 }
                 Message::Advert(_) => {}
-                Message::Dispatch { id, call, waited, accept_by } => {
+                Message::Dispatch { id, call, waited, accept_by, patience } => {
                     // Word that the call was given up may be what overtook it, so it is only refused.
                     let accept_by = if overtaken || stands { Instant(0) } else { accept_by };
                     let waited = waited + lag;
-                    received.messages.push(Message::Dispatch { id, call, waited, accept_by });
+                    let dispatch = Message::Dispatch { id, call, waited, accept_by, patience };
+                    received.messages.push(dispatch);
                 }
                 other => received.messages.push(other),
             }

@@ -1,7 +1,8 @@
 //! Claimed ticks, from their claim until their outcome is recorded.
 //!
 //! A firing is an ordinary call through this node's entry. It is made again only after a reply
-//! which proves that the guest did not run.
+//! which proves that the guest did not run. It acts under its claim, which a leader holds for as long
+//! as it is known to lead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,14 +10,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_model::call::{Call, Reply, Request, Scheme, header};
 use torpor_model::schedule::{Firing, FiringTiming, format_tick};
-use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind};
+use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, ServiceId};
 
 use super::WallTime;
-use crate::call::home;
+use crate::call::{Client, home};
 use crate::event::{FencedReply, RequestId};
 use crate::io::{Io, Signal};
-use crate::map::{GroupId, Hash};
+use crate::lease::Claim;
+use crate::map::Hash;
 use crate::note::Note;
+use crate::planted::Bug;
 use crate::shares::Tally;
 use crate::state::schedules::{Due, Ended, Place};
 use crate::timed::Timed;
@@ -51,6 +54,9 @@ pub(crate) struct Firings {
     pub(super) ended: VecDeque<Ended>,
     /// All of the above.
     tally: Tally,
+    /// Until when no later leader takes these claims for lost. None once they are bequeathed: each is
+    /// then renewed by itself.
+    pub leads_until: Option<Instant>,
 }
 
 struct Claimed {
@@ -63,6 +69,10 @@ struct Claimed {
 }
 
 impl Firings {
+    pub(super) fn of_leader() -> Firings {
+        Firings { leads_until: Some(Instant(0)), ..Firings::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.tally.total()
     }
@@ -94,7 +104,7 @@ impl Firings {
         self.waiting.insert(RequestId(io.number() | FIRING_BIT), until, claimed);
     }
 
-    pub(super) fn poll(&mut self, group: GroupId, io: &mut Io) {
+    pub(super) fn poll(&mut self, io: &mut Io) {
         if io.now < self.next_due() {
             return;
         }
@@ -105,22 +115,28 @@ impl Firings {
             self.turns.extend(line.is_empty().then(|| tenant.clone()));
             line.push_back((id, claimed));
         }
-        let mut holders = io.holders(group);
-        // A stopping node offers nothing, but may be the only one.
-        holders.extend((holders.is_empty() && io.stopping.has_begun()).then_some(io.config.node));
         while self.window.len() < WINDOW_CALLS
             && let Some((id, mut claimed)) = self.next_in_turn()
         {
-            if io.now > claimed.expires_at {
+            let claimed_until = self.claim_ends(claimed.due.place, io);
+            if io.now > claimed.expires_at
+                || (self.leads_until.is_none() && io.now >= claimed_until)
+            {
                 self.end(*claimed);
                 continue;
             }
             claimed.called_at = io.now;
+            let mut holders = io.holders(io.shard_of(&claimed.due.service));
+            // A stopping node offers nothing, but may be the only one.
+            holders
+                .extend((holders.is_empty() && io.stopping.has_begun()).then_some(io.config.node));
             // Whichever node leads, it runs at its home, and after each refusal at the next replica.
             match home(Hash::of_service(&claimed.due.service), claimed.refusals().into(), &holders)
             {
                 Some(holder) => {
-                    io.signal(Signal::Fire { id, call: claimed.call(), holder });
+                    let call = claimed.call();
+                    let client = Client::new(id, &call, io.now, claimed_until);
+                    io.signal(Signal::Fire { client, call, holder });
                     self.window.insert(id, io.now + WINDOW_STAY, ());
                     self.calling.insert(id, claimed);
                 }
@@ -148,6 +164,48 @@ impl Firings {
         self.ended.drain(..count).for_each(|ended| self.tally.remove(&ended.service.tenant));
     }
 
+    pub(super) fn take_ended(&mut self) -> VecDeque<Ended> {
+        self.ended.iter().for_each(|ended| self.tally.remove(&ended.service.tenant));
+        std::mem::take(&mut self.ended)
+    }
+
+    /// Gives every firing to `heir`, each with a claim of its own.
+    pub(super) fn hand_to(&mut self, heir: &mut Firings, io: &mut Io) {
+        let ends = self.leads_until.expect("only a leader's firings are handed on");
+        let Firings { mut waiting, lines, calling, ended, .. } =
+            std::mem::replace(self, Firings { leads_until: Some(ends), ..Firings::default() });
+        let mut hold = |service: &ServiceId, place| {
+            heir.tally.add(&service.tenant);
+            io.claims.hold(Claim::Tick(place), Hash::of_service(service), ends);
+        };
+        while let (due, Some((id, claimed))) = (waiting.next_due(), waiting.pop_due(Instant::NEVER))
+        {
+            hold(&claimed.due.service, claimed.due.place);
+            heir.waiting.insert(id, due, claimed);
+        }
+        for (id, claimed) in lines.into_values().flatten() {
+            hold(&claimed.due.service, claimed.due.place);
+            heir.waiting.insert(id, Instant(0), claimed);
+        }
+        calling.values().for_each(|claimed| hold(&claimed.due.service, claimed.due.place));
+        ended.iter().for_each(|ended| hold(&ended.service, ended.place));
+        heir.calling.extend(calling);
+        heir.ended.extend(ended);
+    }
+
+    fn claim_ends(&self, place: Place, io: &Io) -> Instant {
+        let held = || io.claims.ends(Claim::Tick(place), io.now);
+        match io.planted(Bug::FireWithoutClaim) {
+            false => self.leads_until.or_else(held).unwrap_or_default(),
+            true => Instant::NEVER,
+        }
+    }
+
+    /// Until when the guest of a firing may act, unless its claim is renewed.
+    pub fn claimed_until(&self, id: RequestId, io: &Io) -> Instant {
+        self.calling.get(&id).map_or(Instant(0), |claimed| self.claim_ends(claimed.due.place, io))
+    }
+
     /// Its schedule is gone, so every further attempt would be refused.
     pub(super) fn withdraw(&mut self, place: Place) {
         for id in self.waiting.keys_where(|_, claimed| claimed.due.place == place) {
@@ -157,10 +215,6 @@ impl Firings {
         let lined = self.lines.values_mut().flatten().map(|(_, claimed)| claimed);
         let due = lined.chain(self.calling.values_mut());
         due.filter(|it| it.due.place == place).for_each(|it| it.expires_at = Instant(0));
-    }
-
-    pub fn any_called_before(&self, time: Instant) -> bool {
-        self.calling.values().any(|claimed| claimed.called_at < time)
     }
 
     pub fn is_calling(&self, id: RequestId) -> bool {

@@ -4,25 +4,27 @@
 //! read ahead ──► claim (one entry per batch) ──► fire (ordinary calls) ──► record (one entry per batch)
 //! ```
 //!
-//! It holds only the ticks that it has claimed, and has one timer for all the rest. It claims nothing
-//! until it has recorded the claims of earlier leaders as lost, because those may have run.
+//! It holds only the ticks that it has claimed, and has one timer for all the rest. The claims of earlier
+//! leaders may have run, so it never fires them. It records them as lost once nobody renews them.
 
+mod bequest;
 mod firings;
 mod read_ahead;
 mod wall;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_model::Instant;
 
-use self::firings::Firings;
-pub(crate) use self::firings::is_firing;
+pub(crate) use self::bequest::{Bequests, bequest_recorded, poll_bequests, with_bequests};
+pub(crate) use self::firings::{Firings, is_firing};
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{WallClocks, WallTime};
 use crate::io::Io;
 use crate::map::GroupId;
 use crate::note::Note;
-use crate::state::schedules::{BATCH_MAX, Outlook, ScheduleCommand};
+use crate::state::schedules::{BATCH_MAX, Due, Outlook, Place, ScheduleCommand};
 
 /// A claim is proposed this long before a tick is due, so that its commit delays nothing. It is also
 /// how early a change of leader can lose a tick that had not started.
@@ -43,7 +45,7 @@ const RECORD_AFTER: Duration = Duration::from_millis(50);
 /// The scheduler has at most one command of each of these on its way through the log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Step {
-    /// Recovers, claims or rewinds.
+    /// Ends inherited claims, makes new ones, or rewinds.
     Advance,
     Record,
 }
@@ -52,7 +54,7 @@ pub(crate) struct Scheduler {
     group: GroupId,
     /// As of the last applied entry.
     outlook: Outlook,
-    recovered: bool,
+    inherited: Inherited,
     /// For how many ticks the clocks have been far behind the schedules.
     behind_ticks: u32,
     /// When to look at the outlook again.
@@ -69,13 +71,25 @@ pub(crate) struct Scheduler {
     pub read_ahead: ReadAhead,
 }
 
+/// The claims of earlier leaders.
+enum Inherited {
+    /// No entry of this term has shown the outlook yet.
+    Unknown,
+    /// They lie up to this place. Those that were `spared` when the others were last ended are left.
+    UpTo {
+        place: Place,
+        spared: Option<BTreeSet<Place>>,
+    },
+    None,
+}
+
 impl Scheduler {
     pub fn new(group: GroupId) -> Scheduler {
         Scheduler {
             group,
             outlook: Outlook::default(),
             // The root has no services.
-            recovered: group.is_root(),
+            inherited: if group.is_root() { Inherited::None } else { Inherited::Unknown },
             behind_ticks: 0,
             advance_at: Instant(0),
             claim_ahead_ms: CLAIM_AHEAD_MS,
@@ -83,7 +97,7 @@ impl Scheduler {
             record_at: Instant::NEVER,
             recording: 0,
             paused: false,
-            firings: Firings::default(),
+            firings: Firings::of_leader(),
             read_ahead: ReadAhead::default(),
         }
     }
@@ -104,7 +118,7 @@ impl Scheduler {
     }
 
     pub fn poll(&mut self, term: u64, io: &mut Io) {
-        self.firings.poll(self.group, io);
+        self.firings.poll(io);
         self.read_ahead.poll(self.group, term, self.outlook.next, io);
         if !self.firings.ended.is_empty() {
             let urgent = self.firings.ended.len() >= RECORD_FIRINGS_MAX.min(self.firings.room(io));
@@ -114,15 +128,20 @@ impl Scheduler {
     }
 
     /// The command to propose for a step that has none on its way. If the proposal is dropped, it
-    /// is made again later.
-    pub fn command(&mut self, step: Step, io: &mut Io) -> Option<ScheduleCommand> {
+    /// is made again later. `live` gives the inherited claims that are still renewed, once that is known.
+    pub fn command(
+        &mut self,
+        step: Step,
+        live: impl FnOnce(Instant) -> Option<BTreeSet<Place>>,
+        io: &mut Io,
+    ) -> Option<ScheduleCommand> {
         let at = if step == Step::Advance { &mut self.advance_at } else { &mut self.record_at };
         if io.now < *at {
             return None;
         }
         *at = Instant::NEVER;
         match step {
-            Step::Advance => self.advance(io),
+            Step::Advance => self.expire(|| live(io.now)).or_else(|| self.advance(io)),
             Step::Record => {
                 let ended = &self.firings.ended;
                 self.recording = ended.len().min(RECORD_FIRINGS_MAX);
@@ -131,13 +150,25 @@ impl Scheduler {
         }
     }
 
+    fn expire(
+        &mut self,
+        live: impl FnOnce() -> Option<BTreeSet<Place>>,
+    ) -> Option<ScheduleCommand> {
+        let (up_to, except) = match &self.inherited {
+            // This ends nothing, and shows what there is.
+            Inherited::Unknown => (Place::default(), BTreeSet::new()),
+            Inherited::UpTo { place, spared } => {
+                (*place, live().filter(|live| Some(live) != spared.as_ref())?)
+            }
+            Inherited::None => return None,
+        };
+        Some(ScheduleCommand::Expire { up_to, except })
+    }
+
     fn advance(&mut self, io: &mut Io) -> Option<ScheduleCommand> {
-        if !self.recovered {
-            return Some(ScheduleCommand::Recover);
-        }
         let time = WallTime::of(self.group, io).filter(|_| !self.paused)?;
         if self.outlook.rewinding || self.behind_ticks >= SET_BACK_TICKS {
-            if self.outlook.has_claims {
+            if self.outlook.first_claim.is_some() {
                 return None;
             }
             if std::mem::take(&mut self.behind_ticks) > 0 {
@@ -172,11 +203,30 @@ impl Scheduler {
             let storm = outlook.claimed.len() >= STORM_TICKS;
             self.claim_ahead_ms = if storm { STORM_CLAIM_AHEAD_MS } else { CLAIM_AHEAD_MS };
         }
-        self.recovered |= step.is_some() && !outlook.has_claims;
+        let (place, spared) = match std::mem::replace(&mut self.inherited, Inherited::None) {
+            Inherited::Unknown => (Some(outlook.cursor), None),
+            Inherited::UpTo { place, spared } => (Some(place), outlook.spared.take().or(spared)),
+            Inherited::None => (None, None),
+        };
+        if let Some(place) =
+            place.filter(|it| outlook.first_claim.is_some_and(|first| first <= *it))
+        {
+            self.inherited = Inherited::UpTo { place, spared };
+        }
         outlook.withdrawn.iter().for_each(|place| self.firings.withdraw(*place));
-        for due in std::mem::take(&mut outlook.claimed) {
+        self.take_claims(std::mem::take(&mut outlook.claimed), io);
+        (self.outlook, self.advance_at) = (outlook, io.now);
+    }
+
+    fn take_claims(&mut self, claimed: Vec<Due>, io: &mut Io) {
+        for due in claimed {
             self.firings.add(due, self.claimed_at.expect("it made the claim"), io);
         }
-        (self.outlook, self.advance_at) = (outlook, io.now);
+    }
+
+    /// The term is over. `claimed` has the ticks of a claim that was applied only after that.
+    pub fn bequeath(&mut self, claimed: Vec<Due>, io: &mut Io) {
+        self.take_claims(claimed, io);
+        bequest::bequeath(&mut self.firings, io);
     }
 }

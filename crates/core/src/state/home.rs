@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use torpor_model::ServiceId;
 
 use super::rows::{self, DiskError, Row, RowsMut, Space};
-use super::schedules::Due;
+use super::schedules::{Due, ScheduleCommand};
 use super::{Command, Query, expiry};
 use crate::map::Hash;
 
@@ -22,6 +22,10 @@ impl Command {
             Command::Finish(finish) => Hash::of_call(&finish.service, &finish.key),
             Command::PutTenant { tenant } | Command::AddToken { tenant, .. } => {
                 Hash::of_tenant(tenant)
+            }
+            // Others than the leader record one firing at a time.
+            Command::Schedules(ScheduleCommand::Record(ended)) => {
+                Hash::of_service(&ended.first()?.service)
             }
             Command::Mark
             | Command::AnonymousChange(_)

@@ -16,14 +16,15 @@ use crate::activity::ActivityMessage;
 use crate::config::Boot;
 use crate::disk::{Chunk, LogPosition};
 use crate::event::RequestId;
+use crate::lease::Claim;
 use crate::logs::LogMessage;
 use crate::map::{ClusterMap, Era, GroupId, Hash, MapVersion, NodeId};
 use crate::recovery::{Order, Report, Round};
-use crate::state::{Command, Found, Query, Token};
+use crate::state::{Command, Found, Query};
 
-/// The first byte of every encoded envelope. A release that raises it must also speak the version of the
-/// release before, or clusters could not be upgraded one node at a time (`docs/upgrading.md`).
-pub const VERSION: u8 = 3;
+/// The first byte of every encoded envelope. Nodes speak only their own version, so an upgrade that raises
+/// it stops all nodes (`docs/upgrading.md`).
+pub const VERSION: u8 = 4;
 
 /// An envelope is closed once it holds this much.
 pub(crate) const ENVELOPE_BYTES_FULL: usize = 1 << 20;
@@ -86,18 +87,34 @@ pub enum Message {
         term: u64,
         found: Found,
     },
-    /// `accept_by` is on the receiver's clock, and `waited` is the call's age.
+    /// `accept_by` and `patience` are on the receiver's clock, and `waited` is the call's age.
     Dispatch {
         id: RequestId,
         call: Call,
         waited: Duration,
         accept_by: Instant,
+        patience: Instant,
     },
-    /// `valid_until` is on the receiver's clock.
+    /// The holder wants more patience for a call that it holds to this `timeout`.
+    RenewPatience {
+        id: RequestId,
+        timeout: Duration,
+    },
+    /// The entry reports no failure of its own before `until`, on the receiver's clock.
+    Patience {
+        id: RequestId,
+        until: Instant,
+    },
+    /// `valid_until` is on the receiver's clock. If the activation `goes_on`, it may still act.
     Result {
         id: RequestId,
         reply: Reply,
         valid_until: Instant,
+        goes_on: bool,
+    },
+    /// The entry has taken a success whose activation goes on.
+    Succeeded {
+        id: RequestId,
     },
     /// Takes the `lane` of its dispatch, so that it cannot overtake that unnoticed.
     Abandon {
@@ -113,6 +130,11 @@ pub enum Message {
         group: GroupId,
         asked: Instant,
         index: u64,
+    },
+    /// The claims that were still alive when the receiver's renewal came. `asked` is its own stamp.
+    ClaimsRenewed {
+        claims: Vec<Claim>,
+        asked: Instant,
     },
     /// The sender's time since the Unix epoch. Sent on every tick.
     WallClock(Duration),
@@ -202,7 +224,10 @@ pub enum LeaderMessage {
     Confirm {
         applied: u64,
     },
-    RenewClaims(Vec<Token>),
+    RenewClaims {
+        claims: Vec<Claim>,
+        asked: Instant,
+    },
     /// Renews the lease of `ancestor`, which was handed over, for the calls that still run under it.
     RenewLingering {
         ancestor: GroupId,
@@ -289,8 +314,11 @@ pub enum Guard {
     None,
     /// The boots that synced some code must still be a quorum of the replicas.
     Synced(Vec<(NodeId, Boot)>),
-    /// A result counts only until its holder's lease ends.
+    /// A result or a write counts only until the first lease of its activation ends.
     Fence(Instant),
+    /// The same for a result whose activation may still act. If that is late, its claim must run out
+    /// before anybody says `lease_lost`.
+    FenceWhileActing(Instant),
 }
 
 impl Op {
@@ -326,6 +354,9 @@ impl Message {
             } => Lane::for_body(&response.body),
             Message::Abandon { lane, .. } => *lane,
             Message::Result { .. }
+            | Message::RenewPatience { .. }
+            | Message::Patience { .. }
+            | Message::Succeeded { .. }
             | Message::AskTimeout { .. }
             | Message::Timeout { .. }
             | Message::Disown { .. } => Lane::Calls,

@@ -175,7 +175,7 @@ impl Driver {
             }
             Input::Host(HostEvent::Beat(host)) => Event::HostBeat(host),
             Input::Host(HostEvent::Finished(host, finished)) => Event::Finished(host, finished),
-            Input::Host(HostEvent::Guest(_, message)) => Event::Guest(message),
+            Input::Host(HostEvent::Guest(host, message)) => Event::Guest(host, message),
             Input::Host(HostEvent::Down(host)) => Event::HostDown(host),
         })
     }
@@ -214,8 +214,8 @@ impl Driver {
             Effect::Cancel { host, id } => hosts.cancel(host, id),
             Effect::KillHost(host) => hosts.kill(host),
             Effect::Answer { host, id, result } => hosts.answer(host, id, result),
-            Effect::SendOutbound { id, tenant, outbound } => {
-                self.outputs.outbound.send(id, tenant, *outbound);
+            Effect::SendOutbound { id, tenant, outbound, valid_until } => {
+                self.outputs.outbound.send(id, tenant, *outbound, valid_until);
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
             Effect::Map(map) => self.outputs.links.follow(map),

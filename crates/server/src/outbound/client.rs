@@ -16,7 +16,7 @@ use torpor_model::call::{Request, Response};
 use torpor_model::grants::Origin;
 use torpor_model::host_call::{HostFailure, NetworkFailure, Outbound};
 use torpor_model::limits::BODY_BYTES_MAX;
-use torpor_model::{Code, Name};
+use torpor_model::{Code, Instant, Name};
 
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place};
@@ -48,7 +48,13 @@ impl Client {
         self.idle.lock().expect("a panic ends the process")
     }
 
-    pub async fn send(&self, tenant: Name, outbound: Outbound) -> Failed<Response> {
+    /// None if the connection was ready only after `valid_until`. It is then kept for the next try.
+    pub async fn send(
+        &self,
+        tenant: Name,
+        outbound: Outbound,
+        valid_until: Instant,
+    ) -> Failed<Option<Response>> {
         let claim = |shares: &Shares, units, what| {
             shares.try_claim(Some(tenant.clone()), units).ok_or_else(|| no_room_for(what))
         };
@@ -63,13 +69,17 @@ impl Client {
         let connecting = self.connection(&place);
         let mut connection =
             within(outbound.connect_timeout, NetworkFailure::ConnectTimeout, connecting).await??;
+        if now() >= valid_until {
+            self.idle().put(place, connection, now());
+            return Ok(None);
+        }
         let head = connection.sender.send_request(request);
         let head =
             within(outbound.first_byte_timeout, NetworkFailure::ResponseTimeout, head).await?;
         let head = head.or(Err(NetworkFailure::ResponseIncomplete))?;
         let response = collect(head, received, outbound.between_bytes_timeout).await?;
         self.idle().put(place, connection, now());
-        Ok(response)
+        Ok(Some(response))
     }
 
     async fn connection(&self, place: &Place) -> Result<Connection, NetworkFailure> {

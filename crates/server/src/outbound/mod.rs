@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use torpor_core::event::Event;
-use torpor_model::Name;
 use torpor_model::host_call::{self, HostCallId, HostReply};
+use torpor_model::{Instant, Name};
 
 use self::client::Client;
 use self::dial::{Dialer, LOOKUPS_MAX};
@@ -74,14 +74,23 @@ impl Outbound {
         Ok(Outbound { runtime: Some(runtime), shared })
     }
 
-    pub fn send(&self, id: HostCallId, tenant: Name, outbound: host_call::Outbound) {
+    pub fn send(
+        &self,
+        id: HostCallId,
+        tenant: Name,
+        outbound: host_call::Outbound,
+        valid_until: Instant,
+    ) {
         let shared = self.shared.clone();
         // Held over the spawn, so that a quick task finds its own entry.
         let mut tasks = self.shared.tasks();
         let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {
-            let result = shared.client.send(tenant, outbound).await.map(HostReply::Outbound);
+            let event = match shared.client.send(tenant, outbound, valid_until).await.transpose() {
+                Some(result) => Event::Outbound { id, result: result.map(HostReply::Outbound) },
+                None => Event::OutboundFenced(id),
+            };
             shared.tasks().remove(&id);
-            shared.inputs.complete(Event::Outbound { id, result }).await;
+            shared.inputs.complete(event).await;
         });
         tasks.insert(id, task.abort_handle());
     }

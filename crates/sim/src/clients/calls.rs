@@ -105,6 +105,7 @@ impl World {
         };
         if let Some(key) = &key {
             self.clients.keys.entry((service.clone(), key.clone())).or_default();
+            self.observer.effects.keys.insert(id.0, (service.clone(), key.clone()));
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
         self.clients.calls.insert(id, OpenCall { record, asked, deployed, then });
@@ -129,18 +130,19 @@ impl World {
 
     pub fn answer_call(&mut self, entry: NodeId, id: RequestId, fenced: FencedReply) {
         if self.clients.calls.contains_key(&id) {
-            self.take_reply(id, fenced.release(self.clock(entry)));
+            let confirmed = fenced.is_confirmed.then_some(entry);
+            self.take_reply(id, fenced.release(self.clock(entry)), confirmed);
         } else if !self.clients.hung_up.remove(&id) {
             self.fail("AnsweredTwice", format_args!("n{} answered call {}", entry.0, id.0));
         }
     }
 
-    pub(super) fn take_reply(&mut self, id: RequestId, reply: Reply) {
+    pub(super) fn take_reply(&mut self, id: RequestId, reply: Reply, confirmed: Option<NodeId>) {
         let open = &self.clients.calls[&id];
         let (service, key) = (open.record.service.clone(), open.record.key.clone());
         let answer = answer_of(&reply);
         if let Some(guest) = &answer.guest {
-            self.observe_result(&service, key.as_ref(), guest.nonce);
+            self.observe_result(&service, key.as_ref(), guest.nonce, confirmed);
         }
         for (reached, rare) in [
             (answer.replayed, Rare::OutcomeReplayed),
@@ -186,6 +188,7 @@ impl World {
         {
             self.clients.keys.insert((record.service.clone(), key.clone()), true);
         }
+        self.observer.effects.call_ended(&record);
         self.history.push(record.into());
         self.after(super::REACTION, move |world| then(world, answer));
     }

@@ -2,22 +2,21 @@
 //! and the history records what it was told, key by key.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_check::history::{Access, Effect, Record};
-use torpor_core::event::Event;
 use torpor_core::map::NodeId;
+use torpor_core::state;
 use torpor_model::activation::Activation;
-use torpor_model::host_call::{
-    FromGuest, HostCall, HostCallId, HostFailure, HostReply, HostResult,
-};
+use torpor_model::host_call::{HostCall, HostCallId, HostFailure, HostReply, HostResult};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::{Code, Executed, Instant, ServiceId};
 
 use super::CallDraft;
 use crate::dice::{ms, secs, us};
-use crate::guests::sleep_of;
-use crate::observer::node_index;
+use crate::guests::{goes_on, sleep_of};
+use crate::observer::{Actor, node_index};
 use crate::rare::Rare;
 use crate::world::{Script, World};
 
@@ -48,12 +47,15 @@ struct Guest {
     deadline: Instant,
     wakes: Instant,
     only_reads: bool,
+    actor: Actor,
 }
 
 struct Operation {
     guest: Guest,
     op: KeyValueOp,
     start: Instant,
+    /// Its call had been given up by then.
+    is_late: bool,
 }
 
 impl World {
@@ -65,13 +67,30 @@ impl World {
 
     pub(super) fn call_for_data(&mut self) {
         let Some(entry) = self.workload_entry() else { return };
-        let life = self.dice.scale(ms(20), secs(4));
         let draft = CallDraft {
-            target: format!("/sleep/{}{PATH_END}", life.as_millis()),
+            target: self.draft_data_use(),
+            key: self.dice.percent(self.setup.workload.keyed_percent).then(|| self.new_key()),
             timeout: self.dice.percent(50).then(|| self.dice.scale(ms(20), secs(1))),
             ..CallDraft::plain(&self.dice.pick(&self.clients.services))
         };
-        self.call(entry, draft, Box::new(|_, _| {}));
+        self.call(entry, draft.clone(), Box::new(|_, _| {}));
+        // Only a second request makes a ledger close a claim whose holder it has lost.
+        if draft.key.is_some() {
+            let pause = self.dice.scale(ms(10), secs(3));
+            self.after(pause, move |world| {
+                if let Some(entry) = world.workload_entry() {
+                    world.call(entry, CallDraft { timeout: None, ..draft }, Box::new(|_, _| {}));
+                }
+            });
+        }
+    }
+
+    /// Some guests outlive a lease, and some go on after their response.
+    pub(super) fn draft_data_use(&mut self) -> String {
+        let lives = [self.dice.scale(ms(20), secs(4)), self.dice.between(secs(2), secs(5))];
+        let life = self.dice.weighted(&[(3, lives[0]), (1, lives[1])]).as_millis();
+        let after = if self.dice.percent(20) { "/after" } else { "" };
+        format!("/sleep/{life}{after}{PATH_END}")
     }
 
     /// Has a guest read all data of a service, unless it is deleted, for the checkers to judge.
@@ -93,21 +112,30 @@ impl World {
     }
 
     /// A guest has started.
-    pub fn start_data_use(&mut self, node: NodeId, activation: &Activation) {
-        if activation.request.target.ends_with(PATH_END) {
+    pub fn start_data_use(&mut self, node: NodeId, activation: &Activation, actor: &Actor) {
+        let target = &activation.request.target;
+        if target.ends_with(PATH_END) && !target.contains("/call/") {
             let id = HostCallId { activation: activation.lease.id, number: 0 };
-            let deadline = self.machines[node].clock.when(activation.lease.deadline);
+            let own_limit = self.clock(node) + activation.limits.timeout.0;
+            let limit =
+                if goes_on(&activation.request) { own_limit } else { activation.lease.deadline };
+            let (deadline, actor) = (self.machines[node].clock.when(limit), actor.clone());
             let (service, wakes) =
                 (activation.service.clone(), self.now + sleep_of(&activation.request));
             let only_reads = activation.request.target == READER_PATH;
-            self.plan_operation(Guest { node, id, service, deadline, wakes, only_reads });
+            self.plan_operation(Guest { node, id, service, deadline, wakes, only_reads, actor });
         }
     }
 
     fn plan_operation(&mut self, guest: Guest) {
-        let pause = self.dice.scale(us(100), ms(100));
+        // A failure comes between two operations only if they lie far apart.
+        let pause = match !guest.only_reads && self.dice.percent(30) {
+            true => self.dice.between(Duration::ZERO, guest.deadline.min(guest.wakes) - self.now),
+            false => self.dice.scale(us(100), ms(100)),
+        };
         self.after_in(guest.node, pause, move |world| {
-            if world.now < guest.deadline.min(guest.wakes) {
+            let runs = world.host_of(guest.node, guest.id.activation).is_some();
+            if runs && world.now < guest.deadline.min(guest.wakes) {
                 world.start_operation(guest);
             }
         });
@@ -120,8 +148,18 @@ impl World {
         };
         let place = self.next_id();
         let call = HostCall::KeyValue(KeyValueCall { store: STORE.into(), op: op.clone() });
-        self.tell(guest.node, Event::Guest(FromGuest::Call(guest.id, call)));
-        self.clients.data.open.insert(place, Operation { guest, op, start: self.now });
+        self.tell_as_guest(guest.node, guest.id, call);
+        let is_late = self.observer.effects.is_given_up(&guest.actor, self.now);
+        self.clients.data.open.insert(place, Operation { guest, op, start: self.now, is_late });
+    }
+
+    /// A write has reached a node that would take it, if it led. Only a value tells whose it is.
+    pub fn observe_write_offered(&mut self, access: &state::Access) {
+        let op = &access.call.op;
+        let has_value = matches!(op, KeyValueOp::Set(_) | KeyValueOp::Swap { .. });
+        if let Some(open) = self.clients.data.open.values().find(|it| has_value && it.op == *op) {
+            self.observe_act(&open.guest.actor.clone(), access);
+        }
     }
 
     fn draft_operation(&mut self, service: &ServiceId) -> KeyValueOp {
@@ -186,9 +224,14 @@ impl World {
     }
 
     fn record_operation(&mut self, operation: Operation, reply: Option<KeyValueReply>) {
-        let Operation { guest: Guest { node, service, deadline, .. }, op, start } = operation;
+        let Operation { guest: Guest { node, service, deadline, actor, .. }, op, start, is_late } =
+            operation;
         let (holder, end) = (node_index(node), reply.is_some().then_some(self.now));
+        let deadline = deadline.min(self.observer.effects.failed_at(&actor).unwrap_or(deadline));
         for (key, effect) in effects(op, reply) {
+            if is_late && end.is_some() && effect.writes() {
+                self.fail("ActedAfterFailure", format_args!("{actor:?} caused {effect:?}"));
+            }
             if let Effect::Get(value) = &effect {
                 let value = value.clone().map(Bytes::from);
                 self.clients.data.last_read.insert((service.clone(), key.clone()), value);

@@ -15,11 +15,12 @@ use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, Outbound, ServiceCall,
 };
 use torpor_model::limits::CALL_DEPTH_MAX;
-use torpor_model::{Name, Revision, ServiceId};
+use torpor_model::{Instant, Name, Revision, ServiceId};
 
 use super::CallDraft;
 use crate::dice::{ms, secs};
 use crate::guests;
+use crate::observer::Actor;
 use crate::world::World;
 
 /// The variable in which a revision repeats what it grants, so that a guest can tell.
@@ -71,19 +72,22 @@ impl World {
         let wait = self.dice.scale(ms(1), secs(3)).as_millis();
         match target.is_empty() || self.dice.percent(20) {
             true => format!("{target}/sleep/{wait}/fetch/{}", self.dice.pick(&HOSTS)),
-            false => target + &self.dice.pick(&["/echo".into(), format!("/sleep/{wait}")]),
+            false => {
+                let ends = ["/echo".into(), format!("/sleep/{wait}"), self.draft_data_use()];
+                target + &self.dice.pick(&ends)
+            }
         }
     }
 
     /// A guest starts.
-    pub fn run_errand(&mut self, node: NodeId, activation: &Activation) {
+    pub fn run_errand(&mut self, node: NodeId, activation: &Activation, actor: Actor) {
         self.check_callee(node, activation);
         let parts: Vec<_> = activation.request.target.splitn(6, '/').collect();
         match parts[..] {
             ["", "sleep", _, "call", callee, rest] => {
-                self.call_service(node, activation, callee, rest)
+                self.call_service(node, (activation, actor), callee, rest)
             }
-            ["", "sleep", _, "fetch", host] => self.fetch(node, activation, host),
+            ["", "sleep", _, "fetch", host] => self.fetch(node, (activation, actor), host),
             _ => {}
         }
     }
@@ -101,7 +105,14 @@ impl World {
         }
     }
 
-    fn call_service(&mut self, node: NodeId, activation: &Activation, callee: &str, rest: &str) {
+    fn call_service(
+        &mut self,
+        node: NodeId,
+        guest: (&Activation, Actor),
+        callee: &str,
+        rest: &str,
+    ) {
+        let (activation, actor) = guest;
         let Activation { service, request, lease, .. } = activation;
         let (depth, time_left) = (request.depth(), lease.deadline - self.clock(node));
         let name: Name = callee.parse().expect("it is a service's name");
@@ -116,6 +127,7 @@ impl World {
         self.observe_forwarding(number);
         let caller = Caller { service: service.service.clone(), depth, time_left };
         self.clients.errands.callers.insert(number.0, caller);
+        self.observer.effects.callers.insert(number.0, actor.clone());
         let headers = &mut call.request.headers;
         headers
             .extend(call.key.map(|key| (header::IDEMPOTENCY_KEY.into(), key.to_string().into())));
@@ -126,7 +138,7 @@ impl World {
             world.check_grant(granted, &result);
             world.end_service_call(node, number, result);
         };
-        self.host_call(node, (activation, 0), HostCall::Service(call), Box::new(then));
+        self.host_call(node, (activation, actor), HostCall::Service(call), Box::new(then));
     }
 
     fn end_service_call(&mut self, node: NodeId, id: RequestId, result: Option<HostResult>) {
@@ -134,13 +146,14 @@ impl World {
             _ if !self.clients.calls.contains_key(&id) => {}
             Some(Ok(HostReply::Service { reply, valid_until })) => {
                 self.count_ending(format!("guest's call: {}", reply.kind().as_str()));
-                self.take_reply(id, reply.fenced(valid_until, self.clock(node)));
+                let confirmed = (valid_until == Instant::NEVER).then_some(node);
+                self.take_reply(id, reply.fenced(valid_until, self.clock(node)), confirmed);
             }
             _ => self.end_call(id, Ending::HungUp),
         }
     }
 
-    fn fetch(&mut self, node: NodeId, activation: &Activation, host: &str) {
+    fn fetch(&mut self, node: NodeId, (activation, actor): (&Activation, Actor), host: &str) {
         let body = bytes::Bytes::from(self.next_id().to_string());
         let request =
             Request { authority: host.into(), body: body.clone(), ..activation.request.clone() };
@@ -158,7 +171,7 @@ impl World {
                 _ => {}
             }
         };
-        self.host_call(node, (activation, 0), HostCall::Outbound(outbound), Box::new(then));
+        self.host_call(node, (activation, actor), HostCall::Outbound(outbound), Box::new(then));
     }
 
     fn check_grant(&mut self, granted: bool, result: &Option<HostResult>) {

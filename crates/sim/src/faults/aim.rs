@@ -100,8 +100,8 @@ impl Moment {
                 Topic::of(envelope).map_or(Moment::Other, Moment::Receives)
             }
             Event::Call { .. } => Moment::TakesCall,
-            Event::Guest(_) => Moment::GuestAsks,
-            Event::Finished(..) => Moment::GuestEnded,
+            Event::Guest(..) => Moment::GuestAsks,
+            Event::Finished(..) | Event::Responded(..) => Moment::GuestEnded,
             Event::Written(_) => Moment::Wrote,
             Event::CodePushed { .. } => Moment::CodePushed,
             _ => Moment::Other,

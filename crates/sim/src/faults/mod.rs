@@ -71,6 +71,8 @@ faults! {
     WallClockJump 1,
     KillHost 2,
     FreezeHost 2,
+    /// A cell host reports on an activation that is not its own.
+    CorruptHost 1,
     Wipe 4,
     DamageStore 2,
     /// The data folder is put back in time, and the witness stays.
@@ -182,7 +184,9 @@ impl World {
                     others.iter().partition(|_| self.dice.percent(40));
                 self.separate(own.into_iter().chain([node]).collect(), &rest, None, span);
             }
-            Fault::KillHost | Fault::FreezeHost => return self.strike_host(fault, node, span),
+            Fault::KillHost | Fault::FreezeHost | Fault::CorruptHost => {
+                return self.strike_host(fault, node, span);
+            }
             Fault::Wipe | Fault::DamageStore | Fault::OldDisk | Fault::OldMachine => {
                 return self.harm_disk(fault, node, span);
             }
@@ -225,6 +229,7 @@ impl World {
         let host = hosts.iter().find(|host| self.host(node, **host).is_busy()).unwrap_or(&hosts[0]);
         match fault {
             Fault::KillHost => self.kill_host(node, *host),
+            Fault::CorruptHost => self.corrupt_host(node, *host),
             _ => self.freeze_host(node, *host, span),
         }
         true

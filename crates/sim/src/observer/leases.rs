@@ -12,8 +12,8 @@ use torpor_core::disk::{Read, ReadResult};
 use torpor_core::event::Event;
 use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::state::{Command, Found, Query};
-use torpor_core::wire::{GroupMessage, LeaderMessage, Message, Op};
-use torpor_model::activation::{Ending, Finished};
+use torpor_core::wire::{Ask, GroupMessage, Guard, LeaderMessage, Message, Op};
+use torpor_model::activation::{Ending, Finished, Responded};
 use torpor_model::host_call::FromGuest;
 use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
 
@@ -32,7 +32,7 @@ pub(super) struct Fenced {
     /// The latest that its lease can end, as of when its holder took the result.
     good_until: Instant,
     taken_in_time: bool,
-    /// Whether the result reached another node's ledger by then.
+    /// Whether the result reached another node's ledger by then, or an entry that must confirm it.
     offered_in_time: bool,
 }
 
@@ -46,13 +46,22 @@ impl Heard {
     }
 }
 
-/// The nonce of the result that a message offers to a ledger.
-fn offered(message: &Message) -> Option<u64> {
+fn command_in(message: &Message) -> Option<(&Ask, &Command, &Guard)> {
     let Message::Group(_, GroupMessage::Lead(LeaderMessage::Ask(ask))) = message else {
         return None;
     };
-    let Op::Command(Command::Finish(finish), _) = &ask.op else { return None };
-    let Outcome::Success(response) = &finish.recorded.outcome else { return None };
+    let Op::Command(command, guard) = &ask.op else { return None };
+    Some((ask, command, guard))
+}
+
+/// The nonce of the result that a message offers for its last check.
+fn offered(message: &Message) -> Option<u64> {
+    let outcome = match (message, command_in(message)) {
+        (Message::Result { reply, goes_on: true, .. }, _) => &reply.outcome,
+        (_, Some((_, Command::Finish(finish), _))) => &finish.recorded.outcome,
+        _ => return None,
+    };
+    let Outcome::Success(response) = outcome else { return None };
     Some(guests::reply_of(response)?.nonce)
 }
 
@@ -113,16 +122,26 @@ impl World {
 
     pub fn observe_event(&mut self, node: NodeId, event: &Event) {
         match event {
-            Event::Finished(_, Finished { ending: Ending::Answered(response), .. }) => {
+            Event::Finished(_, Finished { ending: Ending::Answered(response), .. })
+            | Event::Responded(_, Responded { response, .. }) => {
                 let guest = guests::reply_of(response).expect("every response names its run");
                 let (now, bound) = (self.now, self.lease_bound(node, &guest.service));
                 let run = self.fenced(guest.nonce);
                 (run.good_until, run.taken_in_time) = (bound, now <= bound);
             }
-            Event::Guest(FromGuest::Call(id, _)) => {
+            Event::Guest(_, FromGuest::Call(id, _)) => {
                 self.observe_host_call(node, *id, |world, it| world.lease_bound(node, it));
             }
             Event::Envelope { envelope, .. } => {
+                for (ask, command, guard) in envelope.messages.iter().filter_map(command_in) {
+                    // A peer's instants mean nothing to this node's next boot, which drops its messages.
+                    if let (Command::KeyValue(write), Guard::Fence(fence)) = (command, guard)
+                        && envelope.to == Some(self.process(node).node.boot())
+                        && self.clock(node) < ask.expires.min(*fence)
+                    {
+                        self.observe_write_offered(&write.access);
+                    }
+                }
                 for nonce in envelope.messages.iter().filter_map(offered) {
                     let now = self.now;
                     let run = self.fenced(nonce);
@@ -178,10 +197,20 @@ impl World {
         self.observer.runs.get_mut(&nonce).expect("every nonce has its run")
     }
 
-    /// A guest's result is on its way to a client. With a key, its last fence was the ledger's.
-    pub fn observe_result(&mut self, service: &ServiceId, key: Option<&CallKey>, nonce: u64) {
+    /// A guest's result is on its way to a client. With a key, its last fence was the ledger's. So was
+    /// it the core's of an entry that has `confirmed` the success.
+    pub fn observe_result(
+        &mut self,
+        service: &ServiceId,
+        key: Option<&CallKey>,
+        nonce: u64,
+        confirmed: Option<NodeId>,
+    ) {
         let run = &self.observer.runs[&nonce];
-        let in_time = key.map_or(self.now <= run.good_until, |key| {
+        let without_key = confirmed.map_or(self.now <= run.good_until, |entry| {
+            if entry == run.holder { run.taken_in_time } else { run.offered_in_time }
+        });
+        let in_time = key.map_or(without_key, |key| {
             // Nothing crosses the wire while the holder leads the ledger itself.
             let ledgers = || self.observer.lineage.of(Hash::of_call(service, key));
             let terms = |(ledger, _)| self.observer.leaders.range((ledger, 0)..=(ledger, u64::MAX));

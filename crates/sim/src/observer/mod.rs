@@ -1,6 +1,7 @@
 //! What only an observer who sees everything can check. It shares no logic with the core.
 
 mod code;
+mod effects;
 mod leases;
 mod lineage;
 
@@ -16,6 +17,7 @@ use torpor_core::wire::{Message, SubleaseMessage};
 use torpor_model::activation::Activation;
 use torpor_model::{Digest, Instant, ServiceId};
 
+pub use self::effects::{Actor, Purpose};
 pub use self::leases::Heard;
 use crate::guests;
 use crate::rare::Rare;
@@ -51,6 +53,7 @@ pub struct Observer {
     /// The envelopes and the bytes that each node has sent.
     pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub dispatches: Vec<Dispatch>,
+    pub effects: effects::Effects,
     pub lineage: lineage::Lineage,
     /// Old replicas that have yet to hear of a recovery, and since when they are up again.
     pub stranded: BTreeSet<NodeId>,

@@ -5,6 +5,7 @@ mod backup;
 mod catalog;
 pub mod code;
 mod fleet;
+mod given_up;
 mod hindered;
 mod hot;
 mod load;
@@ -64,6 +65,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown | Scenario::CutAfterRecovery => placement::setup(calm(&[15, 20])),
         Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
+        Scenario::GivenUp => hot::without(calm(&[10])),
+        Scenario::DrainFirings => placement::setup(calm(&[4, 5])),
         Scenario::LatePeers => hot::without(calm(&[20, 30])),
         Scenario::Activity => calm(&[25]),
         Scenario::Fleet => calm(&[25, 30]),
@@ -99,6 +102,8 @@ pub fn play(world: &mut World) -> Script {
         // The audit would read every row of every replica, and call through every node in turn.
         Scenario::Fleet => return fleet::play(world),
         Scenario::Activity => activity::play(world)?,
+        Scenario::GivenUp => given_up::play(world)?,
+        Scenario::DrainFirings => given_up::drain(world)?,
         Scenario::Resize => placement::resize(world)?,
         Scenario::LeftBehind => placement::left_behind(world)?,
         Scenario::StalePeer => unaware::stale_peer(world)?,

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
-use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 use torpor_model::{Code, Instant, Name, Problem};
 
 use super::{Admitted, Cells, LAPSED, Stage, refuse, too_late};
@@ -65,7 +64,7 @@ impl Cells {
         let (id, ticket) = (job.held.id, (io.now, io.number()));
         let due = job.waits_until(io.now, io.config.bounds.queue_wait);
         self.queue.join(job.held.tenant(), ticket, id);
-        self.jobs.insert(id, due, Admitted { job, stage: Stage::Queued { ticket }, repairs });
+        self.jobs.insert(id, due, Admitted::new(job, Stage::Queued { ticket }, repairs));
     }
 
     /// The job has waited for a cell since `entered`. What is left of its wait is its host's to use.
@@ -110,7 +109,7 @@ impl Cells {
             limits: revision.limits,
             variables: revision.variables.clone(),
             secrets,
-            response_bytes_max: if job.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX },
+            response_bytes_max: job.response_bytes_max(),
             request: job.held.call.request.clone(),
         };
         io.effects.push(Effect::Run { host, activation: run });
@@ -118,6 +117,6 @@ impl Cells {
         self.queue.occupy(job.held.tenant());
         self.activations.insert(activation, (host, id, job.held.call.service.clone()));
         let stage = Stage::Running { host, activation, entered, since: io.now };
-        self.jobs.insert(id, deadline, Admitted { job, stage, repairs });
+        self.jobs.insert(id, deadline, Admitted::new(job, stage, repairs));
     }
 }

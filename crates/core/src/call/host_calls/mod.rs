@@ -1,32 +1,36 @@
 //! The calls that running guests make of their node. All pass the same checks here.
 //!
-//! A host call starts only while its activation lease is good, and only with a grant. It is answered
-//! at most once, by the activation's deadline, and its work is called off when the activation ends.
+//! A host call starts only with a grant. One with an effect also needs a fence, and waits here while
+//! its activation has none. It is answered at most once, and is called off when the activation ends.
 
 mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::activation::{ActivationId, HostId};
+use torpor_model::call::Call;
 use torpor_model::host_call::{
     HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure, HostReply,
-    HostResult,
+    HostResult, Outbound,
 };
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
-use torpor_model::{Code, Executed, Instant, Name, Problem};
+use torpor_model::{Code, Instant, Name, Problem};
 
 pub(crate) use self::service::is_nested;
-use super::{Cells, Job};
+use super::lease::{FIRST_PATIENCE, Fence};
+use super::{Cells, Client, Job};
 use crate::accounts::key_value;
+use crate::config::TICK;
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
-use crate::planted::Bug;
+use crate::note::Note;
 use crate::shares::{OfTenant, Shared};
 use crate::state::Access;
 
 #[derive(Default)]
 pub(crate) struct HostCalls {
+    /// One is due when it should look for a later fence.
     pending: Shared<HostCallId, Pending>,
     /// The keys of `pending`, to find those of one activation.
     ids: BTreeSet<HostCallId>,
@@ -37,12 +41,24 @@ struct Pending {
     tenant: Name,
     host: HostId,
     work: Work,
+    /// The latest that it was given.
+    fence: Instant,
+    /// It has no fence that is of use.
+    waits: bool,
 }
 
 enum Work {
-    Outbound,
-    Service(RequestId),
-    KeyValue,
+    Read,
+    /// Holds the operation until it is sent.
+    Write(Option<Box<Access>>),
+    /// Holds the request until it is answered, as it may come back unsent.
+    Outbound(Box<Outbound>),
+    /// Holds the call until it is made. A callee with a key inherits no lease.
+    Service {
+        request: RequestId,
+        call: Option<Box<Call>>,
+        keyed: bool,
+    },
 }
 
 impl OfTenant for Pending {
@@ -64,64 +80,127 @@ impl HostCalls {
         &mut self,
         id: HostCallId,
         call: HostCall,
-        cells: &Cells,
+        cells: &mut Cells,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        // Otherwise the guest has ended, or its host has been told to stop it.
+        // Otherwise its host has been told to stop the guest.
         let Some((host, job)) = cells.running(id.activation) else { return };
         if self.ids.contains(&id) {
             return;
         }
-        match self.begin(id, call, job, leases, io) {
+        match self.check(id, call, job, io) {
             Ok(work) => {
-                let pending = Pending { tenant: job.held.tenant().clone(), host, work };
-                self.pending.insert(id, job.held.deadline.at(), pending);
+                let (tenant, fence) = (job.held.tenant().clone(), Instant(0));
                 self.ids.insert(id);
+                self.advance(
+                    id,
+                    Pending { tenant, host, work, fence, waits: false },
+                    cells,
+                    leases,
+                    io,
+                );
             }
             Err(failure) => io.effects.push(Effect::Answer { host, id, result: Err(failure) }),
         }
     }
 
-    fn begin(
+    /// Starts at once what has no effect.
+    fn check(
         &mut self,
         id: HostCallId,
         call: HostCall,
         job: &Job,
-        leases: &RouteLeases,
         io: &mut Io,
     ) -> Result<Work, HostFailure> {
-        let unchecked = io.planted(Bug::HostCallWithoutLease).then_some(Instant::NEVER);
-        let lease_ends = leases.ends(job.lease, io.now).or(unchecked);
-        let Some(valid_until) = lease_ends.filter(|_| io.now < job.held.deadline.at()) else {
-            let problem = Code::LeaseLost.because("the guest's activation lease has ended");
-            return Err(Problem { executed: Executed::No, ..problem }.into());
-        };
         job.revision().capabilities.check(&call).map_err(HostFailure::Denied)?;
         self.check_bounds(id, job.held.tenant(), io)?;
-        match call {
+        Ok(match call {
             HostCall::Outbound(mut outbound) => {
                 service::pass_trace(&job.held.call.request, &mut outbound.request);
-                let tenant = job.held.tenant().clone();
-                io.effects.push(Effect::SendOutbound { id, tenant, outbound: Box::new(outbound) });
-                Ok(Work::Outbound)
+                Work::Outbound(Box::new(outbound))
             }
             HostCall::Service(call) => {
-                let request = service::begin(call, job, io)?;
+                let (request, call) = service::prepare(call, job, io)?;
                 self.nested.insert(request, id);
-                Ok(Work::Service(request))
+                Work::Service { request, keyed: call.key.is_some(), call: Some(Box::new(call)) }
             }
             HostCall::KeyValue(call) => {
                 call.validate()?;
-                if call.op == KeyValueOp::Open {
-                    io.signal(Signal::Answer(id, Ok(HostReply::KeyValue(KeyValueReply::Done))));
-                } else {
-                    let service = job.held.call.service.clone();
-                    let access = Access { service, generation: job.record.generation, call };
-                    key_value::begin(id, access, valid_until, job.held.deadline.at(), io);
+                let service = job.held.call.service.clone();
+                let access = Access { service, generation: job.record.generation, call };
+                match access.call.op {
+                    KeyValueOp::Open => {
+                        io.signal(Signal::Answer(id, Ok(HostReply::KeyValue(KeyValueReply::Done))));
+                    }
+                    KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. } => {
+                        key_value::read(id, access, job.stops_at, io);
+                    }
+                    _ => return Ok(Work::Write(Some(Box::new(access)))),
                 }
-                Ok(Work::KeyValue)
+                Work::Read
             }
+        })
+    }
+
+    /// Gives the host call its fence, or lets it wait for one.
+    fn advance(
+        &mut self,
+        id: HostCallId,
+        mut pending: Pending,
+        cells: &mut Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let mut due = Instant::NEVER;
+        if let Some((_, job)) = cells.running(id.activation)
+            && !matches!(pending.work, Work::Read)
+        {
+            match job.fence(pending.fence > Instant(0), leases, io) {
+                Fence::Until(fence) => {
+                    pending.waits = false;
+                    due = pending.act(id, fence, job, io);
+                    job.acts_until = job.acts_until.max(pending.acts_until());
+                }
+                Fence::Closed => (pending.waits, due) = (true, io.now + TICK),
+                Fence::Lost => {
+                    let call = job.held.id;
+                    cells.fence_off(call, io);
+                }
+            }
+        }
+        self.pending.insert(id, due, pending);
+    }
+
+    /// The host call's fence has passed, or its callee wants more of it.
+    pub fn refence(
+        &mut self,
+        id: HostCallId,
+        cells: &mut Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        if let Some(pending) = self.pending.remove(id) {
+            self.advance(id, pending, cells, leases, io);
+        }
+    }
+
+    /// The host call that made a request of this node's entry.
+    pub fn caller_of(&self, request: RequestId) -> Option<HostCallId> {
+        self.nested.get(&request).copied()
+    }
+
+    /// A lease of the activation has been renewed.
+    pub fn resume(
+        &mut self,
+        activation: ActivationId,
+        cells: &mut Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let waits = |id: &HostCallId| self.pending.get(*id).is_some_and(|pending| pending.waits);
+        for id in self.of(activation).filter(waits).collect::<Vec<_>>() {
+            self.refence(id, cells, leases, io);
         }
     }
 
@@ -143,10 +222,13 @@ impl HostCalls {
         self.ids.range(id(0)..=id(u32::MAX)).copied()
     }
 
-    pub fn answer(&mut self, id: HostCallId, result: HostResult, io: &mut Io) {
-        if let Some(Pending { host, .. }) = self.pending.remove(id) {
-            self.ids.remove(&id);
-            io.effects.push(Effect::Answer { host, id, result });
+    pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
+        let Some(Pending { host, .. }) = self.pending.remove(id) else { return };
+        self.ids.remove(&id);
+        io.effects.push(Effect::Answer { host, id, result });
+        if let Some((_, job)) = cells.running(id.activation) {
+            let others = self.of(id.activation).filter_map(|id| self.pending.get(id));
+            job.acts_until = others.map(Pending::acts_until).max().unwrap_or_default();
         }
     }
 
@@ -154,7 +236,7 @@ impl HostCalls {
     pub fn replied(&mut self, request: RequestId, reply: FencedReply, io: &mut Io) {
         if let Some(id) = self.nested.remove(&request) {
             let FencedReply { reply, valid_until, .. } = reply;
-            self.answer(id, Ok(HostReply::Service { reply, valid_until }), io);
+            io.signal(Signal::Answer(id, Ok(HostReply::Service { reply, valid_until })));
         }
     }
 
@@ -168,27 +250,64 @@ impl HostCalls {
 
     fn drop_all(&mut self, ids: Vec<HostCallId>, io: &mut Io) {
         for id in ids {
-            let pending = self.pending.remove(id).expect("just found");
-            self.call_off(id, pending.work, io);
-        }
-    }
-
-    fn call_off(&mut self, id: HostCallId, work: Work, io: &mut Io) {
-        self.ids.remove(&id);
-        match work {
-            Work::Outbound => io.effects.push(Effect::AbortOutbound(id)),
-            Work::Service(request) => {
-                self.nested.remove(&request);
-                io.signal(Signal::HangUp(request));
+            self.ids.remove(&id);
+            match self.pending.remove(id).expect("just found").work {
+                Work::Outbound(_) => io.effects.push(Effect::AbortOutbound(id)),
+                Work::Service { request, .. } => {
+                    self.nested.remove(&request);
+                    io.signal(Signal::HangUp(request));
+                }
+                Work::Read | Work::Write(_) => {}
             }
-            Work::KeyValue => {}
         }
     }
 
-    /// The guest is stopped at the same deadline, so it needs no answer.
-    pub fn poll(&mut self, io: &mut Io) {
+    pub fn poll(&mut self, cells: &mut Cells, leases: &RouteLeases, io: &mut Io) {
         while let Some((id, pending)) = self.pending.pop_due(io.now) {
-            self.call_off(id, pending.work, io);
+            self.advance(id, pending, cells, leases, io);
+        }
+    }
+}
+
+impl Pending {
+    /// Sends the effect on its way, or lets the one that is under way go on until `fence`. Returns when
+    /// to do that again. An outbound request and a callee say so themselves when they need it.
+    fn act(&mut self, id: HostCallId, fence: Instant, job: &Job, io: &mut Io) -> Instant {
+        if std::mem::replace(&mut self.fence, fence) > Instant(0) {
+            io.note(Note::EffectRefenced, None);
+        }
+        match &mut self.work {
+            Work::Read => unreachable!("a read needs no fence"),
+            Work::Write(access) => {
+                match access.take() {
+                    Some(access) => key_value::write(id, *access, fence, job.stops_at, io),
+                    None => key_value::refence(id, fence, io),
+                }
+                return fence;
+            }
+            Work::Outbound(outbound) => {
+                let (tenant, outbound) = (self.tenant.clone(), outbound.clone());
+                io.effects.push(Effect::SendOutbound { id, tenant, outbound, valid_until: fence });
+            }
+            Work::Service { request, call, .. } => match call.take() {
+                Some(mut call) => {
+                    // Most callees need no more, and then their caller's failure need not wait for more.
+                    self.fence = fence.min(io.now + FIRST_PATIENCE);
+                    service::limit(&mut call, job, io.now);
+                    let client = Client::new(*request, &call, io.now, self.fence);
+                    io.signal(Signal::Nest(client, *call));
+                }
+                None => io.signal(Signal::Inherit(*request, fence)),
+            },
+        }
+        Instant::NEVER
+    }
+
+    /// Until when it may take effect, for all that its activation's end can do about it.
+    fn acts_until(&self) -> Instant {
+        match self.work {
+            Work::Write(_) | Work::Service { keyed: false, .. } => self.fence,
+            Work::Read | Work::Outbound(_) | Work::Service { keyed: true, .. } => Instant(0),
         }
     }
 }

@@ -8,11 +8,11 @@ use std::time::Duration;
 use torpor_model::call::{Call, Request, header};
 use torpor_model::host_call::ServiceCall;
 use torpor_model::limits::CALL_DEPTH_MAX;
-use torpor_model::{CallKey, Code, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
 
 use crate::call::Job;
 use crate::event::RequestId;
-use crate::io::{Io, Signal};
+use crate::io::Io;
 
 /// Marks the requests that guests make, apart from the driver's and the scheduler's.
 const NESTED_BIT: u64 = 1 << 62;
@@ -23,7 +23,11 @@ pub(crate) fn is_nested(id: RequestId) -> bool {
     id.0 & NESTED_BIT != 0
 }
 
-pub(super) fn begin(call: ServiceCall, job: &Job, io: &mut Io) -> Result<RequestId, Problem> {
+pub(super) fn prepare(
+    call: ServiceCall,
+    job: &Job,
+    io: &mut Io,
+) -> Result<(RequestId, Call), Problem> {
     let (ServiceCall { service, mut request, timeout }, parent) = (call, &job.held.call);
     let depth = parent.request.depth() + 1;
     if depth > CALL_DEPTH_MAX {
@@ -39,13 +43,15 @@ pub(super) fn begin(call: ServiceCall, job: &Job, io: &mut Io) -> Result<Request
     request.headers.push((header::CALLER.into(), parent.service.service.to_string().into()));
     request.headers.push((header::DEPTH.into(), depth.to_string().into()));
 
-    let left = job.held.deadline.at() - io.now;
-    let left = left - CALLER_MARGIN.min(left / 4);
-    let timeout = Some(timeout.map_or(left, |asked| asked.min(left)));
     let service = ServiceId { tenant: parent.service.tenant.clone(), service };
-    let id = RequestId(NESTED_BIT | io.number());
-    io.signal(Signal::Nest(id, Call { service, key, timeout, request }));
-    Ok(id)
+    Ok((RequestId(NESTED_BIT | io.number()), Call { service, key, timeout, request }))
+}
+
+/// Holds a call that is made just now to its caller's time.
+pub(super) fn limit(call: &mut Call, caller: &Job, now: Instant) {
+    let left = caller.stops_at - now;
+    let left = left - CALLER_MARGIN.min(left / 4);
+    call.timeout = Some(call.timeout.map_or(left, |asked| asked.min(left)));
 }
 
 /// A guest that knows nothing of tracing still keeps its caller's trace whole.

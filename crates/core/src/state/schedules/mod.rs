@@ -31,7 +31,7 @@ const PUT_OFF_MIN_MS: u64 = 250;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScheduleCommand {
-    /// Records a batch of what earlier leaders claimed as lost.
+    /// As `Expire`, of all claims. Only in logs of version 0.3 and before.
     Recover,
     /// Claims up to `limit` ticks that are due by `until_ms`, or reports them as missed.
     Claim {
@@ -50,6 +50,11 @@ pub enum ScheduleCommand {
         until_ms: u64,
         limit: usize,
         sated: BTreeSet<Name>,
+    },
+    /// Records a batch of the claims up to a place as lost, `except` those that are still renewed.
+    Expire {
+        up_to: Place,
+        except: BTreeSet<Place>,
     },
 }
 
@@ -95,8 +100,11 @@ pub(crate) struct Outlook {
     pub claimed: Vec<Due>,
     /// Claimed ticks whose schedules this entry removed.
     pub withdrawn: Vec<Place>,
-    /// Whether any claimed tick still lacks its outcome.
-    pub has_claims: bool,
+    /// If this entry left no claim to expire: those that it spared.
+    pub spared: Option<BTreeSet<Place>>,
+    /// The first claimed tick that still lacks its outcome, and the end of all that are claimed.
+    pub first_claim: Option<Place>,
+    pub cursor: Place,
     /// The first entry after the cursor.
     pub next: Option<Place>,
     /// The latest time that the schedules have acted on.
@@ -202,22 +210,16 @@ impl ScheduleCommand {
         rows: &mut impl RowsMut,
         planted: Planted,
     ) -> Result<Outlook, DiskError> {
-        let (mut timeline, mut claimed) = (Timeline::load(rows)?, Vec::new());
+        let (mut timeline, mut claimed, mut spared) = (Timeline::load(rows)?, Vec::new(), None);
         match self {
-            ScheduleCommand::Recover if planted.has(Bug::FireInheritedClaims) => {
+            ScheduleCommand::Expire { .. } if planted.has(Bug::FireInheritedClaims) => {
                 timeline.cursor = Place::default();
             }
+            ScheduleCommand::Expire { up_to, except } => {
+                spared = expire(rows, up_to, &except, &timeline)?.then_some(except);
+            }
             ScheduleCommand::Recover => {
-                for due in timeline.claims(rows, BATCH_MAX)? {
-                    let lost =
-                        Code::LeaseLost.because("the shard's leader changed during the firing");
-                    let firing = Some(due.failed(lost));
-                    record(
-                        rows,
-                        Ended { service: due.service, place: due.place, firing },
-                        &timeline,
-                    )?;
-                }
+                expire(rows, timeline.cursor, &BTreeSet::new(), &timeline)?;
             }
             ScheduleCommand::Claim { now_ms, until_ms, limit } if timeline.rewind.is_none() => {
                 let batch = index(rows, timeline.cursor.key_after(), until_ms, limit)?;
@@ -251,8 +253,27 @@ impl ScheduleCommand {
             | ScheduleCommand::ClaimExcept { .. }
             | ScheduleCommand::Rewind { .. } => {}
         }
-        Ok(Outlook { claimed, ..timeline.store(rows)? })
+        Ok(Outlook { claimed, spared, ..timeline.store(rows)? })
     }
+}
+
+/// Returns whether that left none.
+fn expire(
+    rows: &mut impl RowsMut,
+    up_to: Place,
+    except: &BTreeSet<Place>,
+    timeline: &Timeline,
+) -> Result<bool, DiskError> {
+    let limit = BATCH_MAX + except.len();
+    let mut claims = timeline.claims(rows, limit)?;
+    claims.retain(|due| due.place <= up_to);
+    let is_all = claims.len() < limit;
+    for due in claims.into_iter().filter(|due| !except.contains(&due.place)) {
+        let lost = Code::LeaseLost.because("the node that had claimed the tick fell silent");
+        let firing = Some(due.failed(lost));
+        record(rows, Ended { service: due.service, place: due.place, firing }, timeline)?;
+    }
+    Ok(is_all)
 }
 
 fn claim(

@@ -35,7 +35,8 @@ impl Timeline {
     pub fn store(self, rows: &mut impl RowsMut) -> Result<Outlook, DiskError> {
         Key::new(Space::Timeline).put(rows, &self)?;
         Ok(Outlook {
-            has_claims: !self.claims(rows, 1)?.is_empty(),
+            cursor: self.cursor,
+            first_claim: self.claims(rows, 1)?.pop().map(|due| due.place),
             next: index(rows, self.cursor.key_after(), u64::MAX, 1)?.pop().map(|due| due.place),
             reached_ms: self.reached_ms,
             rewinding: self.rewind.is_some(),

@@ -75,7 +75,10 @@ fn a_claimed_tick_is_not_claimed_again_and_a_new_leader_records_it_as_lost() {
     let claimed = group.claim(MINUTE_MS);
     assert_eq!((claimed.len(), group.claim(2 * MINUTE_MS)), (1, vec![]));
 
-    assert!(!group.step(ScheduleCommand::Recover).has_claims);
+    let (up_to, renewed) = (claimed[0].place, [claimed[0].place].into());
+    let spared = group.step(ScheduleCommand::Expire { up_to, except: renewed });
+    assert_eq!(spared.first_claim, Some(up_to));
+    assert_eq!(group.step(ScheduleCommand::Expire { up_to, except: [].into() }).first_claim, None);
     group.record(&claimed);
     let [ScheduleEvent::Fired(firing)] = &group.statuses()[0].recent[..] else { panic!() };
     assert_eq!(firing.problem.as_ref().unwrap().code, Code::LeaseLost);

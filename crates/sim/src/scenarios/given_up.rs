@@ -1,0 +1,154 @@
+//! Calls that are given up while their guests would go on writing, and firings that must not be.
+
+use std::time::Duration;
+
+use torpor_check::history::Record;
+use torpor_core::config::LEASE;
+use torpor_core::map::{Hash, NodeId};
+use torpor_core::wire::Lane;
+use torpor_model::api::Change;
+use torpor_model::schedule::ScheduleEvent;
+use torpor_model::{OutcomeKind, Schedule, ServiceId};
+
+use super::{measure, prepare};
+use crate::churn;
+use crate::clients::CallDraft;
+use crate::dice::{ms, secs};
+use crate::machine::Lag;
+use crate::network::Barrier;
+use crate::schedules::add_schedule;
+use crate::world::{Script, World, failure};
+
+/// So many guests write through each fault, at times that the seed picks.
+const GUESTS: usize = 12;
+const LIFE: Duration = secs(4);
+
+pub fn play(world: &mut World) -> Script {
+    world.clients.errands.granted_percent = 100;
+    world.setup.workload.services = 1;
+    let service = prepare(world)?.remove(0);
+    let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
+    let entry = world.nodes().find(|it| !replicas.contains(it)).expect("the cluster is large");
+    world.call_until_success(entry, &service)?;
+    let writer = format!("/sleep/{}/data", LIFE.as_millis());
+
+    for target in
+        [writer.clone(), format!("/sleep/{}/call/{}{writer}", LIFE.as_millis(), service.service)]
+    {
+        call_all(world, entry, CallDraft { target, ..CallDraft::plain(&service) });
+        world.run_for(ms(300));
+        cut(world, &[entry], &replicas);
+        world.run_for(LIFE + LEASE);
+    }
+
+    for lane in Lane::ALL {
+        world.network.lags.insert((entry, lane), Lag { by: ms(200), until: world.now + LIFE * 2 });
+    }
+    for _ in 0..GUESTS {
+        let (target, timeout) = (writer.clone(), Some(ms(500)));
+        call_all(world, entry, CallDraft { target, timeout, ..CallDraft::plain(&service) });
+        world.run_for(ms(500));
+    }
+    world.run_for(LIFE);
+
+    lose_ledger(world, &service, &writer)?;
+    lose_leader(world, &service)
+}
+
+fn call_all(world: &mut World, entry: NodeId, draft: CallDraft) {
+    (0..GUESTS).for_each(|_| _ = world.call(entry, draft.clone(), Box::new(|_, _| {})));
+}
+
+fn cut(world: &mut World, from: &[NodeId], to: &[NodeId]) {
+    let (from, to) = (from.iter().copied().collect(), to.iter().copied().collect());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, LIFE);
+}
+
+/// A holder loses its keys' ledger, and keeps its route lease.
+fn lose_ledger(world: &mut World, service: &ServiceId, writer: &str) -> Script {
+    let holders = world.map.replicas(world.shard_of(service)).to_vec();
+    let (mut ledgers, mut drafts) = (Vec::new(), Vec::new());
+    while drafts.len() < GUESTS {
+        let key = world.new_key();
+        let ledger = &world.map.shard_at(Hash::of_call(service, &key)).replicas;
+        if !ledger.iter().any(|node| holders.contains(node)) {
+            ledgers.extend(ledger);
+            drafts.push(CallDraft {
+                key: Some(key),
+                target: writer.into(),
+                ..CallDraft::plain(service)
+            });
+        }
+    }
+    drafts.iter().for_each(|it| _ = world.call(holders[0], it.clone(), Box::new(|_, _| {})));
+    world.run_for(ms(100));
+    // Only this node, which holds the calls. The ledger stays in reach of the others.
+    cut(world, &holders[..1], &ledgers);
+    world.run_for(LEASE + ms(200));
+    drafts.into_iter().for_each(|it| _ = world.call(holders[1], it, Box::new(|_, _| {})));
+    world.run_for(LIFE + LEASE);
+    Ok(())
+}
+
+/// A leader loses its shard's log, and still reaches the holders of its firings.
+fn lose_leader(world: &mut World, service: &ServiceId) -> Script {
+    schedule(world, service, "/sleep/4500/data", GUESTS)?;
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", LEASE, |world| world.leader_of(shard))?;
+    let (from, to) = ([leader].into(), world.nodes().filter(|it| *it != leader).collect());
+    let lane = Some(Lane::Control);
+    world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, LIFE * 2);
+    for _ in 0..100 {
+        world.run_for(ms(50));
+        let reader = world.nodes().find(|it| *it != leader).expect("there are several");
+        let read = torpor_core::control::ControlRequest::Schedules { service: service.clone() };
+        world.control(reader, read, Box::new(|_, _| {}));
+    }
+    world.deploy(service, None)
+}
+
+/// Gives the service `count` schedules that tick every second, and waits for a firing.
+fn schedule(world: &mut World, service: &ServiceId, path: &str, count: usize) -> Script {
+    let (upload, mut change) = world.draft_deploy(service, 100);
+    let Change::Deploy { revision, .. } = &mut change else { unreachable!("it is a deploy") };
+    for number in 0..count {
+        let path = path.replace("/data", &format!("/{number}/data"));
+        add_schedule(Schedule::new("* * * * * *".parse().expect("it is valid"), &path), revision);
+    }
+    world.deploy_draft(service, None, (upload, change))?;
+    let has_fired = |it: &mut World| it.history.iter().any(|it| matches!(it, Record::FiringRun(_)));
+    world.wait_for("a firing", secs(5), |world| has_fired(world).then_some(()))
+}
+
+/// The leader of a shard is drained or stopped while long firings and keyed calls write.
+pub fn drain(world: &mut World) -> Script {
+    world.setup.workload.services = 1;
+    let service = prepare(world)?.remove(0);
+    schedule(world, &service, "/sleep/4500/data", 3)?;
+    let shard = world.shard_of(&service);
+    let leader = world.wait_for("a leader", LEASE, |world| world.leader_of(shard))?;
+    let other = world.nodes().find(|it| *it != leader).expect("there are several");
+    for _ in 0..GUESTS {
+        let (key, target) = (Some(world.new_key()), "/sleep/4500/data".into());
+        world.call(
+            other,
+            CallDraft { key, target, ..CallDraft::plain(&service) },
+            Box::new(|_, _| {}),
+        );
+    }
+    world.ask(Some(other), &churn::drain(leader))?.map_err(|it| failure("Scenario", it))?;
+    world.wait_for("the shard to move", secs(20), |it| {
+        it.map.group(shard).is_none().then_some(())
+    })?;
+    world.run_for(secs(12));
+    let statuses = world.read_schedules(&service)?;
+    let outcomes = statuses.iter().flat_map(|it| &it.recent).filter_map(|event| match event {
+        ScheduleEvent::Fired(firing) => Some(firing.outcome),
+        _ => None,
+    });
+    let (succeeded, failed): (Vec<_>, _) = outcomes.partition(|it| *it == OutcomeKind::Success);
+    measure(world, "firings that failed", failed.len() as u64, 0)?;
+    measure(world, "firings too few", 6_u64.saturating_sub(succeeded.len() as u64), 0)?;
+    super::forbid(world, "a call failed", |call| !super::succeeded(call))?;
+    world.deploy(&service, None)
+}
