@@ -34,3 +34,4 @@ pub use setup::founding::{Cluster, Founder, Founding, found, reopen};
 pub use setup::joining::{CONFIG_FILE, Inviter, join};
 pub use setup::rotation::{Holder, Rotated, Rotation, SignedUpdate, Step};
 pub use setup::sizing::machine_cores;
+pub use torpor_store::{forget_witnesses, patiently};

@@ -26,7 +26,7 @@ pub(crate) fn listen(setting: &str, address: &str) -> anyhow::Result<TcpListener
         socket.bind(address)?;
         socket.listen(BACKLOG_CONNECTIONS)
     };
-    bind().with_context(|| format!("cannot listen on {address} ({setting})"))
+    torpor_store::patiently(bind).with_context(|| format!("cannot listen on {address} ({setting})"))
 }
 
 /// A listener's connections that the kernel has completed, and that nobody has accepted yet.

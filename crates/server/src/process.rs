@@ -47,7 +47,9 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     // Not earlier: the store survives panics that come from opening a damaged file.
     abort_on_panic();
     match &opened.condition {
-        Condition::Intact => tracing::info!(event = "StoreOpened", "{}", opened.condition),
+        Condition::Intact | Condition::Unwitnessed => {
+            tracing::info!(event = "StoreOpened", "{}", opened.condition)
+        }
         _ => tracing::warn!(event = "StoreDoubted", "{}", opened.condition),
     }
     let map = opened.recovered.map.as_ref().unwrap_or(&credentials.charter.map);

@@ -70,6 +70,8 @@ pub enum Trouble {
 pub struct Contents {
     pub database: File,
     pub witness: File,
+    /// The witness in memory, which lasts until the machine's next boot.
+    pub memory: u64,
     pub code: Code,
     /// What goes wrong, after how many more operations that it applies to.
     pub trouble: Option<(Trouble, u64)>,
@@ -261,6 +263,15 @@ impl torpor_store::Disk for Disk {
 
     fn adopt_draft(&self) -> io::Result<()> {
         unreachable!("{NO_DRAFT}")
+    }
+
+    fn remembered(&self) -> io::Result<u64> {
+        Ok(self.contents().memory)
+    }
+
+    fn remember(&self, commits: u64) -> io::Result<()> {
+        self.contents().memory = commits;
+        Ok(())
     }
 
     fn code_needs_check(&self) -> bool {

@@ -152,6 +152,7 @@ impl World {
         let engine = self.machines[node].next_engine;
         self.machines[node].disk.contents().code.open_with(engine);
         self.machines[node].is_closed = false;
+        let has_rebooted = self.machines[node].disk.contents().memory == 0;
         let Opened { store, recovered, condition } = match self.open_store(node) {
             Ok(opened) => opened,
             Err(OpenError::Disk(error)) => return self.disk_failed(node, &error),
@@ -164,7 +165,8 @@ impl World {
             node.0,
             self.machines[node].clock.read(self.now)
         );
-        let excused = self.faults.unwitnessed.remove(&node) && condition == Condition::Unwitnessed;
+        let excused = self.faults.unwitnessed.remove(&node) | has_rebooted;
+        let excused = excused && condition == Condition::Unwitnessed;
         if self.machines[node].starts > 0 && condition != Condition::Intact && !excused {
             self.reach(Rare::StoreFoundLost);
             if !self.faults.has_harmed(node) {
@@ -202,10 +204,12 @@ impl World {
         }
         let disk = Arc::new(self.machines[node].disk.clone());
         let Machine { starts, charter, .. } = &self.machines[node];
-        match (starts, charter.epoch) {
-            (0, 1) => Store::found(disk, &options, charter),
-            _ => Store::open(disk, &options),
+        if (*starts, charter.epoch) == (0, 1) {
+            // A store is founded on the operator's machine.
+            Store::found(disk.clone(), &options, charter)?;
+            disk.contents().memory = 0;
         }
+        Store::open(disk, &options)
     }
 
     /// Kills the node's process, if it has one, and starts another after `downtime`.
@@ -230,6 +234,7 @@ impl World {
         trace!(self, "n{} loses power", node.0);
         self.stop(node, downtime);
         self.machines[node].clock.reboot(self.now);
+        self.machines[node].disk.contents().memory = 0;
         self.drop_page_cache(node);
     }
 

@@ -39,6 +39,12 @@ pub trait Disk: Send + Sync {
     /// Makes the draft the database, atomically and durably.
     fn adopt_draft(&self) -> io::Result<()>;
 
+    /// The count of commits in the witness in memory. Zero after a reboot, or if there is no such witness.
+    fn remembered(&self) -> io::Result<u64>;
+
+    /// Sets that count, atomically. It outlasts the process.
+    fn remember(&self, commits: u64) -> io::Result<()>;
+
     /// Whether the component's code is durable here.
     fn has_code(&self, component: Digest) -> bool;
 

@@ -5,7 +5,7 @@
 //! before it, so nothing that an extent held earlier can pass for a frame.
 //!
 //! The journal ends at the first frame that fails its checksum. That could also be damage, but then
-//! the database is behind its witness, and counts as old.
+//! the database is behind a witness, or has none to vouch for it.
 
 use std::sync::Arc;
 

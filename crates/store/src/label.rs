@@ -53,7 +53,7 @@ impl Label {
     /// Gives a database this label, unless it has it, so that earlier releases refuse the file.
     /// A spare is made durable first, beside the old label.
     pub fn upgrade(&self, file: &dyn File) -> Result<(), DiskError> {
-        let (mut old, new) = (vec![0; LABEL_BYTES], seal(SEAL_KEY, self, LABEL_BYTES));
+        let (mut old, new) = (vec![0; LABEL_BYTES], self.sealed());
         file.read(0, &mut old).map_err(failed)?;
         if old == new {
             return Ok(());
@@ -64,7 +64,11 @@ impl Label {
 
     /// Durable when it returns.
     pub fn write(&self, file: &dyn File, offset: u64) -> Result<(), DiskError> {
-        file.write_durably(offset, &seal(SEAL_KEY, self, LABEL_BYTES)).map_err(failed)
+        file.write_durably(offset, &self.sealed()).map_err(failed)
+    }
+
+    pub fn sealed(&self) -> Vec<u8> {
+        seal(SEAL_KEY, self, LABEL_BYTES)
     }
 
     /// Refuses a file that is not this node's to use.

@@ -1,8 +1,9 @@
 //! Founding a store, and deciding how far an existing one can be trusted.
 //!
 //! Nothing is written until both files are known to be this node's. Every open then makes one
-//! durable commit, numbered above the witness. If the witness does not vouch for the database, that
-//! same commit marks its groups, so no crash can leave it both unmarked and up to date.
+//! durable commit, numbered above both witnesses. Unless the one in memory vouches for the database,
+//! that same commit marks its groups, so no crash can leave it both unmarked and up to date. A group keeps
+//! its mark until it is cleared, so the witness vouches only for those that were cleared since the boot.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -27,8 +28,9 @@ const MEMORY_BYTES: usize = 16 << 20;
 const VERIFY_BYTES: u64 = 16 << 20;
 /// Opening looks whether so many wanted components have arrived. Repair finds the others.
 const WANTED_CHECKS_MAX: usize = 1024;
-/// Leaves a new witness as many commits again to count.
-const FIRST_COUNT_MAX: u64 = 1 << 63;
+/// A database that nothing vouches for skips up to so many numbers. That leaves room for millions of
+/// reboots, and no copy from another history of the node is then level with the witness in memory.
+const SKIP_MAX: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -72,10 +74,11 @@ pub struct Opened {
 pub enum Condition {
     /// There was no database. Unless it was founded just now, the disk is lost.
     Fresh,
+    /// The witness in memory vouches for it.
     Intact,
     /// The data is kept, and every group is lost.
     Old,
-    /// The data is kept, but no group relies on it until its peers have been heard.
+    /// As after any reboot. The data is kept, but no group relies on it until its peers have been heard.
     Unwitnessed,
     /// The database was set aside for this cause, and the disk is lost.
     Damaged(String),
@@ -88,7 +91,7 @@ impl fmt::Display for Condition {
             Condition::Intact => f.write_str("the store is intact"),
             Condition::Old => f.write_str("the store is an old copy, and must catch up"),
             Condition::Unwitnessed => f.write_str(
-                "the witness is missing, so the store waits for its peers to vouch for it",
+                "the store has not run since this machine's boot, so its peers must vouch for it",
             ),
             Condition::Damaged(cause) => {
                 write!(f, "the store was damaged ({}) and is set aside", cause.escape_debug())
@@ -138,6 +141,10 @@ impl Store {
         label.map_or(Ok(()), |label| label.check(Part::Database, options))?;
         let attempt = |file: Box<dyn File>, label: Option<Label>| {
             let witness = Witness::open(&*disk, options)?;
+            // The release that wrote it did not raise the witness in memory.
+            if label.is_some_and(|label| label.format < FORMAT) {
+                disk.remember(0).map_err(failed)?;
+            }
             let database = match (file.size().map_err(failed)?, label.map(|label| label.format)) {
                 (0, _) => Database::create(file, options)?,
                 (_, None) => return Err(damaged("its label is unreadable").into()),
@@ -162,29 +169,28 @@ impl Store {
     fn start(
         disk: Arc<dyn Disk>,
         database: Database,
-        mut witness: Witness,
+        witness: Witness,
         options: &Options,
     ) -> Result<Opened, DiskError> {
         let mut scrub = database.scrub();
         scrub.verify(options.verify_bytes)?;
         let commits = database.inspect(|state| state.facts.commits);
-        let (condition, trust) = match (commits, witness.commits()) {
-            (0, _) => (Condition::Fresh, Trust::Lost),
-            (_, 0) => (Condition::Unwitnessed, Trust::Unwitnessed),
-            (_, witnessed) if commits.wrapping_sub(witnessed) > 1 => (Condition::Old, Trust::Lost),
-            _ => (Condition::Intact, Trust::Whole),
+        let remembered = disk.remembered().map_err(failed)?;
+        let witnessed = remembered.max(witness.commits());
+        let (condition, trust) = match commits {
+            0 => (Condition::Fresh, Trust::Lost),
+            _ if commits < witnessed => (Condition::Old, Trust::Lost),
+            _ if remembered > 0 && commits - remembered <= 1 => (Condition::Intact, Trust::Whole),
+            _ => (Condition::Unwitnessed, Trust::Unwitnessed),
         };
         // A crash can leave a copy one commit ahead of the witness, and never more if the witness
         // catches up first. The commit below promises nothing, and uses up that copy's number.
-        if condition == Condition::Intact {
-            witness.raise(commits)?;
-        }
-        let number = 1 + match witness.commits() {
-            0 => options.entropy % FIRST_COUNT_MAX,
-            witnessed => witnessed,
+        let number = match condition {
+            Condition::Intact => disk.remember(commits).map(|()| commits + 1).map_err(failed)?,
+            _ => commits.max(witnessed) + 1 + options.entropy % SKIP_MAX,
         };
         database.commit(number, |state| state.take(Step::Start(trust)))?;
-        witness.raise(number)?;
+        witness.start(&*disk, number)?;
         let store = Store::new(disk, database, witness, scrub);
         store.check_code()?;
         Ok(Opened { recovered: store.database.recovered(), store, condition })

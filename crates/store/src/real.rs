@@ -1,6 +1,6 @@
 //! The store's files on a real file system.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
@@ -11,7 +11,9 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use torpor_model::Digest;
 
 use crate::disk::{self, Blocks, Disk, Part, failed, lock};
-use crate::open::OpenError;
+use crate::memory::{Memory, memory_path};
+use crate::open::{OpenError, Options};
+use crate::takeover::patiently;
 
 const DATABASE_NAME: &str = "store";
 const DRAFT_NAME: &str = "store.draft";
@@ -24,6 +26,7 @@ pub struct RealDisk {
     witness: PathBuf,
     has_code: Box<dyn Fn(Digest) -> bool + Send + Sync>,
     pub code_needs_check: bool,
+    memory: Option<Memory>,
     lock: File,
 }
 
@@ -40,23 +43,39 @@ impl RealDisk {
             return Err(OpenError::WitnessInside { witness, data });
         }
         let lock = create_folder(&data).map_err(|error| failed(at(&data, error)))?;
-        match lock.try_lock() {
+        match patiently(|| Ok(lock.try_lock()?)) {
             Ok(()) => Ok(RealDisk {
                 data,
                 witness,
                 has_code: Box::new(has_code),
                 code_needs_check: false,
+                memory: None,
                 lock,
             }),
-            Err(TryLockError::WouldBlock) => Err(OpenError::InUse(data)),
-            Err(TryLockError::Error(error)) => Err(failed(at(&data, error)).into()),
+            Err(error) => Err(not_taken(&data, error)),
         }
+    }
+
+    /// Keeps the node's witness in memory from now on, or returns why it must do without.
+    /// Only a store that is being founded, perhaps for another machine, may leave this out.
+    pub fn keep_witness(&mut self, options: &Options) -> Result<Option<io::Error>, OpenError> {
+        let path = memory_path(options);
+        let memory = Memory::take(&path, &self.data).map_err(|error| not_taken(&path, error))?;
+        Ok(memory.map(|memory| self.memory = Some(memory)).err().map(|error| at(&path, error)))
+    }
+}
+
+fn not_taken(path: &Path, error: io::Error) -> OpenError {
+    match error.kind() {
+        io::ErrorKind::WouldBlock => OpenError::InUse(path.to_owned()),
+        _ => failed(at(path, error)).into(),
     }
 }
 
 impl Drop for RealDisk {
     /// Closing is not enough: a child that another thread is starting has a copy of the descriptor.
     fn drop(&mut self) {
+        self.memory = None;
         _ = self.lock.unlock();
     }
 }
@@ -77,6 +96,14 @@ impl Disk for RealDisk {
 
     fn adopt_draft(&self) -> io::Result<()> {
         rename(&self.data.join(DRAFT_NAME), &self.data.join(DATABASE_NAME))
+    }
+
+    fn remembered(&self) -> io::Result<u64> {
+        self.memory.as_ref().map_or(Ok(0), Memory::count)
+    }
+
+    fn remember(&self, commits: u64) -> io::Result<()> {
+        self.memory.as_ref().map_or(Ok(()), |memory| memory.set(commits))
     }
 
     fn has_code(&self, component: Digest) -> bool {

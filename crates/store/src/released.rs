@@ -1,7 +1,7 @@
 //! Converts a database of format 1, which was a redb file after the label's page.
 //!
 //! The new one is written as a draft, and replaces the old only when it is whole and durable. It
-//! keeps the count of commits, so the witness vouches for it exactly as it did for the old.
+//! keeps the count of commits, so the witness exposes it exactly as it would have the old.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;

@@ -30,8 +30,7 @@ const RESTING_DIVISOR: usize = 16;
 pub struct Store {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) database: Database,
-    /// Level with the database whenever it is not locked.
-    witness: Mutex<Witness>,
+    witness: Witness,
     pins: Pins,
     scrub: Mutex<Scrub>,
 }
@@ -43,7 +42,7 @@ impl Store {
         witness: Witness,
         scrub: Scrub,
     ) -> Store {
-        let (witness, scrub) = (Mutex::new(witness), Mutex::new(scrub));
+        let scrub = Mutex::new(scrub);
         Store { disk, database, witness, pins: Pins::default(), scrub }
     }
 
@@ -84,11 +83,8 @@ impl Store {
         &self,
         change: impl FnOnce(&mut State) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        let mut witness = lock(&self.witness);
-        let number = witness.commits() + 1;
-        let result = self.database.commit(number, change)?;
-        witness.raise(number).inspect_err(|error| self.database.volume.stop(error))?;
-        Ok(result)
+        let commit = |number| self.database.commit(number, change);
+        self.witness.count(&*self.disk, commit, |error| self.database.volume.stop(error))
     }
 
     /// Sees every write that has returned.
@@ -138,6 +134,7 @@ impl Store {
     /// For when upkeep has had no work for a while. Frees memory and room on the disk, and shortens
     /// a restart.
     pub fn rest(&self) -> Result<(), DiskError> {
+        self.witness.sync().inspect_err(|error| self.database.volume.stop(error))?;
         let bytes = self.database.memory_bytes;
         if self.database.volume.has_freed_much() {
             self.database.volume.discard_gaps(bytes as u64)?;

@@ -7,7 +7,7 @@ pub mod readiness;
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -106,6 +106,8 @@ impl Folder {
                 let _ = existed || fs::remove_dir(&dir).is_ok();
             })?,
         };
+        // All nodes start together, as after a reboot. So a folder may be put back as a whole.
+        torpor_server::forget_witnesses(&dir);
         let mut nodes = load(&dir, &cluster)?;
         if !shape.allow_network.is_empty() {
             for FolderNode { path, config } in &mut nodes {
@@ -139,15 +141,15 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     let context = || format!("cannot use {} as the cluster's folder", dir.display());
     fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).with_context(context)?;
     let lock = File::open(dir).with_context(context)?;
-    match lock.try_lock() {
+    match torpor_server::patiently(|| Ok(lock.try_lock()?)) {
         Ok(()) => Ok(lock),
-        Err(TryLockError::WouldBlock) => {
+        Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
             bail!(
                 "{} is in use by another `torpor up` or `dev`: stop it, or give --data",
                 dir.display()
             )
         }
-        Err(TryLockError::Error(error)) => Err(error).with_context(context),
+        Err(error) => Err(error).with_context(context),
     }
 }
 
@@ -213,7 +215,7 @@ fn reopen(dir: &Path, cluster: Cluster, shape: &Shape) -> anyhow::Result<(Cluste
     let listeners = nodes.iter().flat_map(|FolderNode { config, .. }| {
         [&config.calls_listen, &config.control_listen, &config.peer_listen]
     });
-    let claim = Claim::addresses(listeners.cloned())
+    let claim = Claim::again(listeners.cloned())
         .context("a cluster keeps its ports; is one of its nodes still running?")?;
 
     let Sizing { cores, cells } = shape.sizing;

@@ -25,12 +25,15 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub fn addresses(addresses: impl Iterator<Item = String>) -> anyhow::Result<Claim> {
-        // The marker comes first, so that the test never gets in the way of another cluster's node.
-        let claim = |address: &str| {
-            let marker = UdpSocket::bind(address)?;
-            TcpListener::bind(address).map(|_| marker)
-        };
+    /// The ports of a cluster whose nodes may just have been killed.
+    pub fn again(addresses: impl Iterator<Item = String>) -> anyhow::Result<Claim> {
+        Claim::addresses(addresses, |address| torpor_server::patiently(|| mark(address)))
+    }
+
+    fn addresses(
+        addresses: impl Iterator<Item = String>,
+        claim: fn(&str) -> std::io::Result<UdpSocket>,
+    ) -> anyhow::Result<Claim> {
         let markers =
             addresses.map(|it| claim(&it).with_context(|| format!("cannot listen on {it}")));
         Ok(Claim { _markers: markers.collect::<anyhow::Result<_>>()? })
@@ -40,7 +43,7 @@ impl Claim {
         let Some(last) = first.checked_add(count - 1) else {
             bail!(Exit::Usage.because(format_args!("{count} ports from {first} go beyond 65535")));
         };
-        Claim::addresses((first..=last).map(address))
+        Claim::addresses((first..=last).map(address), mark)
             .with_context(|| format!("the cluster needs the ports {first} to {last}"))
     }
 
@@ -56,6 +59,12 @@ impl Claim {
             .find_map(pick)
             .with_context(|| format!("found no {count} free ports in a row"))
     }
+}
+
+/// The marker comes first, so that the test never gets in the way of another cluster's node.
+fn mark(address: &str) -> std::io::Result<UdpSocket> {
+    let marker = UdpSocket::bind(address)?;
+    TcpListener::bind(address).map(|_| marker)
 }
 
 fn ephemeral_range() -> anyhow::Result<RangeInclusive<u16>> {

@@ -73,6 +73,7 @@ pub async fn host(
         result = work => result,
     };
     nodes.stop().await;
+    torpor_server::forget_witnesses(&folder.dir);
     result
 }
 

@@ -29,6 +29,7 @@ mod openapi;
 mod overload;
 mod processes;
 mod proxies;
+mod reboots;
 mod recover;
 mod registry;
 mod released;

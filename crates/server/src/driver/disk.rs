@@ -43,6 +43,10 @@ pub(crate) fn open_store(
     let mut disk = RealDisk::new(&config.data, &config.witness, move |digest| held.is_here(digest))
         .with_context(cannot_open)?;
     let options = options(charter, node).within(room::disk_bytes(&config.data));
+    if let Some(cause) = disk.keep_witness(&options).with_context(cannot_open)? {
+        let effect = "there is no witness in memory, so each restart counts as a reboot";
+        tracing::warn!(event = "WitnessUnavailable", %cause, "{effect}");
+    }
     Store::make_room(&disk, &options).with_context(cannot_open)?;
     let is_full = |error: &io::Error| error.kind() == io::ErrorKind::StorageFull;
     room::when_there_is_room(|| files.open(), is_full)

@@ -292,10 +292,11 @@ pub(crate) mod tests {
             let files = CodeFiles::new(&config.data).into();
             let recovered = open_store(&config, &charter, node, files).unwrap().recovered;
             assert_eq!(
-                recovered.groups.values().filter(|group| group.trust == Trust::Whole).count(),
+                recovered.groups.values().filter(|group| group.trust == Trust::Unwitnessed).count(),
                 3
             );
         }
+        torpor_store::forget_witnesses(dir.path());
         for secret in [TOKEN_FILE, AUTHORITY_KEY_FILE, "n1.credentials/node.key"] {
             let mode = dir.path().join(secret).metadata().unwrap().permissions().mode();
             assert_eq!(mode & 0o777, 0o600, "{secret}");

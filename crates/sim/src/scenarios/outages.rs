@@ -49,7 +49,7 @@ pub fn restart_while_down(world: &mut World) -> Script {
     world.deploy(&service, Some(steady))?;
 
     let downtime = world.dice.scale(ms(10), secs(5));
-    world.cut_power(restarted, downtime);
+    world.stop(restarted, downtime);
     world.run_for(downtime);
     let (start, bound) = (world.now, ROLL_CALL_WAIT + LEASE * 2);
     world.wait_for("the restarted node", bound, |world| world.is_ready(restarted).then_some(()))?;

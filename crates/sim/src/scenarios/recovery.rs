@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use torpor_check::history::FaultKind;
 use torpor_core::backup::Part;
-use torpor_core::config::{LEASE, ROLL_CALL_WAIT};
+use torpor_core::config::LEASE;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::map::NodeId;
 use torpor_model::api::Change;
@@ -71,14 +71,18 @@ pub fn play(world: &mut World) -> Script {
 
     let before = begin(world);
     let wipes = victims.len() * 2 > replicas.len() && world.dice.percent(60);
-    let mut away = BTreeSet::new();
+    let (mut away, reboots) = (BTreeSet::new(), world.dice.percent(20));
     for &node in victims {
         let is_last = away.len() + 1 == world.map.members.len();
         match world.dice.number(0..=3) {
             kind @ (0 | 1) if wipes => world.destroy(node, kind == 1),
             _ if is_last => world.destroy(node, true),
             _ => {
-                world.cut_power(node, FOR_GOOD);
+                // Only old replicas that have not rebooted will serve among themselves.
+                match reboots {
+                    true => world.cut_power(node, FOR_GOOD),
+                    false => world.stop(node, FOR_GOOD),
+                }
                 away.insert(node);
             }
         }
@@ -217,7 +221,7 @@ fn come_back(
     gap: &mut Break,
 ) -> Script {
     let to = world.nodes().filter(|node| !away.contains(node)).collect();
-    let apart = world.dice.weighted(&[(1, Duration::ZERO), (3, ROLL_CALL_WAIT + secs(6))]);
+    let apart = world.dice.weighted(&[(1, Duration::ZERO), (3, secs(16))]);
     world.raise(
         Barrier { from: away.clone(), to, both_ways: true, lane: None, holds: false },
         apart,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use torpor_core::disk::{GroupWrite, LogPosition, Stage};
 use torpor_core::state::{DiskError, Row};
-use torpor_store::{Condition, Opened, RealDisk, Store};
+use torpor_model::Digest;
+use torpor_store::{Condition, Disk, Opened, Options, RealDisk, Store};
 
 use crate::faulty::FaultyDisk;
 use crate::model::*;
@@ -108,13 +109,17 @@ fn a_flipped_bit_in_a_real_file_gives_the_right_rows_or_a_lost_disk() {
     let (database, witnessed) = (filled.copy_database().bytes, filled.state().witness.clone());
     let folder = tempfile::tempdir().unwrap();
     let (data, witness) = (folder.path().join("data"), folder.path().join("witness"));
-    let disk = Arc::new(RealDisk::new(&data, &witness, |_| false).unwrap());
+    let mut disk = RealDisk::new(&data, &witness, |_| false).unwrap();
+    let own = Options { cluster: Digest::of(data.to_str().unwrap().as_bytes()), ..options() };
+    assert!(disk.keep_witness(&own).unwrap().is_none());
+    let disk = Arc::new(disk);
     let mut noticed = 0;
     for offset in used_pages(&database).flat_map(|page| [0, 2, 9, 70, 1500].map(|at| page + at)) {
         let mut flipped = database.clone();
         flipped[offset] ^= 1 << (offset / PAGE_BYTES % 8);
         fs::write(data.join("store"), &flipped).unwrap();
         fs::write(&witness, &witnessed.bytes).unwrap();
+        disk.remember(filled.state().memory).unwrap();
         let opened = Store::open(disk.clone(), &options()).unwrap();
         noticed += usize::from(is_lost_or_right(&opened, &right));
         if let Condition::Damaged(_) = opened.condition {
@@ -122,6 +127,8 @@ fn a_flipped_bit_in_a_real_file_gives_the_right_rows_or_a_lost_disk() {
             assert_eq!(fs::read_dir(&data).unwrap().count(), 2);
         }
     }
+    drop(disk);
+    torpor_store::forget_witnesses(folder.path());
     assert!(noticed > 30, "only {noticed} flips hit data");
 }
 

@@ -94,6 +94,8 @@ impl File {
 pub struct State {
     pub database: File,
     pub witness: File,
+    /// The witness in memory. Only [`FaultyDisk::reboot`] empties it.
+    pub memory: u64,
     draft: File,
     pub aside: Option<File>,
     pub code: BTreeSet<Digest>,
@@ -186,6 +188,11 @@ impl FaultyDisk {
         state.draft.lose(unsynced);
     }
 
+    pub fn reboot(&self) {
+        self.power_cycle(Unsynced::Lost);
+        self.state().memory = 0;
+    }
+
     fn call(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.state();
         state.calls += 1;
@@ -214,6 +221,14 @@ impl Disk for FaultyDisk {
         state.database = std::mem::take(&mut state.draft);
         state.adoptions += 1;
         Ok(())
+    }
+
+    fn remembered(&self) -> io::Result<u64> {
+        Ok(self.call()?.memory)
+    }
+
+    fn remember(&self, commits: u64) -> io::Result<()> {
+        self.call().map(|mut state| state.memory = commits)
     }
 
     fn code_needs_check(&self) -> bool {

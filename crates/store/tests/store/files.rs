@@ -8,15 +8,49 @@ use tempfile::TempDir;
 use torpor_core::map::NodeId;
 use torpor_core::state::DiskError;
 use torpor_model::Digest;
-use torpor_store::{Condition, OpenError, Opened, Options, Part, RealDisk, Store};
+use torpor_store::{
+    Condition, OpenError, Opened, Options, Part, RealDisk, Store, forget_witnesses,
+};
 
 use crate::model::*;
 
-struct Home(TempDir);
+const FILES: [&str; 2] = ["data/store", "witness"];
+
+/// With a cluster whose witness in memory no other test uses.
+struct Home(TempDir, Digest);
+
+impl Drop for Home {
+    fn drop(&mut self) {
+        forget_witnesses(self.0.path());
+    }
+}
 
 impl Home {
+    fn new() -> Home {
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = Digest::of(folder.path().to_str().unwrap().as_bytes());
+        Home(folder, cluster)
+    }
+
+    /// The same node in another folder.
+    fn copy(&self) -> Home {
+        let copy = Home(tempfile::tempdir().unwrap(), self.1);
+        fs::create_dir(copy.path("data")).unwrap();
+        copy.put(self.bytes());
+        copy
+    }
+
+    fn put(&self, bytes: [Vec<u8>; 2]) {
+        FILES.iter().zip(bytes).for_each(|(name, it)| fs::write(self.path(name), it).unwrap());
+    }
+
+    fn memory_files(&self) -> usize {
+        let names = fs::read_dir("/dev/shm").unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().contains(&self.1.hex()[..16])).count()
+    }
+
     fn founded() -> (Home, Content) {
-        let home = Home(tempfile::tempdir().unwrap());
+        let home = Home::new();
         let content = run_script(&home.found().unwrap().store);
         (home, content)
     }
@@ -26,7 +60,9 @@ impl Home {
     }
 
     fn disk(&self) -> Result<Arc<RealDisk>, OpenError> {
-        RealDisk::new(&self.path("data"), &self.path("witness"), |_| false).map(Arc::new)
+        let mut disk = RealDisk::new(&self.path("data"), &self.path("witness"), |_| false)?;
+        disk.keep_witness(&Options { cluster: self.1, ..options() })?;
+        Ok(Arc::new(disk))
     }
 
     fn found(&self) -> Result<Opened, OpenError> {
@@ -38,7 +74,7 @@ impl Home {
     }
 
     fn bytes(&self) -> [Vec<u8>; 2] {
-        ["data/store", "witness"].map(|name| fs::read(self.path(name)).unwrap())
+        FILES.map(|name| fs::read(self.path(name)).unwrap())
     }
 }
 
@@ -85,7 +121,7 @@ fn the_files_of_another_node_or_cluster_are_refused_untouched() {
 
 #[test]
 fn a_witness_inside_the_data_folder_is_refused() {
-    let home = Home(tempfile::tempdir().unwrap());
+    let home = Home::new();
     let disk = RealDisk::new(&home.path("data"), &home.path("data/witness"), |_| false);
     assert!(matches!(disk, Err(OpenError::WitnessInside { .. })));
     assert!(!home.path("data").exists());
@@ -101,4 +137,41 @@ fn a_file_that_cannot_be_opened_is_named_and_nothing_is_set_aside() {
     };
     assert!(cause.contains("/witness"), "{cause}");
     assert!(!home.path("data/store.damaged").exists());
+}
+
+#[test]
+fn both_files_put_back_are_old_until_a_reboot_and_unproven_after_one() {
+    for (reboots, condition) in [(false, Condition::Old), (true, Condition::Unwitnessed)] {
+        let (home, _) = Home::founded();
+        let before = home.bytes();
+        home.open(options()).unwrap().store.write(&vote(9)).unwrap();
+        home.put(before);
+        if reboots {
+            forget_witnesses(home.0.path());
+        }
+        assert_eq!(home.open(options()).unwrap().condition, condition);
+    }
+}
+
+#[test]
+fn the_witness_in_memory_says_nothing_of_a_copy_in_another_folder() {
+    let (home, _) = Home::founded();
+    let condition = |home: &Home| home.open(options()).unwrap().condition;
+    let (level, beside) = (home.copy(), home.copy());
+    assert_eq!([condition(&level), condition(&level)], [Condition::Unwitnessed, Condition::Intact]);
+    assert_eq!(condition(&home), Condition::Unwitnessed, "the copy may have spoken for the node");
+
+    let running = home.open(options()).unwrap();
+    assert_eq!([(); 2].map(|()| condition(&beside)), [(); 2].map(|()| Condition::Unwitnessed));
+    drop(running);
+    assert_eq!(condition(&home), Condition::Intact);
+}
+
+#[test]
+fn a_start_removes_the_witnesses_of_folders_that_are_gone_but_not_of_lost_disks() {
+    let [(gone, _), (emptied, _)] = [(); 2].map(|()| Home::founded());
+    fs::remove_dir_all(gone.0.path()).unwrap();
+    fs::remove_dir_all(emptied.path("data")).unwrap();
+    Home::founded();
+    assert_eq!([gone.memory_files(), emptied.memory_files()], [0, 1]);
 }

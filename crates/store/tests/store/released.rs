@@ -47,12 +47,14 @@ fn survives_faults((disk, options): (FaultyDisk, Options)) {
     assert!(format(&disk) <= 2);
     let right = content(&Store::open(disk.fork().shared(), &options).unwrap());
     assert_eq!(right.len(), 4);
-    assert!(right.values().all(|(group, _)| group.trust == Trust::Whole && !group.log.is_empty()));
+    assert!(
+        right.values().all(|(group, _)| group.trust == Trust::Unwitnessed && !group.log.is_empty())
+    );
     for fault in [Fault::Crash, Fault::Once(ErrorKind::StorageFull)] {
         let open = |disk: &FaultyDisk| drop(Store::open(disk.shared(), &options));
         at_every_call(&disk, fault, open, |(), disk| {
             let opened = Store::open(disk.shared(), &options).unwrap();
-            assert_eq!((&opened.condition, content(&opened)), (&Condition::Intact, right.clone()));
+            assert_eq!(content(&opened), right);
             assert!(format(&disk) > 2, "releases that read up to 2 refuse it");
         });
     }
@@ -69,4 +71,13 @@ fn an_old_or_damaged_released_database_is_found_out() {
     disk.state().database = copy;
     disk.state().database.bytes.iter_mut().skip(8192).step_by(512).for_each(|byte| *byte ^= 1);
     assert!(matches!(open().condition, Condition::Damaged(_)));
+}
+
+#[test]
+fn a_release_may_run_again_on_its_own_files_between_two_upgrades() {
+    let (disk, options) = released(FORMAT_2);
+    let before = disk.fork();
+    Store::open(disk.shared(), &options).unwrap().store.write(&vote(9)).unwrap();
+    before.state().memory = disk.state().memory;
+    assert_eq!(Store::open(before.shared(), &options).unwrap().condition, Condition::Unwitnessed);
 }

@@ -4,7 +4,7 @@ use torpor_core::disk::GroupWrite;
 use torpor_store::{Condition, Options, Store};
 
 use crate::faults::at_every_call;
-use crate::faulty::{Fault, FaultyDisk, File, Unsynced};
+use crate::faulty::{Fault, FaultyDisk, File};
 use crate::model::*;
 
 /// A disk whose node has stopped, a copy from one vote earlier in the same run, and its content.
@@ -72,7 +72,10 @@ fn a_commit_that_was_never_witnessed_cannot_pass_for_a_later_one() {
         Store::open(disk.shared(), &options()).is_ok_and(|it| it.store.write(&vote(10)).is_ok())
     };
     at_every_call(&disk, Fault::Crash, write, |_, disk| {
-        assert!(is_old(&disk, &copy), "a torn slot leaves the other");
+        let rebooted = disk.fork();
+        rebooted.reboot();
+        assert!(is_old(&disk, &copy));
+        assert_eq!(rebooted.reopen().condition, Condition::Unwitnessed, "a torn slot is harmless");
         let abandoned = std::mem::replace(&mut disk.state().database, last.clone());
         disk.reopen().store.write(&vote(11)).unwrap();
         assert!(is_old(&disk, &abandoned));
@@ -80,33 +83,65 @@ fn a_commit_that_was_never_witnessed_cannot_pass_for_a_later_one() {
 }
 
 #[test]
-fn a_missing_or_unreadable_witness_leaves_a_lasting_doubt_and_is_written_again() {
-    for bytes in [Vec::new(), vec![0xa5; 10], vec![0xa5; 8192]] {
-        let (disk, copy, before) = with_old_copy();
-        disk.state().database = copy.clone();
+fn the_witness_in_memory_exposes_a_copy_that_came_back_with_its_witness_or_without_any() {
+    let (disk, store) = FaultyDisk::founded();
+    let (copy, witness) = (disk.copy_database(), disk.state().witness.clone());
+    store.write(&vote(9)).unwrap();
+    for bytes in [witness.bytes, Vec::new(), vec![0xa5; 10], vec![0xa5; 8192]] {
+        let disk = disk.fork();
+        disk.state().witness = File::default();
         disk.state().witness.bytes = bytes;
-        let opened = disk.reopen();
-        let doubted = distrusted(before, Trust::Unwitnessed);
-        assert_eq!(
-            (&opened.condition, content(&opened)),
-            (&Condition::Unwitnessed, doubted.clone())
-        );
-        assert_eq!(content(&disk.fork().reopen()), doubted);
-        opened.store.write(&vote(10)).unwrap();
-        disk.power_cycle(Unsynced::Lost);
         assert!(is_old(&disk, &copy));
+        assert_eq!(disk.reopen().condition, Condition::Intact);
+        disk.reboot();
+        assert!(is_old(&disk, &copy), "the witness on disk was written again");
     }
 }
 
 #[test]
-fn a_copy_from_the_time_of_an_earlier_witness_is_old() {
-    for entropy in [0, u64::MAX] {
-        let (disk, copy, _) = with_old_copy();
-        (disk.state().database, disk.state().witness) = Default::default();
-        let store = Store::open(disk.shared(), &Options { entropy, ..options() }).unwrap().store;
-        for term in 1..40 {
-            assert!(is_old(&disk, &copy));
-            store.write(&vote(term)).unwrap();
-        }
+fn after_a_reboot_the_witness_vouches_only_for_groups_that_were_cleared_since() {
+    let (disk, store) = FaultyDisk::founded();
+    let mut expected = distrusted(run_script(&store), Trust::Unwitnessed);
+    disk.reboot();
+    let open = |disk: &FaultyDisk| Store::open(disk.shared(), &options()).is_ok();
+    at_every_call(&disk, Fault::Crash, open, |_, disk| {
+        assert_eq!(content(&disk.reopen()), expected);
+    });
+    let opened = disk.reopen();
+    assert_eq!(opened.condition, Condition::Unwitnessed);
+    opened.store.write(&to(SHARD, GroupWrite { whole: true, ..GroupWrite::default() })).unwrap();
+
+    expected.get_mut(&SHARD).unwrap().0.trust = Trust::Whole;
+    let opened = disk.reopen();
+    assert_eq!((&opened.condition, content(&opened)), (&Condition::Intact, expected));
+}
+
+#[test]
+fn a_commit_is_one_sync_and_the_witness_on_disk_follows_at_rest() {
+    let (disk, store) = FaultyDisk::founded();
+    let syncs = |term| {
+        let before = disk.state().syncs;
+        store.write(&vote(term)).unwrap();
+        disk.state().syncs - before
+    };
+    let copy = disk.copy_database();
+    // The others also grow the file.
+    assert!((2..22).map(syncs).filter(|syncs| *syncs == 1).count() >= 14);
+    store.rest().unwrap();
+    disk.reboot();
+    assert!(is_old(&disk, &copy));
+}
+
+#[test]
+fn a_copy_from_another_history_of_the_node_is_never_vouched_for() {
+    let (disk, store) = FaultyDisk::founded();
+    let first = disk.fork();
+    (2..20).for_each(|term| drop(store.write(&vote(term)).unwrap()));
+    first.reboot();
+    let options = Options { entropy: 0x5eed, ..options() };
+    let store = Store::open(first.shared(), &options).unwrap().store;
+    for term in 2..40 {
+        assert!(is_old(&first, &disk.copy_database()));
+        store.write(&vote(term)).unwrap();
     }
 }

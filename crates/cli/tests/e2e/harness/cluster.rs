@@ -231,9 +231,8 @@ impl Drop for Cluster {
         // `up` is killed, and takes its nodes with it. The folder can go only after them.
         (self.up, self.restarted) = Default::default();
         if !std::thread::panicking() {
-            return process::wait_gone(
-                &self.nodes().map(|node| self.pid(node)).collect::<Vec<_>>(),
-            );
+            process::wait_gone(&self.nodes().map(|node| self.pid(node)).collect::<Vec<_>>());
+            return torpor_server::forget_witnesses(self.dir.path());
         }
         let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == "log");
         for log in files_under(self.dir.path()).into_iter().filter(is_log) {

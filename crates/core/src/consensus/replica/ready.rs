@@ -59,9 +59,9 @@ impl Replica {
         let floor = done.as_ref().and_then(Rejoin::floor);
         self.settling = floor.map(|floor| (floor, WAIT_TICKS)).or(self.settling);
         self.settling.take_if(|(floor, ticks)| applied >= *floor && (has_code || *ticks == 0));
-        if done.is_some_and(|rejoin| rejoin.trust() < Trust::Whole) {
+        if let Some(done) = done.filter(|rejoin| rejoin.trust() < Trust::Whole) {
             self.writer.next.whole = true;
-            if !self.learns {
+            if done.is_lost() && !self.learns {
                 io.note(Note::Rebuilt, self.group);
             }
         }
