@@ -9,6 +9,7 @@ from wit_world import exports
 from wit_world.imports.types import (
     Fields,
     IncomingRequest,
+    IncomingResponse,
     OutgoingBody,
     OutgoingResponse,
     ResponseOutparam,
@@ -21,14 +22,21 @@ IDENTITY = b"?" * 176
 CHUNK_BYTES = 4096
 
 
-def read_body(request: IncomingRequest) -> bytes:
+def read_body(message: IncomingRequest | IncomingResponse) -> bytes:
     chunks = []
-    with request.consume() as body, body.stream() as stream:
+    with message.consume() as body, body.stream() as stream:
         try:
             while True:
                 chunks.append(stream.blocking_read(CHUNK_BYTES))
         except Err:
             return b"".join(chunks)
+
+
+def write_body(body: OutgoingBody, content: bytes) -> None:
+    with body.write() as stream:
+        for start in range(0, len(content), CHUNK_BYTES):
+            stream.blocking_write_and_flush(content[start : start + CHUNK_BYTES])
+    OutgoingBody.finish(body, None)
 
 
 def receipt() -> bytes:
@@ -51,7 +59,4 @@ class IncomingHandler(exports.IncomingHandler):
         response = OutgoingResponse(Fields())
         body = response.body()
         ResponseOutparam.set(response_out, Ok(response))
-        with body.write() as stream:
-            for start in range(0, len(reply), CHUNK_BYTES):
-                stream.blocking_write_and_flush(reply[start : start + CHUNK_BYTES])
-        OutgoingBody.finish(body, None)
+        write_body(body, reply)

@@ -103,8 +103,14 @@ pub enum NetworkFailure {
     ConnectTimeout,
     Certificate,
     Tls,
+    /// A new connection was closed before anything was written to it.
+    ClosedAtOnce,
+    /// From here on, the server may have acted.
     ResponseTimeout,
     /// The connection ended, or the server did not speak HTTP.
     ResponseIncomplete,
     ResponseTooLarge,
+    ResponseHeadTooLarge,
+    /// A transfer coding other than `chunked`.
+    ResponseCoded,
 }

@@ -1,10 +1,11 @@
 //! The test guest for capabilities. The first line of a request's body is a command, and the rest is
-//! its payload. The answer is 200 with the result, or with `error: ...`.
+//! its payload. The answer is 200 with the result, or with `error: ...`. For an empty body, as a
+//! schedule sends, the variable `firing` takes its place.
 //!
 //! | Command | Does |
 //! |---|---|
 //! | `echo` | Answers with the request's headers, an empty line and the payload |
-//! | `fetch URL [NAME=VALUE]...` | Posts the payload with these headers; answers with the status, the headers, an empty line and the body. The name `wait` sets the timeout in ms. |
+//! | `fetch URL [NAME=VALUE]...` | Posts the payload with these headers; answers with the status, the headers, an empty line and the body. The name `wait` sets the timeout in ms, and `method` the method. In 0.3, `transmission=` answers only with how the request's transmission ended. |
 //! | `again URL` | The same, but posts the request's whole body |
 //! | `print`, `complain` | Writes the payload to standard output, or to standard error |
 //! | `config [NAME]`, `env NAME` | Reads settings. `leak NAME` prints one. |
@@ -13,6 +14,7 @@
 //! | `kv STORE increment KEY DELTA`, `kv STORE keys\|open` | |
 //! | `kv STORE append KEY` | Adds the payload by compare-and-swap, until that succeeds |
 //! | `kv STORE get-many\|delete-many KEY...`, `kv STORE set-many KEY=VALUE...` | |
+//! | `after MS` | Sleeps, and then runs the payload as a command |
 //! | `times N` | Runs the payload as a command N times, and answers with the last result |
 
 mod key_value;
@@ -33,19 +35,25 @@ wit_bindgen::generate!({ path: "../../examples/wit", generate_all });
 type Headers = Vec<(String, Vec<u8>)>;
 type Result<T> = std::result::Result<T, String>;
 
+#[derive(Default)]
 struct Fetch<'a> {
     secure: bool,
     authority: &'a str,
     target: &'a str,
     headers: Headers,
+    method: &'a str,
     wait_ns: Option<u64>,
+    #[cfg(feature = "p3")]
+    asks_transmission: bool,
     body: &'a str,
 }
 
 async fn answer(headers: Headers, body: Vec<u8>) -> Vec<u8> {
     let body = String::from_utf8_lossy(&body);
+    let firing = std::env::var("firing").ok().filter(|_| body.is_empty());
+    let body = firing.as_deref().unwrap_or(&body);
     let repeated = body.strip_prefix("times ").and_then(|rest| rest.split_once('\n'));
-    let (times, body) = repeated.unwrap_or(("1", &body));
+    let (times, body) = repeated.unwrap_or(("1", body));
     let mut text = String::new();
     for _ in 0..times.parse().unwrap() {
         match run(&headers, body).await {
@@ -70,6 +78,10 @@ async fn run(headers: &Headers, body: &str) -> Result<String> {
         ["print"] => http::print(payload).await,
         ["complain"] => eprint!("{payload}"),
         ["sleep", ms] => std::thread::sleep(Duration::from_millis(ms.parse().map_err(show)?)),
+        ["after", ms] => {
+            std::thread::sleep(Duration::from_millis(ms.parse().map_err(show)?));
+            return Box::pin(run(headers, payload)).await;
+        }
         ["trap"] => panic!("as asked"),
         _ => return Err("no such command".into()),
     }
@@ -79,11 +91,14 @@ async fn run(headers: &Headers, body: &str) -> Result<String> {
 async fn fetch(url: &str, settings: &[&str], body: &str) -> Result<String> {
     let (scheme, rest) = url.split_once("://").ok_or("no scheme")?;
     let (authority, target) = rest.split_at(rest.find('/').ok_or("no path")?);
-    let (secure, headers) = (scheme == "https", Vec::new());
-    let mut fetch = Fetch { secure, authority, target, headers, wait_ns: None, body };
+    let (secure, method) = (scheme == "https", "POST");
+    let mut fetch = Fetch { secure, authority, target, method, body, ..Fetch::default() };
     for (name, value) in settings.iter().filter_map(|setting| setting.split_once('=')) {
         match name {
             "wait" => fetch.wait_ns = Some(value.parse::<u64>().map_err(show)? * 1_000_000),
+            "method" => fetch.method = value,
+            #[cfg(feature = "p3")]
+            "transmission" => fetch.asks_transmission = true,
             _ => fetch.headers.push((name.into(), value.into())),
         }
     }

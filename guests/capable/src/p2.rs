@@ -35,7 +35,7 @@ pub async fn print(text: &str) {
 
 pub async fn fetch(fetch: Fetch<'_>) -> Result<(u16, Headers, Vec<u8>)> {
     let request = OutgoingRequest::new(Fields::from_list(&fetch.headers).map_err(show)?);
-    request.set_method(&Method::Post).unwrap();
+    request.set_method(&Method::Other(fetch.method.into())).unwrap();
     request.set_scheme(Some(&if fetch.secure { Scheme::Https } else { Scheme::Http })).unwrap();
     request.set_authority(Some(fetch.authority)).map_err(show)?;
     request.set_path_with_query(Some(fetch.target)).map_err(show)?;

@@ -27,12 +27,16 @@ pub async fn fetch(fetch: Fetch<'_>) -> Result<(u16, Headers, Vec<u8>)> {
         (Fields::from_list(&fetch.headers).map_err(show)?, RequestOptions::new());
     options.set_first_byte_timeout(fetch.wait_ns).unwrap();
     let (body, trailers) = (stream(fetch.body.into()), wit_future::new(|| Ok(None)).1);
-    let (request, _sent) = Request::new(headers, Some(body), trailers, Some(options));
-    request.set_method(&Method::Post).unwrap();
+    let (request, transmission) = Request::new(headers, Some(body), trailers, Some(options));
+    request.set_method(&Method::Other(fetch.method.into())).unwrap();
     request.set_scheme(Some(&if fetch.secure { Scheme::Https } else { Scheme::Http })).unwrap();
     request.set_authority(Some(fetch.authority)).map_err(show)?;
     request.set_path_with_query(Some(fetch.target)).map_err(show)?;
-    let response = wasip3::http::client::send(request).await.map_err(show)?;
+    let response = wasip3::http::client::send(request).await;
+    if fetch.asks_transmission {
+        return Err(show((transmission.await, response.err())));
+    }
+    let response = response.map_err(show)?;
     let (status, headers) = (response.get_status_code(), response.get_headers().copy_all());
     let (body, _trailers) = Response::consume_body(response, wit_future::new(|| Ok(())).1);
     Ok((status, headers, body.collect().await))

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, StatusCode};
 use http_body::Body as _;
 use http_body_util::BodyExt;
+use torpor_messages::headers;
 use torpor_model::call::{Headers, Response};
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{Code, Problem, Size};
@@ -17,9 +17,6 @@ use super::exchange::Answer;
 use super::memory::{Holding, host_is_short};
 use super::state::Body;
 use crate::heap;
-
-/// The `: ` and the line end of a header, as HTTP/1.1 sends it.
-const HEADER_FRAMING_BYTES: usize = 4;
 
 pub(super) struct Collector {
     pub holding: Arc<Holding>,
@@ -105,12 +102,8 @@ pub(super) fn headers_too_large() -> Problem {
 }
 
 fn flatten(headers: &HeaderMap) -> Result<Headers, Problem> {
-    let lines = || headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
-    let sizes = lines().map(|(name, value)| name.len() + value.len() + HEADER_FRAMING_BYTES);
-    if sizes.sum::<usize>() > HEADER_BYTES_MAX {
-        return Err(headers_too_large());
-    }
-    Ok(lines().map(|(name, value)| (name.into(), Bytes::copy_from_slice(value))).collect())
+    let fits = headers::size(headers) <= HEADER_BYTES_MAX;
+    fits.then(|| headers::flatten(headers)).ok_or_else(headers_too_large)
 }
 
 fn declared_length(headers: &HeaderMap) -> Result<Option<u64>> {

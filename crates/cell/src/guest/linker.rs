@@ -12,7 +12,7 @@ use wasmtime_wasi_http::p3::bindings::ServicePre;
 use super::direct::{self, Provider, p3};
 use super::image::{self, Filling};
 use super::memory::Initial;
-use super::{State, clocks, config, exchange, key_value};
+use super::{State, clocks, config, exchange, key_value, outgoing};
 
 pub(crate) struct Linker {
     components: ComponentLinker,
@@ -48,6 +48,7 @@ impl Linker {
         }
         clocks::link(&mut linker)?;
         exchange::link(&mut linker)?;
+        outgoing::link(&mut linker)?;
         config::link(&mut linker)?;
         key_value::link(&mut linker)?;
         Ok(Linker { components: linker, modules: Provider::new(engine)?.into() })

@@ -1,23 +1,33 @@
 //! A guest's own HTTP requests, in `wasi:http` 0.2 and 0.3: to other services, and to the outside.
 //!
 //! A request leaves once its body is complete, and its response comes back whole. Another service's
-//! reply reads as it would for any client, refusals and failures included.
+//! reply reads as it would for any client, refusals and failures included. Each error says either that
+//! nothing was sent, or that the server may have acted: see [`may_have_been_sent`].
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, RETRY_AFTER};
-use http::{HeaderName, HeaderValue, StatusCode};
-use http_body_util::{BodyExt, Full};
-use torpor_model::call::{Headers, Reply, Request, Response, Scheme, Standing, header};
+use http::Method;
+use http::request::Parts;
+use http_body_util::BodyExt;
+use tokio::sync::oneshot;
+use torpor_messages::{Answer, headers, reply};
+use torpor_model::call::{Reply, Request, Scheme};
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, NetworkFailure, Outbound, ServiceCall,
 };
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
-use torpor_model::{Code, Outcome, Problem};
-use wasmtime_wasi_http::{Error, RequestOptions, WasiHttpHooks};
+use torpor_model::{Code, Executed};
+use wasmtime::component::{Accessor, HasData, Linker, Resource};
+use wasmtime_wasi::TrappableError;
+use wasmtime_wasi_http::p3::bindings::http::client;
+use wasmtime_wasi_http::p3::bindings::http::types::ErrorCode;
+use wasmtime_wasi_http::{
+    Error, RequestOptions, WasiHttp, WasiHttpCtxView, WasiHttpHooks, WasiHttpView, p3,
+};
 
+use super::State;
+use super::exchange::whole;
 use super::line::Line;
 use super::memory::Counted;
 use super::state::Body;
@@ -37,8 +47,8 @@ impl WasiHttpHooks for Outgoing {
     ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
         let line = self.0.clone();
         Box::new(Counted::new(line.holding.clone(), async move {
-            let response = send(&line, request, options.unwrap_or_default()).await?;
-            Ok((to_http(response)?, Box::new(async { Ok(()) }) as Attempt<()>))
+            let answer = send(&line, request, options.unwrap_or_default()).await?;
+            Ok((answer.map(whole), Box::new(async { Ok(()) }) as Attempt<()>))
         }))
     }
 
@@ -52,33 +62,55 @@ impl WasiHttpHooks for Outgoing {
 }
 
 async fn send(
-    line: &Arc<Line>,
+    line: &Line,
     request: http::Request<Body>,
     options: RequestOptions,
-) -> Result<Response, Error> {
-    let host = request.uri().host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
-    let request = collect(request).await?;
-    let call = match host.strip_suffix(SERVICE_DOMAIN) {
-        Some(service) => HostCall::Service(ServiceCall {
-            service: service.parse().map_err(|_| Error::HttpRequestUriInvalid)?,
-            request,
-            timeout: options.first_byte_timeout,
-        }),
-        None => HostCall::Outbound(Outbound {
-            request,
-            connect_timeout: options.connect_timeout,
-            first_byte_timeout: options.first_byte_timeout,
-            between_bytes_timeout: options.between_bytes_timeout,
-        }),
+) -> Result<Answer, Error> {
+    let (head, body) = request.into_parts();
+    let host = head.uri.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
+    let request = collect(&head, body).await?;
+    let (method, key) = (head.method.clone(), headers::key(&head.headers));
+    drop(head);
+    let mut answer = match (host.strip_suffix(SERVICE_DOMAIN), key) {
+        (Some(_), Err(problem)) => reply::render(Reply::unrecorded(problem, true), &method),
+        (Some(service), Ok(_)) => {
+            let service = service.parse().map_err(|_| Error::HttpRequestUriInvalid)?;
+            let call = ServiceCall { service, request, timeout: options.first_byte_timeout };
+            ask(line, HostCall::Service(call), &host, &method).await?
+        }
+        (None, _) => {
+            let RequestOptions { connect_timeout, first_byte_timeout, between_bytes_timeout } =
+                options;
+            let call =
+                Outbound { request, connect_timeout, first_byte_timeout, between_bytes_timeout };
+            ask(line, HostCall::Outbound(call), &host, &method).await?
+        }
     };
+    reply::frame(&mut answer, &method);
+    Ok(answer)
+}
+
+async fn ask(line: &Line, call: HostCall, host: &str, method: &Method) -> Result<Answer, Error> {
     match line.call(call).await {
-        Ok(HostReply::Outbound(response)) => Ok(response),
+        Ok(HostReply::Outbound(response)) => Ok(reply::pass_on(response, method)),
         Ok(HostReply::Service { reply, valid_until }) => {
-            Ok(from_service(reply.fenced(valid_until, line.now())))
+            Ok(reply::render(reply.fenced(valid_until, line.now()), method))
         }
         Ok(HostReply::KeyValue(_)) => unreachable!("a reply has the variant of its call"),
         Err(HostFailure::Denied(_)) => Err(Error::HttpRequestDenied),
-        Err(HostFailure::Problem(problem)) => Err(from_problem(problem)),
+        Err(HostFailure::Problem(problem)) if problem.executed == Executed::No => {
+            Err(match problem.code {
+                Code::Overloaded => Error::ConnectionLimitReached,
+                _ => Error::InternalError(Some(problem.to_string())),
+            })
+        }
+        Err(HostFailure::Problem(problem)) => {
+            line.remark(format_args!("lost the answer of {host}: {problem}"));
+            Err(match problem.code {
+                Code::Overloaded | Code::MemoryExceeded => Error::HttpResponseBodySize(None),
+                _ => Error::HttpResponseIncomplete,
+            })
+        }
         Err(HostFailure::Network(failure)) => {
             if failure == NetworkFailure::AddressProhibited {
                 line.remark(format_args!("denied: {host} has an address that is closed to guests"));
@@ -89,25 +121,15 @@ async fn send(
 }
 
 /// Trailers are dropped.
-async fn collect(request: http::Request<Body>) -> Result<Request, Error> {
-    let (mut head, mut frames) = request.into_parts();
-    if head.method == http::Method::CONNECT {
+async fn collect(head: &Parts, mut frames: Body) -> Result<Request, Error> {
+    if head.method == Method::CONNECT || head.method.as_str().len() > HEADER_BYTES_MAX {
         return Err(Error::HttpRequestMethodInvalid);
     }
+    let too_large = |_| Error::HttpRequestHeaderSectionSize(Some(HEADER_BYTES_MAX as u32));
+    headers::check_size(head).map_err(too_large)?;
     let authority = head.uri.authority().ok_or(Error::HttpRequestUriInvalid)?.to_string();
     let target = head.uri.path_and_query().map_or("/", |it| it.as_str());
     let target = format!("{}{target}", if target.starts_with('/') { "" } else { "/" });
-    head.headers.remove(HOST);
-    let declared = head.headers.remove(CONTENT_LENGTH).is_some();
-    let own = |(name, value): (&HeaderName, &HeaderValue)| {
-        (name.to_string(), Bytes::copy_from_slice(value.as_bytes()))
-    };
-    let mut headers: Headers = head.headers.iter().map(own).collect();
-    let header_bytes: usize = headers.iter().map(|(name, value)| name.len() + value.len()).sum();
-    let head_bytes = head.method.as_str().len() + authority.len() + target.len() + header_bytes;
-    if head_bytes > HEADER_BYTES_MAX {
-        return Err(Error::HttpRequestHeaderSectionSize(Some(HEADER_BYTES_MAX as u32)));
-    }
 
     // In pieces, because the spare room of a growing buffer would count toward the memory limit.
     let (mut pieces, mut bytes) = (Vec::new(), 0);
@@ -119,60 +141,15 @@ async fn collect(request: http::Request<Body>) -> Result<Request, Error> {
         }
         pieces.push(data);
     }
-    let body = pieces.concat();
-    if declared || !body.is_empty() {
-        headers.push((CONTENT_LENGTH.to_string(), body.len().to_string().into()));
-    }
     let secure = head.uri.scheme() == Some(&http::uri::Scheme::HTTPS);
-    let scheme = if secure { Scheme::Https } else { Scheme::Http };
     Ok(Request {
         method: head.method.to_string(),
-        scheme,
+        scheme: if secure { Scheme::Https } else { Scheme::Http },
         authority,
         target,
-        headers,
-        body: body.into(),
+        headers: headers::end_to_end(&head.headers, bytes),
+        body: pieces.concat().into(),
     })
-}
-
-fn from_service(reply: Reply) -> Response {
-    let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
-    let mut response = match reply.outcome {
-        Outcome::Success(response) => response,
-        Outcome::Problem(problem) => Response {
-            status: problem.code.status(),
-            headers: vec![(CONTENT_TYPE.to_string(), "application/problem+json".into())],
-            body: serde_json::to_vec(&problem).expect("our types encode").into(),
-        },
-    };
-    response.headers.retain(|(name, _)| !name.starts_with(header::PREFIX));
-    let own = [
-        (header::OUTCOME, Some(kind.as_str().into())),
-        (header::GENERATION, reply.generation.map(|it| Bytes::from(it.to_string()))),
-        (header::REPLAYED, (reply.standing == Standing::Replayed).then(|| "true".into())),
-        (RETRY_AFTER.as_str(), invites_retry.then(|| "1".into())),
-    ];
-    response.headers.extend(own.into_iter().filter_map(|(name, it)| Some((name.into(), it?))));
-    response
-}
-
-fn to_http(response: Response) -> Result<http::Response<Body>, Error> {
-    let body = Full::new(response.body);
-    let mut http = http::Response::new(body.map_err(|never| match never {}).boxed_unsync());
-    *http.status_mut() = StatusCode::from_u16(response.status).or(Err(Error::HttpProtocolError))?;
-    for (name, value) in response.headers {
-        let name = HeaderName::try_from(name).or(Err(Error::HttpProtocolError))?;
-        let value = HeaderValue::from_maybe_shared(value).or(Err(Error::HttpProtocolError))?;
-        http.headers_mut().try_append(name, value).or(Err(Error::HttpProtocolError))?;
-    }
-    Ok(http)
-}
-
-fn from_problem(problem: Problem) -> Error {
-    match problem.code {
-        Code::Overloaded => Error::ConnectionLimitReached,
-        _ => Error::InternalError(Some(problem.to_string())),
-    }
 }
 
 fn from_network(failure: NetworkFailure) -> Error {
@@ -183,10 +160,71 @@ fn from_network(failure: NetworkFailure) -> Error {
         NetworkFailure::ConnectTimeout => Error::ConnectionTimeout,
         NetworkFailure::Certificate => Error::TlsCertificateError,
         NetworkFailure::Tls => Error::TlsProtocolError,
+        NetworkFailure::ClosedAtOnce => Error::ConnectionTerminated,
+        NetworkFailure::ResponseCoded => Error::HttpResponseTransferCoding(None),
+        NetworkFailure::ResponseHeadTooLarge => {
+            Error::HttpResponseHeaderSectionSize(Some(HEADER_BYTES_MAX as u32))
+        }
         NetworkFailure::ResponseTimeout => Error::ConnectionReadTimeout,
         NetworkFailure::ResponseIncomplete => Error::HttpResponseIncomplete,
         NetworkFailure::ResponseTooLarge => {
             Error::HttpResponseBodySize(Some(BODY_BYTES_MAX as u64))
         }
+    }
+}
+
+fn may_have_been_sent(code: &ErrorCode) -> bool {
+    matches!(
+        code,
+        ErrorCode::ConnectionReadTimeout
+            | ErrorCode::HttpResponseIncomplete
+            | ErrorCode::HttpResponseBodySize(_)
+            | ErrorCode::HttpResponseHeaderSectionSize(_)
+            | ErrorCode::HttpResponseTransferCoding(_)
+    )
+}
+
+/// Replaces the `send` of 0.3. Wasmtime's own tells a request's maker that it was transmitted,
+/// whatever the error.
+pub(super) fn link(linker: &mut Linker<State>) -> wasmtime::Result<()> {
+    if linker.engine().get_concurrency_support() {
+        client::add_to_linker::<State, Client>(linker.allow_shadowing(true), State::http)?;
+    }
+    Ok(())
+}
+
+struct Client;
+
+impl HasData for Client {
+    type Data<'a> = WasiHttpCtxView<'a>;
+}
+
+type SendError = TrappableError<ErrorCode>;
+
+impl client::HostWithStore<State> for Client {
+    async fn send(
+        store: &Accessor<State, Self>,
+        request: Resource<p3::Request>,
+    ) -> Result<Resource<p3::Response>, SendError> {
+        let (fail, failure) = oneshot::channel::<ErrorCode>();
+        let transmission = async { failure.await.map_or(Ok(()), |code| Err(code.into())) };
+        let sending = async {
+            // Wasmtime reports on a copy of the request, to nobody.
+            let copy = store.with(|mut store| -> Result<_, SendError> {
+                let request = store.get().table.delete(request).map_err(SendError::trap)?;
+                let (request, options) = request.into_http(&mut store, transmission)?;
+                let (mut copy, _transmission) = p3::Request::from_http(store.get().hooks, request);
+                copy.options = options;
+                store.get().table.push(copy).map_err(SendError::trap)
+            })?;
+            let store = store.with_getter::<WasiHttp>(State::http);
+            <WasiHttp as client::HostWithStore<State>>::send(&store, copy).await
+        };
+        let result = sending.await;
+        let code = result.as_ref().err().and_then(SendError::downcast_ref);
+        if let Some(code) = code.filter(|code| !may_have_been_sent(code)) {
+            let _nobody_asks = fail.send(code.clone());
+        }
+        result
     }
 }

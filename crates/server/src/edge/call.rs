@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::Method;
-use http::header::{CONNECTION, CONTENT_LENGTH};
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, Headers, Reply, Request, Standing, Timing};
+use torpor_model::call::{Call, Reply, Request, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::{
     Code, Executed, Instant, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId,
@@ -143,11 +142,8 @@ fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
 }
 
 fn request(head: &Parts, body: Bytes, client: &Client) -> Result<Request, Problem> {
-    let mut headers = guest_headers(head);
+    let mut headers = headers::end_to_end(&head.headers, body.len());
     let scheme = client.introduce(&head.headers, &mut headers);
-    if !body.is_empty() || head.headers.contains_key(CONTENT_LENGTH) {
-        headers.push(("content-length".into(), body.len().to_string().into()));
-    }
     Ok(Request {
         method: head.method.as_str().into(),
         scheme,
@@ -172,23 +168,6 @@ fn timeout(head: &Parts) -> Result<Option<Duration>, Problem> {
         Some(Some(ms @ 1..)) => Ok(Some(Duration::from_millis(ms).min(TIMEOUT_MAX.0))),
         Some(_) => Err(invalid("Torpor-Timeout-Ms must be a positive integer")),
     }
-}
-
-fn guest_headers(head: &Parts) -> Headers {
-    let mut headers = Headers::with_capacity(head.headers.len() + 3);
-    for name in
-        head.headers.keys().filter(|name| *name == CONNECTION || headers::crosses(name.as_str()))
-    {
-        let values = head.headers.get_all(name).iter().map(|value| value.as_bytes());
-        let line = |value: Vec<u8>| (name.as_str().to_owned(), Bytes::from(value));
-        // HTTP/2 may split cookies, and guests expect them in one line.
-        match name == http::header::COOKIE {
-            true => headers.push(line(values.collect::<Vec<_>>().join(&b"; "[..]))),
-            false => headers.extend(values.map(Vec::from).map(line)),
-        }
-    }
-    headers::strip(&mut headers);
-    headers
 }
 
 #[cfg(test)]

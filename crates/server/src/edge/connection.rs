@@ -12,7 +12,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CONNECTION, CONTENT_LENGTH};
+use http::header::CONNECTION;
 use http::{HeaderValue, Method, Request, Response, Version};
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::service_fn;
@@ -29,7 +29,9 @@ use super::body::Body;
 use super::linger::Lingering;
 use super::outlet::{Answering, Outlet};
 use super::tls::HANDSHAKE_RECORD;
-use super::{Answer, Certificates, Client, Edge, Occupant, Proxies, headers, proxy_protocol};
+use super::{
+    Answer, Certificates, Client, Edge, Occupant, Proxies, headers, proxy_protocol, reply,
+};
 use crate::budget::tie;
 use crate::responses::UNCOUNTED_BYTES_MAX;
 
@@ -288,9 +290,9 @@ impl<E: Edge> Busy<E> {
         } else if occupant.must_leave() || !body.is_read() {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        if head.method == Method::HEAD && !answer.body().is_empty() {
-            let length = std::mem::take(answer.body_mut()).len();
-            answer.headers_mut().insert(CONTENT_LENGTH, length.into());
+        // Hyper frames the others alike, and for less.
+        if head.method == Method::HEAD {
+            reply::frame(&mut answer, &head.method);
         }
         let answer = answer.map(|bytes| self.0.activity().watch(bytes));
         Ok(answer.map(|bytes| Payload { bytes, busy: self }))

@@ -1,5 +1,6 @@
 //! What guests can do once it is granted, and cannot do before. Each runs in WASI 0.2 and 0.3.
 
+mod limits;
 mod logs;
 mod outbound;
 mod services;

@@ -1,7 +1,7 @@
 //! Calls from one service to another.
 
 use super::{GUESTS, TRACEPARENT, deploy_both, order};
-use crate::harness::{Ask, Cluster, wait_for};
+use crate::harness::{Answer, Ask, Cluster, PROBE, wait_for};
 
 const GRANT: &str = "capabilities.allowed_services = ['p2', 'p3', 'absent']";
 
@@ -24,10 +24,12 @@ fn a_callee_knows_its_caller_on_every_node_and_nobody_forges_that() {
         let ask = cluster.call(node, caller, "/").post(fetch(callee, "torpor-caller=x\necho\nhi"));
         let text = admitted(ask.header("traceparent", TRACEPARENT).header("torpor-depth", "7"));
         let expected = format!(
-            "200\ntorpor-outcome: success\ntorpor-generation: 1\n\ncontent-length: 7\n\
+            "content-length: 7\n\
              traceparent: {TRACEPARENT}\ntorpor-caller: {caller}\ntorpor-depth: 1\n\nhi"
         );
-        assert_eq!(text, expected);
+        let (head, body) = text.split_once("\n\n").unwrap();
+        assert!(head.starts_with("200\ntorpor-outcome: success\ntorpor-generation: 1\n"), "{head}");
+        assert_eq!(body, expected);
     }
     let forged = order(&cluster, "p2", "echo").header("torpor-caller", "p3").send();
     assert!(!forged.text().contains("torpor-caller"));
@@ -55,6 +57,74 @@ fn a_caller_gets_the_outcomes_that_a_client_would() {
         let endless = result(format!("again http://{caller}.torpor.internal/"));
         assert_eq!(endless.matches("torpor-outcome: success").count(), 8, "{endless}");
         assert!(endless.contains("nest 8 deep at most"), "{endless}");
+    }
+}
+
+/// The status, the headers in order of their names, and the body. Times are left out.
+fn comparable(text: &str) -> String {
+    let (head, body) = text.split_once("\n\n").unwrap();
+    let lines = head.lines().filter(|it| !it.starts_with("date:"));
+    let mut lines = Vec::from_iter(lines.map(|it| it.split(";dur=").next().unwrap()));
+    lines.sort();
+    format!("{}\n\n{body}", lines.join("\n"))
+}
+
+fn as_a_guest_shows(answer: Answer) -> String {
+    let line = |(name, value): (_, &http::HeaderValue)| {
+        format!("{name}: {}\n", value.as_bytes().escape_ascii())
+    };
+    let head = String::from_iter(answer.headers.iter().map(line));
+    format!("{}\n{head}\n{}", answer.status, String::from_utf8_lossy(&answer.body))
+}
+
+#[test]
+fn a_client_a_service_and_a_replay_get_the_same_answer() {
+    let cluster = Cluster::start(1);
+    deploy_both(&cluster, "capabilities.allowed_services = ['probe']");
+    cluster.deploy("probe", PROBE, "");
+    let forged =
+        "trailer: x\nserver-timing: mine\ntorpor-replayed: true\nx-padded:   1  \nx: 1\nx: 2";
+    let cases = [
+        ("GET", "/bytes/5", ""),
+        ("HEAD", "/bytes/5", ""),
+        ("HEAD", "/headers", "content-length: 77"),
+        ("HEAD", "/status/200", ""),
+        ("HEAD", "/trap", ""),
+        ("GET", "/trap", ""),
+        ("GET", "/status/204", ""),
+        ("GET", "/status/205", ""),
+        ("GET", "/status/304", ""),
+        ("POST", "/headers", forged),
+    ];
+    for (index, (method, path, body)) in cases.into_iter().enumerate() {
+        let ask = cluster.call(0, "probe", path).post(body).method(method);
+        let seen = |ask: &Ask| comparable(&as_a_guest_shows(ask.send()));
+        let (expected, keyed) = (seen(&ask), ask.key(&format!("k{index}")));
+        assert_eq!(seen(&keyed), expected);
+        let replay = seen(&keyed);
+        assert_eq!(replay.replace("\ntorpor-replayed: true", ""), expected);
+        for (caller, _) in GUESTS {
+            let seen = |more: &str| {
+                let command = format!("fetch http://probe.torpor.internal{path} method={method}");
+                comparable(&admitted(order(&cluster, caller, &format!("{command} {more}\n{body}"))))
+            };
+            assert_eq!(seen(""), expected, "{method} {path}");
+            let key = format!("idempotency-key={caller}{index}");
+            assert_eq!([seen(&key), seen(&key)], [&*expected, &*replay]);
+        }
+    }
+}
+
+#[test]
+fn a_callee_gets_the_request_that_it_would_from_a_client() {
+    let cluster = Cluster::start(1);
+    deploy_both(&cluster, GRANT);
+    for (caller, _) in GUESTS {
+        let result = |rest| admitted(order(&cluster, caller, &fetch("p2", rest)));
+        let seen = result("cookie=a=1 expect=100-continue trailer=x cookie=b=2\necho");
+        assert!(seen.contains("\n\ncookie: a=1; b=2\ncontent-length: 4\ntorpor-caller"), "{seen}");
+        let twice = result("idempotency-key=a idempotency-key=b\necho");
+        assert!(twice.starts_with("400") && twice.contains("only once"), "{twice}");
     }
 }
 

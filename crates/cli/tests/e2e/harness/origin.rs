@@ -1,13 +1,19 @@
 //! A server on loopback for guests' outbound requests. It keeps each request that reaches it.
 //!
-//! `/bytes/N` answers with N bytes, `/headers/N` with N more headers, `/silent` never, and `/hang-up`
-//! closes. Any other path echoes the request's body.
+//! | Path | Answer |
+//! |---|---|
+//! | `/bytes/N`, `/headers/N` | N bytes; N more headers |
+//! | `/silent`, `/hang-up` | None; it closes the connection |
+//! | `/raw` | The request's body is the whole answer, head and all |
+//! | `/idle/N`, `/idle/N/told` | As any other. A next request that is N s later meets the connection's close. `told` says so in `Keep-Alive`. |
+//! | Any other | The request's body |
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use rustls::pki_types::PrivateKeyDer;
 
@@ -86,13 +92,16 @@ impl Origin {
 }
 
 fn serve(stream: impl Read + Write, seen: &Seen) -> io::Result<()> {
-    let mut stream = BufReader::new(stream);
+    let (mut stream, mut closes_at) = (BufReader::new(stream), None);
     loop {
         let mut head = String::new();
         while !head.ends_with("\r\n\r\n") {
             if stream.read_line(&mut head)? == 0 {
                 return Ok(());
             }
+        }
+        if closes_at.take().is_some_and(|at| Instant::now() >= at) {
+            return Ok(());
         }
         let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
         let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
@@ -104,6 +113,14 @@ fn serve(stream: impl Read + Write, seen: &Seen) -> io::Result<()> {
             ["headers", count] => more = "\r\nx-more: 1".repeat(count.parse().unwrap()),
             ["silent"] => continue,
             ["hang-up"] => return Ok(()),
+            ["raw"] => {
+                stream.get_mut().write_all(&body)?;
+                continue;
+            }
+            ["idle", seconds, ref told @ ..] => {
+                closes_at = Some(Instant::now() + Duration::from_secs(seconds.parse().unwrap()));
+                more = format!("\r\nKeep-Alive: max=99, timeout={seconds}").repeat(told.len());
+            }
             _ => {}
         }
         let head = format!("HTTP/1.1 200 OK\r\nx-origin: yes\r\ncontent-length: {}", body.len());

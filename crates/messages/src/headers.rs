@@ -1,27 +1,28 @@
 //! Reading headers strictly, and keeping back those that belong to one hop or to Torpor.
 
-use http::header::{HOST, TRANSFER_ENCODING};
+use bytes::Bytes;
+use http::header::{CONNECTION, CONTENT_LENGTH, COOKIE, HOST, TRANSFER_ENCODING};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Version};
 use torpor_model::call::{Headers, header};
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{CallKey, Problem, Size};
 
-use super::invalid;
+use crate::invalid;
 
-pub(super) const GENERATION: HeaderName = HeaderName::from_static(header::GENERATION);
-pub(super) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static(header::IDEMPOTENCY_KEY);
-pub(super) const OUTCOME: HeaderName = HeaderName::from_static(header::OUTCOME);
-pub(super) const REDIRECTS: HeaderName = HeaderName::from_static("torpor-redirects");
-pub(super) const SERVER_TIMING: HeaderName = HeaderName::from_static(header::SERVER_TIMING);
-pub(super) const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
+pub(crate) const GENERATION: HeaderName = HeaderName::from_static(header::GENERATION);
+pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static(header::IDEMPOTENCY_KEY);
+pub(crate) const OUTCOME: HeaderName = HeaderName::from_static(header::OUTCOME);
+pub const REDIRECTS: HeaderName = HeaderName::from_static("torpor-redirects");
+pub(crate) const SERVER_TIMING: HeaderName = HeaderName::from_static(header::SERVER_TIMING);
+pub const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 
 /// Hyper refuses a head with more, in either direction. Its own default is 100.
-pub(crate) const HEADERS_PARSED_MAX: usize = 1024;
+pub const HEADERS_PARSED_MAX: usize = 1024;
 /// The colon, the space and the line end.
 const HEADER_FRAMING_BYTES: usize = 4;
 
-/// Also those that describe a transfer which the edge has finished, or will frame itself.
+/// Also those that describe a transfer which Torpor has finished, or will frame itself.
 const HOP_BY_HOP: [&str; 13] = [
     "connection",
     "content-length",
@@ -39,7 +40,7 @@ const HOP_BY_HOP: [&str; 13] = [
 ];
 
 /// What hyper lets through, and no request may have.
-pub(super) fn check(head: &Parts) -> Result<(), Problem> {
+pub fn check(head: &Parts) -> Result<(), Problem> {
     if has_other_coding(&head.headers) {
         return Err(invalid("the only transfer coding that a request may have is chunked"));
     }
@@ -48,17 +49,22 @@ pub(super) fn check(head: &Parts) -> Result<(), Problem> {
 
 /// Hyper undoes the last `chunked` and no other coding. The header does not cross, so whoever got
 /// the body would take its coded bytes for the content.
-fn has_other_coding(headers: &HeaderMap) -> bool {
+pub fn has_other_coding(headers: &HeaderMap) -> bool {
     let mut codings = headers.get_all(TRANSFER_ENCODING).iter().enumerate();
     codings.any(|(index, coding)| index > 0 || !coding.as_bytes().eq_ignore_ascii_case(b"chunked"))
 }
 
-fn check_size(head: &Parts) -> Result<(), Problem> {
+/// As HTTP/1.1 sends them.
+pub fn size(headers: &HeaderMap) -> usize {
     let line = |(name, value): (&HeaderName, &http::HeaderValue)| {
         name.as_str().len() + value.len() + HEADER_FRAMING_BYTES
     };
+    headers.iter().map(line).sum()
+}
+
+pub fn check_size(head: &Parts) -> Result<(), Problem> {
     let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
-    let bytes = target_bytes + head.headers.iter().map(line).sum::<usize>();
+    let bytes = target_bytes + size(&head.headers);
     if bytes <= HEADER_BYTES_MAX {
         return Ok(());
     }
@@ -66,8 +72,36 @@ fn check_size(head: &Parts) -> Result<(), Problem> {
     Err(invalid(format!("the path and headers have {bytes} bytes, over the limit of {limit}")))
 }
 
-/// Removes what may not cross the edge, in either direction.
-pub(crate) fn strip(headers: &mut Headers) {
+/// A copy, which keeps no buffer of a connection alive.
+pub fn flatten(headers: &HeaderMap) -> Headers {
+    headers.iter().map(|(name, value)| line(name, value.as_bytes().into())).collect()
+}
+
+fn line(name: &HeaderName, value: Vec<u8>) -> (String, Bytes) {
+    (name.as_str().into(), value.into())
+}
+
+/// What is passed on of a request's headers, once its whole body has arrived.
+pub fn end_to_end(sent: &HeaderMap, body_bytes: usize) -> Headers {
+    // With room for the length, and for two that say who sent it.
+    let mut headers = Headers::with_capacity(sent.len() + 3);
+    for name in sent.keys().filter(|name| *name == CONNECTION || crosses(name.as_str())) {
+        let values = sent.get_all(name).iter().map(|value| value.as_bytes());
+        // HTTP/2 may split cookies, and guests expect them in one line.
+        match name == COOKIE {
+            true => headers.push(line(name, values.collect::<Vec<_>>().join(&b"; "[..]))),
+            false => headers.extend(values.map(|value| line(name, value.into()))),
+        }
+    }
+    strip(&mut headers);
+    if body_bytes > 0 || sent.contains_key(CONTENT_LENGTH) {
+        headers.push(line(&CONTENT_LENGTH, body_bytes.to_string().into()));
+    }
+    headers
+}
+
+/// Removes what may not pass through Torpor, in either direction.
+pub fn strip(headers: &mut Headers) {
     let connection = headers.iter().filter(|(name, _)| name == "connection");
     let options = connection.flat_map(|(_, value)| value.split(|byte| *byte == b','));
     // A set, because a client chooses how many there are of both.
@@ -76,13 +110,13 @@ pub(crate) fn strip(headers: &mut Headers) {
     headers.retain(|(name, _)| crosses(name) && !named.contains(name.as_bytes()));
 }
 
-/// False for a header that never crosses the edge, whatever `Connection` says.
-pub(super) fn crosses(name: &str) -> bool {
+/// False for a header that never passes, whatever `Connection` says.
+fn crosses(name: &str) -> bool {
     !(name.starts_with("torpor-") || HOP_BY_HOP.contains(&name))
 }
 
 /// The text of a header that may come at most once.
-pub(super) fn single(headers: &HeaderMap, name: HeaderName) -> Result<Option<&str>, Problem> {
+pub fn single(headers: &HeaderMap, name: HeaderName) -> Result<Option<&str>, Problem> {
     let mut values = headers.get_all(&name).iter();
     let Some(value) = values.next() else { return Ok(None) };
     if values.next().is_some() {
@@ -91,13 +125,13 @@ pub(super) fn single(headers: &HeaderMap, name: HeaderName) -> Result<Option<&st
     value.to_str().map(Some).map_err(|_| invalid(format!("the header {name} is not ASCII")))
 }
 
-pub(super) fn key(headers: &HeaderMap) -> Result<Option<CallKey>, Problem> {
+pub fn key(headers: &HeaderMap) -> Result<Option<CallKey>, Problem> {
     let key = single(headers, IDEMPOTENCY_KEY)?.map(CallKey::from_header);
     key.transpose().map_err(|error| invalid(format!("bad Idempotency-Key: {error}")))
 }
 
 /// The host that a request is for, with its port if it has one.
-pub(super) fn authority(head: &Parts) -> Result<&str, Problem> {
+pub fn authority(head: &Parts) -> Result<&str, Problem> {
     let in_target = head.uri.authority().map(http::uri::Authority::as_str);
     match (in_target, single(&head.headers, HOST)?) {
         (Some(authority), Some(host))
@@ -111,7 +145,7 @@ pub(super) fn authority(head: &Parts) -> Result<&str, Problem> {
 }
 
 /// Only digits: no sign and no space. A number too large for the type counts as its largest.
-pub(super) fn whole_number(text: &str) -> Option<u64> {
+pub fn whole_number(text: &str) -> Option<u64> {
     let is_number = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     is_number.then(|| text.parse().unwrap_or(u64::MAX))
 }

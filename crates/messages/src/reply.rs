@@ -1,23 +1,25 @@
-//! The one place where a call's reply becomes HTTP.
+//! The one place where a call's reply, or a server's response, becomes HTTP.
 //!
-//! Framing, `Torpor-*` and `Server-Timing` are always the edge's own, whatever a guest set.
+//! Framing, `Torpor-*` and `Server-Timing` are always Torpor's own, whatever a guest set.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use http::{HeaderName, HeaderValue, Method, StatusCode};
 use torpor_model::Outcome;
 use torpor_model::call::{Reply, Response, Standing, Timing, header};
 
-use super::{Answer, headers, problem_answer};
+use crate::{Answer, headers, problem_answer};
 
 /// Enough for all three spans.
 const SERVER_TIMING_BYTES: usize = 64;
 
-pub(super) fn render(reply: Reply, method: &Method) -> Answer {
+/// It still lacks [`frame`].
+pub fn render(reply: Reply, method: &Method) -> Answer {
     let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
     let mut answer = match reply.outcome {
-        Outcome::Success(response) => guest_answer(response, method),
+        Outcome::Success(response) => pass_on(response, method),
         Outcome::Problem(problem) => problem_answer(&problem, invites_retry),
     };
     let headers = answer.headers_mut();
@@ -32,34 +34,56 @@ pub(super) fn render(reply: Reply, method: &Method) -> Answer {
     answer
 }
 
-/// Removes the headers that a guest may not set.
-pub(super) fn censor(response: &mut Response) {
-    headers::strip(&mut response.headers);
+/// What is left of a guest's response for whoever reads it.
+pub fn censor(response: &mut Response) {
     response.headers.retain(|(name, _)| name != header::SERVER_TIMING);
+    conform(response);
 }
 
-fn guest_answer(mut response: Response, method: &Method) -> Answer {
-    let declared = response.headers.iter().find(|(name, _)| name == CONTENT_LENGTH.as_str());
+fn conform(response: &mut Response) {
+    headers::strip(&mut response.headers);
+    for (_, value) in &mut response.headers {
+        if value.trim_ascii().len() < value.len() {
+            *value = value.slice_ref(value.trim_ascii());
+        }
+    }
+    if matches!(response.status, 204 | 205 | 304) {
+        response.body = Bytes::new();
+    }
+}
+
+/// A guest's response or a server's, as it is passed on. It still lacks [`frame`].
+pub fn pass_on(mut response: Response, method: &Method) -> Answer {
+    // Only here does a length speak of a body that is not there.
+    let describes = method == Method::HEAD && response.body.is_empty();
+    let declared = response.headers.iter().find(|it| describes && it.0 == CONTENT_LENGTH.as_str());
     let declared = declared.and_then(|(_, text)| headers::whole_number(str::from_utf8(text).ok()?));
-    censor(&mut response);
+    conform(&mut response);
     // A cell host has parsed all of this already. One that lies must still not stop the node.
     let status = StatusCode::from_u16(response.status).ok().filter(|it| !it.is_informational());
-    let mut answer = Answer::default();
+    let mut answer = Answer::new(response.body);
     *answer.status_mut() = status.unwrap_or(StatusCode::BAD_GATEWAY);
     for (name, value) in response.headers {
-        let value = HeaderValue::from_maybe_shared(value.slice_ref(value.trim_ascii()));
+        let value = HeaderValue::from_maybe_shared(value);
         if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), value) {
             let _too_many = answer.headers_mut().try_append(name, value);
         }
     }
-    if matches!(answer.status().as_u16(), 204 | 205 | 304) {
-        return answer;
-    }
-    // Only here does a length speak of a body that is not there.
-    if let Some(length) = declared.filter(|_| method == Method::HEAD && response.body.is_empty()) {
+    if let Some(length) = declared.filter(|_| !matches!(response.status, 204 | 205 | 304)) {
         answer.headers_mut().insert(CONTENT_LENGTH, length.min(i64::MAX as u64).into());
     }
-    answer.map(|_| response.body)
+    answer
+}
+
+/// States the length of the body, and takes the body from an answer to `HEAD`.
+pub fn frame(answer: &mut Answer, method: &Method) {
+    let (length, is_head) = (answer.body().len(), method == Method::HEAD);
+    if length > 0 || !(is_head || matches!(answer.status().as_u16(), 204 | 304)) {
+        answer.headers_mut().insert(CONTENT_LENGTH, length.into());
+    }
+    if is_head {
+        *answer.body_mut() = Bytes::new();
+    }
 }
 
 fn server_timing(timing: Timing) -> HeaderValue {
@@ -75,7 +99,7 @@ fn server_timing(timing: Timing) -> HeaderValue {
     add("queue;dur=", timing.queue);
     timing.wake.into_iter().for_each(|wake| add(", wake;dur=", wake));
     add(", run;dur=", timing.run);
-    HeaderValue::from_maybe_shared(bytes::Bytes::from(text)).expect("it is ASCII")
+    HeaderValue::from_maybe_shared(Bytes::from(text)).expect("it is ASCII")
 }
 
 #[cfg(test)]
@@ -134,6 +158,14 @@ mod tests {
             let answer = render(success(status, &length, "body"), &Method::GET);
             assert!(answer.body().is_empty() && !answer.headers().contains_key(CONTENT_LENGTH));
         }
+    }
+
+    #[test]
+    fn a_recorded_outcome_shows_what_a_client_got() {
+        let headers = vec![("a".into(), " 1 ".into()), ("server-timing".into(), "mine".into())];
+        let mut response = Response { status: 204, headers, body: "body".into() };
+        censor(&mut response);
+        assert_eq!((response.headers, response.body), (vec![("a".into(), "1".into())], "".into()));
     }
 
     #[test]
