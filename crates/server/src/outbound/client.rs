@@ -10,16 +10,17 @@ use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, HOST};
 use http::{HeaderValue, Method};
 use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use torpor_cell::now;
+use torpor_messages::headers;
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::Origin;
 use torpor_model::host_call::{HostFailure, NetworkFailure, Outbound};
 use torpor_model::limits::BODY_BYTES_MAX;
-use torpor_model::{Code, Instant, Name};
+use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
-use super::idle::{Idle, Place};
+use super::idle::{Idle, Place, reusable_for};
 use crate::budget::tie;
 use crate::edge::strip_hop_headers;
 use crate::shares::{Claim, Shares, no_room_for};
@@ -59,27 +60,49 @@ impl Client {
             shares.try_claim(Some(tenant.clone()), units).ok_or_else(|| no_room_for(what))
         };
         let _request = claim(&self.requests, 1, "outbound requests")?;
-        let _sent = claim(&self.bytes, outbound.request.body.len(), "outbound bodies")?;
-        let received = self.bytes.open(Some(tenant.clone()));
-
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
-        let place = (tenant, origin.ok_or_else(malformed)?);
-        let request = to_http(outbound.request).ok_or_else(malformed)?;
-        let connecting = self.connection(&place);
-        let mut connection =
-            within(outbound.connect_timeout, NetworkFailure::ConnectTimeout, connecting).await??;
-        if now() >= valid_until {
-            self.idle().put(place, connection, now());
-            return Ok(None);
-        }
-        let head = connection.sender.send_request(request);
-        let head =
-            within(outbound.first_byte_timeout, NetworkFailure::ResponseTimeout, head).await?;
-        let head = head.or(Err(NetworkFailure::ResponseIncomplete))?;
+        let place = (tenant.clone(), origin.ok_or_else(malformed)?);
+        let bytes = outbound.request.target.len() + outbound.request.body.len();
+        let mut request = to_http(outbound.request).ok_or_else(malformed)?;
+        let _sent =
+            claim(&self.bytes, bytes + headers::size(request.headers()), "outbound bodies")?;
+
+        let (mut connection, head) = loop {
+            let connecting = self.connection(&place);
+            let mut connection =
+                within(outbound.connect_timeout, NetworkFailure::ConnectTimeout, connecting)
+                    .await??;
+            if now() >= valid_until {
+                self.keep(place, connection);
+                return Ok(None);
+            }
+            let head = connection.sender.try_send_request(request);
+            match within(outbound.first_byte_timeout, NetworkFailure::ResponseTimeout, head).await?
+            {
+                Ok(head) => break (connection, head),
+                // Hyper gives a request back only if it has written none of it.
+                Err(mut error) => match error.take_message() {
+                    Some(unsent) if connection.has_answered => request = unsent,
+                    Some(_) => return Err(NetworkFailure::ClosedAtOnce.into()),
+                    None if error.error().is_parse_too_large() => {
+                        return Err(NetworkFailure::ResponseHeadTooLarge.into());
+                    }
+                    None => return Err(NetworkFailure::ResponseIncomplete.into()),
+                },
+            }
+        };
+        connection.has_answered = true;
+        connection.expiry = now() + reusable_for(head.headers(), connection.round_trip);
+        let received = self.bytes.open(Some(tenant));
         let response = collect(head, received, outbound.between_bytes_timeout).await?;
-        self.idle().put(place, connection, now());
+        self.keep(place, connection);
         Ok(Some(response))
+    }
+
+    fn keep(&self, place: Place, connection: Connection) {
+        let expiry = connection.expiry;
+        self.idle().put(place, connection, expiry, now());
     }
 
     async fn connection(&self, place: &Place) -> Result<Connection, NetworkFailure> {
@@ -118,23 +141,29 @@ async fn collect(
     pause_max: Option<Duration>,
 ) -> Failed<Response> {
     let (head, mut frames) = response.into_parts();
-    let mut body = Vec::new();
-    let timeout = NetworkFailure::ResponseTimeout;
-    while let Some(frame) = within(pause_max, timeout, frames.frame()).await? {
-        let frame = frame.or(Err(NetworkFailure::ResponseIncomplete))?;
-        let data = frame.into_data().unwrap_or_default();
-        if body.len() + data.len() > BODY_BYTES_MAX {
+    if head.status.is_informational() {
+        return Err(NetworkFailure::ResponseIncomplete.into());
+    }
+    if !frames.is_end_stream() && headers::has_other_coding(&head.headers) {
+        return Err(NetworkFailure::ResponseCoded.into());
+    }
+    let (head_bytes, mut body) = (headers::size(&head.headers), Vec::new());
+    loop {
+        // With what is declared and still to come.
+        if frames.size_hint().lower().saturating_add(body.len() as u64) > BODY_BYTES_MAX as u64 {
             return Err(NetworkFailure::ResponseTooLarge.into());
         }
-        if !claim.try_raise(body.len() + data.len()) {
-            return Err(no_room_for("outbound bodies").into());
+        if !claim.try_raise(head_bytes + body.len()) {
+            return Err(
+                Problem { executed: Executed::Yes, ..no_room_for("outbound bodies") }.into()
+            );
         }
-        body.extend_from_slice(&data);
+        let frame = within(pause_max, NetworkFailure::ResponseTimeout, frames.frame()).await?;
+        let Some(frame) = frame else { break };
+        let frame = frame.or(Err(NetworkFailure::ResponseIncomplete))?;
+        body.extend_from_slice(&frame.into_data().unwrap_or_default());
     }
-    let own = |(name, value): (&http::HeaderName, &HeaderValue)| {
-        (name.to_string(), Bytes::copy_from_slice(value.as_bytes()))
-    };
-    let headers = head.headers.iter().map(own).collect();
+    let headers = headers::flatten(&head.headers);
     // The bytes count until the last copy of them is gone, on their way to the guest.
     Ok(Response { status: head.status.into(), headers, body: tie(body, claim) })
 }

@@ -20,14 +20,16 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
-use torpor_model::Name;
+use torpor_cell::now;
+use torpor_messages::headers::HEADERS_PARSED_MAX;
 use torpor_model::call::Scheme;
 use torpor_model::grants::{Host, Origin};
 use torpor_model::host_call::NetworkFailure;
 use torpor_model::limits::HEADER_BYTES_MAX;
+use torpor_model::{Instant, Name};
 
+use super::idle::IDLE_TIME_MAX;
 use super::{OutboundConfig, addresses};
-use crate::edge::HEADERS_PARSED_MAX;
 use crate::shares::Shares;
 
 /// Each takes a thread, and cannot be called off.
@@ -39,6 +41,11 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Dropping it closes the socket, whatever the server is doing.
 pub(super) struct Connection {
     pub sender: http1::SendRequest<Full<Bytes>>,
+    /// How long connecting took.
+    pub round_trip: Duration,
+    /// When it is no longer to be taken from the idle ones.
+    pub expiry: Instant,
+    pub has_answered: bool,
     task: AbortHandle,
 }
 
@@ -81,15 +88,17 @@ impl Dialer {
         if addresses.is_empty() {
             return Err(NetworkFailure::AddressProhibited);
         }
+        let start = now();
         let socket = first_to_answer(addresses).await.ok_or(NetworkFailure::ConnectionRefused)?;
+        let round_trip = now() - start;
         if origin.scheme == Scheme::Http {
-            return speak_http(socket).await;
+            return speak_http(socket, round_trip).await;
         }
         let name = match origin.host.clone() {
             Host::Name(name) => ServerName::try_from(name).or(Err(NetworkFailure::Certificate))?,
             Host::Address(address) => address.into(),
         };
-        speak_http(self.tls.connect(name, socket).await.map_err(tls_failure)?).await
+        speak_http(self.tls.connect(name, socket).await.map_err(tls_failure)?, round_trip).await
     }
 
     async fn resolve(
@@ -129,12 +138,16 @@ async fn first_to_answer(mut addresses: Vec<SocketAddr>) -> Option<TcpStream> {
 
 async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    round_trip: Duration,
 ) -> Result<Connection, NetworkFailure> {
     let mut builder = http1::Builder::new();
-    builder.max_buf_size(HEADER_BYTES_MAX).max_headers(HEADERS_PARSED_MAX);
+    // The size of the buffer alone is no exact limit: one read may pass it.
+    builder.max_buf_size(HEADER_BYTES_MAX).max_header_size(HEADER_BYTES_MAX);
+    builder.max_headers(HEADERS_PARSED_MAX);
     let handshake = builder.handshake(TokioIo::new(stream));
     let (sender, connection) = handshake.await.or(Err(NetworkFailure::ConnectionRefused))?;
-    Ok(Connection { sender, task: tokio::spawn(connection).abort_handle() })
+    let task = tokio::spawn(connection).abort_handle();
+    Ok(Connection { sender, round_trip, expiry: now() + IDLE_TIME_MAX, has_answered: false, task })
 }
 
 fn tls_failure(error: io::Error) -> NetworkFailure {

@@ -1,5 +1,7 @@
 //! Outbound requests, to servers that these tests start.
 
+use std::time::Duration;
+
 use super::{GUESTS, TRACEPARENT, deploy_both, order, result};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, wait_until};
 
@@ -78,4 +80,107 @@ fn https_needs_a_certificate_that_the_node_trusts() {
         assert_eq!(fetch(&unknown.url), "error: ErrorCode::TlsCertificateError");
     }
     assert_eq!(unknown.requests(), [""; 0]);
+}
+
+#[test]
+fn no_request_meets_a_server_that_is_closing_its_idle_connection() {
+    let origin = Origin::start("http");
+    let cluster = granting(&[&origin]);
+    for path in ["idle/1/told", "idle/1"] {
+        for _ in 0..2 {
+            let got = result(&cluster, "p2", &format!("fetch {}/{path}", origin.url));
+            assert!(got.starts_with("200"), "{path}: {got}");
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    }
+    assert_eq!(origin.requests().len(), 4);
+    wait_until("a patient server's connection to be used after a second", || {
+        let fetch = || result(&cluster, "p2", &format!("fetch {}/idle/60/told", origin.url));
+        let (_, made) = (fetch(), origin.connections_made());
+        std::thread::sleep(Duration::from_secs(1));
+        fetch().starts_with("200") && origin.connections_made() == made
+    });
+}
+
+#[test]
+fn the_limits_on_an_answer_are_exact() {
+    let origin = Origin::start("http");
+    let cluster = granting(&[&origin]);
+    let head_of = |bytes: usize| {
+        let start = "HTTP/1.1 200 OK\r\ncontent-length: 0\r\nx-large: ";
+        format!("{start}{}\r\n\r\n", "x".repeat(bytes - start.len() - 4))
+    };
+    let too_large = "error: ErrorCode::HttpResponseHeaderSectionSize(Some(65536))";
+    for (service, _) in GUESTS {
+        let fetch = |rest| result(&cluster, service, &format!("fetch {}/{rest}", origin.url));
+        // A connection that has carried a large body reads more at once.
+        for bytes in [65_537, 80_000, 1_000_000] {
+            assert!(fetch(format!("raw\n{}", head_of(65_536))).starts_with("200"));
+            assert!(fetch("bytes/1000000".into()).starts_with("200"));
+            assert_eq!(fetch(format!("raw\n{}", head_of(bytes))), too_large);
+        }
+        assert_eq!(fetch("headers/1022".into()).matches("x-more").count(), 1022);
+        assert_eq!(fetch("headers/1023".into()), too_large);
+        let unsent = fetch("raw\nHTTP/1.1 200 OK\r\ncontent-length: 16777217\r\n\r\n".into());
+        assert_eq!(unsent, "error: ErrorCode::HttpResponseBodySize(Some(16777216))");
+    }
+    let largest = format!("fetch {}/bytes/16777216 transmission=", origin.url);
+    assert_eq!(result(&cluster, "p3", &largest), "error: (Ok(()), None)");
+}
+
+#[test]
+fn an_answer_is_held_to_the_header_rules_of_a_guests() {
+    let origin = Origin::start("http");
+    let cluster = granting(&[&origin]);
+    let hop = "connection: x-hop\r\nx-hop: 1\r\ntrailer: x\r\ntorpor-outcome: success\r\nx-kept: 1";
+    let chunks = "chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n";
+    for (service, _) in GUESTS {
+        for (method, answer, expected) in [
+            (
+                "GET",
+                format!("200 OK\r\n{hop}\r\ntransfer-encoding: {chunks}"),
+                "200\nx-kept: 1\ncontent-length: 2\n\nhi",
+            ),
+            (
+                "HEAD",
+                "200 OK\r\ncontent-length: 99999999\r\n\r\n".into(),
+                "200\ncontent-length: 99999999\n\n",
+            ),
+            ("GET", "304 Same\r\ncontent-length: 9\r\n\r\n".into(), "304\n\n"),
+            (
+                "GET",
+                format!("200 OK\r\ntransfer-encoding: gzip, {chunks}"),
+                "error: ErrorCode::HttpResponseTransferCoding(None)",
+            ),
+            ("GET", "101 Other\r\n\r\n".into(), "error: ErrorCode::HttpResponseIncomplete"),
+        ] {
+            let command = format!("fetch {}/raw method={method}\nHTTP/1.1 {answer}", origin.url);
+            assert_eq!(result(&cluster, service, &command), expected);
+        }
+    }
+}
+
+#[test]
+fn a_transmission_fails_exactly_when_nothing_was_sent() {
+    let (origin, untrusted, other) = ["http", "https", "http"].map(Origin::start).into();
+    // It is bound and does not listen, so the port stays ours and refuses.
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let closed = format!("http://{}", closed.local_addr().unwrap());
+    let cluster = Cluster::start_with(1, &OPEN_LOOPBACK);
+    let urls = [&origin.url, &untrusted.url, &closed];
+    deploy_both(&cluster, &format!("capabilities.allowed_outbound_hosts = {urls:?}"));
+    let ends =
+        |url: &str, path| result(&cluster, "p3", &format!("fetch {url}/{path} transmission=\nhi"));
+    for (url, error) in [
+        (&closed, "ConnectionRefused"),
+        (&untrusted.url, "TlsCertificateError"),
+        (&other.url, "HttpRequestDenied"),
+    ] {
+        let error = format!("ErrorCode::{error}");
+        assert_eq!(ends(url, ""), format!("error: (Err({error}), Some({error}))"));
+    }
+    assert_eq!(ends(&origin.url, ""), "error: (Ok(()), None)");
+    let hung_up = "error: (Ok(()), Some(ErrorCode::HttpResponseIncomplete))";
+    assert_eq!(ends(&origin.url, "hang-up"), hung_up);
 }
