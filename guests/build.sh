@@ -62,6 +62,7 @@ build_javascript_and_go() (
     done
   done
   npx componentize-js echo.js -w wit -o "$large/echo-js.wasm"
+  npx componentize-js relay.js -w wit -o "$large/relay-js.wasm"
   GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$tools/go.wasm"
   prepare_wasm_tools
   local adapter=node_modules/@bytecodealliance/jco/lib/wasi_snapshot_preview1.reactor.wasm
@@ -77,6 +78,7 @@ build_python() (
   cd "$root/guests/probe-py"
   python_world 2
   componentize_py componentize echo -o "$large/echo-py.wasm"
+  componentize_py componentize relay -o "$large/relay-py.wasm"
   for version in 2 3; do
     python_world $version
     for copy in "${copies[@]}"; do

@@ -10,7 +10,7 @@
  * @param {Request} request
  * @returns {Promise<BodyInit>}
  */
-async function answer(request) {
+async function relay(request) {
   const [, , , behaviour, number] = request.url.split("/");
   const [url, count] = [request.headers.get("x-url") ?? "", Number(number)];
   const get = async () => (await (await fetch(url)).arrayBuffer()).byteLength;
@@ -35,5 +35,5 @@ async function answer(request) {
 
 addEventListener("fetch", (event) => {
   const fetched = /** @type {FetchEvent} */ (event);
-  fetched.respondWith(answer(fetched.request).then((body) => new Response(body)));
+  fetched.respondWith(relay(fetched.request).then((body) => new Response(body)));
 });

@@ -19,7 +19,10 @@ const SERVER_TIMING_BYTES: usize = 64;
 pub fn render(reply: Reply, method: &Method) -> Answer {
     let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
     let mut answer = match reply.outcome {
-        Outcome::Success(response) => pass_on(response, method),
+        Outcome::Success(mut response) => {
+            drop_timing(&mut response);
+            pass_on(response, method)
+        }
         Outcome::Problem(problem) => problem_answer(&problem, invites_retry),
     };
     let headers = answer.headers_mut();
@@ -36,8 +39,12 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
 
 /// What is left of a guest's response for whoever reads it.
 pub fn censor(response: &mut Response) {
-    response.headers.retain(|(name, _)| name != header::SERVER_TIMING);
+    drop_timing(response);
     conform(response);
+}
+
+fn drop_timing(response: &mut Response) {
+    response.headers.retain(|(name, _)| name != header::SERVER_TIMING);
 }
 
 fn conform(response: &mut Response) {
