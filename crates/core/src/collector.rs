@@ -27,6 +27,8 @@ use crate::wire::{AskId, Guard, Op};
 /// the catalog. It is no more than `PAUSE_FACTOR_MAX` times the usual pause.
 const PAUSE_PER_SWEEP: u32 = 1000;
 const PAUSE_FACTOR_MAX: u32 = 36;
+/// How long a disk that is short keeps code that nothing names. A deploy follows its upload at once.
+const SHORT_RETENTION: Duration = Duration::from_secs(60);
 
 pub(crate) enum Collector {
     Pausing { until: Instant },
@@ -64,7 +66,7 @@ impl Collector {
     /// `applied` has each shard that this node keeps rows of, with the last entry that it applied.
     pub fn tick(&mut self, applied: impl Iterator<Item = (GroupId, u64)>, io: &mut Io) {
         match self {
-            Collector::Pausing { until } if io.now >= *until => {
+            Collector::Pausing { until } if io.now >= *until || io.disk.is_short() => {
                 io.effects.push(Effect::Code(CodeEffect::BeginCollection));
                 *self = Collector::Beginning;
             }
@@ -125,7 +127,10 @@ impl Fence {
     fn advance(self, group: GroupId, began: Instant, io: &mut Io) -> Fence {
         match self {
             Fence::Due(from) => {
-                let retention = io.config.bounds.collection.retention;
+                let mut retention = io.config.bounds.collection.retention;
+                if io.disk.is_short() {
+                    retention.unused = retention.unused.min(SHORT_RETENTION);
+                }
                 let collect =
                     CodeCommand::Collect { from, waited: shrink(io.now - began), retention };
                 let (op, expires) =

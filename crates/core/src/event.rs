@@ -17,6 +17,7 @@ use crate::disk::{Read, ReadId, ReadResult, Write, Written};
 use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::note::Note;
 use crate::repair::{CodeEffect, CodeEvent};
+use crate::room::DiskSpace;
 use crate::wire::{Envelope, Lane};
 
 /// The driver's name for a call or a control request, below 2^62 and never used twice in a boot.
@@ -57,6 +58,8 @@ pub enum Event {
 
     /// The time since the Unix epoch, however wrong. Give it at the start and once per `TICK`.
     WallClock(Duration),
+    /// Give it at the start, and within a `TICK` whenever it [differs](DiskSpace::differs_from).
+    DiskSpace(DiskSpace),
     /// What the driver answered to its clients in the slot that has just ended, if anything.
     Traffic {
         start_seconds: u64,

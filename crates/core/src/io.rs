@@ -28,6 +28,7 @@ use crate::note::Note;
 use crate::peers::Peers;
 use crate::placement::Gossip;
 use crate::planted::Bug;
+use crate::room::DiskSpace;
 use crate::schedule::{Bequests, WallClocks};
 use crate::state::Token;
 use crate::wire::{Ask, AskId, GroupMessage, LeaderMessage, Message, Op};
@@ -101,6 +102,7 @@ pub(crate) struct Io {
     pub peers: Peers,
     pub gossip: Gossip,
     pub wall_clocks: WallClocks,
+    pub disk: DiskSpace,
     pub asks: Asks,
     pub claims: HeldClaims,
     pub bequests: Bequests,
@@ -122,6 +124,7 @@ impl Io {
             gossip: Gossip::new(config.map.clone()),
             config,
             wall_clocks: WallClocks::default(),
+            disk: DiskSpace::AMPLE,
             asks: Asks::default(),
             claims: HeldClaims::default(),
             bequests: Bequests::default(),

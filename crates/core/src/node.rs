@@ -126,6 +126,7 @@ impl Node {
                 self.part_with(peer);
             }
             Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
+            Event::DiskSpace(disk) => io.disk = disk,
             Event::Traffic { start_seconds, traffic } => {
                 self.activities.add(start_seconds, *traffic)
             }

@@ -15,7 +15,7 @@ use torpor_model::Digest;
 use crate::index::{self, Index, Slot};
 use crate::layout;
 use crate::open::{self, Checkpoint, Notes};
-use crate::put::Answer;
+use crate::put::{Answer, SPARE_PARTS};
 use crate::record::{Header, Record};
 use crate::writer::Writer;
 
@@ -32,6 +32,12 @@ pub struct Options {
 impl Options {
     pub fn new(engine: u64) -> Options {
         Options { engine, pack_bytes: 128 << 20, spare_bytes: 512 << 20 }
+    }
+
+    /// Keeps packs so short that the spare part of a disk of this size can compact one.
+    pub fn within(self, disk_bytes: u64) -> Options {
+        let most = (disk_bytes / SPARE_PARTS / 2).min(self.pack_bytes.into());
+        Options { pack_bytes: most as u32, ..self }
     }
 
     pub(crate) fn runs(&self, header: &Header) -> bool {

@@ -13,7 +13,7 @@ use crate::record::Record;
 use crate::writer::Writer;
 
 /// On a small disk, one part in this many is kept free instead.
-const SPARE_PARTS: u64 = 16;
+pub(crate) const SPARE_PARTS: u64 = 16;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PutError {

@@ -230,6 +230,11 @@ impl Contents {
         Blocks { total, available, held }
     }
 
+    /// Something else takes all that is available.
+    pub fn fill(&mut self) {
+        self.filled_bytes += self.blocks().available;
+    }
+
     /// Counts an operation that is open to `danger`, and to a failure of the power.
     fn attempt(&mut self, danger: Trouble) -> io::Result<()> {
         match &mut self.trouble {

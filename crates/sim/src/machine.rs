@@ -193,6 +193,7 @@ impl World {
         self.start_hosts(node);
         self.rouse_upkeep(node);
         self.tell_wall_clock(node);
+        self.after_in(node, Duration::ZERO, move |world| world.watch_disk(node, None));
         self.rouse(node);
     }
 
@@ -209,6 +210,7 @@ impl World {
             Store::found(disk.clone(), &options, charter)?;
             disk.contents().memory = 0;
         }
+        Store::make_room(&*disk, &options)?;
         Store::open(disk, &options)
     }
 

@@ -46,6 +46,8 @@ rare! {
     PowerLostInCommit,
     UnsyncedWritesLost,
     WriteFailed,
+    /// A write, or a start, waited for room on the disk.
+    DiskFull,
     /// A node opened its store, and found that it had lost something.
     StoreFoundLost,
     /// A node had started on a damaged store, and its background work found that.

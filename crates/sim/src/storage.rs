@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_core::config::TICK;
 use torpor_core::disk::{Read, ReadId, Write};
 use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
@@ -35,16 +36,24 @@ impl World {
         let overlaps = std::mem::replace(&mut self.process(node).writing[track], true);
         assert!(!overlaps, "a node has one write at a time on each track");
         let [before, after] = [(); 2].map(|()| self.disk_delay(node, write.must_sync()));
-        self.after_in(node, before, move |world| match world.process(node).store.write(&write) {
-            Ok(written) => world.after_in(node, after, move |world| {
-                world.process(node).writing[track] = false;
+        self.after_in(node, before, move |world| world.try_write(node, write, after));
+    }
+
+    fn try_write(&mut self, node: NodeId, write: Write, after: Duration) {
+        match self.process(node).store.write(&write) {
+            Ok(written) => self.after_in(node, after, move |world| {
+                world.process(node).writing[written.track as usize] = false;
                 if world.process(node).store.needs_upkeep() {
                     world.rouse_upkeep(node);
                 }
                 world.tell(node, Event::Written(written));
             }),
-            Err(error) => world.disk_failed(node, &error),
-        });
+            Err(DiskError::Full) => {
+                self.reach(Rare::DiskFull);
+                self.after_in(node, TICK, move |world| world.try_write(node, write, after));
+            }
+            Err(error) => self.disk_failed(node, &error),
+        }
     }
 
     pub fn read(&mut self, node: NodeId, id: ReadId, read: Read) {
@@ -95,6 +104,7 @@ impl World {
                 self.drop_page_cache(node);
             }
             Some((Trouble::Full, 0)) => self.reach(Rare::WriteFailed),
+            _ if matches!(error, DiskError::Full) => self.reach(Rare::DiskFull),
             _ if self.faults.has_harmed(node) => {}
             _ => self.fail("DiskLost", format_args!("n{} kept its disk, but {error}", node.0)),
         }

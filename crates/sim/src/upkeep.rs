@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use torpor_core::config::TICK;
+use torpor_core::event::Event;
 use torpor_core::map::NodeId;
+use torpor_core::room::DiskSpace;
 use torpor_core::state::DiskError;
 use torpor_store::Options;
 
@@ -22,6 +25,34 @@ impl World {
         options.cache_bytes =
             self.dice.pick(&[1 << 10, options.cache_bytes]) << (6 * u8::from(large));
         options.verify_bytes = self.dice.pick(&[0, 0, 0, options.verify_bytes]);
+    }
+
+    /// Tells the node what its disk has when that changes, and looks after the room on it.
+    pub fn watch_disk(&mut self, node: NodeId, mut told: Option<DiskSpace>) {
+        if self.machines[node].is_awake() {
+            let space = match self.tend_room(node) {
+                Ok(space) => space,
+                Err(error) => return self.disk_failed(node, &error),
+            };
+            if told.is_none_or(|old| space.differs_from(old)) {
+                told = Some(space);
+                self.tell(node, Event::DiskSpace(space));
+            }
+        }
+        self.after_in(node, TICK, move |world| world.watch_disk(node, told));
+    }
+
+    /// So seldom that some disks are filled before their stores hold a spare.
+    fn tend_room(&mut self, node: NodeId) -> Result<DiskSpace, DiskError> {
+        let space = self.process(node).store.space()?;
+        if self.dice.percent(5) {
+            self.process(node).store.hold_spare()?;
+            if space.is_tight() {
+                self.process(node).store.reclaim()?;
+                self.rouse_upkeep(node);
+            }
+        }
+        Ok(space)
     }
 
     /// Starts the work, unless it is under way.

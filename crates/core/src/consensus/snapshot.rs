@@ -13,7 +13,7 @@ use crate::event::Effect;
 use crate::io::{Io, Reader};
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
-use crate::wire::{GroupMessage, Message};
+use crate::wire::{self, GroupMessage, Message};
 
 const RESEND_TICKS: u32 = 8;
 const IDLE_TICKS_MAX: u32 = 30;
@@ -28,11 +28,13 @@ pub(super) struct Pull {
     /// While a chunk is being written: whether it is the last.
     writing: Option<bool>,
     idle_ticks: u32,
+    staged_bytes: u64,
 }
 
 impl Pull {
     pub fn start(group: GroupId, offer: eraftpb::Message, io: &mut Io) -> Pull {
-        let pull = Pull { group, offer, position: None, after: None, writing: None, idle_ticks: 0 };
+        let (position, after, writing, idle_ticks, staged_bytes) = Default::default();
+        let pull = Pull { group, offer, position, after, writing, idle_ticks, staged_bytes };
         pull.request(io);
         pull
     }
@@ -72,7 +74,9 @@ impl Pull {
         io: &mut Io,
     ) -> Option<Stage> {
         let expected = from == self.leader() && after == self.after && self.writing.is_none();
-        if !expected || chunk.position.term > self.offer.term {
+        // Rows that filled the disk would hold up the write that drops them.
+        let lacks_room = io.disk.stops_copy(self.staged_bytes);
+        if !expected || chunk.position.term > self.offer.term || lacks_room {
             return None;
         }
         if *self.position.get_or_insert(chunk.position) != chunk.position {
@@ -83,6 +87,7 @@ impl Pull {
         }
         self.after = chunk.rows.last().map(|row| row.key.clone());
         (self.writing, self.idle_ticks) = (Some(chunk.last), 0);
+        self.staged_bytes += wire::size_of(&chunk.rows) as u64;
         Some(Stage { first: after.is_none(), rows: chunk.rows })
     }
 

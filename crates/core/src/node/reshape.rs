@@ -127,7 +127,8 @@ impl Node {
         let splits =
             map.moves.iter().filter(|it| it.heirs.len() > 1 && self.groups.contains_key(&it.from));
         let open = splits.filter(|it| map.move_of(it.from).is_some());
-        open.map(split).filter(|split| !split.parts.is_empty()).collect()
+        let has_room = !self.io.disk.stops_copy(u64::MAX);
+        open.map(split).filter(|split| has_room && !split.parts.is_empty()).collect()
     }
 
     fn handover(

@@ -39,6 +39,7 @@ impl Node {
             engine: Some(self.io.config.engine),
             lacks_code: self.repair.is_behind(&self.io),
             load: self.cells.load(),
+            room: Some(self.io.disk.room(self.groups.keys().filter(|id| !id.is_root()).count())),
         }
     }
 

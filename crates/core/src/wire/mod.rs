@@ -20,6 +20,7 @@ use crate::lease::Claim;
 use crate::logs::LogMessage;
 use crate::map::{ClusterMap, Era, GroupId, Hash, MapVersion, NodeId};
 use crate::recovery::{Order, Report, Round};
+use crate::room::Room;
 use crate::state::{Command, Found, Query};
 
 /// The first byte of every encoded envelope. Nodes speak only their own version, so an upgrade that raises
@@ -268,6 +269,7 @@ pub struct Advert {
     /// It is behind with its code, whether or not others can take its calls.
     pub lacks_code: bool,
     pub load: Load,
+    pub room: Option<Room>,
 }
 
 /// How busy a node was at its last tick.

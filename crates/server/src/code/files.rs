@@ -13,6 +13,7 @@ use torpor_model::Digest;
 use torpor_packs::{Codec, Draft, Options, Packs, Record};
 
 use super::{lock, released};
+use crate::driver::disk::disk_bytes;
 
 type Lacks = Box<dyn FnMut(&Packs, Digest) -> bool + Send>;
 
@@ -35,7 +36,9 @@ impl CodeFiles {
 
     /// Comes before any other use. The data folder must be locked.
     pub fn open(&self) -> io::Result<()> {
-        let packs = Packs::open(&self.dir, Options::new(artifact::fingerprint()))?;
+        let disk_bytes = disk_bytes(self.dir.parent().expect("it lies in the data folder"));
+        let packs =
+            Packs::open(&self.dir, Options::new(artifact::fingerprint()).within(disk_bytes))?;
         released::migrate(&packs)?;
         if !packs.is_complete() {
             *lock(&self.check) = Some(Box::new(packs.detached_lacking()?));

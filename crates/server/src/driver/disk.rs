@@ -1,5 +1,5 @@
-//! The threads that work on the store: a writer for each track, some readers, one for snapshots and
-//! one for upkeep.
+//! The threads that work on the store: a writer for each track, some readers, one for snapshots, one
+//! for upkeep and one that watches the room on the disk.
 //!
 //! The core bounds the reads that it has outstanding, so the queues here need no bound of their
 //! own. A write waits while the disk is full. Any other error ends the process, because nobody knows
@@ -25,6 +25,7 @@ use torpor_model::{Digest, Instant, Name};
 use torpor_store::{OpenError, Opened, Options, RealDisk, Store};
 
 use self::jobs::Jobs;
+pub(crate) use self::room::disk_bytes;
 use super::Inputs;
 use crate::code::CodeFiles;
 use crate::metrics::Level;
@@ -42,7 +43,7 @@ pub(crate) fn open_store(
     let cannot_open = || format!("cannot open the store in {place}");
     let mut disk = RealDisk::new(&config.data, &config.witness, move |digest| held.is_here(digest))
         .with_context(cannot_open)?;
-    let options = options(charter, node).within(room::disk_bytes(&config.data));
+    let options = options(charter, node).within(disk_bytes(&config.data));
     if let Some(cause) = disk.keep_witness(&options).with_context(cannot_open)? {
         let effect = "there is no witness in memory, so each restart counts as a reboot";
         tracing::warn!(event = "WitnessUnavailable", %cause, "{effect}");
@@ -109,6 +110,9 @@ impl DiskThreads {
         let keeper = store.clone();
         let keep = move || or_exit("maintain", upkeep::run(&keeper));
         let upkeep = thread::Builder::new().name("store-upkeep".into()).spawn(keep)?;
+        let (watched, told) = (store.clone(), inputs.clone());
+        let watch = move || or_exit("measure", room::watch(&watched, &told));
+        thread::Builder::new().name("store-room".into()).spawn(watch)?;
         let worker = Worker { store, inputs: inputs.clone(), upkeep: upkeep.thread().clone() };
         Ok(DiskThreads {
             store: shared,

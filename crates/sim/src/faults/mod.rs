@@ -68,6 +68,8 @@ faults! {
     SlowDisks 1,
     FailedSync 2,
     FullDisk 1,
+    /// Something else takes every block that the store does not hold.
+    FilledDisk 2,
     WallClockJump 1,
     KillHost 2,
     FreezeHost 2,
@@ -158,6 +160,12 @@ impl World {
             Fault::PowerLossInCommit => self.trouble_disk(node, Trouble::PowerFails, 30, SPAN_MAX),
             Fault::FailedSync => self.trouble_disk(node, Trouble::SyncFails, 3, SPAN_MAX),
             Fault::FullDisk => self.trouble_disk(node, Trouble::Full, 20, span),
+            Fault::FilledDisk => {
+                self.machines[node].disk.contents().fill();
+                self.after(span, move |world| {
+                    world.machines[node].disk.contents().filled_bytes = 0
+                });
+            }
             Fault::SlowDisk => self.machines[node].disk_lag = self.lag(secs(7), span),
             Fault::SlowDisks => {
                 let lag = self.lag(secs(1), span);

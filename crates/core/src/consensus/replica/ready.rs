@@ -120,6 +120,7 @@ impl Replica {
             Track::Apply => {}
         }
         let Bounds { log_entries, log_bytes, .. } = io.config.bounds;
+        let log_bytes = log_bytes.min(io.disk.log_bytes_max());
         let (entries_max, bytes_max) = match self.offers.is_empty() {
             true if self.is_awaited(log_entries / 4) => {
                 (log_entries * ABSENCE_ENTRIES_STRETCH, log_bytes * ABSENCE_BYTES_STRETCH)

@@ -1,9 +1,31 @@
-//! Waiting for room on the disk.
+//! Telling the core how much room the disk has, and waiting when it has none.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::thread;
 
 use torpor_core::config::TICK;
+use torpor_core::event::Event;
+use torpor_core::room::DiskSpace;
+use torpor_core::state::DiskError;
+use torpor_store::Store;
+
+use crate::driver::Inputs;
+
+pub(super) fn watch(store: &Store, inputs: &Inputs) -> Result<Infallible, DiskError> {
+    let mut told = None;
+    loop {
+        let space = store.space()?;
+        if told.is_none_or(|old| space.differs_from(old)) {
+            inputs.complete_blocking(Event::DiskSpace(space));
+            if !told.replace(space).is_some_and(DiskSpace::is_short) && space.is_short() {
+                let free_mib = space.free_bytes >> 20;
+                tracing::warn!(event = "DiskShort", free_mib, "the disk's reserve is in use");
+            }
+        }
+        thread::sleep(TICK);
+    }
+}
 
 /// The size of the file system that has `path`. One that does not say counts as large.
 pub(crate) fn disk_bytes(path: &Path) -> u64 {
