@@ -108,8 +108,10 @@ impl Node {
     async fn finished(&mut self) -> Result<Finished> {
         loop {
             match self.events.recv().await {
-                Some(HostEvent::Beat(_) | HostEvent::Guest(..)) => {}
-                Some(HostEvent::Finished(_, it)) if matches!(it.ending, Ending::Answered(_)) => {
+                Some(HostEvent::Beat(_) | HostEvent::Guest(..) | HostEvent::Responded(..)) => {}
+                Some(HostEvent::Finished(_, it))
+                    if matches!(it.ending, Ending::Answered(_) | Ending::AfterResponse) =>
+                {
                     return Ok(it);
                 }
                 other => bail!("no answer: {other:?}"),

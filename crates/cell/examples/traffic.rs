@@ -162,7 +162,7 @@ impl Stream {
     fn record(&mut self, finished: Finished, time: Duration) {
         self.wakes += u32::from(finished.wake.is_some());
         match finished.ending {
-            Ending::Answered(_) => self.successes.push(time),
+            Ending::Answered(_) | Ending::AfterResponse => self.successes.push(time),
             Ending::Failed(it) if it.code == Code::GuestTrapped && self.kind.starts_with("cpu") => {
                 self.successes.push(time);
             }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -51,7 +51,7 @@ impl DeterministicRunner {
     }
 
     /// Runs `component` from the virtual time `start`, and says how it ended and how long it took.
-    /// It must not be called from inside a Tokio runtime.
+    /// A guest that goes on after its response counts only up to that. It must not be called from inside a Tokio runtime.
     pub fn run(
         &mut self,
         component: &[u8],
@@ -71,9 +71,11 @@ impl DeterministicRunner {
             .build()
             .expect("a runtime without drivers asks nothing of the system");
         let call = runtime.spawn(async move {
-            let ending =
-                guest::run(running.clone(), &Budget::new(u64::MAX), &handler, activation).await;
-            (ending, running.now() - start)
+            let (budget, responded) = (Budget::new(u64::MAX), OnceLock::new());
+            let timed = |ending| (ending, running.now() - start);
+            let respond = |response, _| _ = responded.set(timed(Ending::Answered(response)));
+            let ending = guest::run(running.clone(), &budget, &handler, activation, respond).await;
+            responded.into_inner().unwrap_or_else(|| timed(ending))
         });
         runtime.block_on(call).expect("a guest cannot panic its host")
     }

@@ -4,9 +4,7 @@
 //! of its own.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
-use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tokio::sync::Semaphore;
@@ -33,6 +31,8 @@ pub(super) struct Line {
     secrets: Secrets,
     hung_up: AtomicBool,
     next_number: AtomicU32,
+    /// Those that the guest dropped stay counted.
+    requests_unanswered: AtomicI32,
     /// Made by the first host call, so that other calls do not pay for it.
     at_once: OnceLock<Arc<Semaphore>>,
     console: Mutex<Console>,
@@ -56,6 +56,7 @@ impl Line {
             secrets: std::mem::take(&mut activation.secrets),
             hung_up: AtomicBool::new(false),
             next_number: AtomicU32::new(0),
+            requests_unanswered: AtomicI32::new(0),
             at_once: OnceLock::new(),
             console: Mutex::default(),
         }))
@@ -97,19 +98,22 @@ impl Line {
         self.console().remark(&text.to_string(), &self.secrets);
     }
 
-    /// Runs `guest`, and sends what it printed after each of its turns. It is borrowed because it is
-    /// large: an owned one would be copied, and take its room twice in every call.
-    pub fn logging<F: Future>(&self, mut guest: Pin<&mut F>) -> impl Future<Output = F::Output> {
-        poll_fn(move |context| {
-            let progress = guest.as_mut().poll(context);
-            if progress.is_pending() {
-                self.send_lines();
-            }
-            progress
-        })
+    pub fn count_unanswered(&self, change: i32) {
+        self.requests_unanswered.fetch_add(change, Ordering::Relaxed);
     }
 
-    fn send_lines(&self) {
+    /// For a guest that has returned, which calls its requests off.
+    pub fn remark_on_unanswered(&self) {
+        let count = self.requests_unanswered.load(Ordering::Relaxed);
+        if count > 0 {
+            self.remark(format_args!(
+                "the guest returned without waiting for {count} of its requests, which may not be delivered"
+            ));
+        }
+    }
+
+    /// Sends what the guest printed. Call it after each of its turns.
+    pub fn send_lines(&self) {
         let mut console = self.console();
         if console.has_lines()
             && let Some(room) = self.machine.switchboard().and_then(|it| it.room())

@@ -1,4 +1,4 @@
-//! Holds a guest to its CPU limit, its memory limit and its deadline.
+//! Holds a guest to its CPU limit, its memory limit and its time.
 //!
 //! The guest is a future that yields often. Every poll of it is charged, so start functions and
 //! the host's work on its behalf count, while waiting and other guests' work do not.
@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use torpor_model::{Code, Instant, Problem, Span};
+use torpor_model::{Code, Problem, Span};
 
 use super::{Holding, Machine};
 
@@ -17,7 +17,7 @@ pub(super) async fn run<T>(
     holding: &Holding,
     guest: impl Future<Output = T>,
     cpu_max: Span,
-    deadline: Instant,
+    time_up: impl Future<Output = Problem>,
 ) -> Result<T, Problem> {
     // Tokio's budget would make ready host calls look pending to the guest.
     let mut guest = pin!(tokio::task::unconstrained(guest));
@@ -38,9 +38,7 @@ pub(super) async fn run<T>(
     tokio::select! {
         biased;
         output = metered => output,
-        // Inside a block, so that a guest which never waits sets no timer.
-        () = async { machine.sleep_until(deadline).await } => {
-            Err(Code::DeadlineExceeded.because("the guest had not answered by the deadline"))
-        }
+        // Second, so that a guest which never waits sets no timer.
+        problem = time_up => Err(problem),
     }
 }

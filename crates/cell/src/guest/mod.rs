@@ -17,18 +17,20 @@ mod linker;
 mod memory;
 mod meter;
 mod outgoing;
+mod sequel;
 mod state;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use torpor_model::activation::{Activation, Ending};
+use torpor_model::call::Response;
 use torpor_model::{Code, Instant, Problem};
 use wasmtime::Store;
+use wasmtime_wasi::I32Exit;
 use wasmtime_wasi_http::FieldMapError;
 
 use self::cell::Cell;
@@ -38,6 +40,7 @@ use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;
 pub(crate) use self::memory::{Budget, Holding, host_is_short};
+pub(crate) use self::sequel::Sequel;
 pub(crate) use self::state::State;
 use crate::detail::plain;
 use crate::host::Switchboard;
@@ -69,11 +72,14 @@ pub(crate) trait Machine: Send + Sync {
 
 /// When this returns or is dropped, the guest has stopped and its cell is free. The caller then
 /// releases its part of the budget.
+///
+/// `respond` gets the response of a guest that has not returned by the end of the turn that completed it.
 pub(crate) async fn run(
     machine: Arc<dyn Machine>,
     budget: &Budget,
     handler: &Handler,
     mut activation: Activation,
+    respond: impl Fn(Response, Sequel),
 ) -> Ending {
     let holding = match budget.admit(&activation, handler.initial) {
         Ok(holding) => Arc::new(holding),
@@ -99,26 +105,43 @@ pub(crate) async fn run(
         return Ending::TooLate;
     }
     let guest = async {
-        let ended = tokio::select! {
-            biased;
-            ended = exchange.run(store, handler) => ended,
-            () = poll_fn(|_| if answer.is_given() { Poll::Ready(()) } else { Poll::Pending }) => Ok(()),
-        };
-        ended.map_err(|error| {
-            if error.downcast_ref() == Some(&GaveUp::BadChunk) {
-                answer.take();
-            }
-            failure(error, store.data())
-        })
+        let Err(error) = exchange.run(store, handler).await else { return Ok(()) };
+        if error.downcast_ref() == Some(&GaveUp::BadChunk) {
+            answer.take();
+        } else if answer.is_given() && matches!(error.downcast_ref(), Some(I32Exit(0))) {
+            return Ok(());
+        }
+        Err(failure(error, store.data()))
     };
-    let metered = pin!(meter::run(&*machine, &holding, guest, limits.cpu, lease.deadline));
-    let ended = line.0.logging(metered).await.flatten();
-    if let Some(response) = answer.take() {
-        return Ending::Answered(response);
+    let time_up = sequel::time_up(&*machine, &answer, lease.deadline, (now, limits.timeout));
+    let mut metered = pin!(meter::run(&*machine, &holding, guest, limits.cpu, time_up));
+    let mut has_responded = false;
+    let turns = poll_fn(|context| {
+        let progress = metered.as_mut().poll(context);
+        if progress.is_pending() {
+            line.0.send_lines();
+            if let Some(response) = answer.take() {
+                has_responded = true;
+                respond(response, Sequel(line.0.clone()));
+            }
+        }
+        progress
+    });
+    let ended = turns.await.flatten();
+    let ending = match answer.take() {
+        Some(response) => Ending::Answered(response),
+        None if has_responded => Ending::AfterResponse,
+        None => {
+            let problem = ended.expect_err("an exchange ends well only with an answer");
+            line.0.remark(&problem);
+            return Ending::Failed(problem);
+        }
+    };
+    match ended {
+        Ok(()) => line.0.remark_on_unanswered(),
+        Err(problem) => Sequel(line.0.clone()).cut_short(&problem),
     }
-    let problem = ended.expect_err("an exchange ends well only with an answer");
-    line.0.remark(&problem);
-    Ending::Failed(problem)
+    ending
 }
 
 fn failure(error: wasmtime::Error, state: &State) -> Problem {

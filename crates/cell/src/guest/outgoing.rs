@@ -46,9 +46,11 @@ impl WasiHttpHooks for Outgoing {
         _delivery: Attempt<()>,
     ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
         let line = self.0.clone();
+        line.count_unanswered(1);
         Box::new(Counted::new(line.holding.clone(), async move {
-            let answer = send(&line, request, options.unwrap_or_default()).await?;
-            Ok((answer.map(whole), Box::new(async { Ok(()) }) as Attempt<()>))
+            let answer = send(&line, request, options.unwrap_or_default()).await;
+            line.count_unanswered(-1);
+            Ok((answer?.map(whole), Box::new(async { Ok(()) }) as Attempt<()>))
         }))
     }
 

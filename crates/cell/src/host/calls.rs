@@ -2,7 +2,7 @@
 //!
 //! A call is a future that only this module polls, and a turn is one poll. So everything that a call
 //! does, from loading its code to resetting its cell, waits for its tenant's turn and is charged to
-//! it. A call is reported only after its future is dropped, so its cell is free by then.
+//! it. A call is reported as finished only after its future is dropped, so its cell is free by then.
 
 use std::collections::HashMap;
 use std::pin::Pin;
@@ -11,16 +11,17 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use tokio::sync::{Notify, oneshot};
-use torpor_model::activation::{Activation, ActivationId, Ending, Finished};
+use torpor_model::activation::{Activation, ActivationId, Ending, Finished, Responded};
+use torpor_model::call::Response;
 use torpor_model::{Code, Instant};
 use torpor_turns::{Decision, Turns};
 
-use super::Switchboard;
 use super::code_cache::CodeCache;
 use super::machine::RealMachine;
 use super::process::Settings;
+use super::{Report, Switchboard};
 use crate::clock::Stopwatch;
-use crate::guest::{self, Budget, Handler, Machine};
+use crate::guest::{self, Budget, Handler, Machine, Sequel};
 use crate::now;
 
 pub(super) struct Calls {
@@ -31,13 +32,15 @@ pub(super) struct Calls {
     waiting: HashMap<ActivationId, (Box<Activation>, Instant, Option<Handler>)>,
     started: HashMap<ActivationId, Started>,
     woken: Arc<Woken>,
-    finished: Vec<Finished>,
+    reports: Vec<Report>,
 }
 
 struct Host {
     code: CodeCache,
     machine: Arc<RealMachine>,
     budget: Budget,
+    /// Left by a call that goes on, in the turn that completed its response. With the time of its wake.
+    response: Mutex<Option<(Response, Sequel, Option<Duration>)>>,
 }
 
 struct Started {
@@ -48,6 +51,14 @@ struct Started {
     waited: Duration,
     since: Instant,
     cpu: Duration,
+    /// Once it has responded.
+    sequel: Option<Sequel>,
+}
+
+impl Started {
+    fn run(&self, wake: Option<Duration>, now: Instant) -> Duration {
+        now - (self.since + wake.unwrap_or_default())
+    }
 }
 
 /// The calls that want another turn.
@@ -70,7 +81,8 @@ impl Calls {
     pub fn new(settings: &Settings, switchboard: Arc<Switchboard>) -> anyhow::Result<Calls> {
         let code = CodeCache::new(settings)?;
         let machine = RealMachine::start(code.engines(), switchboard)?;
-        let host = Host { code, machine, budget: Budget::new(settings.memory_bytes_max) };
+        let budget = Budget::new(settings.memory_bytes_max);
+        let host = Host { code, machine, budget, response: Mutex::default() };
         Ok(Calls {
             cells: settings.cells as usize,
             host: Arc::new(host),
@@ -78,7 +90,7 @@ impl Calls {
             waiting: HashMap::new(),
             started: HashMap::new(),
             woken: Arc::default(),
-            finished: Vec::new(),
+            reports: Vec::new(),
         })
     }
 
@@ -108,8 +120,8 @@ impl Calls {
         self.host.machine.rest();
     }
 
-    pub fn finished(&mut self) -> impl Iterator<Item = Finished> {
-        self.finished.drain(..)
+    pub fn reports(&mut self) -> impl Iterator<Item = Report> {
+        self.reports.drain(..)
     }
 
     /// Says whether there may be more to do. Unless guests `may_run`, it only refuses.
@@ -127,7 +139,7 @@ impl Calls {
                 Some(Decision::Run(id)) => {
                     let now = self.turn(id, now);
                     // An answer should not sit through somebody else's whole slice.
-                    if now >= until || (!self.finished.is_empty() && self.turns.any_hungry()) {
+                    if now >= until || (!self.reports.is_empty() && self.turns.any_hungry()) {
                         return true;
                     }
                 }
@@ -149,6 +161,7 @@ impl Calls {
                 waited: start - arrived,
                 since: start,
                 cpu: Duration::ZERO,
+                sequel: None,
             };
             self.started.insert(id, started);
         }
@@ -159,19 +172,40 @@ impl Calls {
         let cost = stopwatch.stop(end);
         *cpu += cost;
         self.turns.ran(end, id, cost);
-        if let Poll::Ready((ending, wake)) = progress {
-            self.end_started(id, ending, wake, end);
+        match progress {
+            Poll::Ready((ending, wake)) => self.end_started(id, ending, wake, end),
+            Poll::Pending => self.report_response(id, end),
         }
         while let Some(victim) = self.host.budget.victim() {
-            self.end_started(victim, Ending::Failed(guest::host_is_short()), None, end);
+            self.evict(victim, end);
         }
         end
+    }
+
+    fn report_response(&mut self, id: ActivationId, now: Instant) {
+        let left = self.host.response.lock().expect("a panic ends the host").take();
+        let Some((response, sequel, wake)) = left else { return };
+        let started = self.started.get_mut(&id).expect("it has had a turn");
+        started.sequel = Some(sequel);
+        let (waited, run) = (started.waited, started.run(wake, now));
+        self.reports.push(Report::Responded(Responded { id, response, waited, wake, run }));
+    }
+
+    fn evict(&mut self, id: ActivationId, now: Instant) {
+        let ending = match &self.started[&id].sequel {
+            None => Ending::Failed(guest::host_is_short()),
+            Some(sequel) => {
+                sequel.cut_short(&guest::host_is_short());
+                Ending::AfterResponse
+            }
+        };
+        self.end_started(id, ending, None, now);
     }
 
     fn end_waiting(&mut self, id: ActivationId, ending: Ending) {
         let (_, arrived, _) = self.waiting.remove(&id).expect("it has had no turn");
         let waited = now() - arrived;
-        self.finished.push(Finished {
+        self.reports.push(Report::Finished(Finished {
             id,
             ending,
             waited,
@@ -179,7 +213,7 @@ impl Calls {
             run: Duration::ZERO,
             cpu: Duration::ZERO,
             memory_bytes: 0,
-        });
+        }));
     }
 
     fn end_started(
@@ -189,12 +223,13 @@ impl Calls {
         wake: Option<Duration>,
         now: Instant,
     ) {
-        let Started { waited, since, cpu, .. } =
-            self.started.remove(&id).expect("it has had a turn");
+        let started = self.started.remove(&id).expect("it has had a turn");
+        let (waited, run, cpu) = (started.waited, started.run(wake, now), started.cpu);
+        drop(started);
         self.turns.leave(now, id);
-        let run = now - (since + wake.unwrap_or_default());
         let memory_bytes = self.host.budget.release(id);
-        self.finished.push(Finished { id, ending, waited, wake, run, cpu, memory_bytes });
+        let finished = Finished { id, ending, waited, wake, run, cpu, memory_bytes };
+        self.reports.push(Report::Finished(finished));
     }
 }
 
@@ -212,12 +247,17 @@ async fn call(
             (Box::pin(wake(&host, &activation, &mut unwanted)).await, Some(now() - start))
         }
     };
+    let respond = |response, sequel| {
+        *host.response.lock().expect("a panic ends the host") = Some((response, sequel, wake));
+    };
     let ending = match handler {
         Err(ending) => ending,
         Ok(handler) => tokio::select! {
             biased;
             _ = unwanted => Ending::Cancelled,
-            ending = guest::run(host.machine.clone(), &host.budget, &handler, *activation) => ending,
+            ending = guest::run(host.machine.clone(), &host.budget, &handler, *activation, respond) => {
+                ending
+            }
         },
     };
     (ending, wake)

@@ -174,6 +174,7 @@ impl Channel {
             }
             match report {
                 Report::Beat => {}
+                Report::Responded(it) => events.push(HostEvent::Responded(self.host, it)),
                 Report::Finished(it) => events.push(HostEvent::Finished(self.host, it)),
                 Report::Guest(it) => events.push(HostEvent::Guest(self.host, it)),
             }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
-use torpor_model::activation::{Activation, ActivationId, Finished, HostId};
+use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 
 pub use self::courier::Courier;
@@ -75,13 +75,14 @@ impl HostsConfig {
     }
 }
 
-/// For each host these come in order: `Up`, any number of `Beat` and `Finished`, `Down`, and again.
+/// For each host these come in order: `Up`, any number of the others, `Down`, and again.
 #[derive(Debug)]
 pub enum HostEvent {
     /// Ready for work, once the link is given to [`Hosts::attach`].
     Up(HostId, Link),
     /// The host's event loop is turning.
     Beat(HostId),
+    Responded(HostId, Responded),
     Finished(HostId, Finished),
     /// Comes before the `Finished` of its activation.
     Guest(HostId, FromGuest),
@@ -113,6 +114,7 @@ enum Order {
 #[derive(Serialize, Deserialize)]
 enum Report {
     Beat,
+    Responded(Responded),
     Finished(Finished),
     Guest(FromGuest),
 }

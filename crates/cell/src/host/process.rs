@@ -71,7 +71,7 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
                 while let Ok(message) = from_guests.try_recv() {
                     switchboard.forward(message, &mut wire);
                 }
-                calls.finished().for_each(|finished| wire.queue(&Report::Finished(finished)));
+                calls.reports().for_each(|report| wire.queue(&report));
                 wire.send_now();
                 if busy {
                     // Tokio looks at sockets and timers only when its tasks have yielded.

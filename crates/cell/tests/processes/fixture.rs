@@ -98,6 +98,7 @@ pub struct Node {
     pub events: mpsc::Receiver<HostEvent>,
     pub pid: u32,
     code: tempfile::TempDir,
+    responses: BTreeMap<ActivationId, Response>,
 }
 
 impl Node {
@@ -114,7 +115,8 @@ impl Node {
         let mut config = HostsConfig::new(command, 1, 64, code.path());
         adjust(&mut config);
         let (sender, events) = mpsc::channel(16);
-        let mut node = Node { hosts: Hosts::start(config, sender).unwrap(), events, pid: 0, code };
+        let hosts = Hosts::start(config, sender).unwrap();
+        let mut node = Node { hosts, events, pid: 0, code, responses: BTreeMap::new() };
         node.attach().await;
         node
     }
@@ -153,9 +155,26 @@ impl Node {
     }
 
     pub async fn finished(&mut self) -> Finished {
-        let event = self.event().await;
-        let HostEvent::Finished(HOST, finished) = event else { panic!("{event:?}") };
-        finished
+        loop {
+            let event = self.event().await;
+            if let Some(finished) = self.finishes(event) {
+                return finished;
+            }
+        }
+    }
+
+    /// A response that left early, as when a slice ended before the guest returned, goes into its ending.
+    pub fn finishes(&mut self, event: HostEvent) -> Option<Finished> {
+        match event {
+            HostEvent::Responded(HOST, it) => _ = self.responses.insert(it.id, it.response),
+            HostEvent::Finished(HOST, it) => {
+                let early = self.responses.remove(&it.id).map(Ending::Answered);
+                return Some(Finished { ending: early.unwrap_or(it.ending), ..it });
+            }
+            HostEvent::Beat(_) | HostEvent::Guest(..) => {}
+            _ => panic!("{event:?}"),
+        }
+        None
     }
 
     /// Also asserts that no other call finishes first.

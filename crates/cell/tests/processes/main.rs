@@ -1,5 +1,6 @@
 //! Compilers and cell hosts, tested as real child processes, and the deterministic runner.
 
+mod after;
 mod answers;
 mod code;
 mod compiler;

@@ -26,11 +26,14 @@ async fn with_answers(node: &mut Node, call: Activation, bytes: Option<usize>) -
     let answer = bytes.map(|bytes| Response { status: 200, headers, body: vec![0; bytes].into() });
     loop {
         match (node.events.recv().await.unwrap(), &answer) {
-            (HostEvent::Finished(_, finished), _) => return finished,
             (HostEvent::Guest(_, FromGuest::Call(id, _)), Some(answer)) => {
                 node.hosts.answer(HOST, id, Ok(HostReply::Outbound(answer.clone())));
             }
-            _ => {}
+            (event, _) => {
+                if let Some(finished) = node.finishes(event) {
+                    return finished;
+                }
+            }
         }
     }
 }

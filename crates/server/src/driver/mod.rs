@@ -174,6 +174,7 @@ impl Driver {
                 Event::HostUp(host)
             }
             Input::Host(HostEvent::Beat(host)) => Event::HostBeat(host),
+            Input::Host(HostEvent::Responded(host, responded)) => Event::Responded(host, responded),
             Input::Host(HostEvent::Finished(host, finished)) => Event::Finished(host, finished),
             Input::Host(HostEvent::Guest(host, message)) => Event::Guest(host, message),
             Input::Host(HostEvent::Down(host)) => Event::HostDown(host),

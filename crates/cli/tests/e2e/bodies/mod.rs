@@ -1,12 +1,14 @@
 //! A client gets a guest's body whole, or a failure, from every toolchain.
 
+mod after_response;
+
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, wait_until};
 
-pub const PLAIN_JS: &str = "guests/target/large/plain.wasm";
+const PLAIN_JS: &str = "guests/target/large/plain.wasm";
 
 /// With each component as a service that may reach the origin.
-pub fn serving(services: &[(&str, &str)]) -> (Cluster, Origin) {
-    let (cluster, origin) = (Cluster::start_with(1, &OPEN_LOOPBACK), Origin::start("http"));
+fn serving(nodes: usize, services: &[(&str, &str)]) -> (Cluster, Origin) {
+    let (cluster, origin) = (Cluster::start_with(nodes, &OPEN_LOOPBACK), Origin::start("http"));
     let grant = format!("capabilities.allowed_outbound_hosts = [{:?}]", origin.url);
     for (service, component) in services {
         cluster.deploy(service, component, &grant);
@@ -14,13 +16,13 @@ pub fn serving(services: &[(&str, &str)]) -> (Cluster, Origin) {
     (cluster, origin)
 }
 
-pub fn wait_logged(cluster: &Cluster, service: &str, text: &str) {
+fn wait_logged(cluster: &Cluster, service: &str, text: &str) {
     wait_until(text, || cluster.cli(&["logs", service]).ok().contains(text));
 }
 
 #[test]
 fn a_half_read_body_keeps_its_rest_as_an_upload_and_as_a_download() {
-    let (cluster, origin) = serving(&[("p3", "guests/probe_p3.wasm")]);
+    let (cluster, origin) = serving(1, &[("p3", "guests/probe_p3.wasm")]);
     let port = origin.url.rsplit(':').next().unwrap();
     for body in ["0123456789".into(), "0123456789".repeat(300_000)] {
         for read in [0, 4] {
@@ -34,7 +36,7 @@ fn a_half_read_body_keeps_its_rest_as_an_upload_and_as_a_download() {
 
 #[test]
 fn a_left_over_length_does_not_reach_the_client() {
-    let (cluster, _) = serving(&[("p2", "guests/tour.wasm"), ("p3", "guests/tour_p3.wasm")]);
+    let (cluster, _) = serving(1, &[("p2", "guests/tour.wasm"), ("p3", "guests/tour_p3.wasm")]);
     for service in ["p2", "p3"] {
         let answer = cluster.call(0, service, "/frame/301/13").send();
         assert_eq!((answer.status, answer.header("content-length")), (301, Some("0")));
@@ -45,7 +47,7 @@ fn a_left_over_length_does_not_reach_the_client() {
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
 fn javascript_gives_a_whole_body_or_a_failure() {
-    let (cluster, origin) = serving(&[("js", PLAIN_JS)]);
+    let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
     let call = |path: &str| cluster.call(0, "js", &format!("/{path}?{}", origin.url));
     assert_eq!(call("whole").send().text(), "the first half");
     assert_eq!(call("redirects").send().status, 301);
