@@ -74,7 +74,7 @@ pub struct Finished {
     pub run: Duration,
     /// The host's CPU time for this call, with that of loading its code.
     pub cpu: Duration,
-    /// The most that it held at once: memories, tables and bodies.
+    /// The most that it held at once: memories, tables, handles and bodies.
     pub memory_bytes: u64,
 }
 

@@ -37,7 +37,7 @@ pub const KEY_RETENTION_MAX: Span = Span(Duration::from_secs(30 * 24 * 3600));
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// All linear memories of one call together.
+    /// All linear memories of one call, and what its host and node hold for it.
     pub memory: Size,
     pub timeout: Span,
     pub cpu: Span,
