@@ -17,7 +17,23 @@ expiry or a list of revocations, it voids nothing.
 Each update has a signature by the old authority and by the new, so the command keeps no record of how far it got. It starts
 from the first step again, which is harmless. The key of secrets is derived from `ca.key`, so that file stays and only stops signing.
 
-Open links are not cut, since that would fail the calls on them. The price is a restart after a theft.
+## Old credentials that come back
+
+Each node had the token's digest only from its own files. On real processes, a node that was made again from its join token took the
+old token, and minted tenants' tokens with it. A restored volume did the same. And a link that was open outlived its authority.
+
+| Option for the token | Verdict |
+|---|---|
+| The root's log holds the digest, and each request asks | `recover`, `cluster status` and `/metrics` are needed most when the root is down |
+| The map carries it | Gossip is there, but the map is stored by position, and no signature guards it: one bad node could lock the operator out |
+| **Each link begins with both ends' signed records, and the newer wins** | Built. Every member takes part in a rotation, so one peer that was not put back is enough. |
+
+A join token's record opens nothing, since it may be of any age. A restarted node cannot be treated so: the last survivor must take
+the token for `recover`. It waits 3 s for a peer instead.
+
+Cutting each link after new certificates would fail the calls on it. So the same message, sent again, proves the new certificate inside the
+session, by a signature over keying material that is exported from TLS. A seventh connection for each pair would have done too, at a
+sixth more sockets and handshakes.
 
 **What was guessed wrong.** A real Prometheus refused every node: a member's certificate had only its own name, so each target
 would have needed a job of its own. Certificates now also carry `torpor.internal`.
