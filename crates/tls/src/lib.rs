@@ -1,23 +1,24 @@
 //! The client's side of TLS to a node's call and control listeners.
 //!
 //! A node shows a certificate that its operator installed for the host name, or else its own as a
-//! member. A member's certificate names no host, and is good at any address: only the cluster's own
-//! authority signs names under `torpor.internal`, and every member may be given a token.
+//! member. Every member may be given a token, so a client does not care which one it has reached.
+
+mod verifier;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use rustls::client::WebPkiServerVerifier;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, MEMBERS_DOMAIN};
+
+use self::verifier::HostOrMember;
 
 /// A connection with or without TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -80,70 +81,23 @@ impl Dialer {
     pub fn new(authority: &Authority, host: &str, protocol: &str) -> anyhow::Result<Dialer> {
         #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let roots = Arc::new(authority.roots()?);
-        let standard = WebPkiServerVerifier::builder_with_provider(roots, provider.clone());
+        let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
+        let verifier = HostOrMember::new(authority, host.clone(), &provider)?;
         let mut config = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(HostOrMember(standard.build()?)))
+            .with_custom_certificate_verifier(Arc::new(verifier))
             .with_no_client_auth();
         config.alpn_protocols = vec![protocol.into()];
         let name = match authority {
-            Authority::Cluster(_) => MEMBERS_DOMAIN,
-            _ => host.trim_matches(['[', ']']),
+            Authority::Cluster(_) => MEMBERS_DOMAIN.try_into()?,
+            _ => host,
         };
-        Ok(Dialer { connector: Arc::new(config).into(), name: name.to_owned().try_into()? })
+        Ok(Dialer { connector: Arc::new(config).into(), name })
     }
 
     pub async fn secure(&self, stream: TcpStream) -> anyhow::Result<Box<dyn Stream>> {
         let stream = self.connector.connect(self.name.clone(), stream).await;
         Ok(Box::new(stream.context("TLS failed (TORPOR_CA names the authority to trust)")?))
-    }
-}
-
-/// The standard checks, for the host's name or else for the member that the certificate names.
-#[derive(Debug)]
-struct HostOrMember(Arc<WebPkiServerVerifier>);
-
-fn member_named_by(certificate: &CertificateDer) -> Option<ServerName<'static>> {
-    let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let is_member =
-        |name: &&str| name.strip_suffix(MEMBERS_DOMAIN).is_some_and(|it| it.ends_with('.'));
-    parsed.valid_dns_names().find(is_member)?.to_owned().try_into().ok()
-}
-
-impl ServerCertVerifier for HostOrMember {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer,
-        intermediates: &[CertificateDer],
-        host: &ServerName,
-        ocsp: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        let name = member_named_by(certificate).unwrap_or_else(|| host.to_owned());
-        self.0.verify_server_cert(certificate, intermediates, &name, ocsp, now)
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls12_signature(message, certificate, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls13_signature(message, certificate, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
     }
 }

@@ -3,11 +3,12 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
 
 use serde_json::json;
 use torpor_model::Digest;
 
-use crate::harness::{Cluster, HELLO, repo, run};
+use crate::harness::{Cluster, HELLO, Ran, repo, run};
 
 /// A status with any further header lines, and a body.
 type Reply = (String, Vec<u8>);
@@ -69,12 +70,16 @@ fn registry() -> (String, Digest) {
     (registry, resolved)
 }
 
+fn pull(cluster: &Cluster, reference: &str, logins: &str) -> Ran {
+    run(cluster.command(&["deploy", reference]).env("TORPOR_REGISTRY_LOGIN", logins))
+}
+
 #[test]
 fn a_reference_is_resolved_to_a_digest_and_checked_against_it() {
     let (cluster, (registry, resolved)) = (Cluster::start(1), registry());
     let deploy = |version: &str, login: &str| {
         let reference = format!("oci://{registry}/team/hello{version}");
-        run(cluster.command(&["deploy", &reference]).env("TORPOR_REGISTRY_LOGIN", login))
+        pull(&cluster, &reference, &format!("{registry}={login}"))
     };
     deploy(":v1", "me:wrong").fails(1, "set TORPOR_REGISTRY_LOGIN");
     deploy("", "me:pw").fails(1, "hello:latest: the registry answered 404");
@@ -90,4 +95,45 @@ fn a_reference_is_resolved_to_a_digest_and_checked_against_it() {
     by_tag.ok();
     deploy(&format!("@{resolved}"), "me:pw").ok();
     cluster.assert_hello(0..1, 2, "Hello from Torpor!");
+}
+
+/// Starts a server that refuses everything with `challenge`, and notes each `Authorization`.
+fn challenger(challenge: String, heard: &Arc<Mutex<Vec<String>>>) -> String {
+    let heard = heard.clone();
+    serve(move |own, _, authorization| {
+        heard.lock().unwrap().extend(authorization.map(|it| format!("{own} {it}")));
+        (format!("401 No\r\nwww-authenticate: {}", challenge.replace("OWN", own)), Vec::new())
+    })
+}
+
+#[test]
+fn a_password_goes_only_to_the_hosts_that_its_login_names() {
+    let (cluster, heard) = (Cluster::start(1), Arc::default());
+    let basic = challenger("Basic realm=\"x\"".into(), &heard);
+    let bearer = challenger("Bearer realm=\"http://OWN/token\"".into(), &heard);
+    let delegating = challenger(format!("Bearer realm=\"http://{basic}/token\""), &heard);
+    let location = format!("307 Moved\r\nlocation: http://{basic}/x");
+    let redirecting = serve(move |_, _, authorization| match authorization {
+        None => ("401 No".into(), Vec::new()),
+        Some(_) => (location.clone(), Vec::new()),
+    });
+    let refused = |registry: &str, logins: &str| {
+        let ran = pull(&cluster, &format!("oci://{registry}/team/hello"), logins);
+        assert!(ran.code == Some(1) && !ran.stderr.contains("me:pw"), "{ran:?}");
+        (std::mem::take(&mut *heard.lock().unwrap()).join("\n"), ran.stderr)
+    };
+    for registry in [&basic, &bearer, &delegating] {
+        for logins in ["me:pw", "registry.example.com=me:pw"] {
+            assert_eq!(refused(registry, logins).0, "");
+        }
+    }
+    assert_eq!(refused(&redirecting, &format!("{redirecting}=me:pw")).0, "");
+    let (sent, advice) = refused(&delegating, &format!("{basic}=other:pw\n{delegating}=me:pw"));
+    assert_eq!(sent, "");
+    assert!(advice.contains(&format!("{delegating},{basic}=USER:PASSWORD")), "{advice}");
+
+    for registry in [&basic, &delegating] {
+        let logins = format!("{bearer}=other:pw\n{delegating},{basic}=me:pw");
+        assert_eq!(refused(registry, &logins).0, format!("{basic} Basic bWU6cHc="));
+    }
 }

@@ -16,11 +16,15 @@ const HOST: &str = "hello.default.localhost";
 /// Makes a certificate for `name`, installs it as `file`, and returns it.
 fn install(cluster: &Cluster, file: &str, name: &str) -> rcgen::Certificate {
     let made = rcgen::generate_simple_self_signed([name.into()]).unwrap();
+    install_pair(cluster, file, &made.cert, &made.signing_key);
+    made.cert
+}
+
+fn install_pair(cluster: &Cluster, file: &str, cert: &rcgen::Certificate, key: &rcgen::KeyPair) {
     let folder = cluster.path(".torpor/n1.credentials/certificates");
     fs::create_dir_all(&folder).unwrap();
-    let pem = format!("\u{feff}{}{}", made.cert.pem(), made.signing_key.serialize_pem());
+    let pem = format!("\u{feff}{}{}", cert.pem(), key.serialize_pem());
     fs::write(folder.join(file), pem.replace('\n', "\r\n")).unwrap();
-    made.cert
 }
 
 /// Calls `hello` over HTTP/2, as chosen by ALPN, and trusts only `certificate`.
@@ -66,6 +70,42 @@ fn the_command_verifies_a_node_by_its_clusters_authority_or_by_the_one_that_it_i
         });
         list(".torpor/ca.pem").fails(3, "TLS failed");
         cluster.cli(&["list", "--server", &server]).ok();
+    }
+}
+
+#[test]
+fn a_members_name_counts_for_nothing_when_another_authority_has_signed_it() {
+    let cluster = Cluster::start(1);
+    let mut params = rcgen::CertificateParams::default();
+    params.distinguished_name.push(rcgen::DnType::CommonName, "A company");
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let company = rcgen::CertifiedIssuer::self_signed(params, key).unwrap();
+    let both = company.pem() + &fs::read_to_string(cluster.path(".torpor/ca.pem")).unwrap();
+    fs::write(cluster.path("company.pem"), company.pem()).unwrap();
+    fs::write(cluster.path("both.pem"), both).unwrap();
+
+    let server = format!("https://{}", cluster.file.nodes[0].control);
+    let list = |variable: &str, authority: &str| {
+        let mut command = cluster.command(&["list", "--server", &server]);
+        command.env("TORPOR_TOKEN", &cluster.file.token).current_dir("/");
+        run(command.env(variable, cluster.path(authority)))
+    };
+    let show = |names: [&str; 2]| {
+        let key = rcgen::KeyPair::generate().unwrap();
+        let params = rcgen::CertificateParams::new(names.map(String::from)).unwrap();
+        install_pair(&cluster, "default.pem", &params.signed_by(&key, &company).unwrap(), &key);
+    };
+    list("TORPOR_CA", "both.pem").ok();
+    show(["x.torpor.internal", "torpor.internal"]);
+    wait_until("the certificate to be in use", || list("TORPOR_CA", ".torpor/ca.pem").code != Some(0));
+    let ways = [("SSL_CERT_FILE", "company.pem"), ("TORPOR_CA", "company.pem"), ("TORPOR_CA", "both.pem")];
+    for (variable, authority) in ways {
+        list(variable, authority).fails(3, "not valid for name");
+    }
+    show(["x.torpor.internal", "127.0.0.1"]);
+    for (variable, authority) in ways {
+        wait_until("the host's own name to count", || list(variable, authority).code == Some(0));
     }
 }
 

@@ -14,13 +14,14 @@ use rcgen::{
     KeyPair, KeyUsagePurpose, SigningKey,
 };
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use torpor_core::map::{ClusterMap, FoundingMap, Member, NodeId};
-use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, MEMBERS_DOMAIN};
+use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, AUTHORITY_NAME_PREFIX, MEMBERS_DOMAIN, MEMBERS_VALID_AT};
 use torpor_model::{Digest, Name};
 
 use super::keyring::Keyring;
@@ -163,7 +164,7 @@ impl Authority {
 
     fn with_key(charter: &Charter, key: KeyPair) -> anyhow::Result<Authority> {
         let mut params = CertificateParams::default();
-        let name = format!("Torpor cluster {}", charter.cluster_id);
+        let name = format!("{AUTHORITY_NAME_PREFIX}{}", charter.cluster_id);
         params.distinguished_name.push(DnType::CommonName, name);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -234,6 +235,20 @@ pub(crate) fn provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 
+/// Stands in for the wall clock wherever a member's certificate is checked.
+#[derive(Debug)]
+pub(super) struct Timeless;
+
+impl Timeless {
+    pub const NOW: UnixTime = UnixTime::since_unix_epoch(MEMBERS_VALID_AT);
+}
+
+impl TimeProvider for Timeless {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Timeless::NOW)
+    }
+}
+
 pub(super) fn mutual_tls(
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
@@ -243,13 +258,13 @@ pub(super) fn mutual_tls(
     provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
     let provider = Arc::new(provider);
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-    let mut server = ServerConfig::builder_with_provider(provider.clone())
+    let mut server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Timeless))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier.build()?)
         .with_single_cert(vec![certificate.clone()], key.clone_key())?;
     // Without resumption, every connection shows its certificate.
     server.send_tls13_tickets = 0;
-    let client = ClientConfig::builder_with_provider(provider)
+    let client = ClientConfig::builder_with_details(provider, Arc::new(Timeless))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots)
         .with_client_auth_cert(vec![certificate], key)?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio::sync::watch;
@@ -23,7 +23,7 @@ use torpor_model::cluster_file::AUTHORITY_FILE_NAME;
 use torpor_model::{Code, Name, Problem};
 
 use super::credentials::{
-    CERTIFICATE_FILE, CHARTER_FILE, Charter, KEY_FILE, mutual_tls, provider, read_file,
+    CERTIFICATE_FILE, CHARTER_FILE, Charter, KEY_FILE, Timeless, mutual_tls, provider, read_file,
 };
 use super::operator::{OperatorToken, Origin};
 use super::rotation::{Holder, Replacement, SignedUpdate, Update};
@@ -182,7 +182,7 @@ impl Keys {
             &ParsedCertificate::try_from(certificate)?,
             &self.roots,
             &[],
-            UnixTime::now(),
+            Timeless::NOW,
             provider().signature_verification_algorithms.all,
         )
     }

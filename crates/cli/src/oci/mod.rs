@@ -1,7 +1,9 @@
 //! Pulls a component from an OCI registry. The command does it, so nodes never reach a registry.
 //!
-//! A tag is resolved once, and everything after that is checked against its digest. Credentials go
-//! only to the registry and the token service that it names, never along a redirect.
+//! A tag is resolved once, and everything after that is checked against its digest. A password goes
+//! only to the hosts that its login names, and no credentials follow a redirect to another host.
+
+mod login;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -9,7 +11,6 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, HOST, LOCATION, WWW_AUTHENTICATE};
 use http::uri::Authority;
@@ -18,13 +19,13 @@ use serde::Deserialize;
 use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::{Digest, Invalid, Size};
 
+pub use self::login::LOGIN_VARIABLE;
+use self::login::{Login, is_same_host};
 use crate::client::{Address, escape, exchange};
 use crate::exit::Exit;
 use crate::output;
 
 pub const SCHEME: &str = "oci://";
-/// `USER:PASSWORD`. Not a flag, because other users of a machine can read a process's arguments.
-pub const LOGIN_VARIABLE: &str = "TORPOR_REGISTRY_LOGIN";
 const REDIRECTS_MAX: usize = 5;
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(30);
 const LAYER_TIMEOUT: Duration = Duration::from_secs(600);
@@ -95,7 +96,7 @@ impl Reference {
 
     /// Returns this reference by its manifest's digest, and the component.
     pub async fn pull(&self) -> anyhow::Result<(Reference, Bytes)> {
-        let mut registry = Registry { reference: self, authorization: None };
+        let mut registry = Registry { reference: self, token_service: None, authorization: None };
         let wanted = self.digest.map_or(self.tag.clone(), |digest| digest.to_string());
         let manifest = registry.get(&format!("manifests/{wanted}"), MANIFEST_TIMEOUT).await?;
         let digest = Digest::of(&manifest);
@@ -119,6 +120,8 @@ impl Reference {
 
 struct Registry<'a> {
     reference: &'a Reference,
+    /// The host that the registry has named for logging in, if that is another.
+    token_service: Option<Authority>,
     authorization: Option<String>,
 }
 
@@ -138,6 +141,7 @@ impl Registry<'_> {
             self.authorization = self.log_in(&answer).await?;
             answer = self.ask(&url, self.authorization.as_deref(), wait).await?;
         }
+        let mut own = self.authorization.as_deref();
         for _ in 0..REDIRECTS_MAX {
             let location = answer.headers().get(LOCATION);
             let Some(location) = location.filter(|_| answer.status().is_redirection()) else {
@@ -147,25 +151,26 @@ impl Registry<'_> {
             next.scheme = next.scheme.or(url.scheme().cloned());
             next.authority = next.authority.or(url.authority().cloned());
             url = Uri::from_parts(next).context("the registry redirects to no URL")?;
-            let own = self.authorization.as_deref().filter(|_| url.authority() == Some(host));
+            own = own.filter(|_| url.authority().is_some_and(|it| is_same_host(it, host)));
             answer = self.ask(&url, own, wait).await?;
         }
-        accept(answer)
+        self.accept(answer)
     }
 
     /// Answers a challenge, with the value of `Authorization`.
-    async fn log_in(&self, refusal: &Response<Bytes>) -> anyhow::Result<Option<String>> {
+    async fn log_in(&mut self, refusal: &Response<Bytes>) -> anyhow::Result<Option<String>> {
         #[derive(Deserialize)]
         struct Grant {
             token: Option<String>,
             access_token: Option<String>,
         }
-        let login = std::env::var(LOGIN_VARIABLE).ok();
-        let basic = login.map(|login| format!("Basic {}", BASE64_STANDARD.encode(login.trim())));
+        let host = &self.reference.host;
+        let login = Login::find(&std::env::var(LOGIN_VARIABLE).unwrap_or_default(), host);
+        let basic_for = |host| login.as_ref()?.for_host(host);
         let challenge = refusal.headers().get(WWW_AUTHENTICATE).and_then(|it| it.to_str().ok());
         let (scheme, rest) = challenge.and_then(|it| it.split_once(' ')).unwrap_or_default();
         if !scheme.eq_ignore_ascii_case("bearer") {
-            return Ok(basic);
+            return Ok(basic_for(host).map(String::from));
         }
         let fields = rest.split(',').filter_map(|field| field.trim().split_once('='));
         let fields: BTreeMap<_, _> = fields.map(|(key, it)| (key, it.trim_matches('"'))).collect();
@@ -173,8 +178,10 @@ impl Registry<'_> {
         let scope = escape(&format!("repository:{}:pull", self.reference.repository));
         let service = escape(fields.get("service").unwrap_or(&""));
         let joint = if realm.contains('?') { '&' } else { '?' };
-        let url = format!("{realm}{joint}service={service}&scope={scope}").parse()?;
-        let body = accept(self.ask(&url, basic.as_deref(), MANIFEST_TIMEOUT).await?)?;
+        let url: Uri = format!("{realm}{joint}service={service}&scope={scope}").parse()?;
+        self.token_service = url.authority().filter(|it| !is_same_host(it, host)).cloned();
+        let basic = url.authority().and_then(basic_for);
+        let body = self.accept(self.ask(&url, basic, MANIFEST_TIMEOUT).await?)?;
         let grant = serde_json::from_slice::<Grant>(&body).ok();
         let token = grant.and_then(|grant| grant.token.or(grant.access_token));
         Ok(Some(format!("Bearer {}", token.context("the token service gave no token")?)))
@@ -202,11 +209,12 @@ impl Registry<'_> {
         let answer = exchange(&address, request.body(Bytes::new())?, wait).await;
         Ok(answer.map_err(|stop| Exit::Refused.because(stop))?)
     }
-}
 
-fn accept(answer: Response<Bytes>) -> anyhow::Result<Bytes> {
+fn accept(&self, answer: Response<Bytes>) -> anyhow::Result<Bytes> {
     let status = answer.status();
-    let log_in = format!("check the name, and set {LOGIN_VARIABLE} to USER:PASSWORD");
+    let other = self.token_service.as_ref().map_or(String::new(), |host| format!(",{host}"));
+    let hosts = format!("{}{other}", self.reference.host);
+    let log_in = format!("check the name, and set {LOGIN_VARIABLE} to {hosts}=USER:PASSWORD");
     let (exit, advice) = match status.as_u16() {
         200 => return Ok(answer.into_body()),
         401 | 403 => (Exit::Failed, &*log_in),
@@ -215,4 +223,5 @@ fn accept(answer: Response<Bytes>) -> anyhow::Result<Bytes> {
         _ => (Exit::Failed, "that is not what an OCI registry does"),
     };
     bail!(exit.because(format_args!("the registry answered {status}: {advice}")))
+}
 }
