@@ -298,8 +298,9 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteService
-      summary: Delete a service, keeping its history
+      summary: Delete a service, keeping its history and its data
       parameters:
+        - {name: purge, in: query, description: "Erase the data, also of a deleted service", schema: {type: boolean}}
         - $ref: "#/components/parameters/idempotencyKey"
         - $ref: "#/components/parameters/ifMatch"
       responses:
@@ -470,7 +471,7 @@ components:
     idempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeat within 24 hours of an acknowledged change gets that acknowledgment.
+      description: A repeat within 24 hours of an acknowledged change gets that acknowledgment, if it has the same token.
       schema: {type: string, maxLength: 255}
     ifMatch:
       name: If-Match
@@ -748,6 +749,7 @@ components:
       required: [generation]
       properties:
         generation: {type: integer, minimum: 0}
+        missing_secrets: {type: array, items: {type: string}, description: "After a rollback, those that the old code had and now lacks"}
     Change:
       oneOf:
         - $ref: "#/components/schemas/Deploy"
@@ -775,6 +777,15 @@ components:
       properties:
         rollout: {type: integer, minimum: 0, maximum: 100}
     Rollback:
+      description: "`rollback` drops the canary, or else returns to the previous stable revision. The secrets stay unless `with_secrets` is true."
+      type: object
+      additionalProperties: false
+      properties:
+        rollback: {const: true}
+        rollback_to: {type: integer, minimum: 0}
+        with_secrets: {type: boolean}
+      oneOf: [{required: [rollback]}, {required: [rollback_to]}]
+    RolledBack:
       type: object
       additionalProperties: false
       required: [rollback_to]
@@ -820,7 +831,7 @@ components:
         tenant: {$ref: "#/components/schemas/Name"}
         generation: {type: integer, minimum: 0}
         component: {$ref: "#/components/schemas/Digest"}
-        cause: {oneOf: [{enum: [deploy, rollout, delete, secret]}, {$ref: "#/components/schemas/Rollback"}]}
+        cause: {oneOf: [{enum: [deploy, rollout, delete, secret]}, {$ref: "#/components/schemas/RolledBack"}]}
         created_unix_ms: {type: integer, minimum: 0}
         release: {oneOf: [{$ref: "#/components/schemas/Release"}, {type: "null"}]}
     GenerationPage:

@@ -210,7 +210,7 @@ impl Changer {
             self.record(id, &ask, action, attempt);
         };
         let last = self.control.insist(&ask, observe).await?;
-        let Acknowledgment { generation } =
+        let Acknowledgment { generation, .. } =
             last.json().with_context(|| format!("{action:?} of {id}"))?;
         let mut log = self.log();
         log.acknowledged.push(Acknowledged { start, end: last.end, nodes });
@@ -237,7 +237,7 @@ impl Changer {
 
     fn record(&self, id: &ServiceId, ask: &Ask, action: Action, attempt: &Attempt) {
         let result = match (attempt.json(), attempt.problem()) {
-            (Ok(Acknowledgment { generation }), _) => ChangeResult::Acknowledged(generation),
+            (Ok(Acknowledgment { generation, .. }), _) => ChangeResult::Acknowledged(generation),
             (_, Some(it)) if it.executed == Executed::No => ChangeResult::Rejected(it.code),
             _ => ChangeResult::Unknown,
         };

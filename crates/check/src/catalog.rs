@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use torpor_model::{Code, Generation, Instant};
 
 use crate::history::{Action, Call, Change, ChangeResult};
+use crate::releases::{self, Releases};
 use crate::service::Service;
 
 /// A change that took effect or may have: not all of its attempts were rejected.
@@ -14,6 +15,8 @@ pub struct Intent {
     pub action: Action,
     /// The start of the first attempt that was not rejected.
     pub start: Instant,
+    /// The end of the first that was acknowledged, or else never.
+    pub end: Instant,
     /// What its attempts were told. Empty while the result is unknown.
     pub generations: BTreeSet<Generation>,
 }
@@ -29,9 +32,9 @@ pub struct Sighting<'a> {
 pub struct Catalog<'a> {
     pub intents: Vec<Intent>,
     pub sightings: Vec<Sighting<'a>>,
-    /// The versions that a generation may run, where acknowledgments settle that. None are left
-    /// after a delete.
-    pub versions: BTreeMap<Generation, BTreeSet<u64>>,
+    /// The change that was acknowledged with each generation.
+    pub actions: BTreeMap<Generation, Action>,
+    pub releases: Releases,
     /// What any answer of the control API has shown.
     pub acknowledged: Highest,
     pub sighted: Highest,
@@ -44,6 +47,8 @@ impl<'a> Catalog<'a> {
     pub fn new(service: &Service<'a>) -> Self {
         let intents = intents(&service.changes);
         let sightings = sightings(service);
+        let numbered = intents.iter().flat_map(|it| it.generations.iter().map(|n| (*n, it.action)));
+        let actions = numbered.collect();
         let changes = service.changes.iter().filter_map(|change| match change.result {
             ChangeResult::Acknowledged(generation) => Some((change.end, generation)),
             _ => None,
@@ -56,16 +61,23 @@ impl<'a> Catalog<'a> {
             acknowledged: Highest::new(changes.chain(reads)),
             deleted: Highest::new(deleted),
             sighted,
-            versions: versions(&intents),
+            releases: releases::derive(&actions),
+            actions,
             intents,
             sightings,
         }
     }
 
+    /// The versions that a generation may run, where acknowledgments settle that. None are left
+    /// after a delete.
+    pub fn versions(&self, generation: Generation) -> Option<BTreeSet<u64>> {
+        Some(self.releases.get(&generation)?.iter().flat_map(|it| it.versions()).collect())
+    }
+
     /// Whether a delete no older than `floor` can have taken effect by `time`.
     pub fn may_be_deleted(&self, floor: Generation, time: Instant) -> bool {
         self.intents.iter().any(|intent| {
-            intent.action == Action::Delete
+            intent.action.deletes()
                 && intent.start <= time
                 && intent.generations.last().is_none_or(|generation| *generation >= floor)
         })
@@ -98,19 +110,25 @@ impl Highest {
 fn intents(changes: &[&Change]) -> Vec<Intent> {
     let mut intents = Vec::new();
     let mut by_key = BTreeMap::new();
-    for Change { key, action, start, result, .. } in changes {
+    for Change { key, action, start, end, result, .. } in changes {
         if matches!(result, ChangeResult::Rejected(_)) {
             continue;
         }
         let next = intents.len();
         let index = key.as_ref().map_or(next, |key| *by_key.entry(key).or_insert(next));
         if index == next {
-            intents.push(Intent { action: *action, start: *start, generations: BTreeSet::new() });
+            intents.push(Intent {
+                action: *action,
+                start: *start,
+                end: Instant::NEVER,
+                generations: BTreeSet::new(),
+            });
         }
         let intent = &mut intents[index];
         intent.start = intent.start.min(*start);
         if let ChangeResult::Acknowledged(generation) = result {
             intent.generations.insert(*generation);
+            intent.end = intent.end.min(*end);
         }
     }
     intents
@@ -135,24 +153,4 @@ fn sightings<'a>(service: &Service<'a>) -> Vec<Sighting<'a>> {
         Some(Sighting { call: None, end: read.end, generation, version: read.version })
     });
     answers.chain(reads).collect()
-}
-
-fn versions(intents: &[Intent]) -> BTreeMap<Generation, BTreeSet<u64>> {
-    let actions: BTreeMap<_, _> = intents
-        .iter()
-        .flat_map(|intent| intent.generations.iter().map(|generation| (*generation, intent.action)))
-        .collect();
-    let mut known = BTreeMap::<_, BTreeSet<_>>::new();
-    for (generation, action) in actions {
-        let previous = known.get(&Generation(generation.0.saturating_sub(1)));
-        let versions = match action {
-            Action::Deploy { version } => Some([version].into()),
-            Action::Canary { version } => previous.map(|old| old | &[version].into()),
-            Action::Rollout => previous.cloned(),
-            Action::Rollback { to } => known.get(&to).cloned(),
-            Action::Delete => Some(BTreeSet::new()),
-        };
-        known.extend(versions.map(|versions| (generation, versions)));
-    }
-    known
 }

@@ -39,7 +39,7 @@ pub fn check(service: &Service, catalog: &Catalog, findings: &mut Findings) {
 /// Returns the change that each acknowledged generation belongs to.
 fn check_numbers(catalog: &Catalog, findings: &mut Findings) -> BTreeMap<Generation, Action> {
     let mut owners = BTreeMap::new();
-    for Intent { action, start, generations } in &catalog.intents {
+    for Intent { action, start, generations, .. } in &catalog.intents {
         let change = format_args!("{action:?}, started at {},", At(*start));
         if generations.len() > 1 {
             findings.add(Rule::ChangeRepeated, format_args!("{change} got {generations:?}"));
@@ -48,7 +48,7 @@ fn check_numbers(catalog: &Catalog, findings: &mut Findings) -> BTreeMap<Generat
         for &generation in generations {
             let rival = owners.insert(generation, *action);
             // Deleting what is deleted may be answered with the delete that is already there.
-            let repeats = *action == Action::Delete && rival.is_none_or(|it| it == Action::Delete);
+            let repeats = action.deletes() && rival.is_none_or(Action::deletes);
             if generation < passed || (!repeats && (generation == passed || rival.is_some())) {
                 let detail = format_args!(
                     "{change} got generation {generation}; {passed} was already seen, \
@@ -67,8 +67,11 @@ fn check_version(sighting: &Sighting, catalog: &Catalog, findings: &mut Findings
         intent.start <= end
             && [Action::Deploy { version }, Action::Canary { version }].contains(&intent.action)
     };
-    let known = catalog.versions.get(&generation);
-    if !known.map_or_else(|| catalog.intents.iter().any(uploaded), |it| it.contains(&version)) {
+    let known = catalog.versions(generation);
+    if !known
+        .as_ref()
+        .map_or_else(|| catalog.intents.iter().any(uploaded), |it| it.contains(&version))
+    {
         let detail = format_args!("saw version {version} in generation {generation} of {known:?}");
         findings.blame(Rule::WrongVersion, call, detail);
     }
@@ -107,9 +110,10 @@ fn check_orphans(
 fn explains(intent: &Intent, generation: &Generation, orphan: &Orphan, catalog: &Catalog) -> bool {
     let fits = |version: &u64| match intent.action {
         Action::Deploy { version: own } => own == *version,
-        Action::Rollback { to } => catalog.versions.get(&to).is_none_or(|it| it.contains(version)),
-        Action::Canary { .. } | Action::Rollout => true,
-        Action::Delete => false,
+        Action::Rollback { to } | Action::RollbackWithSecrets { to } => {
+            catalog.versions(to).is_none_or(|it| it.contains(version))
+        }
+        action => !action.deletes(),
     };
     intent.generations.is_empty()
         && intent.start <= orphan.first_seen

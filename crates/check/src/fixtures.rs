@@ -50,6 +50,8 @@ pub fn run(call: u64, start: u64, end: u64) -> Run {
         call,
         holder: 1,
         generation,
+        version: 1,
+        secret: Some(1),
         nonce: call,
         start,
         end,

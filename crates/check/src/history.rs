@@ -137,12 +137,32 @@ pub enum Action {
     Canary {
         version: u64,
     },
-    /// Shifts calls between the versions that are there.
-    Rollout,
+    /// Gives the canary this share of the calls.
+    Rollout {
+        percent: u8,
+    },
+    /// Sets or deletes the secret that each [`Run`] reports.
+    Secret {
+        value: Option<u64>,
+    },
     Rollback {
         to: Generation,
     },
+    RollbackWithSecrets {
+        to: Generation,
+    },
+    RollbackToPrevious {
+        with_secrets: bool,
+    },
     Delete,
+    /// A delete that erases the data.
+    Purge,
+}
+
+impl Action {
+    pub fn deletes(self) -> bool {
+        matches!(self, Action::Delete | Action::Purge)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,6 +213,9 @@ pub struct Run {
     pub call: u64,
     pub holder: Node,
     pub generation: Generation,
+    pub version: u64,
+    /// In a history with runs, each deploy sets this secret to its version.
+    pub secret: Option<u64>,
     pub nonce: u64,
     pub start: Instant,
     /// No later than the guest's end: `start` if that is not known.

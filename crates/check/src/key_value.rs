@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use torpor_model::Instant;
+use torpor_model::{Generation, Instant};
 
 use crate::Rules;
+use crate::catalog::{Catalog, Intent};
 use crate::faults::Faults;
-use crate::history::{Access, Action, ChangeResult, Effect, FaultKind};
+use crate::history::{Access, Action, Effect, FaultKind};
 use crate::service::Service;
 use crate::verdict::{At, Findings, Rule};
 
@@ -28,11 +29,17 @@ struct Step {
     fences: bool,
 }
 
-pub fn check(service: &Service, faults: &Faults, rules: &Rules, findings: &mut Findings) {
+pub fn check(
+    service: &Service,
+    catalog: &Catalog,
+    faults: &Faults,
+    rules: &Rules,
+    findings: &mut Findings,
+) {
     let mut keys = BTreeMap::<&str, Vec<&Access>>::new();
     service.accesses.iter().for_each(|it| keys.entry(&it.key).or_default().push(it));
     for (key, accesses) in keys {
-        let (mut confirmed, mut possible) = deletes(service);
+        let (mut confirmed, mut possible) = erasures(catalog);
         for access in accesses {
             let (effect, start) = (access.effect.clone(), access.start);
             match access.end {
@@ -66,20 +73,25 @@ fn stale_at(access: &Access, faults: &Faults, rules: &Rules) -> Instant {
     lapses.fold(access.deadline, Instant::min)
 }
 
-/// Deleting a service deletes each key. The attempts with one `Idempotency-Key` are one delete.
-fn deletes(service: &Service) -> (Vec<Step>, Vec<Step>) {
-    let mut spans = BTreeMap::new();
-    for (index, change) in service.changes.iter().enumerate() {
-        let end = match (change.action, change.result) {
-            (Action::Delete, ChangeResult::Acknowledged(_)) => change.end,
-            (Action::Delete, ChangeResult::Unknown) => Instant::NEVER,
+/// A purge deletes each key, and so does a deploy that follows a delete. Nothing else does.
+fn erasures(catalog: &Catalog) -> (Vec<Step>, Vec<Step>) {
+    let (mut confirmed, mut possible) = (Vec::new(), Vec::new());
+    // Any change of an unknown place may have followed such a delete.
+    let has_open_delete = catalog.intents.iter().any(|it| {
+        let successor = it.generations.first().and_then(|it| catalog.actions.get(&it.next()));
+        it.action == Action::Delete && successor.is_none()
+    });
+    for Intent { action, start, end, generations } in &catalog.intents {
+        let before = generations.first().and_then(|it| catalog.actions.get(&Generation(it.0 - 1)));
+        let steps = match (action, before) {
+            (Action::Purge, _) if generations.is_empty() => &mut possible,
+            (Action::Purge, _) | (Action::Deploy { .. }, Some(Action::Delete)) => &mut confirmed,
+            (Action::Deploy { .. }, None) if has_open_delete => &mut possible,
             _ => continue,
         };
-        let span = spans.entry(change.key.as_ref().ok_or(index)).or_insert((change.start, end));
-        *span = (span.0.min(change.start), span.1.min(end));
+        steps.push(Step { effect: Effect::Set(None), start: *start, end: *end, fences: false });
     }
-    let step = |(start, end)| Step { effect: Effect::Set(None), start, end, fences: false };
-    spans.into_values().map(step).partition(|step| step.end < Instant::NEVER)
+    (confirmed, possible)
 }
 
 impl Effect {

@@ -15,6 +15,7 @@ mod freshness;
 pub mod history;
 mod key_value;
 mod outcomes;
+mod releases;
 mod runs;
 mod schedules;
 mod service;
@@ -71,8 +72,9 @@ pub fn check(history: &[Record], rules: &Rules) -> Verdict {
         outcomes::check(&service, rules, findings);
         stale_results::check(&service, &faults, rules, findings);
         schedules::check(&service, &catalog, rules, runs_recorded, findings);
-        key_value::check(&service, &faults, rules, findings);
+        key_value::check(&service, &catalog, &faults, rules, findings);
         if runs_recorded {
+            releases::check(&service, &catalog.releases, findings);
             runs::check(&service, &catalog, rules, findings);
         }
         if rules.faults_recorded {

@@ -25,6 +25,8 @@ pub enum Rule {
     PhantomGeneration,
     /// A generation ran or named code other than its own.
     WrongVersion,
+    /// A guest ran with code or a secret that its generation does not hold.
+    WrongRevision,
     /// A change got a number that was already taken or passed.
     GenerationReused,
     /// The attempts at one change got different generations.
@@ -57,7 +59,8 @@ impl Rule {
         use Rule::*;
         match self {
             MalformedAnswer | ForeignAnswer | StaleGeneration | LostGeneration
-            | PhantomGeneration | WrongVersion | GenerationReused | ChangeRepeated => 1,
+            | PhantomGeneration | WrongVersion | WrongRevision | GenerationReused
+            | ChangeRepeated => 1,
             TwoOutcomes | KeyConfused | NonceRepeated | StaleResult | RanTwice | RunUnexplained
             | RanAbandoned | TickUnaccounted | NotLinearizable => 2,
             LateAnswer | NoAnswer => 3,

@@ -4,7 +4,7 @@
 //! undone.
 
 use anyhow::ensure;
-use torpor_model::api::ChangeBody;
+use torpor_model::api::{Acknowledgment, ChangeBody};
 use torpor_model::{Code, Digest, Generation, Release, Route, ServiceId};
 
 use crate::client::Client;
@@ -19,7 +19,7 @@ pub async fn deploy(
     id: &ServiceId,
     (component, change): (Digest, &ChangeBody),
     if_generation: Option<Generation>,
-) -> anyhow::Result<Generation> {
+) -> anyhow::Result<Acknowledgment> {
     let mut attempts = 1..ATTEMPTS_MAX;
     loop {
         let (seen, body) = match client.live(id, if_generation).await? {
@@ -29,7 +29,7 @@ pub async fn deploy(
             }
             None => (if_generation.unwrap_or_default(), change.clone()),
         };
-        let result = client.change(id, Some(&body), Some(seen)).await;
+        let result = client.change(id, &body, Some(seen)).await;
         let overtaken = result.as_ref().is_err_and(|it| exit::is(it, Code::GenerationMismatch));
         if !overtaken || if_generation.is_some() || attempts.next().is_none() {
             return result;

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use torpor_model::api::{Change, ChangeBody};
+use torpor_model::api::{Acknowledgment, Change, ChangeBody};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::{Digest, Generation, Name, Route, ServiceId, Size};
 
@@ -96,7 +96,7 @@ impl Package {
         client: &Client,
         service: &ServiceId,
         if_generation: Option<Generation>,
-    ) -> anyhow::Result<Generation> {
+    ) -> anyhow::Result<Acknowledgment> {
         for (digest, (path, code)) in &self.components {
             output::progress(format_args!("Uploading {path} ({} KiB)", code.len().div_ceil(1024)));
             let uploaded = client.upload(service, *digest, code.clone()).await;
@@ -104,7 +104,7 @@ impl Package {
         }
         match self.change.component {
             Some(it) => bare::deploy(client, service, (it, &self.change), if_generation).await,
-            None => client.change(service, Some(&self.change), if_generation).await,
+            None => client.change(service, &self.change, if_generation).await,
         }
     }
 }

@@ -58,6 +58,12 @@ bugs! {
     FinishOverwrites,
     /// A retried change makes a second generation.
     NoReceipts,
+    /// A rollback, or the drop of a canary, brings back the old secrets unasked.
+    RollbackRevivesSecrets,
+    /// A bare rollback repeats the generation before the current one, whatever that was.
+    RollbackOneGeneration,
+    /// A delete erases the data that a rollback should bring back.
+    DeleteErasesData,
     /// A replica with an empty or old disk votes as if it had forgotten nothing.
     VoteWithLostDisk,
     /// Entries count as stored before they are synced.

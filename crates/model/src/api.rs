@@ -11,7 +11,7 @@ use crate::{
     Schedule,
 };
 
-/// The body of `POST S/generations`: a revision, a `rollout` or a `rollback_to`.
+/// The body of `POST S/generations`: a revision, a `rollout`, a `rollback` or a `rollback_to`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ChangeBody {
@@ -42,6 +42,11 @@ pub struct ChangeBody {
     pub rollout: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollback_to: Option<Generation>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rollback: bool,
+    /// A rollback then brings back the old secrets too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_secrets: bool,
 }
 
 /// A valid request for a new generation.
@@ -56,15 +61,26 @@ pub enum Change {
     Rollout {
         percent: u8,
     },
+    /// Repeats the code and the settings of a generation, with the present secrets.
     Rollback {
         to: Generation,
     },
+    /// Keeps the service's data, for a rollback.
     Delete,
     /// Sets a secret in every revision of the current generation, or with None deletes it.
     Secret {
         name: String,
         value: Option<Sealed>,
     },
+    RollbackWithSecrets {
+        to: Generation,
+    },
+    /// Drops the canary, or without one gives every call to the previous stable revision.
+    RollbackToPrevious {
+        with_secrets: bool,
+    },
+    /// Deletes the service, unless it is deleted already, and erases its data.
+    Purge,
 }
 
 impl TryFrom<ChangeBody> for Change {
@@ -76,6 +92,16 @@ impl TryFrom<ChangeBody> for Change {
 }
 
 impl Change {
+    /// Whether it returns to earlier code, which then gets the secrets that the service has now.
+    pub fn goes_back_with_present_secrets(&self) -> bool {
+        matches!(
+            self,
+            Change::Rollback { .. }
+                | Change::RollbackToPrevious { with_secrets: false }
+                | Change::Rollout { percent: 0 }
+        )
+    }
+
     /// `seal` takes a secret's name and its value.
     pub fn sealing(
         body: ChangeBody,
@@ -89,7 +115,17 @@ impl Change {
             || body.secrets.is_some()
             || body.sticky_header.is_some()
             || body.canary.is_some();
-        let routes = match (body.component, body.routes, body.rollout, body.rollback_to) {
+        let one_kind = "give exactly one of \"component\", \"routes\", \"rollout\", \"rollback\" \
+                        and \"rollback_to\"";
+        let rollback = match (body.rollback, body.rollback_to, body.with_secrets) {
+            (false, None, false) => None,
+            (false, None, true) => return invalid("\"with_secrets\" needs a rollback"),
+            (false, Some(to), false) => Some(Change::Rollback { to }),
+            (false, Some(to), true) => Some(Change::RollbackWithSecrets { to }),
+            (true, None, with_secrets) => Some(Change::RollbackToPrevious { with_secrets }),
+            (true, Some(_), _) => return invalid(one_kind),
+        };
+        let routes = match (body.component, body.routes, body.rollout, rollback) {
             (Some(component), None, None, None) => Revision::of(component).routes,
             (None, Some(routes), None, None) => routes,
             (None, None, ..) if configures => {
@@ -97,12 +133,8 @@ impl Change {
             }
             (None, None, Some(percent @ 0..=100), None) => return Ok(Change::Rollout { percent }),
             (None, None, Some(_), None) => return invalid("\"rollout\" must be from 0 to 100"),
-            (None, None, None, Some(to)) => return Ok(Change::Rollback { to }),
-            _ => {
-                return invalid(
-                    "give exactly one of \"component\", \"routes\", \"rollout\" and \"rollback_to\"",
-                );
-            }
+            (None, None, None, Some(rollback)) => return Ok(rollback),
+            _ => return invalid(one_kind),
         };
         let percent @ 1..=100 = body.canary.unwrap_or(100) else {
             return invalid("\"canary\" must be from 1 to 100");
@@ -124,9 +156,12 @@ impl Change {
 }
 
 /// The answer to `POST S/generations` and `DELETE S`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acknowledgment {
     pub generation: Generation,
+    /// After a rollback: the secrets that the old code had, and now lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_secrets: Vec<String>,
 }
 
 /// One page of a list. Requests take `?limit=` and `?after=`, whose value is the last `next`.
@@ -288,6 +323,9 @@ mod tests {
             r#"{"component":"DIGEST","canary":0}"#,
             r#"{"rollback_to":1,"limits":{}}"#,
             r#"{"rollout":101}"#,
+            r#"{"rollback":false}"#,
+            r#"{"rollback":true,"rollback_to":1}"#,
+            r#"{"rollout":0,"with_secrets":true}"#,
         ] {
             assert!(change(bad).is_err(), "{bad}");
         }

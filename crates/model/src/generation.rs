@@ -80,6 +80,15 @@ impl Release {
         std::iter::once(&self.stable).chain(self.canary.iter().map(|canary| &canary.revision))
     }
 
+    pub fn revisions_mut(&mut self) -> impl Iterator<Item = &mut Revision> {
+        std::iter::once(&mut self.stable).chain(self.canary.iter_mut().map(|it| &mut it.revision))
+    }
+
+    /// The revision that was deployed last.
+    pub fn newest(&self) -> &Revision {
+        self.canary.as_ref().map_or(&self.stable, |canary| &canary.revision)
+    }
+
     /// The lot of a request that bears the canary's sticky header. It stays the same through
     /// rollouts, and differs between canaries, so that the same users do not always go first.
     pub fn sticky_lot(&self, request: &Request) -> Option<u64> {

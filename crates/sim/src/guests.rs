@@ -12,7 +12,7 @@ use bytes::Bytes;
 use torpor_cell::DeterministicRunner;
 use torpor_check::history::{GuestReply, Record, Run};
 use torpor_core::map::NodeId;
-use torpor_model::activation::{Activation, Ending};
+use torpor_model::activation::{Activation, Ending, Secrets};
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::{Code, Digest};
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,8 +26,10 @@ use crate::world::World;
 pub const CALL_HEADER: &str = "x-call";
 const RUN_HEADER: &str = "x-run";
 
-/// The variable, and the secret, in which a revision repeats the version of its component.
+/// The variable in which a revision repeats the version of its component.
 pub const VERSION_VARIABLE: &str = "version";
+/// The one secret of a service. It holds a number.
+pub const SECRET: &str = "secret";
 
 const REAL: [&[u8]; 3] = [
     include_bytes!("../../../guests/probe.wasm"),
@@ -76,6 +78,10 @@ fn header<T: serde::de::DeserializeOwned>(headers: &Headers, name: &str) -> Opti
     serde_json::from_slice(&headers.iter().find(|header| header.0 == name)?.1).ok()
 }
 
+pub fn secret_of(secrets: &Secrets) -> Option<u64> {
+    secrets.0.get(SECRET).map(|value| value.parse().expect("it holds a number"))
+}
+
 pub fn call_of(request: &Request) -> u64 {
     header(&request.headers, CALL_HEADER).expect("a request keeps its headers")
 }
@@ -110,8 +116,7 @@ impl World {
             let reply = serde_json::to_vec(&reply).expect("our types encode");
             response.headers.push((RUN_HEADER.into(), reply.into()));
         }
-        let settings = [&activation.variables, &activation.secrets.0];
-        if settings.iter().any(|it| it.get(VERSION_VARIABLE) != Some(&version.to_string())) {
+        if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string()) {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
         }
         let firing = self.firing_run(activation);
@@ -134,6 +139,8 @@ impl World {
             call,
             holder: node_index(node),
             generation: lease.generation,
+            version,
+            secret: secret_of(&activation.secrets),
             nonce,
             start: self.now,
             end: self.now,

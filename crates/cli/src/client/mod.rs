@@ -130,20 +130,25 @@ impl Client {
         Ok(())
     }
 
-    /// Makes a generation from `body`, or with None deletes the service.
     pub async fn change(
         &self,
         id: &ServiceId,
-        body: Option<&ChangeBody>,
+        body: &ChangeBody,
         if_generation: Option<Generation>,
-    ) -> anyhow::Result<Generation> {
-        let path = service_path(id);
-        let ask = match body {
-            Some(body) => Ask::new(Method::POST, format!("{path}/generations"))
-                .with_body("application/json", serde_json::to_vec(body)?),
-            None => Ask::new(Method::DELETE, path),
-        };
+    ) -> anyhow::Result<Acknowledgment> {
+        let ask = Ask::new(Method::POST, format!("{}/generations", service_path(id)))
+            .with_body("application/json", serde_json::to_vec(body)?);
         self.send_change(id, ask, if_generation).await
+    }
+
+    pub async fn delete(
+        &self,
+        id: &ServiceId,
+        purge: bool,
+        if_generation: Option<Generation>,
+    ) -> anyhow::Result<Acknowledgment> {
+        let path = service_path(id) + if purge { "?purge=true" } else { "" };
+        self.send_change(id, Ask::new(Method::DELETE, path), if_generation).await
     }
 
     async fn send_change(
@@ -151,7 +156,7 @@ impl Client {
         id: &ServiceId,
         mut ask: Ask,
         if_generation: Option<Generation>,
-    ) -> anyhow::Result<Generation> {
+    ) -> anyhow::Result<Acknowledgment> {
         ask.headers.insert(IDEMPOTENCY_KEY, format!("{:032x}", rand::random::<u128>()).parse()?);
         if let Some(generation) = if_generation {
             ask.headers.insert(IF_MATCH, format!("\"{generation}\"").parse()?);
@@ -162,7 +167,7 @@ impl Client {
              Find out with `torpor history {service} --tenant {tenant}`."
         ));
         let answer = parse::<Acknowledgment>(&self.send(ask).await?);
-        Ok(answer.map_err(|error| Exit::Unknown.because(format_args!("{error:#}")))?.generation)
+        Ok(answer.map_err(|error| Exit::Unknown.because(format_args!("{error:#}")))?)
     }
 
     /// Where a node takes calls, and the domain of the services there.

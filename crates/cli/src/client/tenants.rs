@@ -1,6 +1,7 @@
 //! The requests that change tenants and secrets.
 
 use ::http::{Method, StatusCode};
+use torpor_model::api::Acknowledgment;
 use torpor_model::tenant::{QuotaChanges, TokenBody, TokenId};
 use torpor_model::{Generation, Name, ServiceId};
 
@@ -40,7 +41,7 @@ impl Client {
         id: &ServiceId,
         (name, value): (&str, Option<String>),
         if_generation: Option<Generation>,
-    ) -> anyhow::Result<Generation> {
+    ) -> anyhow::Result<Acknowledgment> {
         let path = format!("{}/secrets/{}", service_path(id), escape(name));
         let ask = match value {
             Some(value) => {

@@ -50,10 +50,10 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         package.change.secrets = Some(Secrets(secrets.collect::<Result<_, _>>()?));
     }
     let id = settings.service(package.name.clone());
-    let generation = package.deploy(&settings.client()?, &id, guard.generation()).await?;
+    let made = package.deploy(&settings.client()?, &id, guard.generation()).await?;
     let done = match canary {
         Some(percent @ ..100) => &format!("has a canary at {percent}%"),
         _ => "deployed",
     };
-    acknowledge(settings, &id, generation, done)
+    acknowledge(settings, &id, made, done)
 }

@@ -104,7 +104,7 @@ impl Session<'_> {
     async fn deploy(&self) -> anyhow::Result<Generation> {
         let package = Package::of_manifest(self.path, None)?;
         ensure!(package.name == self.id.service, "the name changed: start `torpor dev` again");
-        package.deploy(self.client, self.id, None).await
+        Ok(package.deploy(self.client, self.id, None).await?.generation)
     }
 
     fn report(&self, generation: Generation) -> anyhow::Result<()> {

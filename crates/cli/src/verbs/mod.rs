@@ -27,6 +27,7 @@ pub mod up;
 
 use std::path::PathBuf;
 
+use torpor_model::api::Acknowledgment;
 use torpor_model::{Generation, Name, ServiceId};
 
 use crate::package::Package;
@@ -76,10 +77,18 @@ impl Guard {
 fn acknowledge(
     settings: &Settings,
     id: &ServiceId,
-    generation: Generation,
+    made: Acknowledgment,
     done: &str,
 ) -> anyhow::Result<()> {
-    let value =
-        serde_json::json!({"tenant": id.tenant, "service": id.service, "generation": generation});
-    output::result(settings, &value, format_args!("{id} {done}: generation {generation}"))
+    let text = format_args!("{id} {done}: generation {}", made.generation);
+    output::result(settings, &Changed { id, made: &made }, text)
+}
+
+/// What `--json` prints of a change.
+#[derive(serde::Serialize)]
+struct Changed<'a> {
+    #[serde(flatten)]
+    id: &'a ServiceId,
+    #[serde(flatten)]
+    made: &'a Acknowledgment,
 }

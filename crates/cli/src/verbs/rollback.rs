@@ -1,51 +1,56 @@
 //! `torpor rollback`. It makes a new generation with old content, so numbers still only rise.
 
-use anyhow::Context;
-use torpor_model::api::ChangeBody;
-use torpor_model::{Generation, GenerationRecord, ServiceId};
+use std::fmt;
 
-use super::{Guard, acknowledge};
-use crate::client::{Client, service_path};
-use crate::exit::Exit;
+use torpor_model::api::ChangeBody;
+use torpor_model::{Cause, Generation, GenerationRecord};
+
+use super::{Changed, Guard, acknowledge, status};
+use crate::client::service_path;
+use crate::output;
 use crate::settings::{Service, Settings};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     service: Service,
-    /// The generation to bring back [default: the last before the current that is not a delete]
+    /// The generation to bring back [default: drop the canary, or else the previous stable revision]
     #[arg(long, value_name = "N")]
     to: Option<u64>,
+    /// Also bring back the old secrets, even those that were replaced or deleted since
+    #[arg(long)]
+    with_secrets: bool,
     #[command(flatten)]
     guard: Guard,
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    let id = arguments.service.id(settings)?;
-    let client = settings.client()?;
-    let mut guard = arguments.guard.generation();
-    let to = match arguments.to {
-        Some(to) => Generation(to),
-        None => {
-            // The guard keeps a change made meanwhile from being undone unseen.
-            let (current, previous) = last_two(&client, &id).await?;
-            if let Some(expected) = guard.replace(current).filter(|it| *it != current) {
-                let mismatch = format!("{id} is at generation {current}, not {expected}");
-                anyhow::bail!(Exit::Conflict.because(mismatch));
-            }
-            previous
-        }
+    let Arguments { service, to, with_secrets, guard } = arguments;
+    let (id, client) = (service.id(settings)?, settings.client()?);
+    let guard = match (guard.generation(), to) {
+        // Or of two people who roll back at once, the second would undo the first.
+        (None, None) => Some(client.live(&id, None).await?.map_or(Generation(0), |live| live.0)),
+        (guard, _) => guard,
     };
-    let body = ChangeBody { rollback_to: Some(to), ..ChangeBody::default() };
-    let generation = client.change(&id, Some(&body), guard).await?;
-    acknowledge(settings, &id, generation, &format!("rolled back to the content of {to}"))
-}
-
-async fn last_two(client: &Client, id: &ServiceId) -> anyhow::Result<(Generation, Generation)> {
-    let history: Vec<GenerationRecord> =
-        client.list(format!("{}/generations", service_path(id))).await?;
-    let (current, earlier) = history.split_first().with_context(|| format!("there is no {id}"))?;
-    let previous = earlier.iter().find(|record| record.release.is_some());
-    let previous = previous.with_context(|| format!("{id} has no earlier generation"))?;
-    Ok((current.generation, previous.generation))
+    let (rollback, rollback_to) = (to.is_none(), to.map(Generation));
+    let body = ChangeBody { rollback, rollback_to, with_secrets, ..ChangeBody::default() };
+    let made = client.change(&id, &body, guard).await?;
+    for name in &made.missing_secrets {
+        output::progress(format_args!(
+            "warning: this code had the secret {name}, and now lacks it: see `torpor secret set`"
+        ));
+    }
+    // The rollback is acknowledged, so this read must not fail the command.
+    let generation = made.generation;
+    let read = client.get(format!("{}/generations/{generation}", service_path(&id))).await;
+    let Ok(GenerationRecord { cause, release: Some(release), .. }) = read else {
+        return acknowledge(settings, &id, made, "rolled back");
+    };
+    let done = match cause {
+        Cause::RollbackTo(to) => &format!("rolled back to the content of {to}"),
+        _ => "dropped its canary",
+    };
+    let live = fmt::from_fn(|f| status::describe_release(f, &id, &release));
+    let text = format_args!("{id} {done}: generation {generation}\n{live}");
+    output::result(settings, &Changed { id: &id, made: &made }, text)
 }

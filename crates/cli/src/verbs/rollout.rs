@@ -24,11 +24,11 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let Arguments { service, percent, naming, guard } = arguments;
     let id = naming.service(service, settings)?;
     let body = ChangeBody { rollout: Some(percent), ..ChangeBody::default() };
-    let generation = settings.client()?.change(&id, Some(&body), guard.generation()).await?;
+    let made = settings.client()?.change(&id, &body, guard.generation()).await?;
     let done = match percent {
         0 => "dropped its canary",
         100 => "promoted its canary",
         _ => &format!("has a canary at {percent}%"),
     };
-    acknowledge(settings, &id, generation, done)
+    acknowledge(settings, &id, made, done)
 }

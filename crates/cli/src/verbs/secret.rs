@@ -80,8 +80,8 @@ async fn change(
 ) -> anyhow::Result<()> {
     check_name(&secret)?;
     let (id, client) = (naming.service(service, settings)?, settings.client()?);
-    let generation = client.change_secret(&id, (&secret, value()?), guard.generation()).await?;
-    acknowledge(settings, &id, generation, &format!("{has} the secret {secret}"))
+    let made = client.change_secret(&id, (&secret, value()?), guard.generation()).await?;
+    acknowledge(settings, &id, made, &format!("{has} the secret {secret}"))
 }
 
 /// Not clap's job, because its error would repeat an argument such as `KEY=value`.

@@ -21,7 +21,11 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
 fn describe(f: &mut fmt::Formatter, id: &ServiceId, record: &GenerationRecord) -> fmt::Result {
     let (cause, time) = (super::history::cause(record.cause), output::time(record.created_unix_ms));
     writeln!(f, "{id}: generation {} ({cause}, {time})", record.generation)?;
-    let Some(Release { stable, canary }) = &record.release else { return Ok(()) };
+    record.release.iter().try_for_each(|release| describe_release(f, id, release))
+}
+
+pub fn describe_release(f: &mut fmt::Formatter, id: &ServiceId, release: &Release) -> fmt::Result {
+    let Release { stable, canary } = release;
     writeln!(f, "stable, {}% of calls", 100 - canary.as_ref().map_or(0, |it| it.percent))?;
     describe_revision(f, stable)?;
     for schedule in &stable.schedules {

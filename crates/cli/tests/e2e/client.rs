@@ -85,23 +85,21 @@ fn after_an_unknown_attempt_no_refusal_settles_a_change() {
 }
 
 #[test]
-fn a_bare_rollback_skips_deletes_across_pages_and_guards_what_it_saw() {
+fn a_bare_rollback_guards_what_it_saw_and_its_acknowledgment_is_final() {
     let revision = torpor_model::Revision::of(torpor_model::Digest::of(b""));
-    let record = |generation: u64, live: bool| {
-        let release = live.then(|| json!({"stable": revision}));
-        json!({"generation": generation, "cause": "deploy", "created_unix_ms": 0, "release": release})
-    };
-    let script = vec![
-        page(json!([record(9, true), record(8, false)]), Some("8")),
-        page(json!([record(7, true), record(6, true)]), None),
-        problem(412, "generation_mismatch", "no"),
-    ];
+    let release = json!({"stable": revision});
+    let live =
+        json!({"generation": 9, "cause": "deploy", "created_unix_ms": 0, "release": release});
+    let script = vec![Some((200, live.clone())), problem(412, "generation_mismatch", "no")];
     let (ran, requests) = scripted(&["rollback", "a"], script);
     ran.fails(4, "generation_mismatch");
-    assert!(requests[1].contains("/generations?after=8 "), "{requests:?}");
     assert!(
-        requests[2].contains("if-match: \"9\"") && requests[2].ends_with(r#"{"rollback_to":7}"#)
+        requests[1].contains("if-match: \"9\"") && requests[1].ends_with(r#"{"rollback":true}"#)
     );
+
+    let acknowledged = Some((201, json!({"generation": 10})));
+    let script = vec![Some((200, live)), acknowledged, problem(401, "unauthorized", "no")];
+    assert!(scripted(&["rollback", "a"], script).0.ok().ends_with("generation 10\n"));
 }
 
 #[test]

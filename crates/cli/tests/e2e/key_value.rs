@@ -76,7 +76,7 @@ fn no_confirmed_increment_is_lost_or_repeated_while_each_node_is_killed() {
 }
 
 #[test]
-fn data_stays_under_its_quota_and_goes_with_its_service() {
+fn data_stays_under_its_quota_and_goes_with_a_purge() {
     let cluster = Cluster::start(1);
     cluster.cli(&["tenant", "quota", "--key-value", "1KiB"]).ok();
     cluster.deploy("a", CAPABLE, STORES);
@@ -88,7 +88,7 @@ fn data_stays_under_its_quota_and_goes_with_its_service() {
     assert_eq!(kv("set k\nsmaller"), "done");
     assert_eq!(kv(&format!("set l\n{large}")), "done");
 
-    cluster.change(&["delete"]);
+    cluster.change(&["delete", "--purge"]);
     cluster.change(&["rollback", "--to", "1"]);
     assert_eq!(kv("keys"), "");
     assert_eq!(kv(&format!("set m\n{large}")), "done");

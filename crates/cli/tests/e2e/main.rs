@@ -42,3 +42,4 @@ mod simulator;
 mod stickiness;
 mod tenants;
 mod tls;
+mod ways_back;

@@ -110,7 +110,8 @@ impl Described {
         let routes = json!([{"prefix": "/", "component": digest}]);
         self.ok("post S/generations", json!({"routes": routes, "canary": 10}));
         self.ok("post S/generations", json!({"rollout": 100}));
-        self.ok("post S/generations", json!({"rollback_to": 1}));
+        self.ok("post S/generations", json!({"rollback": true}));
+        self.ok("post S/generations", json!({"rollback_to": 1, "with_secrets": true}));
         self.send("put S/secrets/{secret}", "value");
         self.ok("delete S/secrets/{secret}", Value::Null);
         self.cluster.call(0, "a", "/").post("print\nline\n").send().text();

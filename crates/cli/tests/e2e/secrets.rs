@@ -37,7 +37,7 @@ fn a_secret_reaches_its_guest_on_every_node_and_is_in_no_file_or_answer() {
 
     assert_eq!(cluster.change(&["secret", "delete", "KEY"]), 4);
     assert_eq!(guest(&cluster, 1, "app", "env KEY"), "a variable");
-    cluster.change(&["rollback"]);
+    cluster.change(&["rollback", "--to", "3", "--with-secrets"]);
     assert_eq!(guest(&cluster, 1, "app", "env KEY"), VALUE);
     cluster.change(&["delete"]);
     cluster.change(&["deploy"]);

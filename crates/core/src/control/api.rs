@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use torpor_model::activation::ComponentFacts;
 use torpor_model::activity::{Activity, Window};
-use torpor_model::api::{Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary};
+use torpor_model::api::{
+    Acknowledgment, Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary,
+};
 use torpor_model::call::Reply;
 use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
@@ -124,7 +126,7 @@ pub enum ControlRequest {
 #[expect(clippy::large_enum_variant, reason = "a reply is moved once, and never kept")]
 pub enum ControlReply {
     Stored { created: bool },
-    Acknowledged(Generation),
+    Acknowledged(Acknowledgment),
     Generation(GenerationRecord),
     History(Page<GenerationRecord>),
     Services(Page<ServiceSummary>),

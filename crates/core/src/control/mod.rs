@@ -91,9 +91,12 @@ impl Control {
             request => match translate::ops(&request, io).as_slice() {
                 // No quota ever stops a tenant from finishing a rollout, or from giving things up.
                 [(_, Op::Command(Command::Change(command), _))]
-                    if matches!(
+                    if !matches!(
                         command.change,
-                        Change::Deploy { .. } | Change::Rollback { .. }
+                        Change::Rollout { .. }
+                            | Change::Secret { .. }
+                            | Change::Delete
+                            | Change::Purge
                     ) =>
                 {
                     self.errands.admit(id, (request, command.clone()), io);

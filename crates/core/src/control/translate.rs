@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::api::{ClusterStatus, GroupStatus, MemberStatus};
+use torpor_model::api::{Acknowledgment, ClusterStatus, GroupStatus, MemberStatus};
 use torpor_model::call::Standing;
 use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
@@ -127,7 +127,9 @@ pub(super) fn reply(
             Err(Code::Unauthorized.because("an unknown token"))
         }
         (_, Found::Stored { created }) => Ok(ControlReply::Stored { created }),
-        (_, Found::Changed { generation, .. }) => Ok(ControlReply::Acknowledged(generation)),
+        (_, Found::Changed { generation, missing_secrets, .. }) => {
+            Ok(ControlReply::Acknowledged(Acknowledgment { generation, missing_secrets }))
+        }
         (_, Found::Call(record)) => {
             record.into_reply(Standing::Replayed).map(ControlReply::Outcome).ok_or_else(in_progress)
         }

@@ -34,7 +34,15 @@ pub(super) fn describe(change: &Change) -> (AuditAction, String) {
         Change::Deploy { percent, .. } => (AuditAction::Deploy, format!("canary at {percent}%")),
         Change::Rollout { percent } => (AuditAction::Rollout, format!("to {percent}%")),
         Change::Rollback { to } => (AuditAction::Rollback, format!("to {to}")),
+        Change::RollbackWithSecrets { to } => {
+            (AuditAction::Rollback, format!("to {to}, with its secrets"))
+        }
+        Change::RollbackToPrevious { with_secrets } => {
+            let secrets = if *with_secrets { ", with its secrets" } else { "" };
+            (AuditAction::Rollback, format!("to the last stable revision{secrets}"))
+        }
         Change::Delete => (AuditAction::Delete, String::new()),
+        Change::Purge => (AuditAction::Delete, "with its data".into()),
         Change::Secret { name, value: Some(_) } => (AuditAction::SetSecret, name.clone()),
         Change::Secret { name, value: None } => (AuditAction::DeleteSecret, name.clone()),
     }

@@ -18,7 +18,8 @@ use torpor_model::{
 use super::expiry::GroupClock;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
-use super::{Found, audit, code, key_value, secrets, survey};
+use super::{Found, audit, code, key_value, rollback, secrets, survey};
+use crate::planted::{Bug, Planted};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredGeneration {
@@ -60,6 +61,17 @@ impl From<AnonymousChange> for ChangeCommand {
     }
 }
 
+/// Those of the version that logged a change. A replica that applies an old entry late must do what
+/// the others did.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rules {
+    /// As 0.3, with no audit trail and no data.
+    V0_1,
+    /// A way back revives the old secrets, a delete erases the data, and a receipt has no author.
+    V0_3,
+    Current,
+}
+
 /// Under which name, and for how long, a change is remembered so that repeating it does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -85,6 +97,15 @@ fn generation_key(service: &ServiceId, generation: Generation) -> Key {
     Key::of_service(Space::Generation, service).number(!generation.0)
 }
 
+pub(super) fn generation(
+    rows: &impl Rows,
+    service: &ServiceId,
+    generation: Generation,
+) -> Result<Option<Arc<GenerationRecord>>, DiskError> {
+    let stored: Option<StoredGeneration> = generation_key(service, generation).get(rows)?;
+    Ok(stored.map(|stored| stored.record))
+}
+
 pub(super) fn generations(
     rows: &impl Rows,
     service: &ServiceId,
@@ -96,6 +117,12 @@ pub(super) fn generations(
     // More than a page, which shows that there is a next one.
     let wanted = count_within(2 * PAGE_BYTES_MAX, found.iter().map(|row| row.value.len()));
     found[..wanted].iter().map(|row| rows::decode(&row.value)).collect()
+}
+
+fn is_deleted_with_data(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
+    let Some(deleted) = key_value::kept_over(rows, service)? else { return Ok(false) };
+    let newest = generations(rows, service, Generation(u64::MAX), 1)?.pop();
+    Ok(newest.is_some_and(|newest| newest.record.generation == deleted))
 }
 
 pub(super) fn forget_generation(
@@ -131,44 +158,67 @@ impl ChangeCommand {
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         index: u64,
+        rules: Rules,
+        planted: Planted,
     ) -> Result<Changed, DiskError> {
-        let change = Digest::of(&rows::encode(&self.change));
-        let receipt_key = self.receipt_key();
-        if let Some(StoredReceipt { change: first, generation, .. }) = receipt_key.get(rows)? {
-            if first != change {
-                let problem = Code::KeyReused.because("this key was used for a different change");
-                return Ok((Found::Rejected(problem), None));
-            }
-            return Ok((Found::Changed { generation, replayed: true }, None));
+        if let Some(found) = self.replay(rows)? {
+            return Ok((found, None));
         }
-        let record = match Stop::settle(self.next_generation(rows))? {
+        let record = match Stop::settle(self.next_generation(rows, rules, planted))? {
             Ok(record) => Arc::new(record),
             Err(problem) => return Ok((Found::Rejected(problem), None)),
         };
-        let generation = record.generation;
+        let (service, generation) = (&self.service, record.generation);
+        let missing_secrets = rollback::missing_secrets(rows, service, &record)?;
+        let keeps_data = rules == Rules::Current && !planted.has(Bug::DeleteErasesData);
+        match self.change {
+            Change::Delete if keeps_data => key_value::keep(rows, service, generation)?,
+            Change::Delete | Change::Purge if rules != Rules::V0_1 => {
+                key_value::erase(rows, clock, service, generation)?
+            }
+            Change::Deploy { .. } if is_deleted_with_data(rows, service)? => {
+                key_value::erase(rows, clock, service, generation)?
+            }
+            _ => {}
+        }
         let dropped = self.store(rows, StoredGeneration { record: record.clone(), index })?;
-        code::changed(rows, &self.service, &record, &dropped, clock.now)?;
-        let receipt = StoredReceipt { change, generation, index };
-        clock.keep(rows, receipt_key, &receipt, clock.now + self.receipt.retention, None)?;
-        Ok((Found::Changed { generation, replayed: false }, Some((self.service, record))))
+        code::changed(rows, service, &record, &dropped, clock.now)?;
+        let receipt = StoredReceipt { change: self.digest(), generation, index };
+        let (key, until) = (self.receipt_key(), clock.now + self.receipt.retention);
+        match rules {
+            Rules::V0_1 | Rules::V0_3 => clock.keep(rows, key, &receipt, until, None)?,
+            Rules::Current => clock.keep(rows, key, &(receipt, self.author), until, None)?,
+        }
+        if rules != Rules::V0_1 {
+            let deed = audit::describe(&self.change);
+            audit::record_change(rows, (service, &record, index), self.author, deed)?;
+        }
+        let found = Found::Changed { generation, replayed: false, missing_secrets };
+        Ok((found, Some((self.service, record))))
     }
 
-    /// The same, with all that the entries of version 0.1.0 did not do where they were applied.
-    pub(super) fn apply_audited(
-        self,
-        rows: &mut impl RowsMut,
-        clock: &mut GroupClock,
-        index: u64,
-    ) -> Result<Changed, DiskError> {
-        let (author, deed) = (self.author, audit::describe(&self.change));
-        let changed = self.apply(rows, clock, index)?;
-        if let (_, Some((service, record))) = &changed {
-            audit::record_change(rows, (service, record, index), author, deed)?;
-            if record.release.is_none() {
-                key_value::erase(rows, clock, service, record.generation)?;
-            }
+    /// The answer to a change whose key has a receipt. Those of older versions name no author.
+    fn replay(&self, rows: &impl Rows) -> Result<Option<Found>, DiskError> {
+        let Some((receipt, author)) = self.receipt_key().get_extended(rows)? else {
+            return Ok(None);
+        };
+        let StoredReceipt { change, generation: made, .. } = receipt;
+        let reused = |detail| Ok(Some(Found::Rejected(Code::KeyReused.because(detail))));
+        if author.is_some_and(|author: Option<TokenId>| author != self.author) {
+            return reused("this key already made a change under another token: see the history");
         }
-        Ok(changed)
+        if change != self.digest() {
+            return reused("this key was used for a different change");
+        }
+        let missing_secrets = match generation(rows, &self.service, made)? {
+            Some(record) => rollback::missing_secrets(rows, &self.service, &record)?,
+            None => Vec::new(),
+        };
+        Ok(Some(Found::Changed { generation: made, replayed: true, missing_secrets }))
+    }
+
+    fn digest(&self) -> Digest {
+        Digest::of(&rows::encode(&self.change))
     }
 
     fn receipt_key(&self) -> Key {
@@ -180,15 +230,25 @@ impl ChangeCommand {
         if rows.get(&self.receipt_key().0)?.is_some() {
             return Ok(Found::Growth { growth: Holdings::default(), is_deploy: false });
         }
-        let next = match Stop::settle(self.next_generation(rows))? {
-            Ok(next) => survey::holdings_of(rows, &self.service, next.release.as_ref())?,
-            Err(problem) => return Ok(Found::Rejected(problem)),
-        };
-        let growth = next.less(survey::holdings_now(rows, &self.service)?);
-        Ok(Found::Growth { growth, is_deploy: matches!(self.change, Change::Deploy { .. }) })
+        let next =
+            match Stop::settle(self.next_generation(rows, Rules::Current, Planted::default()))? {
+                Ok(next) => survey::holdings_of(rows, &self.service, next.release.as_ref())?,
+                Err(problem) => return Ok(Found::Rejected(problem)),
+            };
+        let is_deploy = matches!(self.change, Change::Deploy { .. });
+        let mut replaced = survey::holdings_now(rows, &self.service)?;
+        if is_deploy && is_deleted_with_data(rows, &self.service)? {
+            replaced.storage_bytes += key_value::stored_bytes(rows, &self.service)?;
+        }
+        Ok(Found::Growth { growth: next.less(replaced), is_deploy })
     }
 
-    fn next_generation(&self, rows: &impl Rows) -> Result<GenerationRecord, Stop> {
+    fn next_generation(
+        &self,
+        rows: &impl Rows,
+        rules: Rules,
+        planted: Planted,
+    ) -> Result<GenerationRecord, Stop> {
         let service = &self.service;
         let current = generations(rows, service, Generation(u64::MAX), 1)?.pop();
         let number = current.as_ref().map_or(Generation(0), |current| current.record.generation);
@@ -200,41 +260,61 @@ impl ChangeCommand {
             let detail = format_args!("{service} is at generation {number}, not {expected}");
             return Err(Code::GenerationMismatch.because(detail).into());
         }
-        let live = live.ok_or_else(|| crate::state::not_found(service));
-        let (cause, release) = match &self.change {
-            Change::Deploy { revision, percent } => {
-                self.check_code(rows, revision)?;
-                let revision = secrets::inherit(revision, live.as_ref().ok().copied())?;
-                (Cause::Deploy, Some(weigh(live, &revision, *percent)?))
-            }
-            Change::Rollout { percent } => {
-                let live = live?;
-                let no_canary = || Code::Conflict.because(format_args!("{service} has no canary"));
-                let canary = live.canary.as_ref().ok_or_else(no_canary)?;
-                (Cause::Rollout, Some(weigh(Ok(live), &canary.revision, *percent)?))
-            }
-            Change::Secret { name, value } => {
-                (Cause::Secret, Some(secrets::change(live?, name, value.as_ref())?))
-            }
-            Change::Rollback { to } if current.is_some() => {
-                let release = self.release_of(rows, *to)?;
-                // A recovery may have found no copy of its code.
+        if current.is_none() && !matches!(self.change, Change::Deploy { .. }) {
+            return Err(super::not_found(service).into());
+        }
+        let (cause, mut release) = self.next_release(rows, live, planted)?;
+        if let Some(release) = &mut release {
+            // A recovery may have found no copy of the old code.
+            if let Cause::RollbackTo(_) = cause {
                 release.revisions().try_for_each(|revision| self.check_code(rows, revision))?;
-                (Cause::RollbackTo(*to), Some(release))
             }
-            Change::Rollback { .. } | Change::Delete => live.map(|_| (Cause::Delete, None))?,
-        };
+            if rules == Rules::Current
+                && self.change.goes_back_with_present_secrets()
+                && !planted.has(Bug::RollbackRevivesSecrets)
+            {
+                rollback::keep_secrets(rows, service, release)?;
+            }
+        }
         let generation = number.max(Resumed::load(rows)?.generation).next();
         let created_unix_ms = self.unix_ms;
         Ok(GenerationRecord { generation, cause, created_unix_ms, release })
     }
 
-    fn release_of(&self, rows: &impl Rows, generation: Generation) -> Result<Release, Stop> {
+    fn next_release(
+        &self,
+        rows: &impl Rows,
+        live: Option<&Release>,
+        planted: Planted,
+    ) -> Result<(Cause, Option<Release>), Stop> {
         let service = &self.service;
-        let stored: Option<StoredGeneration> = generation_key(service, generation).get(rows)?;
-        let stored = stored.ok_or_else(|| crate::state::no_generation(service, generation))?;
-        let detail = format_args!("generation {generation} of {service} is a delete");
-        Ok(stored.record.release.clone().ok_or_else(|| Code::Conflict.because(detail))?)
+        let existing = live.ok_or_else(|| super::not_found(service));
+        let (cause, release) = match &self.change {
+            Change::Deploy { revision, percent } => {
+                self.check_code(rows, revision)?;
+                (Cause::Deploy, weigh(existing, &secrets::inherit(revision, live)?, *percent)?)
+            }
+            Change::Rollout { percent } => {
+                let live = existing?;
+                let no_canary = || Code::Conflict.because(format_args!("{service} has no canary"));
+                let canary = live.canary.as_ref().ok_or_else(no_canary)?;
+                (Cause::Rollout, weigh(Ok(live), &canary.revision, *percent)?)
+            }
+            Change::Secret { name, value } => {
+                (Cause::Secret, secrets::change(existing?, name, value.as_ref())?)
+            }
+            Change::Rollback { to } | Change::RollbackWithSecrets { to } => {
+                rollback::to_generation(rows, service, *to)?
+            }
+            Change::RollbackToPrevious { .. } => {
+                rollback::to_previous(rows, service, live, planted)?
+            }
+            Change::Purge if is_deleted_with_data(rows, service)? => {
+                return Ok((Cause::Delete, None));
+            }
+            Change::Delete | Change::Purge => return Ok(existing.map(|_| (Cause::Delete, None))?),
+        };
+        Ok((cause, Some(release)))
     }
 
     /// A generation may name only code that is durable, and that can start within its limits.
@@ -265,19 +345,18 @@ impl ChangeCommand {
         let GenerationRecord { generation, created_unix_ms, .. } = *stored.record;
         generation_key(&self.service, generation).put(rows, &stored)?;
 
-        // Two at a time, so that the history also shrinks to a bound that was lowered.
-        let kept = u64::from(self.history_generations.max(1));
-        let newest_dropped = Generation(generation.0.saturating_sub(kept));
-        let dropped = match newest_dropped < Resumed::load(rows)?.generation {
-            false => generations(rows, &self.service, newest_dropped, 2)?,
+        // All beyond the bound go at once, because a rollback must find no hole in the history.
+        let kept = self.history_generations.max(1);
+        let newest_dropped = Generation(generation.0.saturating_sub(kept.into()));
+        let (from, skipped) = match newest_dropped < Resumed::load(rows)?.generation {
+            false => (newest_dropped, 0),
             // Numbers have skipped ahead, so they do not tell how many there are.
-            true => {
-                let all = Key::of_service(Space::Generation, &self.service);
-                let found = rows.scan(&all.0, &all.end().0, kept as usize + 2)?;
-                let beyond = found.iter().skip(kept as usize);
-                beyond.map(|row| rows::decode(&row.value)).collect::<Result<_, _>>()?
-            }
+            true => (generation, kept as usize),
         };
+        let end = Key::of_service(Space::Generation, &self.service).end();
+        let found = rows.scan(&generation_key(&self.service, from).0, &end.0, usize::MAX)?;
+        let dropped = found.iter().skip(skipped).map(|row| rows::decode(&row.value));
+        let dropped: Vec<StoredGeneration> = dropped.collect::<Result<_, _>>()?;
         for dropped in &dropped {
             forget_generation(rows, &self.service, &dropped.record)?;
         }

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Digest, Generation, GenerationRecord, ServiceId};
 
-use super::Found;
 use super::catalog::{self, code_key};
-use super::expiry::GroupTime;
+use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use super::{Found, key_value};
 use crate::config::Retention;
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
@@ -64,9 +64,7 @@ fn note(
 }
 
 fn components(record: &GenerationRecord) -> impl Iterator<Item = Digest> {
-    let revisions = record.release.iter().flat_map(|release| {
-        std::iter::once(&release.stable).chain(release.canary.as_ref().map(|it| &it.revision))
-    });
+    let revisions = record.release.iter().flat_map(|release| release.revisions());
     revisions.flat_map(|revision| &revision.routes).map(|route| route.component)
 }
 
@@ -85,11 +83,11 @@ impl CodeCommand {
     pub(super) fn apply(
         self,
         rows: &mut impl RowsMut,
-        now: GroupTime,
+        clock: &mut GroupClock,
         index: u64,
         planted: Planted,
     ) -> Result<Found, DiskError> {
-        let mut collection = Collection::load_or_begin(rows)?;
+        let (mut collection, now) = (Collection::load_or_begin(rows)?, clock.now);
         match self {
             CodeCommand::Record { service, component, facts, age } => {
                 // One more on each side, for what group time rounds off.
@@ -110,7 +108,7 @@ impl CodeCommand {
                         collection.backlog = note_backlog(rows, &backlog, now)?;
                         Some(from)
                     }
-                    None => review_page(rows, &from, now, retention)?,
+                    None => review_page(rows, &from, clock, retention)?,
                 };
                 Key::new(Space::Collection).put(rows, &collection)?;
                 Ok(Found::Collected { index, next })
@@ -208,7 +206,7 @@ fn note_backlog(
 fn review_page(
     rows: &mut impl RowsMut,
     from: &[u8],
-    now: GroupTime,
+    clock: &mut GroupClock,
     retention: Retention,
 ) -> Result<Option<Bytes>, DiskError> {
     let (all, mut reviews) = (Key::new(Space::Unused), 0);
@@ -221,7 +219,7 @@ fn review_page(
         let Some(Unused { service, component, since }) = Key(row.key.to_vec()).get(rows)? else {
             continue;
         };
-        if now < since + component.map_or(retention.deleted, |_| retention.unused) {
+        if clock.now < since + component.map_or(retention.deleted, |_| retention.unused) {
             continue;
         }
         reviews += 1;
@@ -229,7 +227,7 @@ fn review_page(
         match component {
             Some(component) if is_named(rows, &service, component)? => {}
             Some(component) => forget(rows, &service, component)?,
-            None if is_deleted(rows, &service)? => drop_history(rows, &service, now)?,
+            None if is_deleted(rows, &service)? => drop_history(rows, &service, clock)?,
             None => {}
         }
     }
@@ -255,13 +253,18 @@ fn is_named(rows: &impl Rows, service: &ServiceId, component: Digest) -> Result<
     Ok(history.iter().flat_map(|stored| components(&stored.record)).any(|it| it == component))
 }
 
-/// The delete itself stays, so that numbers only rise.
+/// The data goes with it. The delete itself stays, so that numbers only rise.
 fn drop_history(
     rows: &mut impl RowsMut,
     service: &ServiceId,
-    now: GroupTime,
+    clock: &mut GroupClock,
 ) -> Result<(), DiskError> {
-    for stored in history(rows, service)?.into_iter().skip(1) {
+    let (history, now) = (history(rows, service)?, clock.now);
+    let delete = history[0].record.generation;
+    if key_value::kept_over(rows, service)? == Some(delete) {
+        key_value::erase(rows, clock, service, delete)?;
+    }
+    for stored in &history[1..] {
         catalog::forget_generation(rows, service, &stored.record)?;
         components(&stored.record).try_for_each(|it| note(rows, service, Some(it), now))?;
     }

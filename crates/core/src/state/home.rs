@@ -29,6 +29,7 @@ impl Command {
             }
             Command::Mark
             | Command::AnonymousChange(_)
+            | Command::Change0_3(_)
             | Command::Sweep
             | Command::Rescue(_)
             | Command::PublishMap(_)

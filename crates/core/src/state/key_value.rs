@@ -1,7 +1,11 @@
 //! A service's key-value data, in its own shard.
 //!
-//! Values lie under an *epoch*: the generation of the service's last delete. So a delete empties
-//! all stores in one step, and fences the activations from before it. Sweeps then free the rows.
+//! Values lie under an *epoch*: the generation at which the data was last erased. So one step
+//! empties all stores, and sweeps then free the rows. Activations from before the epoch, or from
+//! before a later delete, are fenced.
+//!
+//! A deleted service keeps its data for as long as a rollback can bring it back: until a deploy, a
+//! purge or the end of its history.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -45,14 +49,28 @@ pub struct Accessed {
     pub grown_bytes: i64,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 struct Account {
     epoch: Generation,
     bytes: u64,
+    /// The last delete that kept the data, if that came after the epoch.
+    deleted: Option<Generation>,
 }
 
 fn account(rows: &impl Rows, service: &ServiceId) -> Result<Account, DiskError> {
-    Ok(Key::of_service(Space::Account, service).get(rows)?.unwrap_or_default())
+    let stored = Key::of_service(Space::Account, service).get_extended(rows)?;
+    let ((epoch, bytes), deleted) = stored.unwrap_or_default();
+    Ok(Account { epoch, bytes, deleted })
+}
+
+impl Account {
+    fn store(self, rows: &mut impl RowsMut, service: &ServiceId) -> Result<(), DiskError> {
+        let key = Key::of_service(Space::Account, service);
+        match self.deleted {
+            Some(deleted) => key.put(rows, &(self.epoch, self.bytes, deleted)),
+            None => key.put(rows, &(self.epoch, self.bytes)),
+        }
+    }
 }
 
 pub(super) fn stored_bytes(rows: &impl Rows, service: &ServiceId) -> Result<u64, DiskError> {
@@ -71,7 +89,7 @@ impl Access {
     /// The service's account, and the start of every key of the store.
     fn open(&self, rows: &impl Rows) -> Result<(Account, Key), Stop> {
         let account = account(rows, &self.service)?;
-        if self.generation < account.epoch {
+        if self.generation < account.deleted.unwrap_or(account.epoch) {
             let detail = format_args!("{} was deleted while this call ran", self.service);
             return Err(Code::ServiceNotFound.because(detail).into());
         }
@@ -178,8 +196,7 @@ impl KeyValueCommand {
             }
         }
         if bytes != account.bytes {
-            let key = Key::of_service(Space::Account, &self.access.service);
-            key.put(rows, &Account { bytes, ..account })?;
+            Account { bytes, ..account }.store(rows, &self.access.service)?;
         }
         Ok(Accessed { reply, grown_bytes: bytes as i64 - account.bytes as i64 })
     }
@@ -226,7 +243,24 @@ fn edits<'a>(
     })
 }
 
-/// Empties the stores of a service that `generation` deleted.
+/// The last delete that the service's data has outlived.
+pub(super) fn kept_over(
+    rows: &impl Rows,
+    service: &ServiceId,
+) -> Result<Option<Generation>, DiskError> {
+    Ok(account(rows, service)?.deleted)
+}
+
+/// Keeps the data over the generation `deleted`, and away from the activations before it.
+pub(super) fn keep(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    deleted: Generation,
+) -> Result<(), DiskError> {
+    Account { deleted: Some(deleted), ..account(rows, service)? }.store(rows, service)
+}
+
+/// Empties the stores of a service, for `generation` and all later ones.
 pub(super) fn erase(
     rows: &mut impl RowsMut,
     clock: &mut GroupClock,
@@ -237,7 +271,7 @@ pub(super) fn erase(
         Key::of_service(Space::Trash, service).put(rows, &(service, generation))?;
         clock.due = Some(clock.now);
     }
-    Key::of_service(Space::Account, service).put(rows, &Account { epoch: generation, bytes: 0 })
+    Account { epoch: generation, bytes: 0, deleted: None }.store(rows, service)
 }
 
 /// Frees some rows of an earlier epoch, and keeps the next sweep due while any may be left.

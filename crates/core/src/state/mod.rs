@@ -14,6 +14,7 @@ mod ledger;
 mod once;
 pub(crate) mod placement;
 mod rescue;
+mod rollback;
 mod rows;
 pub(crate) mod schedules;
 mod secrets;
@@ -33,6 +34,7 @@ use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
+use self::catalog::Rules;
 pub(crate) use self::catalog::count_within;
 pub use self::catalog::{AnonymousChange, ChangeCommand, Receipt, StoredGeneration};
 pub use self::code::CodeCommand;
@@ -82,11 +84,13 @@ pub enum Command {
     },
     Schedules(ScheduleCommand),
     Placement(PlacementCommand),
-    Change(ChangeCommand),
+    /// Only in logs of versions 0.2 and 0.3.
+    Change0_3(ChangeCommand),
     KeyValue(KeyValueCommand),
     Tenant(TenantCommand),
     Code(CodeCommand),
     Rescue(RescueCommand),
+    Change(ChangeCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +157,7 @@ pub enum Found {
     Changed {
         generation: Generation,
         replayed: bool,
+        missing_secrets: Vec<String>,
     },
     Generations(Vec<StoredGeneration>),
     Services(Vec<ServiceSummary>),
@@ -221,6 +226,11 @@ pub fn apply(
     clock.now = clock.now.max(time);
     let (mut route, mut outlook) = (None, None);
     let mut learned = None;
+    let mut change = |command: ChangeCommand, rules| -> Result<Found, DiskError> {
+        let found;
+        (found, route) = command.apply(rows, &mut clock, entry.position.index, rules, planted)?;
+        Ok(found)
+    };
     let found = match command {
         Command::Mark => {
             learned = Learned::load(rows)?;
@@ -239,18 +249,10 @@ pub fn apply(
         Command::RecordCode { service, component, facts } => {
             code::record(rows, &service, component, facts)?
         }
-        Command::Code(command) => command.apply(rows, clock.now, entry.position.index, planted)?,
-        Command::AnonymousChange(change) => {
-            let found;
-            (found, route) =
-                ChangeCommand::from(change).apply(rows, &mut clock, entry.position.index)?;
-            found
-        }
-        Command::Change(change) => {
-            let found;
-            (found, route) = change.apply_audited(rows, &mut clock, entry.position.index)?;
-            found
-        }
+        Command::Code(command) => command.apply(rows, &mut clock, entry.position.index, planted)?,
+        Command::AnonymousChange(command) => change(command.into(), Rules::V0_1)?,
+        Command::Change0_3(command) => change(command, Rules::V0_3)?,
+        Command::Change(command) => change(command, Rules::Current)?,
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant(command) => command.apply(rows, &mut clock)?,
         Command::Rescue(command) => command.apply(rows).map(|()| Found::Nothing)?,

@@ -175,6 +175,16 @@ impl Key {
     ) -> Result<Vec<T>, DiskError> {
         rows.scan(&self.0, &end.0, limit)?.iter().map(|row| decode(&row.value)).collect()
     }
+
+    /// For a row that may have a second value after its first.
+    pub fn get_extended<T: DeserializeOwned, U: DeserializeOwned>(
+        &self,
+        rows: &impl Rows,
+    ) -> Result<Option<(T, Option<U>)>, DiskError> {
+        let Some(value) = rows.get(&self.0)? else { return Ok(None) };
+        let (first, rest) = postcard::take_from_bytes(&value).map_err(damaged)?;
+        Ok(Some((first, (!rest.is_empty()).then(|| decode(rest)).transpose()?)))
+    }
 }
 
 /// The component whose code must be on the disk of any node that stores the row with this key.
@@ -188,5 +198,9 @@ pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {
-    postcard::from_bytes(bytes).map_err(|error| DiskError::Damaged(error.to_string()))
+    postcard::from_bytes(bytes).map_err(damaged)
+}
+
+fn damaged(error: postcard::Error) -> DiskError {
+    DiskError::Damaged(error.to_string())
 }

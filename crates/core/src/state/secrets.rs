@@ -5,8 +5,7 @@ use torpor_model::{Code, Problem, Release, Revision};
 
 /// A new revision keeps the secrets of the newest live one, except where it brings its own.
 pub(super) fn inherit(new: &Revision, live: Option<&Release>) -> Result<Revision, Problem> {
-    let newest = live.and_then(|release| release.revisions().last());
-    let mut secrets = newest.map(|revision| revision.secrets.clone()).unwrap_or_default();
+    let mut secrets = live.map(|release| release.newest().secrets.clone()).unwrap_or_default();
     secrets.0.extend(new.secrets.0.clone());
     secrets.validate().map_err(|invalid| Code::InvalidRequest.because(invalid))?;
     Ok(Revision { secrets, ..new.clone() })
@@ -21,8 +20,7 @@ pub(super) fn change(
         return Err(Code::NotFound.because(format_args!("the service has no secret {name}")));
     }
     let mut release = live.clone();
-    let canary = release.canary.as_mut().map(|canary| &mut canary.revision);
-    for Revision { secrets, .. } in canary.into_iter().chain([&mut release.stable]) {
+    for Revision { secrets, .. } in release.revisions_mut() {
         match value {
             Some(value) => secrets.0.insert(name.into(), value.clone()),
             None => secrets.0.remove(name),

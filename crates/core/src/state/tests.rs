@@ -1,6 +1,7 @@
 mod rescue;
 mod schedules;
 mod tenancy;
+mod ways_back;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -55,6 +56,21 @@ fn deploy(code: &str, percent: u8) -> Change {
     Change::Deploy { revision: Revision::of(Digest::of(code.as_bytes())), percent }
 }
 
+fn command(name: &str, change: Change, key: u64) -> ChangeCommand {
+    let receipt =
+        Receipt { name: Digest::of(&key.to_be_bytes()), retention: Duration::from_secs(60) };
+    let (service, (if_generation, unix_ms, author)) = (service(name), Default::default());
+    ChangeCommand {
+        service,
+        change,
+        receipt,
+        if_generation,
+        unix_ms,
+        history_generations: 3,
+        author,
+    }
+}
+
 impl Group {
     fn run(&mut self, command: Command) -> Found {
         self.apply(command).found
@@ -80,17 +96,8 @@ impl Group {
         key: u64,
         expected: Option<u64>,
     ) -> Result<u64, Code> {
-        let receipt =
-            Receipt { name: Digest::of(&key.to_be_bytes()), retention: Duration::from_secs(60) };
-        let command = ChangeCommand {
-            service: service(name),
-            change,
-            receipt,
-            if_generation: expected.map(Generation),
-            unix_ms: 0,
-            history_generations: 3,
-            author: None,
-        };
+        let if_generation = expected.map(Generation);
+        let command = ChangeCommand { if_generation, ..command(name, change, key) };
         match self.run(Command::Change(command)) {
             Found::Changed { generation, .. } => Ok(generation.0),
             Found::Rejected(problem) => Err(problem.code),

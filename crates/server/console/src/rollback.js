@@ -21,23 +21,24 @@ function explain(problem, seen) {
 }
 
 /**
- * `closed` is given the new generation, if one was made.
+ * `closed` is given the acknowledgment, if there was one.
  * @param {string} path @param {AbortSignal} signal @param {Generation} current @param {Generation} target
- * @param {(made?: number) => void} closed
+ * @param {(made?: Acknowledgment) => void} closed
  */
 export function confirmRollback(path, signal, current, target, closed) {
   const headers = {
     "if-match": `"${current.generation}"`,
     "idempotency-key": `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`,
   };
-  /** @type {number | undefined} */
+  /** @type {Acknowledgment | undefined} */
   let made;
 
   async function send() {
-    confirm.disabled = cancel.disabled = true;
+    // Another choice of secrets would be another change, under the same key.
+    confirm.disabled = cancel.disabled = old.disabled = true;
     try {
-      const body = JSON.stringify({ rollback_to: target.generation });
-      made = (await request(`${path}/generations`, { method: "POST", headers, body })).generation;
+      const body = JSON.stringify({ rollback_to: target.generation, with_secrets: old.checked });
+      made = await request(`${path}/generations`, { method: "POST", headers, body });
       dialog.close();
     } catch (error) {
       if (!(error instanceof Problem)) throw error;
@@ -49,9 +50,12 @@ export function confirmRollback(path, signal, current, target, closed) {
     }
   }
 
-  const changed = differences(settingsOf(current.release), settingsOf(target.release));
-  const revisions = [target.release?.stable, target.release?.canary?.revision];
-  const hasSecrets = revisions.some((it) => it?.secrets.length);
+  const changed = differences(settingsOf(current.release), settingsOf(target.release)).filter(
+    ({ name }) => !/^(Canary · )?Secrets$/.test(name),
+  );
+  const canary = target.release?.canary;
+  const secrets = (canary?.revision ?? target.release?.stable)?.secrets ?? [];
+  const old = h("input", { type: "checkbox" });
   const trouble = h("div", { role: "alert" });
   const confirm = h("button", { class: "primary", click: send }, "Roll back");
   const cancel = h("button", { autofocus: true, click: () => dialog.close() }, "Cancel");
@@ -77,8 +81,14 @@ export function confirmRollback(path, signal, current, target, closed) {
           h("code", {}, was && h("del", {}, was), is && h("ins", {}, is)),
         ]),
       ),
-    hasSecrets &&
-      notice("warn", "Its secrets get their old values back. If one had leaked, set it again."),
+    canary && notice("warn", `Its canary comes back too, and takes ${canary.percent}% of the calls.`),
+    secrets.length > 0 &&
+      h(
+        "label",
+        { class: "row" },
+        old,
+        `Also bring back its old secrets (${secrets.join(", ")}), in place of the present ones`,
+      ),
     trouble,
     h("footer", {}, cancel, confirm),
   );

@@ -81,12 +81,13 @@ export function servicePage(visit, tenant, service) {
 
   /** @param {Standing} standing */
   function draw({ current, shown, page }) {
-    /** @param {number} [made] */
+    /** @param {Acknowledgment} [made] */
     const closed = (made) => {
+      const missing = made?.missing_secrets?.join(", ");
       fill(
         news,
-        made !== undefined &&
-          notice("good", `Rolled back. Generation ${made} now takes the calls.`),
+        made && notice("good", `Rolled back. Generation ${made.generation} now takes the calls.`),
+        missing && notice("warn", `Its code had secrets that it now lacks: ${missing}.`),
       );
       if (!made) return;
       read();

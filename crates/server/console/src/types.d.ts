@@ -77,6 +77,10 @@ interface Revision {
   secrets: string[];
   sticky_header: string | null;
 }
+interface Acknowledgment {
+  generation: number;
+  missing_secrets?: string[];
+}
 interface Release {
   stable: Revision;
   canary: { percent: number; revision: Revision } | null;

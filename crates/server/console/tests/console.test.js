@@ -162,7 +162,7 @@ visit(
     const begin = (/** @type {number} */ to) =>
       page.getByRole("button", { name: `Roll back to generation ${to}` }).press("Enter");
     await begin(1);
-    assert.match(await dialog.innerText(), /Variable price\s+two\s+one.*old values/s);
+    assert.match(await dialog.innerText(), /Variable price\s+two\s+one.*old secrets \(KEY\)/s);
     await page.keyboard.press("Enter");
     await dialog.waitFor({ state: "detached" });
     assert.equal((await current("till")).generation, 2);
@@ -177,6 +177,7 @@ visit(
     await page.getByText("Generation 3 now takes the calls").waitFor();
     await shows(page, "Generations", "Rollback to 1");
     assert.equal((await call(2, "till.acme", "env price")).body, "one");
+    assert.equal((await call(2, "till.acme", "env KEY")).body, "two");
 
     await begin(2);
     await deploy("acme", "till", { variables: { price: "four" } });
@@ -190,6 +191,18 @@ visit(
     await begin(2);
     await dialog.getByRole("button", { name: "Roll back" }).click();
     await page.getByText("Generation 6 now takes the calls").waitFor();
+
+    await api("DELETE", "tenants/acme/services/till/secrets/KEY");
+    await shows(page, "Generations", "Secret");
+    await begin(1);
+    await dialog.getByRole("button", { name: "Roll back" }).click();
+    await page.getByText("now lacks: KEY").waitFor();
+    await page.getByRole("button", { name: "Roll back to generation 7" }).waitFor();
+    await begin(1);
+    await dialog.getByLabel("old secrets").check();
+    await dialog.getByRole("button", { name: "Roll back" }).click();
+    await page.getByText("Generation 9 now takes the calls").waitFor();
+    assert.equal((await call(2, "till.acme", "env KEY")).body, "one");
   },
 );
 

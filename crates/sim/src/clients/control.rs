@@ -5,11 +5,14 @@ use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequ
 use torpor_core::event::{Event, RequestId};
 use torpor_core::map::NodeId;
 use torpor_model::api::{Change, Page, ServiceSummary};
+use torpor_model::secret::SealedSecrets;
 use torpor_model::{
     Code, Executed, Generation, GenerationRecord, Instant, Name, Problem, ServiceId,
 };
 
+use super::SECRET_KEY;
 use super::calls::answer_of;
+use crate::guests::secret_of;
 use crate::rare::Rare;
 use crate::world::{Then, World};
 
@@ -31,7 +34,7 @@ impl World {
         then: Then<ControlResult>,
     ) {
         if let ControlRequest::Change { unix_ms, service, change, .. } = &mut request {
-            if *change == Change::Delete {
+            if matches!(change, Change::Delete | Change::Purge) {
                 self.clients.deleted.entry(service.clone()).or_insert(self.now);
             }
             *unix_ms = self.machines[entry].clock.unix_ms(self.now);
@@ -61,7 +64,8 @@ impl World {
 
     /// A service that was in the catalog before the run began.
     pub fn record_deployed(&mut self, service: ServiceId, change: &Change) {
-        let (action, result) = (self.action_of(change), ChangeResult::Acknowledged(Generation(1)));
+        let (action, result) =
+            (self.action_of(&service, change), ChangeResult::Acknowledged(Generation(1)));
         let (key, start, end) = (None, self.now, self.now);
         self.clients.services.push(service.clone());
         self.history.push(history::Change { service, key, action, start, end, result }.into());
@@ -76,7 +80,7 @@ impl World {
                     self.record_shown(service.clone(), None, start, generation);
                 }
                 let result = self.judge_change(&service, if_generation, result);
-                let action = self.action_of(&change);
+                let action = self.action_of(&service, &change);
                 self.history
                     .push(history::Change { service, key, action, start, end, result }.into());
             }
@@ -151,7 +155,9 @@ impl World {
         result: &ControlResult,
     ) -> ChangeResult {
         let (judged, ending) = match result {
-            Ok(ControlReply::Acknowledged(it)) => (ChangeResult::Acknowledged(*it), "acknowledged"),
+            Ok(ControlReply::Acknowledged(it)) => {
+                (ChangeResult::Acknowledged(it.generation), "acknowledged")
+            }
             Err(Problem { executed: Executed::No, code, .. }) => {
                 (ChangeResult::Rejected(*code), code.as_str())
             }
@@ -172,15 +178,26 @@ impl World {
         judged
     }
 
-    fn action_of(&self, change: &Change) -> Action {
+    fn action_of(&self, service: &ServiceId, change: &Change) -> Action {
         match change {
             Change::Deploy { revision, percent } => {
                 let version = self.components.version(revision.routes[0].component);
                 if *percent < 100 { Action::Canary { version } } else { Action::Deploy { version } }
             }
-            Change::Rollout { .. } | Change::Secret { .. } => Action::Rollout,
-            Change::Rollback { to } => Action::Rollback { to: *to },
+            Change::Secret { name, value } => {
+                let sealed =
+                    SealedSecrets(value.iter().map(|it| (name.clone(), it.clone())).collect());
+                let opened = sealed.open(Some(&SECRET_KEY), service).expect("that key sealed it");
+                Action::Secret { value: secret_of(&opened) }
+            }
+            &Change::Rollout { percent } => Action::Rollout { percent },
+            &Change::Rollback { to } => Action::Rollback { to },
+            &Change::RollbackWithSecrets { to } => Action::RollbackWithSecrets { to },
+            &Change::RollbackToPrevious { with_secrets } => {
+                Action::RollbackToPrevious { with_secrets }
+            }
             Change::Delete => Action::Delete,
+            Change::Purge => Action::Purge,
         }
     }
 

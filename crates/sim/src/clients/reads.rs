@@ -57,7 +57,7 @@ impl World {
     /// Follows a change with reads, and with another change that it will likely get rejected. Each
     /// calls the service as soon as it is answered.
     pub(super) fn plan_rivals(&mut self, service: &ServiceId, change: &Change) {
-        let deletes = *change == Change::Delete;
+        let deletes = matches!(change, Change::Delete | Change::Purge);
         if !deletes && !self.dice.percent(RIVAL_PERCENT) {
             return;
         }

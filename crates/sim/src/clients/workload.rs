@@ -5,12 +5,13 @@ use torpor_core::map::NodeId;
 use torpor_core::wire::SMALL_BODY_BYTES_MAX;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
+use torpor_model::secret::Sealed;
 use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits};
 
 use super::{CallDraft, SECRET_KEY};
 use crate::Scenario;
 use crate::dice::{ms, secs, us};
-use crate::guests::VERSION_VARIABLE;
+use crate::guests::{SECRET, VERSION_VARIABLE};
 use crate::rare::Rare;
 use crate::world::World;
 
@@ -24,6 +25,10 @@ const RETRIES_MAX: u32 = 3;
 const PROBES_MAX: usize = 5;
 
 const FACTS: ComponentFacts = ComponentFacts { size_bytes: 8, memory_bytes_min: 1 << 16 };
+
+fn seal(service: &ServiceId, value: u64) -> Sealed {
+    SECRET_KEY.seal(service, SECRET, &value.to_string()).expect("it is plain")
+}
 
 impl World {
     /// Keeps clients busy until `end`. What they have begun by then, they finish.
@@ -145,10 +150,11 @@ impl World {
         revision.limits.key_retention = Span(workload.key_retention);
         revision.limits.cpu = Span(ms(20));
         revision.limits.memory = torpor_model::Size(8 << 20);
-        let version = self.components.version(component).to_string();
-        let sealed = SECRET_KEY.seal(service, VERSION_VARIABLE, &version).expect("it is plain");
-        revision.secrets.0.insert(VERSION_VARIABLE.into(), sealed);
-        revision.variables.insert(VERSION_VARIABLE.into(), version);
+        let version = self.components.version(component);
+        revision.secrets.0.insert(SECRET.into(), seal(service, version));
+        revision.variables.insert(VERSION_VARIABLE.into(), version.to_string());
+        // No two deploys are alike, so the checkers can tell where a bare rollback must go.
+        revision.variables.insert("draft".into(), self.next_id().to_string());
         revision.capabilities.key_value_stores.push(super::data::STORE.into());
         self.draft_schedules(&mut revision);
         self.draft_grants(service, &mut revision);
@@ -161,16 +167,27 @@ impl World {
         let known = self.clients.acknowledged.get(&service).copied().unwrap_or_default();
         let change = match self.dice.number(0..=9) {
             _ if known == Generation(0) => return self.upload_and_deploy(service, 100),
-            _ if self.dice.percent(self.setup.workload.delete_percent) => Change::Delete,
+            _ if self.dice.percent(self.setup.workload.delete_percent) => {
+                self.dice.weighted(&[(3, Change::Delete), (1, Change::Purge)])
+            }
             _ if self.dice.percent(10) => {
-                let value =
-                    SECRET_KEY.seal(&service, "other", "").ok().filter(|_| self.dice.percent(70));
-                Change::Secret { name: "other".into(), value }
+                let value = self.dice.percent(70).then(|| seal(&service, self.next_id()));
+                Change::Secret { name: SECRET.into(), value }
             }
             0..=3 => return self.upload_and_deploy(service, 100),
             4..=5 => return self.upload_and_deploy(service, 50),
             6..=7 => Change::Rollout { percent: self.dice.pick(&[0, 10, 90, 100]) },
-            _ => Change::Rollback { to: Generation(self.dice.number(1..=known.0)) },
+            _ => {
+                let to = Generation(self.dice.number(1..=known.0));
+                let to_previous =
+                    Change::RollbackToPrevious { with_secrets: self.dice.percent(20) };
+                let with_secrets = Change::RollbackWithSecrets { to };
+                self.dice.weighted(&[
+                    (4, Change::Rollback { to }),
+                    (4, to_previous),
+                    (1, with_secrets),
+                ])
+            }
         };
         self.submit(service, change);
     }

@@ -105,7 +105,7 @@ impl Serving {
                 Heard::Found(Found::Tenant { created, quotas, usage }),
             ) => {
                 let (tenant, holdings) = (tenant.clone(), self.counted);
-                if !created && holdings.services == 0 && usage.calls == 0 {
+                if !created && holdings == Holdings::default() && usage.calls == 0 {
                     let problem =
                         Code::NotFound.because(format_args!("there is no tenant {tenant}"));
                     return Step::End(Err(problem));

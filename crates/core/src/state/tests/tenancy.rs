@@ -90,6 +90,27 @@ fn a_delete_fences_earlier_activations_and_sweeps_free_only_their_rows() {
 }
 
 #[test]
+fn a_rollback_revives_the_data_and_not_the_activations_from_before_the_delete() {
+    let mut group = Group::with_keys(3);
+    group.change(Change::Delete).unwrap();
+    group.change(Change::Rollback { to: Generation(1) }).unwrap();
+    let set = KeyValueOp::Set(vec![("k".into(), Bytes::new())]);
+    assert_eq!(group.write(9000, access(3, set.clone())), Ok(KeyValueReply::Done));
+    assert_eq!(group.write(9001, access(1, set)), Err(Code::ServiceNotFound));
+    group.change(deploy("code", 100)).unwrap();
+    while group.apply(Command::Sweep).clock.due == Some(group.time) {}
+    assert_eq!(group.rows_in(Space::Values), 4);
+}
+
+#[test]
+fn a_delete_that_0_3_logged_still_erases_the_data() {
+    let mut group = Group::with_keys(3);
+    group.run(Command::Change0_3(command("s", Change::Delete, 9000)));
+    while group.apply(Command::Sweep).clock.due == Some(group.time) {}
+    assert_eq!(group.rows_in(Space::Values), 0);
+}
+
+#[test]
 fn the_audit_trail_is_bounded() {
     let mut group = Group::with_keys(0);
     for limit in 0..1100 {

@@ -182,7 +182,7 @@ impl ControlEdge {
                 let asked = parse::change(&body, |name, value| self.seal(&service, name, value))?;
                 change(head, &seat, service, asked)?
             }
-            Route::Delete(service) => change(head, &seat, service, Change::Delete)?,
+            Route::Delete(service) => change(head, &seat, service, parse::delete(head)?)?,
         };
         let reply = seat.ask(request, None).await?;
         Ok(render::reply(reply, service.as_ref(), &head.method))

@@ -33,6 +33,15 @@ pub(super) fn change(
     Change::sealing(object::<ChangeBody>(body)?, seal).map_err(invalid)
 }
 
+/// A parameter that is not understood is an error, or a misspelt purge would keep the data.
+pub(super) fn delete(head: &Parts) -> Result<Change, Problem> {
+    match head.uri.query().unwrap_or("") {
+        "" | "purge=false" => Ok(Change::Delete),
+        "purge" | "purge=true" => Ok(Change::Purge),
+        _ => Err(invalid("a delete takes only the parameter \"purge=true\"")),
+    }
+}
+
 /// An object that may be left out.
 pub(super) fn settings<T: DeserializeOwned + Default>(body: &[u8]) -> Result<T, Problem> {
     if without_bom(body).is_empty() { Ok(T::default()) } else { object(body) }

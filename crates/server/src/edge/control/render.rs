@@ -5,7 +5,7 @@ use base64::prelude::BASE64_STANDARD;
 use http::{Method, StatusCode};
 use serde::Serialize;
 use torpor_core::control::ControlReply;
-use torpor_model::api::{Acknowledgment, Page, RecordedOutcome};
+use torpor_model::api::{Page, RecordedOutcome};
 use torpor_model::call::Reply;
 use torpor_model::{Digest, Generation, GenerationRecord, Name, Outcome, ServiceId};
 
@@ -46,9 +46,9 @@ pub(super) fn stored(reply: ControlReply, value: &impl Serialize) -> Answer {
 pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &Method) -> Answer {
     const OK: StatusCode = StatusCode::OK;
     match reply {
-        ControlReply::Acknowledged(generation) => {
+        ControlReply::Acknowledged(acknowledgment) => {
             let status = if method == Method::POST { StatusCode::CREATED } else { OK };
-            json(status, &Acknowledgment { generation })
+            json(status, &acknowledgment)
         }
         ControlReply::Generation(record) => {
             tagged(record.generation, json(OK, &GenerationView::new(service, record)))

@@ -1,0 +1,136 @@
+//! Rollbacks, dropped canaries and undone deletes: what comes back, and what stays as it is.
+
+use serde_json::json;
+
+use crate::harness::{Cluster, run};
+use crate::key_value::{CAPABLE, STORES, guest};
+use crate::secrets::set_secret;
+
+/// Deploys `app` with the variable `code`, and with `key` as its secret `KEY`.
+fn deploy(cluster: &Cluster, code: &str, key: Option<&str>, flags: &[&str]) {
+    cluster.manifest("app", CAPABLE, &format!("variables.code = {code:?}\n{STORES}"));
+    let mut command = cluster.command(&[&["deploy"], flags].concat());
+    if let Some(key) = key {
+        command.args(["--secret", "KEY"]).env("KEY", key);
+    }
+    run(&mut command).ok();
+}
+
+/// A revision with half of the calls is missed once in 2^30 tries.
+#[track_caller]
+fn assert_all(cluster: &Cluster, variable: &str, value: &str) {
+    for node in cluster.nodes().cycle().take(30) {
+        assert_eq!(guest(cluster, node, "app", &format!("env {variable}")), value);
+    }
+}
+
+fn kv(cluster: &Cluster, command: &str) -> String {
+    guest(cluster, 0, "app", &format!("kv default {command}"))
+}
+
+#[test]
+fn no_way_back_revives_a_replaced_secret() {
+    let cluster = Cluster::start(3);
+    deploy(&cluster, "one", Some("leaked"), &[]);
+    deploy(&cluster, "two", None, &["--canary", "50"]);
+    cluster.change(&["rollout", "100"]);
+    set_secret(&cluster, &["KEY"], "fresh").ok();
+    for way in [&["rollback"][..], &["rollback", "--to", "1"], &["rollback", "--to", "2"]] {
+        cluster.change(way);
+        assert_all(&cluster, "KEY", "fresh");
+    }
+    cluster.change(&["delete"]);
+    cluster.control(1, "S/app/generations").post(r#"{"rollback_to": 1}"#).send().json(201);
+    assert_all(&cluster, "KEY", "fresh");
+
+    for way in [&["rollout", "0"][..], &["rollback"]] {
+        deploy(&cluster, "three", Some(way[0]), &["--canary", "50"]);
+        cluster.change(way);
+        assert_all(&cluster, "code", "one");
+        assert_all(&cluster, "KEY", way[0]);
+    }
+}
+
+#[test]
+fn old_secrets_come_back_when_asked_and_are_named_when_missing() {
+    let cluster = Cluster::start(1);
+    deploy(&cluster, "one", Some("first"), &[]);
+    deploy(&cluster, "two", Some("wrong"), &["--canary", "50"]);
+    cluster.change(&["rollback", "--with-secrets"]);
+    assert_all(&cluster, "KEY", "first");
+
+    deploy(&cluster, "two", None, &[]);
+    cluster.change(&["secret", "delete", "KEY"]);
+    let ran = cluster.cli(&["rollback", "--json"]);
+    assert!(ran.stderr.contains("had the secret KEY"), "{ran:?}");
+    assert_eq!(ran.json()["missing_secrets"], json!(["KEY"]));
+    assert_eq!(cluster.cli(&["secret", "list", "--json"]).json(), json!([]));
+    for _ in 0..2 {
+        let ask = cluster.control(0, "S/app/generations").key("k").post(r#"{"rollback_to": 1}"#);
+        assert_eq!(ask.send().json(201), json!({"generation": 7, "missing_secrets": ["KEY"]}));
+    }
+    cluster.change(&["rollback", "--to", "1", "--with-secrets"]);
+    assert_all(&cluster, "KEY", "first");
+}
+
+#[test]
+fn a_bare_rollback_leaves_no_call_to_the_bad_revision() {
+    let cluster = Cluster::start(3);
+    deploy(&cluster, "older", None, &[]);
+    deploy(&cluster, "good", None, &[]);
+    let steps: [(&[&str], &[&[&str]]); 5] = [
+        (&["--canary", "10"], &[&["rollout", "50"], &["rollout", "100"]]),
+        (&["--canary", "10"], &[&["rollout", "50"]]),
+        (&["--canary", "50"], &[&["delete"]]),
+        (&[], &[&["deploy"]]),
+        (&[], &[&["delete"], &["rollback"]]),
+    ];
+    for (flags, changes) in steps {
+        deploy(&cluster, "bad", None, flags);
+        set_secret(&cluster, &["KEY"], &format!("{changes:?}")).ok();
+        changes.iter().for_each(|change| _ = cluster.change(change));
+        let said = cluster.cli(&["rollback"]).ok();
+        assert_all(&cluster, "code", "good");
+        assert!(said.contains("stable, 100% of calls") && said.contains(r#""good""#), "{said}");
+    }
+}
+
+#[test]
+fn a_bare_rollback_with_nowhere_to_go_changes_nothing() {
+    let cluster = Cluster::start(1);
+    deploy(&cluster, "only", Some("leaked"), &[]);
+    set_secret(&cluster, &["KEY"], "fresh").ok();
+    cluster.cli(&["rollback"]).fails(1, "no earlier generation");
+    cluster.cli(&["rollback", "nobody"]).fails(1, "service_not_found");
+    assert_all(&cluster, "KEY", "fresh");
+}
+
+#[test]
+fn a_deleted_services_data_comes_back_until_a_deploy_or_a_purge_erases_it() {
+    let mut cluster = Cluster::start(3);
+    deploy(&cluster, "one", None, &[]);
+    assert_eq!(kv(&cluster, "set k\nkept"), "done");
+    cluster.change(&["delete"]);
+    cluster.power_cut();
+    cluster.change(&["rollback"]);
+    assert_eq!(kv(&cluster, "get k"), "kept");
+
+    let erasers: [&[&[&str]]; 3] = [
+        &[&["delete"], &["deploy"]],
+        &[&["delete", "--purge"]],
+        &[&["delete"], &["delete", "--purge"]],
+    ];
+    let mut newest = 3;
+    for changes in erasers {
+        assert_eq!(kv(&cluster, "set k\nerased"), "done");
+        for change in changes.iter().chain([&&["rollback", "--to", "1"][..]]) {
+            newest += 1;
+            assert_eq!(cluster.change(change), newest);
+        }
+        assert_eq!(kv(&cluster, "keys"), "");
+    }
+    let delete = |query| cluster.control(1, &format!("S/app?{query}")).method("DELETE").send();
+    delete("prge=true").problem(400, "invalid_request");
+    delete("purge=true").json(200);
+    delete("purge=true").problem(404, "service_not_found");
+}

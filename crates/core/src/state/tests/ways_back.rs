@@ -1,0 +1,71 @@
+use torpor_model::secret::SecretKey;
+use torpor_model::tenant::TokenId;
+
+use super::*;
+
+fn with_secret(code: &str, value: &str, percent: u8) -> Change {
+    let mut revision = Revision::of(Digest::of(code.as_bytes()));
+    let sealed = SecretKey([1; 32]).seal(&service("s"), "key", value).unwrap();
+    revision.secrets.0.insert("key".into(), sealed);
+    Change::Deploy { revision, percent }
+}
+
+impl Group {
+    fn with_code() -> Group {
+        let mut group = Group::default();
+        ["a", "b"].into_iter().for_each(|code| group.upload("s", code, 0));
+        group
+    }
+
+    /// The deploy that would have made the present release, which has no canary.
+    fn live(&self) -> Change {
+        let release = self.history()[0].release.clone().unwrap();
+        assert_eq!(release.canary, None);
+        Change::Deploy { revision: release.stable, percent: 100 }
+    }
+}
+
+#[test]
+fn a_way_back_that_0_3_logged_still_revives_the_old_secrets() {
+    for back in [Change::Rollback { to: Generation(1) }, Change::Rollout { percent: 0 }] {
+        let variants = [(Command::Change0_3 as fn(_) -> _, "old"), (Command::Change, "new")];
+        for (variant, secret) in variants {
+            let mut group = Group::with_code();
+            group.change(with_secret("a", "old", 100)).unwrap();
+            group.change(with_secret("b", "new", 10)).unwrap();
+            group.run(variant(command("s", back.clone(), 9000)));
+            assert_eq!(group.live(), with_secret("a", secret, 100));
+        }
+    }
+}
+
+#[test]
+fn a_bare_rollback_finds_a_revision_that_the_history_has_only_beside_a_canary() {
+    let mut group = Group::with_code();
+    group.change(deploy("a", 100)).unwrap();
+    group.change(deploy("b", 10)).unwrap();
+    group.change(Change::Rollout { percent: 50 }).unwrap();
+    group.change(Change::Rollout { percent: 100 }).unwrap();
+    assert_eq!(group.change(Change::RollbackToPrevious { with_secrets: false }), Ok(5));
+    assert_eq!(group.live(), deploy("a", 100));
+}
+
+#[test]
+fn a_receipt_is_for_its_author_alone_unless_0_3_left_it() {
+    let by = |token: &[u8]| ChangeCommand {
+        author: Some(TokenId::of(Digest::of(token))),
+        ..command("s", deploy("a", 100), 1)
+    };
+    for (variant, refuses) in [(Command::Change0_3 as fn(_) -> _, false), (Command::Change, true)] {
+        let mut group = Group::with_code();
+        group.run(variant(by(b"one")));
+        let again = group.run(Command::Change(by(b"one")));
+        assert!(matches!(again, Found::Changed { replayed: true, .. }));
+        for other in [by(b"two"), ChangeCommand { author: None, ..by(b"one") }] {
+            match group.run(Command::Change(other)) {
+                Found::Rejected(problem) => assert!(refuses && problem.code == Code::KeyReused),
+                found => assert!(!refuses && found == again),
+            }
+        }
+    }
+}
