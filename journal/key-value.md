@@ -34,10 +34,9 @@ with no fence in 12.
 
 ## Delete
 
-Keeping data over a delete would match the history, which a rollback revives. But then nothing frees the quota, and a new
-service under an old name reads a stranger's keys. Deleting 256 MiB of rows in one entry would stall the shard. So values
-lie under the generation of the last delete. A delete writes one row, which empties the stores and also fences older
-activations; sweeps free up to 1,000 rows an entry.
+Data [outlives a delete](ways-back.md#data), until a purge, a deploy or the end of the history erases it. Deleting 256 MiB of
+rows in one entry would stall the shard. So values lie under the generation at which they were last erased. Erasing writes one
+row, which empties the stores and also fences older activations; sweeps free up to 1,000 rows an entry.
 
 ## Reads
 

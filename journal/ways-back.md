@@ -1,0 +1,53 @@
+# Ways back: what a rollback takes along
+
+## The problem
+
+A rollback repeated one earlier generation, whole. On real processes that gave four surprises:
+
+| Input | Got |
+|---|---|
+| A bad canary at 10%, then 50%, then 100%, then `rollback` | The generation before: 47 of 100 calls were still bad |
+| A bad deploy, `secret set`, `rollback` | The generation before: all calls were still bad |
+| `secret set` over a leaked value, then `rollback` | The leaked value |
+| `delete`, then `rollback` | The service, with empty stores |
+
+The simulator had checked only that a generation ran one of the versions that it might hold. It even required a revision's
+secret to go back with its code. These choices were made by argument.
+
+## Where a bare rollback goes
+
+A generation is one step, and several steps make one release. So the target is a *revision*: the stable one if there is a canary,
+and otherwise the newest stable one that differs in more than its secrets. With none, the rollback fails, since exit 0 would say that
+something had been undone.
+
+| Option | |
+|---|---|
+| The command picks a generation | It needs one without a canary, which a long rollout may have pushed out of the history. Other clients would each repeat the rule. |
+| **The shard picks** | Built. It is one step, and runs in the simulator. The command still guards it with the generation that it read, so two people who roll back at once do not undo each other. |
+| Each further rollback goes further back | Not built. Scripts rely on a second rollback undoing the first. |
+
+## Secrets
+
+Every way back keeps the secrets of the revision that was deployed last, and a rollback names those that the old code now lacks.
+
+The hard case is `deploy --canary --secret`. If it replaced a leaked value, dropping the canary must keep the new one. If the new
+value is what broke the canary, keeping it breaks the rest. An outage is seen at once and a revived secret is not, so the new value
+stays, and `rollback --with-secrets` serves the other case.
+
+## Data
+
+A delete now leaves the data and only fences the older activations, by a number at the end of the service's account row. The two
+reasons for erasing it at once still hold, and have their own answers: a deploy erases it, so that a new service never reads a
+stranger's keys, and a purge frees the quota. An index of deleted services for the count of storage was written and taken out
+again, because the account row is enough.
+
+## Old log entries
+
+A replica may apply an entry of the last version after the upgrade, and must then do what its peers did before. New variants of
+`Change` would have altered the digests in stored receipts. So the log's command has a new variant instead, and the old one
+is applied under the old rules.
+
+## A bare component
+
+It keeps the settings of the revision that it replaces. The command reads them and sends them back under `If-Match`. The API
+still takes a body as the whole revision, so that a script can go on dropping a grant by leaving it out.
