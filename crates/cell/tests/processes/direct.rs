@@ -105,7 +105,10 @@ async fn a_request_goes_out_and_its_response_comes_back() {
         Response { status: 418, headers: vec![("a".into(), "b".into())], body: "c".into() };
     node.hosts.answer(HOST, id, Ok(HostReply::Outbound(answer)));
     let log = String::from_utf8(response(node.finished().await.ending).body.into()).unwrap();
-    assert!(log.contains(r#"response = Ok((418, [("a", [98])], Ok([99])))"#), "{log}");
+    assert!(
+        log.contains(r#"response = Ok((418, [("a", [98]), ("content-length", [49])], Ok([99])))"#),
+        "{log}"
+    );
 }
 
 #[tokio::test]

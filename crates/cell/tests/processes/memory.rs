@@ -60,6 +60,16 @@ async fn what_handles_hold_counts_toward_the_limit_and_their_number_does_not() {
     }
 }
 
+/// A turn is long enough for many more.
+#[tokio::test]
+async fn a_guest_is_stopped_by_the_very_function_that_passes_its_limit() {
+    let calls = vec![within(16, TOUR, "/hoard/paths/10000"); 5];
+    for (direct, whole) in both_ways(TOUR, calls).await {
+        assert_eq!(direct, whole);
+        assert_over(direct, "16MiB");
+    }
+}
+
 #[tokio::test]
 async fn the_same_goes_for_the_sets_and_streams_of_wasi_0_3() {
     let calls = ["many", "endless-sets", "endless-streams"];
@@ -79,7 +89,7 @@ async fn a_request_counts_until_it_is_answered_and_an_answer_until_it_is_read() 
     assert_over(hoard("abandoned/14", None).await, "8MiB");
     assert_eq!(text(hoard("unread/2", Some(2 << 20)).await), "Ok(())");
     let refused = text(hoard("unread/10", Some(2 << 20)).await);
-    assert!(refused.contains("memory_exceeded"), "{refused}");
+    assert_eq!(refused, "Err(ErrorCode::HttpResponseBodySize(None))");
 }
 
 /// A count that drifted either way would show after so many. It does miss the record of one task

@@ -210,18 +210,18 @@ impl Registry<'_> {
         Ok(answer.map_err(|stop| Exit::Refused.because(stop))?)
     }
 
-fn accept(&self, answer: Response<Bytes>) -> anyhow::Result<Bytes> {
-    let status = answer.status();
-    let other = self.token_service.as_ref().map_or(String::new(), |host| format!(",{host}"));
-    let hosts = format!("{}{other}", self.reference.host);
-    let log_in = format!("check the name, and set {LOGIN_VARIABLE} to {hosts}=USER:PASSWORD");
-    let (exit, advice) = match status.as_u16() {
-        200 => return Ok(answer.into_body()),
-        401 | 403 => (Exit::Failed, &*log_in),
-        404 => (Exit::Failed, "check the repository and the tag"),
-        429 | 500.. => (Exit::Refused, "try again later"),
-        _ => (Exit::Failed, "that is not what an OCI registry does"),
-    };
-    bail!(exit.because(format_args!("the registry answered {status}: {advice}")))
-}
+    fn accept(&self, answer: Response<Bytes>) -> anyhow::Result<Bytes> {
+        let status = answer.status();
+        let other = self.token_service.as_ref().map_or(String::new(), |host| format!(",{host}"));
+        let hosts = format!("{}{other}", self.reference.host);
+        let log_in = format!("check the name, and set {LOGIN_VARIABLE} to {hosts}=USER:PASSWORD");
+        let (exit, advice) = match status.as_u16() {
+            200 => return Ok(answer.into_body()),
+            401 | 403 => (Exit::Failed, &*log_in),
+            404 => (Exit::Failed, "check the repository and the tag"),
+            429 | 500.. => (Exit::Refused, "try again later"),
+            _ => (Exit::Failed, "that is not what an OCI registry does"),
+        };
+        bail!(exit.because(format_args!("the registry answered {status}: {advice}")))
+    }
 }

@@ -98,8 +98,11 @@ fn a_members_name_counts_for_nothing_when_another_authority_has_signed_it() {
     };
     list("TORPOR_CA", "both.pem").ok();
     show(["x.torpor.internal", "torpor.internal"]);
-    wait_until("the certificate to be in use", || list("TORPOR_CA", ".torpor/ca.pem").code != Some(0));
-    let ways = [("SSL_CERT_FILE", "company.pem"), ("TORPOR_CA", "company.pem"), ("TORPOR_CA", "both.pem")];
+    wait_until("the certificate to be in use", || {
+        list("TORPOR_CA", ".torpor/ca.pem").code != Some(0)
+    });
+    let ways =
+        [("SSL_CERT_FILE", "company.pem"), ("TORPOR_CA", "company.pem"), ("TORPOR_CA", "both.pem")];
     for (variable, authority) in ways {
         list(variable, authority).fails(3, "not valid for name");
     }

@@ -21,7 +21,9 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use torpor_core::map::{ClusterMap, FoundingMap, Member, NodeId};
-use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, AUTHORITY_NAME_PREFIX, MEMBERS_DOMAIN, MEMBERS_VALID_AT};
+use torpor_model::cluster_file::{
+    AUTHORITY_FILE_NAME, AUTHORITY_NAME_PREFIX, MEMBERS_DOMAIN, MEMBERS_VALID_AT,
+};
 use torpor_model::{Digest, Name};
 
 use super::keyring::Keyring;
