@@ -44,6 +44,10 @@ export const endings = {
     call.waitUntil(fetch(url));
     return new Response(null, { status: 202 });
   },
+  "prints-the-warning": () => {
+    console.error("Warning: JS event loop terminated without completing the request.");
+    return new Response("printed");
+  },
   "throws-later": (call) => {
     call.waitUntil(new Promise(() => setTimeout(fail, 50)));
     return new Response("accepted");

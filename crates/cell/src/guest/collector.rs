@@ -13,14 +13,13 @@ use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure, format_err};
 
-use super::exchange::Answer;
-use super::memory::{Holding, host_is_short};
+use super::line::Line;
+use super::memory::host_is_short;
 use super::state::Body;
 use crate::heap;
 
 pub(super) struct Collector {
-    pub holding: Arc<Holding>,
-    pub answer: Arc<Answer>,
+    pub line: Arc<Line>,
     pub body_bytes_max: usize,
     pub head_only: bool,
 }
@@ -60,13 +59,13 @@ impl Collector {
 
 impl Collecting {
     pub fn push(&mut self, data: &[u8]) -> Result<(), Problem> {
-        let Collector { holding, body_bytes_max, .. } = &self.collector;
+        let Collector { line, body_bytes_max, .. } = &self.collector;
         if self.body.len() + data.len() > *body_bytes_max {
             let limit = Size(*body_bytes_max as u64);
             let detail = format!("the guest's body is over the limit of {limit}");
             return Err(Code::ResponseTooLarge.because(detail));
         }
-        if !holding.take(data.len() as u64) {
+        if !line.holding.take(data.len() as u64) {
             return Err(host_is_short());
         }
         // The body has a limit of its own, so it is left out of what the host holds for the guest.
@@ -87,7 +86,11 @@ impl Collecting {
             }
             _ => ensure!(!is_abandoned, "the guest abandoned its response in mid-body"),
         }
-        collector.answer.give(Response { status: status.as_u16(), headers, body: body.into() });
+        collector.line.answer.give(Response {
+            status: status.as_u16(),
+            headers,
+            body: body.into(),
+        });
         Ok(())
     }
 }

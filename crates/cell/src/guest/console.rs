@@ -145,7 +145,7 @@ impl OutputStream for PrinterP2 {
     fn write(&mut self, bytes: Bytes) -> StreamResult<()> {
         let PrinterP2(Printer(line, stream), warnings) = self;
         line.print(*stream, &bytes);
-        if *stream == Stream::Stderr {
+        if *stream == Stream::Stderr && line.is_sending() {
             warnings.follow(&bytes).map_err(|gave_up| StreamError::Trap(gave_up.into()))?;
         }
         Ok(())

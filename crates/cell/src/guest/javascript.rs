@@ -2,6 +2,8 @@
 //!
 //! If the stream of a response or an upload fails, the engine finishes the body as if it were whole.
 //! All that sets this apart is a warning on standard error, so the end of that line is a trap.
+//!
+//! A guest could print the same words, so they count only as one whole write, while a body is under way.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum GaveUp {
@@ -19,7 +21,7 @@ pub(super) enum GaveUp {
 pub(super) struct Warnings(Option<GaveUp>);
 
 impl Warnings {
-    /// The engine's own words are one whole write, and the cause may follow them on the line.
+    /// The cause may follow the engine's words on their line, and belongs in the log.
     pub fn follow(&mut self, written: &[u8]) -> Result<(), GaveUp> {
         self.0 = self.0.or(match written {
             b"Warning: body ReadableStream closed during body streaming. Exception: " => {

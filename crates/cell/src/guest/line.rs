@@ -18,11 +18,13 @@ use torpor_model::{Generation, Instant, ServiceId};
 
 use super::Machine;
 use super::console::Console;
+use super::exchange::Answer;
 use super::memory::Holding;
 
 pub(super) struct Line {
     machine: Arc<dyn Machine>,
     pub holding: Arc<Holding>,
+    pub answer: Answer,
     service: ServiceId,
     generation: Generation,
     activation: ActivationId,
@@ -48,6 +50,7 @@ impl Line {
         OpenLine(Arc::new(Line {
             machine,
             holding: holding.clone(),
+            answer: Answer::default(),
             service: activation.service.clone(),
             generation: activation.lease.generation,
             activation: activation.lease.id,
@@ -100,6 +103,11 @@ impl Line {
 
     pub fn count_unanswered(&self, change: i32) {
         self.requests_unanswered.fetch_add(change, Ordering::Relaxed);
+    }
+
+    /// Whether the body of the response, or of a request, may be half written.
+    pub fn is_sending(&self) -> bool {
+        self.answer.is_open() || self.requests_unanswered.load(Ordering::Relaxed) > 0
     }
 
     /// For a guest that has returned, which calls its requests off.

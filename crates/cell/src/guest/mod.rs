@@ -34,7 +34,7 @@ use wasmtime_wasi::I32Exit;
 use wasmtime_wasi_http::FieldMapError;
 
 use self::cell::Cell;
-use self::exchange::{Answer, Exchange};
+use self::exchange::{Exchange, NO_RESPONSE};
 use self::javascript::GaveUp;
 use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
@@ -89,9 +89,8 @@ pub(crate) async fn run(
     let Activation { lease, limits, response_bytes_max, request, .. } = activation;
     // The host's count for the guest never had these bytes, so it must not see them freed.
     let _request_body = request.body.clone();
-    let answer = Arc::new(Answer::default());
-    let exchange = match Exchange::new(request, response_bytes_max, holding.clone(), answer.clone())
-    {
+    let answer = &line.0.answer;
+    let exchange = match Exchange::new(request, response_bytes_max, line.0.clone()) {
         Ok(exchange) => exchange,
         Err(error) => return Ending::Failed(Code::InvalidRequest.because(plain(&error))),
     };
@@ -113,7 +112,7 @@ pub(crate) async fn run(
         }
         Err(failure(error, store.data()))
     };
-    let time_up = sequel::time_up(&*machine, &answer, lease.deadline, (now, limits.timeout));
+    let time_up = sequel::time_up(&*machine, answer, lease.deadline, (now, limits.timeout));
     let mut metered = pin!(meter::run(&*machine, &holding, guest, limits.cpu, time_up));
     let mut has_responded = false;
     let turns = poll_fn(|context| {
@@ -132,7 +131,7 @@ pub(crate) async fn run(
         Some(response) => Ending::Answered(response),
         None if has_responded => Ending::AfterResponse,
         None => {
-            let problem = ended.expect_err("an exchange ends well only with an answer");
+            let problem = ended.err().unwrap_or_else(|| Code::GuestTrapped.because(NO_RESPONSE));
             line.0.remark(&problem);
             return Ending::Failed(problem);
         }

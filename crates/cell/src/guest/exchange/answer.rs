@@ -12,13 +12,24 @@ pub(in crate::guest) struct Answer(Mutex<Slot>);
 
 #[derive(Default)]
 struct Slot {
+    /// From when a 0.2 guest opens a response's body until the response leaves.
+    is_open: bool,
     is_given: bool,
     unsent: Option<Response>,
 }
 
 impl Answer {
+    pub fn open(&self) {
+        self.slot().is_open = true;
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.slot().is_open
+    }
+
     pub fn give(&self, response: Response) {
-        *self.slot() = Slot { is_given: true, unsent: Some(response) };
+        let mut slot = self.slot();
+        (slot.is_given, slot.unsent) = (true, Some(response));
     }
 
     pub fn is_given(&self) -> bool {
@@ -26,7 +37,8 @@ impl Answer {
     }
 
     pub fn take(&self) -> Option<Response> {
-        self.slot().unsent.take()
+        let mut slot = self.slot();
+        slot.unsent.take().inspect(|_| slot.is_open = false)
     }
 
     fn slot(&self) -> MutexGuard<'_, Slot> {

@@ -12,7 +12,7 @@ use wasmtime_wasi_http::p2::bindings::http::types::{
     HostOutgoingResponse, IncomingRequest, OutgoingBody, OutgoingResponse, ResponseOutparam, Scheme,
 };
 
-use super::{Exchange, whole};
+use super::{Exchange, NO_RESPONSE, whole};
 use crate::guest::State;
 use crate::guest::collector::error_code;
 
@@ -35,7 +35,7 @@ impl Exchange {
 
         let mut guest = pin!(handle(store, request, out));
         let mut collected = pin!(async {
-            let head = head.await.map_err(|_| format_err!("the guest gave no response"))?;
+            let head = head.await.map_err(|_| format_err!(NO_RESPONSE))?;
             self.collector.collect(head.map_err(error_code)?).await
         });
         let ended = tokio::select! {
@@ -71,6 +71,7 @@ pub(in crate::guest) fn open_body(
     state: &mut State,
     response: Resource<OutgoingResponse>,
 ) -> Result<Result<Resource<OutgoingBody>, ()>> {
+    state.line.answer.open();
     let headers = std::mem::take(&mut state.table.get_mut(&response)?.headers);
     let body = state.http().body(Resource::<OutgoingResponse>::new_borrow(response.rep()));
     state.table.get_mut(&response)?.headers = headers;

@@ -70,7 +70,7 @@ struct Body {
 }
 
 struct Progress {
-    /// None once it has ended.
+    /// None once it has ended or failed.
     collecting: Option<Collecting>,
     is_closed: bool,
     /// Known from the trailers.
@@ -109,8 +109,11 @@ impl StreamConsumer<State> for Contents {
         let mut source = source.as_direct(store);
         let bytes = source.remaining().len().min(BODY_CHUNK_BYTES);
         let mut progress = self.0.progress();
-        let collecting = progress.collecting.as_mut().expect("it ends only after its stream");
+        let Some(mut collecting) = progress.collecting.take() else {
+            return Poll::Ready(Ok(StreamResult::Dropped));
+        };
         collecting.push(&source.remaining()[..bytes])?;
+        progress.collecting = Some(collecting);
         source.mark_read(bytes);
         Poll::Ready(Ok(StreamResult::Completed))
     }

@@ -52,5 +52,5 @@ fn javascript_delivers_what_it_waits_until() {
     let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
     delivers_all(&cluster, &origin, "js", &format!("/waits-until?{}", origin.url));
     assert_eq!(cluster.call(0, "js", "/throws-later").send().text(), "accepted");
-    wait_logged(&cluster, "js", "stopped after its response: the event loop stopped");
+    wait_logged(&cluster, "js", "Error: as asked");
 }

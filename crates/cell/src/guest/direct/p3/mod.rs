@@ -23,6 +23,7 @@ use wasmtime_wasi_http::p3::Request;
 pub(super) use self::imports::provide_p3;
 pub(in crate::guest) use self::task::Task;
 use super::{Provider, State, abi};
+use crate::guest::exchange::NO_RESPONSE;
 
 /// The modules from which a guest imports what is built into the component model.
 pub(crate) mod names {
@@ -105,7 +106,7 @@ impl Linked {
             task.end_if_over()?;
             let event = match wish % (1 << SET_SHIFT) {
                 EXIT => {
-                    ensure!(task.has_returned(), "the guest gave no response");
+                    ensure!(task.has_returned(), NO_RESPONSE);
                     None
                 }
                 YIELD => Some(Default::default()),
