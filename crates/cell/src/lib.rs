@@ -6,7 +6,7 @@
 
 #![allow(
     unsafe_code,
-    reason = "for CPU features, shared memory, loading native code and trimming the heap"
+    reason = "for CPU features, shared memory, loading native code, trimming the heap and TCP_INFO"
 )]
 
 pub mod artifact;
@@ -24,6 +24,7 @@ mod host;
 pub mod parts;
 mod slices;
 mod spares;
+mod tcp;
 pub mod wall;
 mod wire;
 
@@ -37,4 +38,5 @@ pub use engine::CELLS_MAX;
 pub use heap::Heap;
 pub use host::{BEAT_INTERVAL, Courier, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
 pub use slices::{Role, ask_for_slices};
+pub use tcp::TcpSilence;
 pub use wire::{BELLS_MAX, Ear};

@@ -61,7 +61,8 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         tracing::warn!(event = "PeerUnknown", peer = %name, "[peers] names no known member");
     }
     let peer_sockets = links::sockets_max(map.members.len());
-    let sizing = Machine::measure()?.size(config.cores, config.cells, peer_sockets)?;
+    let sizing =
+        Machine::measure()?.size(config.cores, config.memory, config.cells, peer_sockets)?;
     serve(config, credentials, sizing, opened, files)
 }
 
@@ -88,7 +89,7 @@ fn serve(
     let calls_queued_max = core_config.bounds.queue_calls;
     let keyring = credentials.keyring.clone();
     let metrics = Arc::new(Metrics::new());
-    let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes));
+    let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes, sizing.seats));
     let (inputs, inbox) = driver::inputs(&core_config.bounds, sizing.call_threads, &room);
     let (host_events, host_lives) = tokio::sync::mpsc::channel(sizing.hosts.into());
     let hosts = Hosts::start(hosts_config(sizing, &files), host_events)?;
@@ -134,8 +135,8 @@ fn serve(
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
     let certificates = Certificates::open(&config.credentials, keyring.clone())?;
     let proxies = Proxies::new(&config.trusted_proxies);
-    let listener = |socket, connections_max| {
-        let listener = Listener::new(socket, connections_max)?;
+    let listener = |socket, bound| {
+        let listener = Listener::new(socket, bound)?;
         anyhow::Ok(listener.with_tls(&certificates).behind(proxies.clone()))
     };
     let call_listener = listener(call_listener, sizing.call_connections)?;
@@ -243,7 +244,8 @@ fn announce(config: &NodeConfig, sizing: Sizing) {
         guest_mib_per_host = sizing.guest_bytes_per_host >> 20,
         compilers = sizing.compilers,
         call_threads = sizing.call_threads,
-        call_connections = sizing.call_connections,
+        call_connections = sizing.call_connections.connections,
+        client_mib = sizing.client_bytes >> 20,
         body_mib = sizing.body_bytes >> 20,
         upload_mib = sizing.upload_bytes >> 20,
         "sized itself"

@@ -9,7 +9,7 @@ use crate::shares::{Claim, Shares, Tenant};
 
 /// Well below the lease under which the response was made, which is checked after the wait.
 const WAIT_MAX: Duration = Duration::from_millis(500);
-/// A body up to this size needs no room. Like the headers, it is bounded along with its stream.
+/// A body up to this size needs no room. Its call's seat covers it, or its connection.
 pub(crate) const UNCOUNTED_BYTES_MAX: usize = 2 << 10;
 
 #[derive(Clone)]
@@ -17,6 +17,8 @@ pub(crate) struct Room {
     /// Also holds the bodies of requests.
     pub bodies: Shares,
     waiting: Shares,
+    /// For how many open calls there is memory, beside those bytes.
+    pub seats: usize,
 }
 
 pub(crate) enum Place {
@@ -27,8 +29,8 @@ pub(crate) enum Place {
 }
 
 impl Room {
-    pub fn new(body_bytes: usize) -> Room {
-        Room { bodies: Shares::new(body_bytes), waiting: Shares::new(body_bytes / 2) }
+    pub fn new(body_bytes: usize, seats: usize) -> Room {
+        Room { bodies: Shares::new(body_bytes), waiting: Shares::new(body_bytes / 4), seats }
     }
 
     /// Never waits.
@@ -74,7 +76,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_response_waits_for_its_tenants_slow_readers_and_for_nobody_elses() {
-        let room = Room::new(64 * MIB);
+        let room = Room::new(64 * MIB, 1);
         let mut unread = take_all(&room.bodies, "slow", MIB);
         assert!(matches!(room.place(tenant("other"), MIB), Place::Held(_)));
 

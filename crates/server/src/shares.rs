@@ -14,8 +14,10 @@ use torpor_model::{Code, Instant, Name, Problem};
 
 use crate::metrics::Level;
 
-/// Larger claims leave a quarter of the bytes alone, so they cannot starve their tenant's small ones.
 const SMALL_BYTES_MAX: usize = 64 << 10;
+/// For a larger claim, what its tenant holds counts this many times. So such claims stop at two thirds,
+/// and starve none of that tenant's small ones, while a tenant that holds little can always make them.
+const LARGE_WEIGHT: usize = 4;
 
 /// None stands for the operator and for the node's own work.
 pub(crate) type Tenant = Option<Name>;
@@ -119,10 +121,10 @@ impl State {
 
     /// Whether the rule allows the last of `more` units, which bring one claim to `units`.
     fn fits(&self, tenant: &Tenant, more: usize, units: usize) -> bool {
-        let reserve = if units > SMALL_BYTES_MAX { self.bound / 4 } else { 0 };
+        let weight = if units > SMALL_BYTES_MAX { LARGE_WEIGHT } else { 1 };
         let Some(before_last) = more.checked_sub(1) else { return true };
-        let free = self.bound.saturating_sub(self.used + reserve + before_last);
-        may_take(self.held(tenant) + before_last, free)
+        let free = self.bound.saturating_sub(self.used + before_last);
+        may_take(weight * (self.held(tenant) + before_last), free)
     }
 
     fn take(&mut self, tenant: &Tenant, units: usize) {
@@ -174,6 +176,10 @@ impl State {
 impl Claim {
     pub fn tenant(&self) -> &Tenant {
         &self.tenant
+    }
+
+    pub fn try_add(&mut self, more: usize) -> bool {
+        self.try_raise(self.units + more)
     }
 
     /// Raises the claim to `units` in all, if its tenant may have them now.
@@ -241,6 +247,13 @@ pub(crate) mod tests {
         assert!(shares.try_claim(tenant("flood"), SMALL_BYTES_MAX).is_some());
         drop(flood);
         assert!(shares.lock().held.is_empty() && shares.lock().used == 0);
+    }
+
+    #[test]
+    fn a_flood_of_small_claims_leaves_room_for_anothers_large_one() {
+        let shares = Shares::new(256 * MIB);
+        let _flood = take_all(&shares, "flood", SMALL_BYTES_MAX);
+        assert!(shares.try_claim(tenant("modest"), 16 * MIB).is_some());
     }
 
     #[test]

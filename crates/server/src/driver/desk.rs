@@ -86,7 +86,7 @@ impl Desk {
         let lines = Lines::new(LINED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
         let (clients, windows, hangups, pump) = Default::default();
         Desk {
-            seats: Shares::new((bounds.calls / desks).max(SEATS_MIN)),
+            seats: Shares::new((bounds.calls / desks).max(SEATS_MIN).min(room.seats / desks)),
             room,
             warmth,
             wait_max: bounds.queue_wait,

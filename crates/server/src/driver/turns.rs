@@ -150,11 +150,13 @@ impl Turns {
 
     /// The keeper's work. `lives` tells of hosts that come and go.
     pub async fn keep(&self, mut lives: mpsc::Receiver<HostEvent>) {
-        let alarm = || Instant(self.alarm.load(SeqCst));
+        let (alarm, mut reports) = (|| Instant(self.alarm.load(SeqCst)), Vec::new());
         self.inbox_filled.store(true, SeqCst);
         loop {
             if now() >= alarm() {
                 self.alarm.store(Instant::NEVER.0, SeqCst);
+                // Or a call thread that is behind would make the hosts seem silent.
+                self.courier().receive(&mut reports, |it| self.post(it.drain(..).map(Input::Host)));
                 self.driver.want();
             }
             self.work();

@@ -8,10 +8,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::Version;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use torpor_model::{Code, Executed, Problem, Size, Span};
+use torpor_cell::now;
+use torpor_model::{Code, Executed, Instant, Problem, Size, Span};
 
+use super::activity::{Exchange, Shared, Stage};
 use super::connection::spawn_unless_done;
 use super::invalid;
 use super::linger::LINGER_MAX;
@@ -22,53 +25,70 @@ use crate::shares::{Claim, no_room_for};
 pub(crate) struct Body {
     incoming: Incoming,
     read: bool,
+    exchange: Exchange,
+    /// When its head arrived. Its time counts from then.
+    pub(super) arrived: Instant,
 }
 
 impl Body {
-    pub(super) fn new(incoming: Incoming) -> Body {
-        Body { read: incoming.is_end_stream(), incoming }
+    /// Begins a request, for which its connection holds `bytes`.
+    pub(super) fn new(incoming: Incoming, activity: &Shared, bytes: usize) -> Body {
+        let read = incoming.is_end_stream();
+        let stage = if read { Stage::Running } else { Stage::Unattended };
+        let (exchange, arrived) = activity.begin(stage, bytes);
+        Body { incoming, read, exchange, arrived }
     }
 
     pub(super) fn is_read(&self) -> bool {
         self.read
     }
 
-    /// Discards the rest for a while. Dropping it would reset an HTTP/2 stream, and some clients
-    /// then throw away the answer.
-    pub(super) fn linger(mut self) {
-        if !self.read {
-            let discard = async move { while let Some(Ok(_)) = self.incoming.frame().await {} };
-            spawn_unless_done(async { tokio::time::timeout(LINGER_MAX, discard).await });
+    /// Over HTTP/2 it discards the rest for a while. Dropping it would reset the stream, and some
+    /// clients then throw away the answer.
+    pub(super) fn end(self, version: Version) -> Exchange {
+        let Body { mut incoming, read, exchange, .. } = self;
+        if !read && version == Version::HTTP_2 {
+            let lingering = exchange.linger();
+            spawn_unless_done(tokio::time::timeout(LINGER_MAX, async move {
+                let _counted = lingering;
+                while let Some(Ok(_)) = incoming.frame().await {}
+            }));
         }
+        exchange
     }
 
-    /// The bytes raise `claim`, and hold it for as long as they live.
+    /// The bytes are added to `claim`, and hold it for as long as they live.
     pub(super) async fn read(
         &mut self,
         bytes_max: usize,
         time_max: Duration,
         claim: Claim,
     ) -> Result<Bytes, Problem> {
-        self.read_small_or(bytes_max, time_max, || claim).await
+        self.read_with(bytes_max, time_max, Some(claim)).await
     }
 
-    /// The same, but a body that is known to be small opens no claim.
-    pub(super) async fn read_small_or(
+    pub(super) fn is_small(&self) -> bool {
+        self.incoming.size_hint().exact().is_some_and(|it| it <= UNCOUNTED_BYTES_MAX as u64)
+    }
+
+    /// Only a small body may do without a claim.
+    pub(super) async fn read_with(
         &mut self,
         bytes_max: usize,
         time_max: Duration,
-        open: impl FnOnce() -> Claim,
+        claim: Option<Claim>,
     ) -> Result<Bytes, Problem> {
         if self.read {
-            return Ok(Bytes::new());
+            return Ok(held(Vec::new(), claim));
         }
         let late = |_| {
             let detail = format!("the body was not complete after {}", Span(time_max));
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
-        let length = self.incoming.size_hint().exact();
-        let claim = length.is_none_or(|length| length > UNCOUNTED_BYTES_MAX as u64).then(open);
-        let mut collect = pin!(self.collect(bytes_max, claim));
+        let Body { incoming, read, exchange, arrived } = self;
+        let mut collect =
+            pin!(async { collect(incoming, bytes_max, claim).await.inspect(|_| *read = true) });
+        exchange.enter(Stage::Running);
         // Most bodies came with their heads, and are not worth a timer. Hyper may need a poll more.
         for _ in 0..2 {
             if let Poll::Ready(body) = poll_fn(|cx| Poll::Ready(collect.as_mut().poll(cx))).await {
@@ -76,41 +96,52 @@ impl Body {
             }
             poll_again().await;
         }
-        tokio::time::timeout(time_max, collect).await.map_err(late)?
+        exchange.enter(Stage::Uploading);
+        let body = tokio::time::timeout(*arrived + time_max - now(), collect).await;
+        exchange.enter(Stage::Running);
+        body.map_err(late)?
     }
+}
 
-    async fn collect(
-        &mut self,
-        bytes_max: usize,
-        mut claim: Option<Claim>,
-    ) -> Result<Bytes, Problem> {
-        let too_large = || {
-            let limit = Size(bytes_max as u64);
-            Code::BodyTooLarge.because(format!("the body is over the limit of {limit}"))
-        };
-        if self.incoming.size_hint().lower() > bytes_max as u64 {
+async fn collect(
+    incoming: &mut Incoming,
+    bytes_max: usize,
+    mut claim: Option<Claim>,
+) -> Result<Bytes, Problem> {
+    let too_large = || {
+        let limit = Size(bytes_max as u64);
+        Code::BodyTooLarge.because(format!("the body is over the limit of {limit}"))
+    };
+    if incoming.size_hint().lower() > bytes_max as u64 {
+        return Err(too_large());
+    }
+    let length_max = incoming.size_hint().exact().map_or(bytes_max, |length| length as usize);
+    let mut bytes = Vec::new();
+    while let Some(frame) = incoming.frame().await {
+        let frame = frame.map_err(|error| {
+            invalid(format!("the body is cut short or malformed: {:#}", anyhow::anyhow!(error)))
+        })?;
+        let Some(data) = frame.data_ref() else { continue };
+        let length = bytes.len() + data.len();
+        if length > bytes_max {
             return Err(too_large());
         }
-        let mut bytes = Vec::new();
-        while let Some(frame) = self.incoming.frame().await {
-            let frame = frame.map_err(|error| {
-                invalid(format!("the body is cut short or malformed: {:#}", anyhow::anyhow!(error)))
-            })?;
-            let Some(data) = frame.data_ref() else { continue };
-            let length = bytes.len() + data.len();
-            if length > bytes_max {
-                return Err(too_large());
-            }
-            if claim.as_mut().is_some_and(|claim| !claim.try_raise(length)) {
+        if length > bytes.capacity() {
+            let capacity = (2 * bytes.capacity()).min(length_max).max(length);
+            if claim.as_mut().is_some_and(|claim| !claim.try_add(capacity - bytes.capacity())) {
                 return Err(no_room_for("bodies"));
             }
-            bytes.extend_from_slice(data);
+            bytes.reserve_exact(capacity - bytes.len());
         }
-        self.read = true;
-        Ok(match claim {
-            Some(claim) => tie(bytes, claim),
-            None => bytes.into(),
-        })
+        bytes.extend_from_slice(data);
+    }
+    Ok(held(bytes, claim))
+}
+
+fn held(bytes: Vec<u8>, claim: Option<Claim>) -> Bytes {
+    match claim {
+        Some(claim) => tie(bytes, claim),
+        None => bytes.into(),
     }
 }
 

@@ -9,20 +9,25 @@ use http::request::Parts;
 use torpor_cell::now;
 use torpor_model::call::{Call, Reply, Request, Standing, Timing};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
-use torpor_model::{
-    Code, Executed, Instant, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId,
-};
+use torpor_model::{Code, Executed, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
-use super::{Answer, Body, Client, Edge, Occupant, headers, invalid, reply};
+use super::activity::{REQUEST_BYTES, request_weight};
+use super::{Answer, Body, Client, Edge, Occupant, Withheld, headers, invalid, reply};
 use crate::budget::tie;
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
-use crate::responses::Room;
-use crate::shares::Claim;
+use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
+use crate::shares::{Claim, no_room_for};
 use crate::traffic::Tallies;
 
 /// Whatever deadline a client asks for, its unfinished body holds room no longer than this.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
+/// A head is held as hyper parsed it, and as the core got it.
+const HEAD_COPIES: usize = 2;
+const SEATED_HEAD_BYTES_MAX: usize = 3 << 10;
+/// The most memory that an open call holds without a claim.
+pub(crate) const SEAT_BYTES: usize =
+    REQUEST_BYTES + HEAD_COPIES * SEATED_HEAD_BYTES_MAX + UNCOUNTED_BYTES_MAX;
 
 pub(crate) struct CallEdge {
     pub domain: String,
@@ -33,19 +38,27 @@ pub(crate) struct CallEdge {
 }
 
 impl Edge for CallEdge {
+    const CLAIMS_REQUESTS: bool = true;
+    const UNCLAIMED_BYTES_MAX: usize = UNCOUNTED_BYTES_MAX;
+
     async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
-        let arrived = now();
+        let arrived = body.arrived;
         let (reply, timeout, tenant) = match address(head, &self.domain) {
             Ok(call) => {
                 let (timeout, tenant) = (call.timeout, Some(call.service.tenant.clone()));
-                (self.call(call.into(), arrived, head, body, occupant).await, timeout, tenant)
+                (self.call(call.into(), head, body, occupant).await, timeout, tenant)
             }
             Err(problem) => (Err(problem), None, None),
         };
-        let (reply, redirects) = reply.unwrap_or_else(|problem| (rejection(head, problem), 0));
+        let unrun =
+            |problem| Ended { reply: rejection(head, problem), redirects: 0, is_withheld: false };
+        let Ended { reply, redirects, is_withheld } = reply.unwrap_or_else(unrun);
         let mut answer = self.render(head, tenant, account(reply, now() - arrived, timeout));
         if redirects > 0 {
             answer.headers_mut().insert(headers::REDIRECTS, u16::from(redirects).into());
+        }
+        if is_withheld {
+            answer.extensions_mut().insert(Withheld);
         }
         answer
     }
@@ -56,31 +69,51 @@ impl Edge for CallEdge {
     }
 }
 
+struct Ended {
+    reply: Reply,
+    /// How often the call was sent back by a holder.
+    redirects: u8,
+    /// Its success is lost, and its guest goes on. A failure would say that nothing more happens.
+    is_withheld: bool,
+}
+
 impl CallEdge {
-    /// Nothing may wait between its end and the write to the client. Also says how often the call
-    /// was sent back by a holder.
+    /// Nothing may wait between its end and the write to the client.
     async fn call(
         &self,
         mut call: Box<Call>,
-        arrived: Instant,
         head: &Parts,
         body: &mut Body,
         occupant: &Occupant,
-    ) -> Result<(Reply, u8), Problem> {
+    ) -> Result<Ended, Problem> {
         // Most refusals happen here, before anything is copied or read.
-        let tenant = &call.service.tenant;
+        let (tenant, arrived, read) = (&call.service.tenant, body.arrived, now());
+        if call.timeout.is_some_and(|timeout| read - arrived >= timeout) {
+            return Err(too_late());
+        }
         occupant.serve(head, Some(tenant))?;
-        let seat = self.inputs.seat(&call, arrived)?;
+        let seat = self.inputs.seat(&call, read)?;
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
-        let claim = || self.room.bodies.open(Some(tenant.clone()));
-        let body = body.read_small_or(BODY_BYTES_MAX, time_max, claim).await?;
+        let claim = self.claim(tenant, head, body)?;
+        let body = body.read_with(BODY_BYTES_MAX, time_max, claim).await?;
         call.request = request(head, body, &occupant.client)?;
         let answer_by = torpor_core::refuse_by(&call, arrived);
         let (fenced, place) = seat.call(call, arrived).await?;
         let room = self.room.settle(place, fenced.body_bytes(), answer_by - now()).await;
-        let redirects = fenced.redirects;
-        Ok((keep(fenced.release(now()), room), redirects))
+        let (redirects, is_lost) = (fenced.redirects, fenced.is_confirmed && room.is_none());
+        let reply = keep(fenced.release(now()), room);
+        Ok(Ended { is_withheld: is_lost && reply.kind() == OutcomeKind::Failure, reply, redirects })
+    }
+
+    /// Room for the head, to which the body will be added. None if the call's seat covers both.
+    fn claim(&self, tenant: &Name, head: &Parts, body: &Body) -> Result<Option<Claim>, Problem> {
+        let bytes = HEAD_COPIES * request_weight(head).saturating_sub(SEATED_HEAD_BYTES_MAX);
+        if bytes == 0 && body.is_small() {
+            return Ok(None);
+        }
+        let claim = self.room.bodies.try_claim(Some(tenant.clone()), bytes);
+        claim.map(Some).ok_or_else(|| no_room_for("headers"))
     }
 
     fn render(&self, head: &Parts, tenant: Option<Name>, reply: Reply) -> Answer {
@@ -120,10 +153,14 @@ fn account(mut reply: Reply, took: Duration, timeout: Option<Duration>) -> Reply
     // A refusal promises that there was time to try elsewhere.
     let refused = reply.standing == Standing::Unkeyed && reply.kind() == OutcomeKind::Refusal;
     if refused && reply.invites_retry() && timeout.is_some_and(|timeout| took >= timeout) {
-        let late = Code::DeadlineExceeded.because("the deadline passed before the guest started");
-        reply.outcome = Problem { executed: Executed::No, ..late }.into();
+        reply.outcome = too_late().into();
     }
     reply
+}
+
+fn too_late() -> Problem {
+    let late = Code::DeadlineExceeded.because("the deadline passed before the guest started");
+    Problem { executed: Executed::No, ..late }
 }
 
 /// All of a call but its request: enough to refuse it.

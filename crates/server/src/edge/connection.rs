@@ -4,43 +4,43 @@
 //! for as long. When its listener closes, its next answer says that it is the last, and one that stays
 //! idle for `GRACE` is closed.
 
-use std::convert::Infallible;
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::task::{Context, Poll, Waker};
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::header::CONNECTION;
 use http::{HeaderValue, Method, Request, Response, Version};
-use hyper::body::{Frame, Incoming, SizeHint};
+use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
+use torpor_model::Problem;
 use torpor_model::call::Scheme;
-use torpor_model::limits::HEADER_BYTES_MAX;
-use torpor_model::{Code, Problem};
 
+use super::activity::{REQUEST_BYTES, request_weight, weight};
+use super::arrival::Arrivals;
 use super::body::Body;
+use super::inlet::{HEAD_BYTES_PARSED_MAX, Inlet, Socket};
 use super::linger::Lingering;
 use super::outlet::{Answering, Outlet};
+use super::payload::Payload;
 use super::tls::HANDSHAKE_RECORD;
 use super::{
-    Answer, Certificates, Client, Edge, Occupant, Proxies, headers, proxy_protocol, reply,
+    Answer, Certificates, Client, Edge, Occupant, Proxies, Withheld, headers, proxy_protocol, reply,
 };
-use crate::budget::tie;
-use crate::responses::UNCOUNTED_BYTES_MAX;
 
 const PATIENCE: Duration = Duration::from_secs(60);
-/// How long a connection beyond the bound has to send its request, and any other to close.
+/// How long an unwelcome connection has to send its request, and any other to close.
 const GRACE: Duration = Duration::from_secs(1);
-/// Hyper refuses a larger head unread. Below this, we can say exactly what is wrong.
-const HEAD_BYTES_PARSED_MAX: usize = 8 * HEADER_BYTES_MAX;
 const STREAMS_MAX: u32 = 4096;
+/// What TLS holds for a connection, and what a client's first message can add to that.
+const TLS_BYTES: usize = 24 << 10;
+const HANDSHAKE_BYTES: usize = 64 << 10;
 
 /// Starts an HTTP/2 stream within its connection's task, so that a refusal needs none of its own.
 #[derive(Clone)]
@@ -80,32 +80,25 @@ pub(super) async fn serve(
     http: &Builder<Eager>,
     edge: Arc<impl Edge>,
 ) {
-    let (idle_since, untaken) = (Instant::now(), Vec::new());
-    let activity = Activity {
-        requests: 0,
-        ready: 0,
-        is_quiet: true,
-        is_http2: false,
-        is_corked: false,
-        idle_since,
-        untaken,
-    };
     let opened_by = Instant::now() + if occupant.is_unwelcome() { GRACE } else { PATIENCE };
     let Ok(peer) = socket.peer_addr().map(|peer| peer.ip()) else { return };
+    let mut arrivals = Arrivals::new(&socket);
     let start = proxy_protocol::open(&mut socket, peer, &proxies);
     let Some(start) = opening(&occupant, opened_by, start).await else { return };
     let tls = certificates.filter(|_| start.first_byte == HANDSHAKE_RECORD);
     let scheme = if tls.is_some() || start.was_secure { Scheme::Https } else { Scheme::Http };
     occupant.private = tls.is_some() || peer.to_canonical().is_loopback();
     occupant.client = Client::new(start.address, scheme, &proxies);
-    let connection = Arc::new(Connection { edge, occupant, activity: activity.into() });
-    let socket = Lingering::new(socket);
-    let Some(tls) = tls else { return connection.run(http, socket).await };
+    arrivals.opened(tls.is_some());
+    let (connection, socket) = (Arc::new(Connection { edge, occupant }), Lingering::new(socket));
+    let Some(tls) = tls else { return connection.run(http, socket, arrivals).await };
     // Boxed, so that a plain connection does not pay for the room that TLS takes.
     Box::pin(async {
-        if let Some(stream) = opening(&connection.occupant, opened_by, tls.accept(socket)).await {
-            connection.run(http, stream).await;
-        }
+        let occupant = &connection.occupant;
+        occupant.activity.lock().fixed_bytes += TLS_BYTES + HANDSHAKE_BYTES;
+        let Some(stream) = opening(occupant, opened_by, tls.accept(socket)).await else { return };
+        occupant.activity.lock().fixed_bytes -= HANDSHAKE_BYTES;
+        connection.run(http, stream, arrivals).await;
     })
     .await;
 }
@@ -113,60 +106,47 @@ pub(super) async fn serve(
 async fn opening<T>(
     occupant: &Occupant,
     by: Instant,
-    step: impl Future<Output = std::io::Result<T>>,
+    step: impl Future<Output = io::Result<T>>,
 ) -> Option<T> {
+    let step = pin!(timeout_at(by, step));
     tokio::select! {
         biased;
-        done = timeout_at(by, step) => done.ok()?.ok(),
+        done = occupant.unless_evicted(step) => done?.ok()?.ok(),
         () = dismissed(occupant) => None,
     }
 }
 
 async fn dismissed(occupant: &Occupant) {
-    occupant.closing.begun().await;
+    occupant.occupancy.closing.begun().await;
     tokio::time::sleep(GRACE).await;
 }
 
 struct Connection<E> {
     edge: Arc<E>,
     occupant: Occupant,
-    activity: Mutex<Activity>,
-}
-
-struct Activity {
-    /// Those whose answers hyper has not taken whole.
-    requests: usize,
-    /// Those of them that have an answer, so that it is the client's turn.
-    ready: usize,
-    is_quiet: bool,
-    is_http2: bool,
-    /// This poll of the connection has taken an HTTP/2 request, and may take many more.
-    is_corked: bool,
-    idle_since: Instant,
-    /// When each large answer was ready, oldest first. Its bytes keep the other half alive.
-    untaken: Vec<(Instant, Weak<()>)>,
 }
 
 impl<E: Edge> Connection<E> {
     async fn run(
         self: Arc<Self>,
         http: &Builder<Eager>,
-        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        socket: impl Socket + AsyncWrite + Send + 'static,
+        arrivals: Arrivals,
     ) {
-        let service = service_fn(|request| Busy::new(self.clone(), &request).respond(request));
-        let socket = TokioIo::new(Outlet::new(socket, self.clone()));
-        let mut served = pin!(http.serve_connection(socket, service));
-        let overstayed = async || match self.occupant.is_unwelcome() {
+        let service = service_fn(|request| self.clone().respond(request));
+        let socket = TokioIo::new(Outlet::new(socket, Inlet::new(arrivals), self.clone()));
+        let (occupant, mut served) = (&self.occupant, pin!(http.serve_connection(socket, service)));
+        let overstayed = async || match occupant.is_unwelcome() {
             true => tokio::time::sleep(GRACE).await,
             false => self.dawdled().await,
         };
         tokio::select! {
             biased;
-            _ = self.uncorked(served.as_mut()) => return,
+            _ = occupant.unless_evicted(served.as_mut()) => return,
             () = overstayed() => served.as_mut().graceful_shutdown(),
-            () = dismissed(&self.occupant) => served.as_mut().graceful_shutdown(),
+            () = dismissed(occupant) => served.as_mut().graceful_shutdown(),
         }
-        let mut served = self.uncorked(served);
+        let mut served = occupant.unless_evicted(served);
         if tokio::time::timeout(GRACE, &mut served).await.is_err() {
             tokio::select! {
                 _ = served => {}
@@ -176,19 +156,9 @@ impl<E: Edge> Connection<E> {
         }
     }
 
-    fn uncorked<F: Future>(
-        &self,
-        mut served: Pin<&mut F>,
-    ) -> impl Future<Output = F::Output> + Unpin {
-        poll_fn(move |context| {
-            self.activity().is_corked = false;
-            served.as_mut().poll(context)
-        })
-    }
-
     async fn dawdled(&self) {
         loop {
-            let deadline = self.activity().waiting_since() + PATIENCE;
+            let deadline = self.occupant.activity.lock().waiting_since() + PATIENCE;
             if deadline <= Instant::now() {
                 return;
             }
@@ -198,147 +168,53 @@ impl<E: Edge> Connection<E> {
 
     /// A stopping node does not wait for a client that has its answers, and is slow to hang up.
     async fn finished(&self) {
-        self.occupant.closing.begun().await;
-        while !self.activity().has_delivered_all() {
+        self.occupant.occupancy.closing.begun().await;
+        while !self.occupant.activity.lock().has_been_idle_for(GRACE) {
             tokio::time::sleep(GRACE).await;
         }
     }
 
-    fn activity(&self) -> MutexGuard<'_, Activity> {
-        lock(&self.activity)
-    }
-}
-
-impl Activity {
-    fn watch(&mut self, answer: Bytes) -> Bytes {
-        (self.ready, self.idle_since) = (self.ready + 1, Instant::now());
-        if answer.len() <= UNCOUNTED_BYTES_MAX {
-            return answer;
+    /// The request counts from now, and not from the future's first poll.
+    fn respond(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = io::Result<Response<Payload>>> {
+        let (head, body) = request.into_parts();
+        let bytes = if E::CLAIMS_REQUESTS { 0 } else { REQUEST_BYTES + request_weight(&head) };
+        let mut body = Body::new(body, &self.occupant.activity, bytes);
+        async move {
+            let Connection { edge, occupant } = &*self;
+            let mut answer = match headers::check(&head) {
+                Ok(()) => edge.answer(&head, &mut body, occupant).await,
+                Err(problem) => edge.refuse(&head, problem),
+            };
+            if answer.extensions().get::<Withheld>().is_some() {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
+            if head.version != Version::HTTP_2 && (occupant.must_leave() || !body.is_read()) {
+                answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            // Hyper frames the others alike, and for less.
+            if head.method == Method::HEAD {
+                reply::frame(&mut answer, &head.method);
+            }
+            let (mut exchange, length) = (body.end(head.version), answer.body().len());
+            exchange.answer(weight(answer.headers()), length, length.min(E::UNCLAIMED_BYTES_MAX));
+            if head.version == Version::HTTP_2 {
+                // A connection whose client does not read is not polled for this answer.
+                occupant.settle();
+            }
+            Ok(answer.map(|bytes| Payload::new(bytes, exchange)))
         }
-        let alive = Arc::new(());
-        self.forget_taken();
-        self.untaken.push((self.idle_since, Arc::downgrade(&alive)));
-        tie(answer, alive)
-    }
-
-    /// Since when it has been the client's turn.
-    fn waiting_since(&mut self) -> Instant {
-        self.forget_taken();
-        match self.untaken.first() {
-            Some((ready, _)) => *ready,
-            None if self.requests > self.ready => Instant::now(),
-            None => self.idle_since,
-        }
-    }
-
-    fn has_delivered_all(&mut self) -> bool {
-        self.forget_taken();
-        self.requests == 0 && self.untaken.is_empty() && self.idle_since.elapsed() >= GRACE
-    }
-
-    fn forget_taken(&mut self) {
-        self.untaken.retain(|(_, alive)| alive.strong_count() > 0);
     }
 }
 
 impl<E: Edge> Answering for Arc<Connection<E>> {
-    fn flushed(&self) {
-        let mut activity = self.activity();
-        activity.is_quiet = activity.requests == 0 && !activity.is_http2;
-    }
-
-    fn is_quiet(&self) -> bool {
-        self.activity().is_quiet
-    }
-
-    fn is_corked(&self) -> bool {
-        self.activity().is_corked
+    fn occupant(&self) -> &Occupant {
+        &self.occupant
     }
 
     fn refuse(&self, problem: Problem) -> Answer {
         self.edge.refuse(&Request::new(()).into_parts().0, problem)
     }
-}
-
-/// Counts a request until it is abandoned, or hyper has all of its answer.
-struct Busy<E>(Arc<Connection<E>>);
-
-impl<E: Edge> Busy<E> {
-    fn new(connection: Arc<Connection<E>>, request: &Request<Incoming>) -> Busy<E> {
-        let mut activity = connection.activity();
-        activity.requests += 1;
-        (activity.is_quiet, activity.is_http2) = (false, request.version() == Version::HTTP_2);
-        activity.is_corked = activity.is_http2;
-        drop(activity);
-        Busy(connection)
-    }
-
-    async fn respond(self, request: Request<Incoming>) -> Result<Response<Payload<E>>, Infallible> {
-        let Connection { edge, occupant, .. } = &*self.0;
-        let (head, body) = request.into_parts();
-        let mut body = Body::new(body);
-        let admitted = match occupant.is_unwelcome() {
-            true => Err(Code::Overloaded.because("this node has too many connections")),
-            false => headers::check(&head),
-        };
-        let mut answer = match admitted {
-            Ok(()) => edge.answer(&head, &mut body, occupant).await,
-            Err(problem) => edge.refuse(&head, problem),
-        };
-        if head.version == Version::HTTP_2 {
-            body.linger();
-        } else if occupant.must_leave() || !body.is_read() {
-            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        // Hyper frames the others alike, and for less.
-        if head.method == Method::HEAD {
-            reply::frame(&mut answer, &head.method);
-        }
-        let answer = answer.map(|bytes| self.0.activity().watch(bytes));
-        Ok(answer.map(|bytes| Payload { bytes, busy: self }))
-    }
-}
-
-impl<E> Drop for Busy<E> {
-    fn drop(&mut self) {
-        let mut activity = lock(&self.0.activity);
-        activity.requests -= 1;
-        activity.idle_since = Instant::now();
-    }
-}
-
-struct Payload<E> {
-    bytes: Bytes,
-    busy: Busy<E>,
-}
-
-impl<E> Drop for Payload<E> {
-    fn drop(&mut self) {
-        lock(&self.busy.0.activity).ready -= 1;
-    }
-}
-
-impl<E> hyper::body::Body for Payload<E> {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        _: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let bytes = std::mem::take(&mut self.bytes);
-        Poll::Ready((!bytes.is_empty()).then(|| Ok(Frame::data(bytes))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.bytes.is_empty()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.bytes.len() as u64)
-    }
-}
-
-fn lock(activity: &Mutex<Activity>) -> MutexGuard<'_, Activity> {
-    activity.lock().expect("a panic ends the process")
 }

@@ -11,6 +11,9 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Sleep;
+use tokio_rustls::server::TlsStream;
+
+use super::inlet::Socket;
 
 pub(super) const LINGER_MAX: Duration = Duration::from_secs(10);
 /// Up to this, a copy and a `send` cost less than a `writev`, which passes through the file layer.
@@ -25,6 +28,18 @@ pub(super) struct Lingering {
 impl Lingering {
     pub fn new(stream: TcpStream) -> Lingering {
         Lingering { stream, closing: None }
+    }
+}
+
+impl Socket for Lingering {
+    fn tcp(&self) -> &TcpStream {
+        &self.stream
+    }
+}
+
+impl Socket for TlsStream<Lingering> {
+    fn tcp(&self) -> &TcpStream {
+        self.get_ref().0.tcp()
     }
 }
 

@@ -1,38 +1,50 @@
 //! The two HTTP listeners, for calls and for control. They parse and render, and decide nothing.
 
+mod activity;
+mod arrival;
 mod body;
 mod call;
 mod client;
 mod closing;
 mod connection;
 mod control;
+mod frames;
+mod inlet;
 mod linger;
 mod listener;
+mod occupancy;
 mod outlet;
+mod payload;
 mod proxy_protocol;
 #[cfg(test)]
 mod tests;
 mod tls;
 
-#[cfg(test)]
-use bytes::Bytes;
-#[cfg(test)]
-use http::StatusCode;
 use http::request::Parts;
 use torpor_messages::{Answer, answer_of, headers, invalid, json_line, problem_answer, reply};
 use torpor_model::Problem;
 
 use self::body::Body;
-pub(crate) use self::call::CallEdge;
+pub(crate) use self::call::{CallEdge, SEAT_BYTES};
 use self::client::Client;
 pub(crate) use self::client::Proxies;
 pub(crate) use self::control::{ControlEdge, Health, Watched};
-use self::listener::Occupant;
-pub(crate) use self::listener::{Listener, Occupancy};
+pub(crate) use self::listener::Listener;
+use self::occupancy::Occupant;
+pub(crate) use self::occupancy::{Crowd, Occupancy};
 pub(crate) use self::tls::Certificates;
 pub(crate) use torpor_messages::headers::{HEADERS_PARSED_MAX, strip as strip_hop_headers};
 
+/// An extension of an answer that must not be sent. Its stream or connection is broken instead.
+#[derive(Clone)]
+struct Withheld;
+
 pub(crate) trait Edge: Send + Sync + 'static {
+    /// Whether it counts the memory of its open requests. Otherwise their connections do.
+    const CLAIMS_REQUESTS: bool = false;
+    /// The most that an answer's body can have without a claim. Its connection counts that.
+    const UNCLAIMED_BYTES_MAX: usize = 1 << 20;
+
     /// The future is dropped if the client hangs up.
     fn answer(
         &self,

@@ -15,31 +15,29 @@ use torpor_model::Problem;
 use torpor_model::Size;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
-use super::{Answer, invalid};
+use super::activity::Output;
+use super::inlet::{Inlet, Socket};
+use super::{Answer, Occupant, invalid};
 
 /// Half of what hyper gathers for one write.
 const CORKED_BYTES_MAX: usize = 8 << 10;
 
 pub(super) trait Answering: Unpin {
-    /// All that hyper had to write is written.
-    fn flushed(&self);
-    /// Whether this is not HTTP/2, and all requests had their answers at the last flush.
-    fn is_quiet(&self) -> bool;
-    /// Whether a small write should wait for the connection's next poll.
-    fn is_corked(&self) -> bool;
+    fn occupant(&self) -> &Occupant;
     fn refuse(&self, problem: Problem) -> Answer;
 }
 
 pub(super) struct Outlet<S, A> {
     stream: S,
+    inlet: Inlet,
     answering: A,
     /// What is left to write of ours.
     replacement: Option<Bytes>,
 }
 
 impl<S, A> Outlet<S, A> {
-    pub fn new(stream: S, answering: A) -> Outlet<S, A> {
-        Outlet { stream, answering, replacement: None }
+    pub fn new(stream: S, inlet: Inlet, answering: A) -> Outlet<S, A> {
+        Outlet { stream, inlet, answering, replacement: None }
     }
 }
 
@@ -70,9 +68,10 @@ fn encode(answer: &Answer, bare: &[u8]) -> Bytes {
 
 type Polled<T> = Poll<io::Result<T>>;
 
-impl<S: AsyncRead + Unpin, A: Unpin> AsyncRead for Outlet<S, A> {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
-        Pin::new(&mut self.stream).poll_read(cx, buf)
+impl<S: Socket, A: Answering> AsyncRead for Outlet<S, A> {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
+        let Outlet { stream, inlet, answering, .. } = self.get_mut();
+        inlet.poll_read(stream, answering.occupant(), cx, buf)
     }
 }
 
@@ -86,13 +85,17 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
         cx: &mut Context,
         bufs: &[IoSlice],
     ) -> Polled<usize> {
-        let Outlet { stream, answering, replacement } = self.get_mut();
+        let Outlet { stream, answering, replacement, .. } = self.get_mut();
+        let mut activity = answering.occupant().activity.lock();
         let length = bufs.iter().map(|buf| buf.len()).sum();
-        if length < CORKED_BYTES_MAX && answering.is_corked() {
+        if length < CORKED_BYTES_MAX && activity.is_corked {
+            activity.output = activity.output.max(Output::Corked);
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
-        if replacement.is_none() && answering.is_quiet() {
+        // Until the flush that follows every write.
+        activity.output = Output::Blocked;
+        if replacement.is_none() && activity.is_quiet {
             let problem = bufs.first().and_then(|bare| cause(bare));
             *replacement = problem.map(|problem| encode(&answering.refuse(problem), &bufs[0]));
         }
@@ -111,8 +114,11 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        self.answering.flushed();
-        Pin::new(&mut self.stream).poll_flush(cx)
+        let flushed = Pin::new(&mut self.stream).poll_flush(cx);
+        let mut activity = self.answering.occupant().activity.lock();
+        activity.is_quiet = activity.is_idle() && !activity.is_http2;
+        activity.output = if flushed.is_ready() { Output::Flushed } else { Output::Blocked };
+        flushed
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {

@@ -4,7 +4,8 @@ use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use http::Request;
+use bytes::Bytes;
+use http::{Request, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use hyper::client::conn::{http1, http2};
@@ -30,6 +31,9 @@ impl Edge for Measuring {
         let tenant = tenant(head.uri.path().trim_start_matches('/'));
         let read = async {
             occupant.serve(head, tenant.as_ref())?;
+            if head.uri.query() == Some("forever") {
+                std::future::pending::<()>().await;
+            }
             body.read(MIB, WAIT_MAX, self.0.open(tenant.clone())).await
         };
         match read.await {
@@ -46,7 +50,8 @@ impl Edge for Measuring {
 async fn bind(connections_max: usize) -> (Listener, SocketAddr) {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = socket.local_addr().unwrap();
-    (Listener::new(socket, connections_max).unwrap(), address)
+    let bound = Crowd { connections: connections_max, bytes: 64 * MIB };
+    (Listener::new(socket, bound).unwrap(), address)
 }
 
 async fn start(connections_max: usize, budget: &Shares) -> SocketAddr {
@@ -106,13 +111,46 @@ async fn without_room_a_large_body_is_refused_and_a_small_one_is_not() {
 }
 
 #[tokio::test]
-async fn a_connection_beyond_the_bound_is_told_so() {
+async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
     let address = start(8, &Shares::new(MIB)).await;
-    let mut idle = Vec::new();
+    let mut working = Vec::new();
     for _ in 0..7 {
-        idle.push(TcpStream::connect(address).await.unwrap());
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        // Once the first is answered, the second has begun.
+        stream
+            .write_all(b"GET /acme HTTP/1.1\r\n\r\nGET /acme?forever HTTP/1.1\r\n\r\n")
+            .await
+            .unwrap();
+        stream.read_exact(&mut [0]).await.unwrap();
+        working.push(stream);
     }
-    assert!(post(address, "", 0).await.contains("too many connections"));
+    let refused = async { while !post(address, "", 0).await.contains("too many connections") {} };
+    tokio::time::timeout(WAIT_MAX, refused).await.unwrap();
+}
+
+#[tokio::test]
+async fn connections_that_keep_the_node_waiting_make_room_and_idle_ones_go_first() {
+    let address = start(16, &Shares::new(MIB)).await;
+    let unfinished = b"POST /acme HTTP/1.1\r\nconnection: close\r\ncontent-length: 2\r\n\r\n1";
+    let mut uploading = TcpStream::connect(address).await.unwrap();
+    uploading.write_all(unfinished).await.unwrap();
+    let mut flood = Vec::new();
+    for start in [&b""[..], b"GET / HTTP/1.1\r\nx:", b"GET /other HTTP/1.1\r\n\r\n"].repeat(16) {
+        flood.push(TcpStream::connect(address).await.unwrap());
+        flood.last_mut().unwrap().write_all(start).await.unwrap();
+    }
+    assert!(post(address, "", 1).await.ends_with("got 1"));
+    let mut answer = String::new();
+    uploading.write_all(b"2").await.unwrap();
+    uploading.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.ends_with("got 2"), "{answer}");
+
+    for tenant in 0..48 {
+        let head = format!("POST /t{tenant} HTTP/1.1\r\ncontent-length: 2\r\n\r\n1");
+        flood.push(TcpStream::connect(address).await.unwrap());
+        flood.last_mut().unwrap().write_all(head.as_bytes()).await.unwrap();
+    }
+    assert!(post(address, "", 1).await.ends_with("got 1"));
 }
 
 #[tokio::test]
@@ -205,7 +243,7 @@ async fn an_http2_stream_outlasts_the_goaway_of_a_listener_that_closes() {
 #[tokio::test]
 async fn connections_that_nobody_accepts_are_visible() {
     let (listener, address) = bind(8).await;
-    let backlog = || listener.occupancy().levels("backlog", "connections").next().unwrap().depth;
+    let backlog = || listener.occupancy().levels(["backlog", "", ""]).next().unwrap().depth;
     assert_eq!(backlog(), 0);
     let _waiting = [TcpStream::connect(address).await, TcpStream::connect(address).await];
     let seen = async {

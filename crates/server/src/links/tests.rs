@@ -120,7 +120,7 @@ struct End {
 impl End {
     /// One of two members. Only the first dials, and it dials `address`.
     fn start(dir: &Path, node: NodeId, listener: TcpListener, address: &str) -> End {
-        let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1), 1, &Room::new(1));
+        let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1), 1, &Room::new(1, 1));
         let files = Arc::new(CodeFiles::new(&dir.join(format!("data{}", node.0))));
         files.open().unwrap();
         let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use torpor_cell::CpuBaseline;
-use torpor_model::{Name, Span};
+use torpor_model::{Name, Size, Span};
 
 use super::collection::CollectionConfig;
 use super::sizing::{hosts_for, machine_cores};
@@ -18,6 +18,7 @@ use crate::outbound::OutboundConfig;
 pub const DEFAULT_DOMAIN: &str = "localhost";
 
 const CORES_MAX: u16 = 1024;
+const MEMORY_MIN: Size = Size(512 << 20);
 /// A restart, an election and a roll call fit in it.
 const REPLACE_AFTER_MIN: Span = Span(std::time::Duration::from_secs(15));
 
@@ -43,6 +44,8 @@ pub struct NodeConfig {
     pub domain: String,
     /// Without it, every core that the process may use.
     pub cores: Option<u16>,
+    /// Without it, the cores' share of what the process may use.
+    pub memory: Option<Size>,
     /// Without it, as many as suit the cores and the memory.
     pub cells: Option<u32>,
     /// How long a member may be silent before it is replaced. That of the root's leader counts.
@@ -137,6 +140,10 @@ impl NodeConfig {
         }
         let cores_fit = self.cores.is_none_or(|cores| (1..=CORES_MAX).contains(&cores));
         ensure!(cores_fit, "cores must be from 1 to {CORES_MAX}");
+        ensure!(
+            self.memory.is_none_or(|it| it >= MEMORY_MIN),
+            "memory must be at least {MEMORY_MIN}"
+        );
         ensure!(self.cells != Some(0), "cells must be at least 1");
         let patient = self.replace_after.is_none_or(|span| span >= REPLACE_AFTER_MIN);
         ensure!(patient, "replace_after must be at least {REPLACE_AFTER_MIN}");
@@ -187,6 +194,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         for (text, cause) in [
             (format!("{FILE}core = 2"), "unknown field `core`"),
+            (format!("{FILE}memory = '512KiB'"), "memory must be at least 512MiB"),
             (format!("{FILE}cores = 0"), "cores must be from 1"),
             (format!("{FILE}cores = 2\ncells = 70000"), "1 to 65536 cells, not 70000"),
             (format!("{FILE}replace_after = '1s'"), "replace_after must be at least 15s"),

@@ -165,6 +165,7 @@ impl Founder {
             trusted_proxies: self.trusted_proxies.clone(),
             domain: domain.into(),
             cores,
+            memory: None,
             cells,
             collection: Default::default(),
             replace_after: None,

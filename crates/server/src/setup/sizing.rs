@@ -7,6 +7,9 @@ use rustix::process::{Resource, Rlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use torpor_cell::CELLS_MAX;
 use torpor_core::config::Bounds;
+use torpor_model::Size;
+
+use crate::edge::{Crowd, SEAT_BYTES};
 
 const MIB: usize = 1 << 20;
 
@@ -35,10 +38,13 @@ pub(crate) struct Sizing {
     pub call_threads: usize,
     pub link_threads: usize,
     pub store_readers: usize,
-    pub call_connections: usize,
-    pub control_connections: usize,
+    pub call_connections: Crowd,
+    pub control_connections: Crowd,
     pub outbound_connections: usize,
-    /// Request and response bodies at the call listener.
+    /// The budget of which the connections, the seats and the bodies are parts.
+    pub client_bytes: usize,
+    pub seats: usize,
+    /// Large heads and bodies at the call listener. A quarter as much is for responses that wait.
     pub body_bytes: usize,
     /// Bodies at the control listener.
     pub upload_bytes: usize,
@@ -76,17 +82,19 @@ impl Machine {
         Ok(Machine { cores: machine_cores(), memory_bytes: memory_bytes as usize, descriptors })
     }
 
-    /// A node that is given some of the cores takes the same share of the memory.
+    /// A node that is given some of the cores takes the same share of the memory, unless told how much.
     pub fn size(
         self,
         cores: Option<u16>,
+        memory: Option<Size>,
         cells: Option<u32>,
         peer_sockets: usize,
     ) -> anyhow::Result<Sizing> {
         let node_cores = cores.unwrap_or(self.cores);
         let cores = usize::from(node_cores);
-        let memory_bytes =
+        let share =
             self.memory_bytes / usize::from(self.cores) * usize::from(node_cores.min(self.cores));
+        let memory_bytes = memory.map_or(share, |it| self.memory_bytes.min(it.0 as usize));
         let cells_per_core =
             (memory_bytes / cores / MEMORY_BYTES_PER_CELL).clamp(1, CELLS_PER_CORE);
         let cells = cells.unwrap_or((cores * cells_per_core) as u32);
@@ -103,11 +111,11 @@ impl Machine {
         let control_connections = (connections / 4).min(4096);
         let code_cache_bytes_per_host =
             (memory_bytes / 4 / usize::from(hosts)).clamp(64 * MIB, 1024 * MIB);
-        // At the least, one tenant's share leaves room for another's largest body.
-        let body_bytes = (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB);
-        let taken_bytes = code_cache_bytes_per_host * usize::from(hosts) + body_bytes;
+        let client_bytes = (memory_bytes / 8 * 3).clamp(192 * MIB, 8192 * MIB);
+        let sixteenths = |parts: usize| client_bytes / 16 * parts;
+        let taken_bytes = code_cache_bytes_per_host * usize::from(hosts) + client_bytes;
         // The last third is for compiles, the store, and what guests hold outside their budget.
-        let guest_bytes = (memory_bytes.saturating_sub(taken_bytes) / 3 * 2).max(memory_bytes / 4);
+        let guest_bytes = (memory_bytes.saturating_sub(taken_bytes) / 3 * 2).max(memory_bytes / 3);
         Ok(Sizing {
             hosts,
             cells,
@@ -119,11 +127,17 @@ impl Machine {
             call_threads: (cores - cores / 4).min(24),
             link_threads: cores.div_ceil(4).min(4),
             store_readers: cores.clamp(2, 4),
-            call_connections: connections - control_connections,
-            control_connections,
+            call_connections: Crowd {
+                connections: connections - control_connections,
+                bytes: sixteenths(3),
+            },
+            control_connections: Crowd { connections: control_connections, bytes: sixteenths(1) },
             outbound_connections,
-            body_bytes,
-            upload_bytes: (memory_bytes / 4).clamp(256 * MIB, 2048 * MIB),
+            client_bytes,
+            // An operator who asks for more cells than suit the memory can still fill them.
+            seats: (sixteenths(2) / SEAT_BYTES).max(2 * cells as usize),
+            body_bytes: sixteenths(8),
+            upload_bytes: (memory_bytes / 8).clamp(256 * MIB, 2048 * MIB),
         })
     }
 }
@@ -159,7 +173,7 @@ mod tests {
         let machine = Machine { cores: 8, memory_bytes: 8192 * MIB, descriptors: 4096 };
         for (cells, cores, hosts) in [(1, 8, 1), (100, 8, 8), (4096, 2, 4), (7, 4, 4), (1031, 1, 2)]
         {
-            let bounds = machine.size(Some(cores), Some(cells), 0).unwrap().bounds();
+            let bounds = machine.size(Some(cores), None, Some(cells), 0).unwrap().bounds();
             let total =
                 u32::from(bounds.hosts) * bounds.cells_per_host - u32::from(bounds.hosts_short);
             assert_eq!((bounds.hosts, total), (hosts, cells));
@@ -169,10 +183,11 @@ mod tests {
     #[test]
     fn a_small_machine_gets_fewer_cells_and_connections() {
         let machine = Machine { cores: 2, memory_bytes: 1024 * MIB, descriptors: 1024 };
-        let sizing = machine.size(None, None, 20).unwrap();
+        let sizing = machine.size(None, None, None, 20).unwrap();
         assert_eq!((sizing.hosts, sizing.cells), (2, 128));
-        assert!(sizing.call_connections + sizing.control_connections < 1024 - 20);
-        let error = machine.size(None, None, 1000).unwrap_err().to_string();
+        let listeners = [sizing.call_connections, sizing.control_connections];
+        assert!(listeners.iter().map(|it| it.connections).sum::<usize>() < 1024 - 20);
+        let error = machine.size(None, None, None, 1000).unwrap_err().to_string();
         assert!(error.contains("the hard limit (ulimit -Hn) is 1024"), "{error}");
     }
 }

@@ -32,8 +32,12 @@ impl ControlEdge {
             &self.watched;
         let Inspection { status, cluster, tables, mut levels, .. } = self.inputs.inspect().await;
         levels.extend(self.inputs.levels());
-        levels.extend(calls.levels("call_backlog", "call_connections"));
-        levels.extend(control.levels("control_backlog", "control_connections"));
+        levels.extend(calls.levels(["call_backlog", "call_connections", "call_connection_bytes"]));
+        levels.extend(control.levels([
+            "control_backlog",
+            "control_connections",
+            "control_connection_bytes",
+        ]));
         levels.extend(room.levels());
         levels.extend(links.levels());
         levels.extend(self.code.levels());

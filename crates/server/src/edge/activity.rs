@@ -1,0 +1,328 @@
+//! What one connection is doing: whose turn it is, and how much memory it makes the node hold.
+//!
+//! Hyper does not say what it holds, so the bytes are estimates from above, by what went in and what
+//! has not come out. `journal/client-memory.md` compares them with measurements.
+
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::Waker;
+use std::time::Duration;
+
+use http::HeaderMap;
+use http::request::Parts;
+use tokio::time::Instant;
+
+use super::headers;
+
+/// The task, the socket and hyper's first buffers.
+pub(super) const CONNECTION_BYTES: usize = 20 << 10;
+/// Each of hyper's two buffers for HTTP/1 begins at this. They double as needed, and stay so.
+pub(super) const BUFFER_BYTES: usize = 8 << 10;
+/// A request's task and its stream, from its head until its answer is written.
+pub(super) const REQUEST_BYTES: usize = 4 << 10;
+/// What is left of a request once its answer's head is in hyper's queue, or its body is discarded.
+const STREAM_BYTES: usize = 1 << 10;
+/// What the kernel and TLS hold for a client that does not read.
+const BLOCKED_BYTES: usize = 96 << 10;
+/// Beyond this, what waits for a client is more than a passing batch.
+const BACKLOG_BYTES: usize = 64 << 10;
+/// Only answers over this size are each given a time in which to be taken.
+const TIMED_BYTES_MIN: usize = 2 << 10;
+/// A parsed header, beside its text.
+const FIELD_BYTES: usize = 128;
+
+/// The memory that headers take.
+pub(super) fn weight(fields: &HeaderMap) -> usize {
+    headers::size(fields) + FIELD_BYTES * fields.len()
+}
+
+pub(super) fn request_weight(head: &Parts) -> usize {
+    let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    head.method.as_str().len() + target + weight(&head.headers)
+}
+
+#[derive(Clone)]
+pub(super) struct Shared(Arc<Mutex<Activity>>);
+
+pub(super) struct Activity {
+    /// The requests at each stage.
+    stages: [usize; 5],
+    idle_since: Instant,
+    /// When each large answer was ready, oldest first. Its `Exchange` keeps the other half alive.
+    untaken: Vec<(Instant, Weak<()>)>,
+
+    pub is_http2: bool,
+    /// This is not HTTP/2, and all requests had their answers at the last flush.
+    pub is_quiet: bool,
+    /// This poll of the connection has taken an HTTP/2 request, and may take many more.
+    pub is_corked: bool,
+    pub output: Output,
+    pub arrival: Arrival,
+
+    /// For its protocols. It does not depend on what the client does next.
+    pub fixed_bytes: usize,
+    /// A head that is not complete.
+    pub unfinished_bytes: usize,
+    /// The heads of answers since hyper last wrote all that it had.
+    unsent_bytes: usize,
+    exchange_bytes: usize,
+    /// HTTP/1 keeps the buffer that its widest answers needed.
+    widest_bytes: usize,
+    backlog_since: Option<Instant>,
+    /// What its listener has counted for it.
+    pub charged_bytes: usize,
+
+    pub polls: u64,
+    /// None until its first poll.
+    waker: Option<Waker>,
+    /// It is to close, to make room.
+    is_evicted: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Output {
+    Flushed,
+    Corked,
+    Blocked,
+}
+
+/// When the requests that hyper has read arrived.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Arrival {
+    pub at: torpor_model::Instant,
+    /// How many are left, and when the last of them did, if that is known to be later.
+    pub last: Option<(usize, torpor_model::Instant)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stage {
+    /// It has a body, which nobody reads yet.
+    Unattended,
+    /// Its body is awaited.
+    Uploading,
+    Running,
+    /// Its answer is not yet written.
+    Answered,
+    /// Its answer is on its way, and the rest of its body is discarded.
+    Lingering,
+}
+
+/// What closing a connection would cost its client, least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    Nothing,
+    /// Uploads or answers, which wait for that client.
+    Transfers,
+    /// Also calls that are running. Only a backlog justifies that.
+    Calls,
+}
+
+impl Shared {
+    pub fn new() -> Shared {
+        Shared(Arc::new(Mutex::new(Activity {
+            stages: Default::default(),
+            idle_since: Instant::now(),
+            untaken: Vec::new(),
+            is_http2: false,
+            is_quiet: true,
+            is_corked: false,
+            output: Output::Flushed,
+            arrival: Arrival::default(),
+            fixed_bytes: CONNECTION_BYTES,
+            unfinished_bytes: 0,
+            unsent_bytes: 0,
+            exchange_bytes: 0,
+            backlog_since: None,
+            widest_bytes: 0,
+            charged_bytes: 0,
+            polls: 0,
+            waker: None,
+            is_evicted: false,
+        })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Activity> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    /// Counts a request that holds `bytes`, and says when it arrived.
+    pub fn begin(&self, stage: Stage, bytes: usize) -> (Exchange, torpor_model::Instant) {
+        let mut activity = self.lock();
+        (activity.is_quiet, activity.is_corked) = (false, activity.is_http2);
+        if !activity.is_http2 {
+            activity.unfinished_bytes = 0;
+        }
+        // It was idle when it was chosen, and is no longer.
+        activity.is_evicted &= !activity.is_idle() || activity.backlog_since.is_some();
+        (self.count(&mut activity, stage, bytes), activity.arrival.take())
+    }
+
+    fn count(&self, activity: &mut Activity, stage: Stage, bytes: usize) -> Exchange {
+        activity.stages[stage as usize] += 1;
+        activity.exchange_bytes += bytes;
+        Exchange { activity: self.clone(), stage, bytes, _untaken: None }
+    }
+}
+
+impl Arrival {
+    fn take(&mut self) -> torpor_model::Instant {
+        match self.last.take() {
+            Some((1, last)) => return last,
+            Some((left @ 2.., last)) => self.last = Some((left - 1, last)),
+            _ => {}
+        }
+        self.at
+    }
+}
+
+impl Activity {
+    pub fn count(&self, stage: Stage) -> usize {
+        self.stages[stage as usize]
+    }
+
+    /// Whether every request's answer is written.
+    pub fn is_idle(&self) -> bool {
+        self.stages[..Stage::Lingering as usize].iter().all(|count| *count == 0)
+    }
+
+    fn is_working(&self) -> bool {
+        self.count(Stage::Unattended) + self.count(Stage::Running) > 0
+    }
+
+    pub fn has_unanswered(&self) -> bool {
+        self.is_working() || self.count(Stage::Uploading) > 0
+    }
+
+    /// What its client could make the node let go of.
+    pub fn backlog_bytes(&self) -> usize {
+        self.unfinished_bytes + self.unsent_bytes + self.exchange_bytes
+    }
+
+    /// More requests would only add to the answers that the client does not read.
+    pub fn is_clogged(&self) -> bool {
+        self.output == Output::Blocked && self.unsent_bytes > BACKLOG_BYTES
+    }
+
+    pub fn bytes(&self) -> usize {
+        let blocked = if self.output == Output::Blocked { BLOCKED_BYTES } else { 0 };
+        self.fixed_bytes + self.widest_bytes + self.backlog_bytes() + blocked
+    }
+
+    /// Call it when the bytes may have changed.
+    pub fn note_backlog(&mut self) {
+        let since = || self.backlog_since.unwrap_or_else(Instant::now);
+        self.backlog_since = (self.backlog_bytes() > BACKLOG_BYTES).then(since);
+    }
+
+    /// The connection's task must be the same every time.
+    pub fn begin_poll(&mut self, waker: &Waker) {
+        if self.waker.is_none() {
+            (self.waker, self.idle_since) = (Some(waker.clone()), Instant::now());
+        }
+        (self.polls, self.is_corked) = (self.polls + 1, false);
+    }
+
+    /// Says whether the connection is to close.
+    pub fn end_poll(&mut self) -> bool {
+        if !self.is_http2 && self.unsent_bytes > BUFFER_BYTES {
+            self.widest_bytes = self.widest_bytes.max(2 * self.unsent_bytes);
+        }
+        if self.output == Output::Flushed {
+            if self.unsent_bytes > BACKLOG_BYTES {
+                // It may have been clogged, and must read again.
+                self.wake();
+            }
+            self.unsent_bytes = 0;
+        }
+        self.is_evicted
+    }
+
+    pub fn evict(&mut self) {
+        self.is_evicted = true;
+        self.wake();
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.is_evicted
+    }
+
+    fn wake(&self) {
+        self.waker.iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// What closing it would cost, and for how long it has kept the node waiting. None if it must stay.
+    pub fn if_closed(&self, now: Instant) -> Option<(Loss, Duration)> {
+        let since = self.backlog_since.map_or(self.idle_since, |it| it.min(self.idle_since));
+        Some(match self.waker {
+            None => (Loss::Nothing, Duration::ZERO),
+            Some(_) if self.is_working() => (Loss::Calls, now - self.backlog_since?),
+            Some(_) if self.is_idle() && self.unsent_bytes == 0 => (Loss::Nothing, now - since),
+            Some(_) => (Loss::Transfers, now - since),
+        })
+    }
+
+    /// Since when the client has owed a request, or the taking of an answer. An upload has its own limit.
+    pub fn waiting_since(&mut self) -> Instant {
+        self.forget_taken();
+        match self.untaken.first() {
+            Some((ready, _)) => *ready,
+            None if self.has_unanswered() => Instant::now(),
+            None => self.idle_since,
+        }
+    }
+
+    pub fn has_been_idle_for(&self, span: Duration) -> bool {
+        self.is_idle() && self.idle_since.elapsed() >= span
+    }
+
+    fn forget_taken(&mut self) {
+        self.untaken.retain(|(_, alive)| alive.strong_count() > 0);
+    }
+}
+
+/// Counts a request and its bytes, until it is abandoned or its answer is written.
+pub(super) struct Exchange {
+    activity: Shared,
+    stage: Stage,
+    bytes: usize,
+    _untaken: Option<Arc<()>>,
+}
+
+impl Exchange {
+    /// For the rest of its body, which outlasts it.
+    pub fn linger(&self) -> Exchange {
+        self.activity.count(&mut self.activity.lock(), Stage::Lingering, 2 * STREAM_BYTES)
+    }
+
+    pub fn enter(&mut self, stage: Stage) {
+        let mut activity = self.activity.lock();
+        activity.stages[self.stage as usize] -= 1;
+        activity.stages[stage as usize] += 1;
+        self.stage = stage;
+        if stage != Stage::Running {
+            activity.idle_since = Instant::now();
+        }
+    }
+
+    /// Its answer has a body of `body_bytes`, of which the connection pays for `unclaimed_bytes`.
+    pub fn answer(&mut self, head_bytes: usize, body_bytes: usize, unclaimed_bytes: usize) {
+        self.enter(Stage::Answered);
+        let (mut activity, bytes) = (self.activity.lock(), REQUEST_BYTES + unclaimed_bytes);
+        activity.exchange_bytes += bytes;
+        activity.exchange_bytes -= std::mem::replace(&mut self.bytes, bytes);
+        activity.unsent_bytes += STREAM_BYTES + head_bytes;
+        if body_bytes > TIMED_BYTES_MIN {
+            let untaken = (activity.idle_since, Arc::downgrade(self._untaken.insert(Arc::new(()))));
+            activity.forget_taken();
+            activity.untaken.push(untaken);
+        }
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        let mut activity = self.activity.lock();
+        activity.stages[self.stage as usize] -= 1;
+        activity.exchange_bytes -= self.bytes;
+        activity.idle_since = Instant::now();
+    }
+}

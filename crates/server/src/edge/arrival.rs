@@ -1,0 +1,143 @@
+//! When the bytes that are read from a socket arrived in it. A deadline counts from then.
+//!
+//! Nearly always that is just now, and finding so costs one reading of the clock. After a freeze, a
+//! backlog or a wait in the accept queue, the kernel knows only when the *last* byte came. The others
+//! are dated at the earliest that they can have come, so a doubt never gives a call more time.
+//! No wall clock is involved. See `journal/unread-time.md`.
+
+use std::cell::RefCell;
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use torpor_cell::{TcpSilence, now};
+use torpor_model::Instant;
+
+/// How often a thread that has connections shows that it is running.
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// A wait up to this long may go uncounted.
+const UNCOUNTED_MAX: Duration = Duration::from_millis(40);
+/// What TLS may have taken from the socket, and not yet given out.
+const TLS_BUFFER_BYTES: u64 = 32 << 10;
+
+/// When this thread last served all its ready sockets. An idle thread and a frozen one both sleep
+/// in `epoll_wait`, and only a timer that is late tells them apart.
+struct Lookout(AtomicU64);
+
+impl Lookout {
+    fn of_this_thread() -> Arc<Lookout> {
+        thread_local!(static CURRENT: RefCell<Weak<Lookout>> = const { RefCell::new(Weak::new()) });
+        CURRENT.with_borrow(Weak::upgrade).unwrap_or_else(|| {
+            let lookout = Arc::new(Lookout(now().0.into()));
+            CURRENT.set(Arc::downgrade(&lookout));
+            tokio::spawn(lookout.clone().keep());
+            lookout
+        })
+    }
+
+    async fn keep(self: Arc<Self>) {
+        while Arc::strong_count(&self) > 1 {
+            let (began, next) = (now(), tokio::time::sleep(LOOK_INTERVAL));
+            // Each yield polls the kernel, and serves what it reports. One poll can be cut short.
+            tokio::task::yield_now().await;
+            tokio::task::yield_now().await;
+            self.0.store(began.0, Relaxed);
+            next.await;
+        }
+    }
+
+    /// The earliest that bytes can have come to a socket that was being waited for.
+    fn earliest(&self, now: Instant) -> Instant {
+        let looked = Instant(self.0.load(Relaxed));
+        if now - looked > UNCOUNTED_MAX { looked } else { now }
+    }
+}
+
+/// Follows one connection's reads.
+pub(super) struct Arrivals {
+    lookout: Arc<Lookout>,
+    /// No unread byte came before this.
+    earliest: Instant,
+    /// The socket was empty, and its next byte wakes the connection.
+    is_awaited: bool,
+    last_read: Instant,
+    bytes_read: u64,
+    /// For a socket that never runs empty: the bytes beyond this count came after that time.
+    mark: Option<(u64, Instant)>,
+}
+
+/// When the bytes of a read arrived.
+pub(super) enum Arrived {
+    Now(Instant),
+    /// `last` is for the last byte in the socket, behind which `queued` are not yet read.
+    Between {
+        first: Instant,
+        last: Instant,
+        queued: u64,
+    },
+}
+
+impl Arrivals {
+    /// For a socket that has just been accepted, and may have waited for that.
+    pub fn new(socket: &TcpStream) -> Arrivals {
+        let (lookout, now) = (Lookout::of_this_thread(), now());
+        let earliest = now - TcpSilence::of(socket.as_fd()).outgoing;
+        Arrivals { lookout, earliest, is_awaited: false, last_read: now, bytes_read: 0, mark: None }
+    }
+
+    /// The first request is next. If the connection had to wait for it, it was not there before.
+    pub fn opened(&mut self, had_handshake: bool) {
+        let waited = self.lookout.earliest(now()) - self.last_read;
+        self.is_awaited = had_handshake || waited > UNCOUNTED_MAX;
+    }
+
+    /// A read found nothing.
+    pub fn ran_empty(&mut self) {
+        // Without a budget, Tokio did not even look.
+        if tokio::task::coop::has_budget_remaining() {
+            (self.earliest, self.is_awaited) = (self.earliest.max(self.last_read), true);
+        } else {
+            self.pause();
+        }
+    }
+
+    /// Bytes that come from now on may be left unread.
+    pub fn pause(&mut self) {
+        if self.is_awaited {
+            self.stop_awaiting(now());
+        }
+    }
+
+    fn stop_awaiting(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_awaited) {
+            self.earliest = self.earliest.max(self.lookout.earliest(now));
+        }
+    }
+
+    pub fn count(&mut self, bytes: usize) {
+        self.bytes_read += bytes as u64;
+    }
+
+    /// Dates a read that is not yet counted.
+    pub fn date(&mut self, socket: &TcpStream) -> Arrived {
+        let now = now();
+        self.stop_awaiting(now);
+        self.last_read = now;
+        if let Some((_, marked)) = self.mark.take_if(|(bytes, _)| self.bytes_read >= *bytes) {
+            self.earliest = self.earliest.max(marked);
+        }
+        if now - self.earliest <= UNCOUNTED_MAX {
+            return Arrived::Now(now);
+        }
+        let queued = rustix::io::ioctl_fionread(socket).unwrap_or(0);
+        let last = now - TcpSilence::of(socket.as_fd()).incoming;
+        Arrived::Between { first: self.earliest.min(last), last, queued }
+    }
+
+    /// After a late read has been counted, with what was `queued` behind it.
+    pub fn mark(&mut self, queued: u64) {
+        self.mark.get_or_insert((self.bytes_read + queued + TLS_BUFFER_BYTES, self.last_read));
+    }
+}

@@ -1,0 +1,226 @@
+//! What hyper reads from a client, and when.
+//!
+//! Hyper takes all that a socket has before any of it is worked on. Over HTTP/2 one read can be a
+//! thousand requests, or so many small pieces of bodies that hyper ends the connection. So each poll
+//! gets an allowance, and what was read beyond it is kept here. Nothing is read while it could only
+//! add to what the connection holds: TCP then makes the client wait.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::Sleep;
+
+use super::activity::{Activity, Arrival, BUFFER_BYTES, Stage};
+use super::arrival::{Arrivals, Arrived};
+use super::frames::{Allowance, Frames};
+use super::occupancy::Occupant;
+
+/// Hyper refuses a larger head unread. Below this, we can say exactly what is wrong.
+pub(super) const HEAD_BYTES_PARSED_MAX: usize = 8 * torpor_model::limits::HEADER_BYTES_MAX;
+/// Hyper ends a connection that has 2,048 small frames of bodies waiting.
+const ALLOWANCE: Allowance = Allowance { frames: 256, heads: 32 };
+/// While the listener's memory is used up.
+const ALLOWANCE_WHEN_FULL: Allowance = Allowance { frames: 4, heads: 1 };
+/// Just short of filling a buffer, which would double it again.
+const HTTP1_READ_BYTES_MAX: usize = 8 * BUFFER_BYTES - 1;
+/// For HTTP/2, and for what a late read takes ahead.
+const KEPT_BYTES_MAX: usize = 16 << 10;
+/// Hyper's buffers and tables for HTTP/2, and what is kept here.
+const HTTP2_BYTES: usize = 40 << 10;
+/// One byte of an HTTP/2 head can stand for a whole field, which then takes this much.
+const FIELD_BYTES: usize = 80;
+/// How much may pass while a body waits for its reader, counting each frame's bookkeeping.
+const UNATTENDED_BYTES_MAX: usize = 64 << 10;
+const FRAME_BYTES: usize = 256;
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
+
+pub(super) trait Socket: AsyncRead + Unpin {
+    fn tcp(&self) -> &TcpStream;
+}
+
+pub(super) struct Inlet {
+    arrivals: Arrivals,
+    frames: Frames,
+    /// Read from the socket, and not yet given to hyper.
+    kept: Bytes,
+    /// The poll of the connection that the next two are for.
+    poll: u64,
+    allowance: Allowance,
+    source: Source,
+    unattended_bytes: usize,
+    /// The most that hyper has had to hold of HTTP/1.
+    buffer_bytes: usize,
+    pause: Option<Pin<Box<Sleep>>>,
+}
+
+/// Where a poll has got its bytes. It has one date, so it takes them from one place.
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Neither,
+    Socket,
+    Kept,
+}
+
+impl Inlet {
+    pub fn new(arrivals: Arrivals) -> Inlet {
+        Inlet {
+            arrivals,
+            frames: Frames::default(),
+            kept: Bytes::new(),
+            poll: 0,
+            allowance: Allowance::default(),
+            source: Source::Neither,
+            unattended_bytes: 0,
+            buffer_bytes: BUFFER_BYTES,
+            pause: None,
+        }
+    }
+
+    pub fn poll_read(
+        &mut self,
+        socket: &mut impl Socket,
+        occupant: &Occupant,
+        context: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let (activity, is_full) = (&mut *occupant.activity.lock(), occupant.is_memory_full());
+        if std::mem::replace(&mut self.poll, activity.polls) != activity.polls {
+            self.allowance = if is_full { ALLOWANCE_WHEN_FULL } else { ALLOWANCE };
+            self.source = Source::Neither;
+        }
+        if self.poll_may_read(activity, is_full, context).is_pending() {
+            self.arrivals.pause();
+            return Poll::Pending;
+        }
+        let most = match (self.frames.is_http2(), is_full) {
+            (_, true) => BUFFER_BYTES / 2,
+            (true, false) => KEPT_BYTES_MAX,
+            (false, false) => HTTP1_READ_BYTES_MAX,
+        };
+        let (start, frames) = (buf.filled().len(), self.allowance.frames);
+        if self.kept.is_empty() {
+            ready!(self.poll_socket(socket, activity, most, context, buf))?;
+        }
+        if buf.filled().len() == start && !self.kept.is_empty() {
+            let offered = &self.kept[..self.kept.len().min(buf.remaining())];
+            let passed = self.frames.pass(offered, &mut self.allowance);
+            buf.put_slice(&offered[..passed]);
+            self.kept = self.kept.slice(passed..);
+            self.source = Source::Kept;
+        }
+        self.weigh(activity, buf.filled().len() - start, frames - self.allowance.frames);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_may_read(
+        &mut self,
+        activity: &Activity,
+        is_full: bool,
+        context: &mut Context,
+    ) -> Poll<()> {
+        if activity.is_http2 && activity.is_clogged() {
+            // The connection is woken when its client reads.
+            return Poll::Pending;
+        }
+        if activity.count(Stage::Unattended) == 0 {
+            self.unattended_bytes = 0;
+        }
+        let holds_too_much = is_full && activity.backlog_bytes() > BUFFER_BYTES;
+        if holds_too_much || self.unattended_bytes > UNATTENDED_BYTES_MAX {
+            let pause = self.pause.insert(Box::pin(tokio::time::sleep(LOOK_AGAIN_AFTER)));
+            ready!(pause.as_mut().poll(context));
+        }
+        let is_spent = self.allowance.is_spent() && self.frames.is_between_frames();
+        if is_spent || (self.source == Source::Kept && self.kept.is_empty()) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Poll::Ready(())
+    }
+
+    /// Leaves what it reads in `buf`, or in `kept`.
+    fn poll_socket(
+        &mut self,
+        socket: &mut impl Socket,
+        activity: &mut Activity,
+        most: usize,
+        context: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let start = buf.filled().len();
+        if Pin::new(&mut socket.take(most as u64)).poll_read(context, buf)?.is_pending() {
+            self.arrivals.ran_empty();
+            return Poll::Pending;
+        }
+        let read = &buf.filled()[start..];
+        let is_first = std::mem::replace(&mut self.source, Source::Socket) == Source::Neither;
+        let arrived = (is_first && !read.is_empty()).then(|| self.arrivals.date(socket.tcp()));
+        self.arrivals.count(read.len());
+        match arrived {
+            Some(Arrived::Now(at)) => activity.arrival = Arrival { at, last: None },
+            Some(Arrived::Between { first, last, queued }) => {
+                self.arrivals.mark(queued);
+                let is_all = self.read_ahead(socket, read, context)?;
+                let requests = self.frames.requests_ending(&self.kept).filter(|_| is_all);
+                activity.arrival = Arrival { at: first, last: requests.map(|left| (left, last)) };
+                buf.set_filled(start);
+                return Poll::Ready(Ok(()));
+            }
+            None => {}
+        }
+        let passed = self.frames.pass(read, &mut self.allowance);
+        self.kept = Bytes::copy_from_slice(&read[passed..]);
+        buf.set_filled(start + passed);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Keeps `read` and what follows, to see whose the last byte is. Says whether it got that far.
+    fn read_ahead(
+        &mut self,
+        socket: &mut impl Socket,
+        read: &[u8],
+        context: &mut Context,
+    ) -> io::Result<bool> {
+        let (mut kept, mut space) = (read.to_vec(), [0; KEPT_BYTES_MAX]);
+        let is_all = loop {
+            let mut more = ReadBuf::new(&mut space[kept.len().min(KEPT_BYTES_MAX)..]);
+            if more.remaining() == 0 {
+                break false;
+            }
+            if Pin::new(&mut *socket).poll_read(context, &mut more)?.is_pending() {
+                self.arrivals.ran_empty();
+                break true;
+            }
+            if more.filled().is_empty() {
+                break false;
+            }
+            self.arrivals.count(more.filled().len());
+            kept.extend_from_slice(more.filled());
+        };
+        self.kept = kept.into();
+        Ok(is_all)
+    }
+
+    /// Counts what hyper holds, now that it has been given `bytes` more, in which `frames` begin.
+    fn weigh(&mut self, activity: &mut Activity, bytes: usize, frames: usize) {
+        if self.frames.is_http2() {
+            if !std::mem::replace(&mut activity.is_http2, true) {
+                activity.fixed_bytes += HTTP2_BYTES;
+            }
+            let expanded = FIELD_BYTES * self.frames.unfinished_bytes;
+            activity.unfinished_bytes = expanded.min(4 * HEAD_BYTES_PARSED_MAX);
+            self.unattended_bytes += bytes + FRAME_BYTES * frames;
+            return;
+        }
+        if !activity.has_unanswered() {
+            activity.unfinished_bytes += bytes;
+        }
+        let needed = (2 * bytes.max(activity.unfinished_bytes)).max(self.buffer_bytes);
+        activity.fixed_bytes += needed - std::mem::replace(&mut self.buffer_bytes, needed);
+    }
+}

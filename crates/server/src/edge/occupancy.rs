@@ -1,0 +1,289 @@
+//! How many connections a listener has, how much memory they hold, and whose they are.
+//!
+//! Near either bound it closes connections that keep it waiting: first those that are idle, and among
+//! equals those that have held the most for longest. So doing nothing takes no room from others. Only
+//! while the rest all have calls running is a newcomer unwelcome: it may check the node's health, and
+//! is refused anything else. At a bound itself, nothing is accepted and nothing grows.
+//!
+//! An HTTP/1 connection also counts for the tenant of its latest request, because it carries only one
+//! request at a time.
+
+use std::cmp::Reverse;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use http::Version;
+use http::request::Parts;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+use torpor_model::{Code, Name, Problem};
+
+use super::Client;
+use super::activity::{CONNECTION_BYTES, Shared};
+use super::closing::Closing;
+use crate::metrics::Level;
+use crate::net::Backlog;
+use crate::shares::{Claim, Shares, no_room_for};
+
+/// A client has this long to send its request, or to take its answer, however full the listener is.
+const EVICTED_AFTER_MIN: Duration = Duration::from_millis(100);
+/// Choosing looks at every connection, so it is done in batches, at most this often.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(5);
+/// Bytes are counted in these steps, so that a plain call changes nothing that threads share.
+const STEP_BYTES: usize = 8 << 10;
+
+/// A number of connections, and the memory that they hold.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Crowd {
+    pub connections: usize,
+    pub bytes: usize,
+}
+
+impl Crowd {
+    fn sixteenths(self, parts: usize) -> Crowd {
+        Crowd { connections: self.connections * parts / 16, bytes: self.bytes / 16 * parts }
+    }
+
+    fn reaches(self, bound: Crowd) -> bool {
+        self.connections >= bound.connections || self.bytes >= bound.bytes
+    }
+
+    fn add(&mut self, bytes: usize) {
+        (self.connections, self.bytes) = (self.connections + 1, self.bytes + bytes);
+    }
+}
+
+pub(crate) struct Occupancy {
+    backlog: Backlog,
+    bound: Crowd,
+    /// Eviction begins here.
+    crowded: Crowd,
+    places: Arc<Semaphore>,
+    bytes: AtomicUsize,
+    register: Mutex<Register>,
+    tenants: Shares,
+    pub(super) closing: Closing,
+}
+
+#[derive(Default)]
+struct Register {
+    present: HashMap<u64, Shared>,
+    next_number: u64,
+    /// When it last evicted, and whether those that had to stay left room.
+    verdict: Option<(Instant, bool)>,
+}
+
+/// One connection's place.
+pub(crate) struct Occupant {
+    pub(super) occupancy: Arc<Occupancy>,
+    pub(super) activity: Shared,
+    /// Whether what it carries is hidden from the network.
+    pub(super) private: bool,
+    pub(super) client: Client,
+    number: u64,
+    unwelcome: bool,
+    charge: Mutex<Charge>,
+    _place: OwnedSemaphorePermit,
+}
+
+enum Charge {
+    Nobody,
+    Tenant(Claim),
+    OverShare,
+}
+
+impl Occupancy {
+    pub(super) fn new(backlog: Backlog, bound: Crowd) -> Occupancy {
+        let crowded = bound.sixteenths(14);
+        Occupancy {
+            backlog,
+            bound,
+            crowded,
+            places: Arc::new(Semaphore::new(bound.connections)),
+            bytes: AtomicUsize::new(0),
+            register: Mutex::default(),
+            tenants: Shares::new(
+                crowded.connections.min(crowded.bytes / stepped(CONNECTION_BYTES)),
+            ),
+            closing: Closing::default(),
+        }
+    }
+
+    pub fn close(&self) {
+        self.closing.begin();
+    }
+
+    pub(super) async fn vacated(&self) {
+        let _all_places = self.places.acquire_many(self.bound.connections as u32).await;
+    }
+
+    /// Named for the backlog, the connections and their bytes.
+    pub fn levels(&self, queues: [&'static str; 3]) -> impl Iterator<Item = Level> + use<> {
+        let (Crowd { connections, bytes }, bound) = (self.crowd(), self.bound);
+        self.backlog.level(queues[0]).into_iter().chain([
+            Level::new(queues[1], connections, bound.connections),
+            Level::new(queues[2], bytes, bound.bytes),
+        ])
+    }
+
+    /// Waits for room for one more.
+    pub(super) async fn admit(self: &Arc<Self>) -> Occupant {
+        let mut unwelcome = !self.make_room();
+        while self.crowd().reaches(self.bound) {
+            tokio::time::sleep(EVICTION_INTERVAL).await;
+            unwelcome = !self.make_room();
+        }
+        let _place = self.places.clone().try_acquire_owned().expect("only one task admits");
+        let (activity, mut register) = (Shared::new(), self.register());
+        let number = register.next_number;
+        register.next_number += 1;
+        register.present.insert(number, activity.clone());
+        drop(register);
+        let (occupancy, charge) = (self.clone(), Mutex::new(Charge::Nobody));
+        let (private, client) = Default::default();
+        let occupant =
+            Occupant { occupancy, activity, private, client, number, unwelcome, charge, _place };
+        occupant.settle();
+        occupant
+    }
+
+    fn crowd(&self) -> Crowd {
+        let connections = self.bound.connections - self.places.available_permits();
+        Crowd { connections, bytes: self.bytes.load(Relaxed) }
+    }
+
+    /// Says whether there is room, or will be soon.
+    fn make_room(&self) -> bool {
+        if !self.crowd().reaches(self.crowded) {
+            return true;
+        }
+        let (mut register, now) = (self.register(), Instant::now());
+        match register.verdict {
+            Some((at, has_room)) if now < at + EVICTION_INTERVAL => has_room,
+            _ => {
+                let has_room = self.evict(register.present.values(), now);
+                register.verdict = Some((Instant::now(), has_room));
+                has_room
+            }
+        }
+    }
+
+    fn evict<'a>(&self, present: impl Iterator<Item = &'a Shared>, now: Instant) -> bool {
+        let (mut staying, mut candidates) = (Crowd::default(), Vec::new());
+        for shared in present {
+            let activity = shared.lock();
+            match activity.if_closed(now) {
+                _ if activity.is_evicted() => {}
+                None => staying.add(activity.charged_bytes),
+                Some((loss, waited)) => {
+                    candidates.push((loss, activity.charged_bytes, waited, shared));
+                }
+            }
+        }
+        let has_room = !staying.reaches(self.crowded);
+        // Those with the best claim to stay come first.
+        candidates.sort_unstable_by_key(|(loss, bytes, waited, _)| {
+            (Reverse(*loss), *bytes as u128 * waited.as_micros())
+        });
+        for (_, bytes, waited, shared) in candidates {
+            if staying.reaches(self.bound.sixteenths(13)) && waited >= EVICTED_AFTER_MIN {
+                shared.lock().evict();
+            }
+            staying.add(bytes);
+        }
+        has_room
+    }
+
+    fn register(&self) -> MutexGuard<'_, Register> {
+        self.register.lock().expect("a panic ends the process")
+    }
+}
+
+fn stepped(bytes: usize) -> usize {
+    bytes.next_multiple_of(STEP_BYTES)
+}
+
+impl Occupant {
+    /// Counts the connection for the tenant of this request.
+    pub(super) fn serve(&self, head: &Parts, tenant: Option<&Name>) -> Result<(), Problem> {
+        if self.unwelcome {
+            return Err(Code::Overloaded.because("this node has too many connections"));
+        }
+        if head.version == Version::HTTP_2 {
+            return Ok(());
+        }
+        let mut charge = self.charge();
+        if !matches!(&*charge, Charge::Tenant(claim) if claim.tenant().as_ref() == tenant) {
+            *charge = Charge::OverShare;
+            let (Occupancy { tenants, crowded, .. }, tenant) = (&*self.occupancy, tenant.cloned());
+            *charge = match tenants.try_claim(tenant.clone(), 1) {
+                Some(claim) => Charge::Tenant(claim),
+                // Others' idle connections fill the shares, and those make room.
+                None if tenants.held(&tenant) <= crowded.sixteenths(1).connections => {
+                    Charge::Nobody
+                }
+                None => return Err(no_room_for("connections")),
+            };
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_unwelcome(&self) -> bool {
+        self.unwelcome
+    }
+
+    pub(super) fn must_leave(&self) -> bool {
+        self.unwelcome
+            || self.occupancy.closing.has_begun()
+            || matches!(*self.charge(), Charge::OverShare)
+    }
+
+    pub(super) fn is_memory_full(&self) -> bool {
+        self.occupancy.bytes.load(Relaxed) >= self.occupancy.bound.bytes
+    }
+
+    /// Polls the connection's `work`, and counts what that leaves it holding.
+    pub(super) fn unless_evicted<F: Future>(
+        &self,
+        mut work: Pin<&mut F>,
+    ) -> impl Future<Output = Option<F::Output>> + Unpin {
+        poll_fn(move |context| {
+            self.activity.lock().begin_poll(context.waker());
+            let progress = work.as_mut().poll(context).map(Some);
+            let is_evicted = self.activity.lock().end_poll();
+            self.settle();
+            if progress.is_pending() && is_evicted { Poll::Ready(None) } else { progress }
+        })
+    }
+
+    /// Brings the listener's count of this connection's bytes up to date.
+    pub(super) fn settle(&self) {
+        let mut activity = self.activity.lock();
+        activity.note_backlog();
+        let bytes = stepped(activity.bytes());
+        let before = std::mem::replace(&mut activity.charged_bytes, bytes);
+        drop(activity);
+        if bytes != before {
+            self.occupancy.bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+        }
+        if bytes > before || self.is_memory_full() {
+            self.occupancy.make_room();
+        }
+    }
+
+    fn charge(&self) -> MutexGuard<'_, Charge> {
+        self.charge.lock().expect("a panic ends the process")
+    }
+}
+
+impl Drop for Occupant {
+    fn drop(&mut self) {
+        self.occupancy.register().present.remove(&self.number);
+        self.occupancy.bytes.fetch_sub(self.activity.lock().charged_bytes, Relaxed);
+    }
+}
