@@ -114,6 +114,5 @@ With nine replicas the medians suggest that the freezes often did not give the o
 
 ## What is left
 
-- A commit is two syncs in a row, the journal's and the witness's.
 - One thread applies for all of a node's groups, at about 15 µs per call. A lock for each group would let several.
 - A call writes its record and a row in the index of expiry times, twice. The stored format fixes that.

@@ -100,7 +100,7 @@ either: `stale-peer` lets it hear only a node that missed the same moves, and it
 | The root, unless the disk is whole and the root has answered since it last was not (chosen) | That mark is the store's trust in one more group, `GroupId::MAP`, so each way to lose a disk already takes it away. |
 
 A move in the root's map may be over, so the node also waits until each leader that it learns from has committed an entry
-since its start. A machine that is put back together with its witness still goes by its peers.
+since its start. Every reboot counts as such a case, since no disk [proves itself](rejoining.md) then.
 
 The root's leader probes 20 members a second in turn, whatever their number. Having nodes report their neighbours would
 notice a death sooner at 1,000 nodes than the 50 s of one round, but a node is replaced only after five minutes anyway.

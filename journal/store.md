@@ -60,12 +60,14 @@ unnoticed. A store with a larger ledger than its 32 MiB of filters cover reads f
 ## Whose file is it
 
 The format, cluster and node are in a checksummed label on the file's first page. Nothing is written before both the
-database and the witness are known to be this node's, and a newer format is told from damage.
+database and the witness are known to be this node's, and a newer format is told from damage. Format 3 differs from 2
+only in its kinds of rows, so the label is rewritten in place, after a spare beside it has been synced.
 
 ## The witness
 
-The witness counts durable commits outside the data folder, after each is synced and before it is reported. A database
-behind it is old. The plain version of this has a hole:
+Two witnesses count durable commits outside the data folder, after each is synced and before it is reported. One lies in
+memory and can prove a database current. The other lies on disk and can only prove it old. [rejoining.md](rejoining.md)
+says why there are two, and what they cost. The plain version of a count has a hole:
 
 1. Commit 11 reaches the database, and the node crashes before the witness has it. Someone copies that database.
 2. A copy at commit 10 is put back. It is level with the witness, and rightly trusted.
@@ -75,26 +77,14 @@ behind it is old. The plain version of this has a hole:
 So every open first raises the witness to the database, then spends one number on a commit that promises nothing. For
 an old database, that same commit marks every group as lost. The count carries on across a wipe.
 
-We first held that a missing witness proves nothing, and trusted the disk. An audit of real clusters lost
-acknowledged deploys that way twice, each time with the one informed peer away for 15 s:
+After a reboot the same can happen with whole histories: an old volume counts up again to the number of a newer copy. So
+a database that nothing vouches for skips a random number of commits, up to 2^40.
 
-- A backup of the data folder was put on a new machine, which had no witness.
-- A machine was replaced, so that its new witness counted from zero. Later an old copy of its data was put back, and was
-  *ahead* of the witness.
-
-Now a database is trusted only if it is level with its witness or one ahead, and a new witness starts at a random count.
-Without a witness, a replica is not marked lost, since a witness volume that fails to mount on every node would then
-end the cluster. It only gives up the timeout of [rejoining](rejoining.md), and waits for a leader or for all its peers.
-The simulator missed both cases because its faults were written around the same assumption.
-
-Not detected: a witness that is put back together with the data.
-
-The witness is the second of two syncs in a row, and we found no safe way to drop it:
-
-| Option | Why not |
-|---|---|
-| Sync it beside the journal | A power cut can then leave it one ahead. That cannot be told from a disk that was put back by one reported commit. |
-| Write it without a sync | A power cut loses its last seconds, and a copy from those seconds would be trusted |
+We first held that a missing witness proves nothing, and trusted the disk. An audit of real clusters lost acknowledged
+deploys that way twice, each time with the one informed peer away for 15 s: a backup of the data folder was put on a new
+machine, and an old copy was put back that was *ahead* of a new witness. The simulator missed both, because its faults
+were written around the same assumption. A database without a witness is not marked lost either, since every power cut
+would then end the cluster. It waits for its peers.
 
 ## Closing
 
