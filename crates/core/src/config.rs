@@ -18,9 +18,6 @@ pub const LEASE: Duration = Duration::from_secs(2);
 /// The one timing assumption: every clock runs within this many parts per million of true time.
 pub const DRIFT_PPM_MAX: u64 = 10_000;
 
-/// How long a restarted replica waits for missing peers before it trusts its own disk.
-pub const ROLL_CALL_WAIT: Duration = Duration::from_secs(10);
-
 /// How long a control request may take, apart from sending code.
 pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 

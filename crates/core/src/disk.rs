@@ -47,8 +47,9 @@ pub enum Trust {
     /// It is known to have forgotten something: it was emptied, damaged or put back in time.
     #[default]
     Lost,
-    /// Its witness is gone, so only its peers can tell whether it is old.
+    /// No witness in memory vouches for it, as after a reboot. Only its peers can tell whether it is old.
     Unwitnessed,
+    /// It was cleared since the machine's boot, and has every commit that it reported since.
     Whole,
 }
 

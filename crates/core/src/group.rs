@@ -77,7 +77,8 @@ impl Group {
         match (message, &mut self.leader) {
             (GroupMessage::Lead(message), Some(leader)) => leader.receive(from, message, io),
             (message, leader) => {
-                if let (GroupMessage::RollCall { silent: true }, Some(leader)) = (&message, leader)
+                if let (GroupMessage::RollCall { silent: true, .. }, Some(leader)) =
+                    (&message, leader)
                 {
                     leader.vouch_for(from, io);
                 }
@@ -113,13 +114,18 @@ impl Group {
     /// second gives way to the next.
     pub fn successor(&self, io: &Io) -> Option<NodeId> {
         let turn = (io.now - io.stopping.since?).as_secs() as usize;
+        let fit = self.fit_to_lead(io);
+        Some(fit[turn.checked_rem(fit.len())?])
+    }
+
+    /// The other replicas that could take over just now.
+    pub fn fit_to_lead(&self, io: &Io) -> Vec<NodeId> {
         let is_fit = |node: &&NodeId| {
             io.peers.is_responsive(**node, io.now)
                 && io.peers.advert(**node, io.now).is_some_and(|advert| advert.ready)
         };
         let others = io.config.map.replicas(self.id).iter().filter(|it| **it != io.config.node);
-        let fit: Vec<_> = others.filter(is_fit).collect();
-        Some(*fit[turn.checked_rem(fit.len())?])
+        others.filter(is_fit).copied().collect()
     }
 
     /// `wanted` counts the components that this node has yet to fetch, and `copied` has the heirs of
@@ -128,7 +134,7 @@ impl Group {
         if let Some(leader) = &mut self.leader {
             leader.flush(&mut self.replica, io);
         }
-        let confirmed = self.replica.poll(wanted == 0, io);
+        let confirmed = self.replica.poll(wanted, io);
         if let (Some(round), Some(leader)) = (confirmed, &mut self.leader) {
             leader.confirmed(round, io);
         }

@@ -1,11 +1,13 @@
 //! A node: every protocol in one place, and the order in which they run. It decides nothing itself.
 
+mod awaited;
 mod bearings;
 mod rescue;
 mod reshape;
 mod routing;
 mod status;
 mod stop;
+mod sync_times;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -17,6 +19,7 @@ use self::bearings::Bearings;
 use self::rescue::Rescue;
 use self::reshape::Reshape;
 pub(crate) use self::stop::Stopping;
+pub(crate) use self::sync_times::is_much_slower;
 use self::writes::Writes;
 use crate::accounts;
 use crate::activity::Activities;
@@ -237,6 +240,7 @@ impl Node {
         let stalled = self.writes.tick();
         self.tick_map();
         self.tick_rescue();
+        self.tick_sync_times();
         let io = &mut self.io;
         self.entry.tick(io);
         self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));

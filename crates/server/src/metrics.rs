@@ -153,6 +153,9 @@ impl Metrics {
         }
         match note {
             Note::TooManyDisksLost
+            | Note::ReplicasAwaited
+            | Note::ClearedByOperator
+            | Note::SlowDiskYielded
             | Note::MemberDead
             | Note::RepairBraked
             | Note::LeaseLapsed

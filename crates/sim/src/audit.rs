@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_core::config::{CONTROL_TIMEOUT, ROLL_CALL_WAIT, UPLOAD_TIMEOUT};
+use torpor_core::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::disk::{Chunk, Read, ReadResult};
 use torpor_core::map::{GroupId, NodeId};
@@ -17,7 +17,7 @@ use crate::world::{Script, World, failure};
 
 /// From the healing until every node is ready, and then for each thing that is asked of them.
 /// With all nodes there, nobody has a reason to wait out a roll call.
-pub const RECOVERY: Duration = ROLL_CALL_WAIT;
+pub const RECOVERY: Duration = secs(10);
 
 const RETRY_PAUSE: Duration = ms(100);
 

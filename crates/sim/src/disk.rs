@@ -215,6 +215,11 @@ impl Contents {
         self.database.drop_cache(dice) | self.witness.drop_cache(dice)
     }
 
+    pub fn sync(&mut self) {
+        self.database.sync();
+        self.witness.sync();
+    }
+
     fn file(&mut self, part: Part) -> &mut File {
         match part {
             Part::Database => &mut self.database,

@@ -165,15 +165,16 @@ impl World {
             node.0,
             self.machines[node].clock.read(self.now)
         );
-        let excused = self.faults.unwitnessed.remove(&node) | has_rebooted;
-        let excused = excused && condition == Condition::Unwitnessed;
+        let knows_loss = !matches!(condition, Condition::Intact | Condition::Unwitnessed);
+        self.faults.unaware.take_if(|unaware| *unaware == node && knows_loss);
+        let excused = has_rebooted && condition == Condition::Unwitnessed;
         if self.machines[node].starts > 0 && condition != Condition::Intact && !excused {
             self.reach(Rare::StoreFoundLost);
             if !self.faults.has_harmed(node) {
                 self.fail("DiskLost", format_args!("n{} kept its disk, but {condition}", node.0));
             }
         }
-        self.observe_start(node, !matches!(condition, Condition::Intact | Condition::Unwitnessed));
+        self.observe_start(node, knows_loss);
         let mut bounds = self.setup.bounds[usize::from(node.0) - 1];
         bounds.replace_after = self.setup.churn.map_or(bounds.replace_after, |it| it.replace_after);
         let config = Config {
@@ -230,6 +231,11 @@ impl World {
                 world.start(node);
             }
         });
+    }
+
+    pub fn reboot(&mut self, node: NodeId, downtime: Duration) {
+        self.machines[node].disk.contents().sync();
+        self.cut_power(node, downtime);
     }
 
     pub fn cut_power(&mut self, node: NodeId, downtime: Duration) {

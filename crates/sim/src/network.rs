@@ -134,12 +134,13 @@ impl World {
         });
     }
 
-    pub fn raise(&mut self, barrier: Barrier, span: Duration) {
+    pub fn raise(&mut self, barrier: Barrier, span: Duration) -> u64 {
         let id = self.next_id();
         trace!(self, "network raises barrier {id} for {span:?}: {barrier:?}");
         self.network.barriers.insert(id, (barrier, Vec::new()));
         self.record_cuts();
         self.after(span, move |world| world.lift(id));
+        id
     }
 
     pub fn lift_all(&mut self) {
@@ -149,7 +150,7 @@ impl World {
         }
     }
 
-    fn lift(&mut self, id: u64) {
+    pub fn lift(&mut self, id: u64) {
         let Some((_, held)) = self.network.barriers.remove(&id) else { return };
         trace!(self, "network lifts barrier {id}");
         self.record_cuts();

@@ -1,8 +1,10 @@
-//! A node that comes back with the wrong disk catches up before it answers or votes.
+//! A node that comes back with the wrong disk catches up before it answers or votes, and one with
+//! a slow disk leads nothing.
 
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use torpor_model::Digest;
 use torpor_packs::{Reader, Wait};
@@ -131,4 +133,40 @@ fn up_reopens_a_cluster_with_one_empty_disk_and_names_the_nodes_when_most_are() 
     empty(cluster.data(1));
     cluster.cli(&["up", "--wait", "6s"]).fails(1, "not ready after 6s\n  n1: ");
     assert!(!cluster.path(".torpor/cluster.json").exists());
+}
+
+#[test]
+fn a_leader_whose_syncs_are_slow_hands_over() {
+    if Command::new("strace").arg("-V").output().is_err() {
+        return println!("skipped: it takes strace to slow one node's syncs");
+    }
+    let cluster = Cluster::start(3);
+    cluster.deploy("probe", PROBE, "");
+    let leads = |node| {
+        let status = cluster.control(node, "/v1/node").send().json(200);
+        let is_led_shard = |it: &serde_json::Value| it["leads"] == true && it["group"] != 0;
+        status["replicas"].as_array().unwrap().iter().any(is_led_shard)
+    };
+    let slow = cluster.nodes().find(|node| leads(*node)).unwrap();
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(slow))).unwrap().flatten();
+    let mut writers = threads.filter(|thread| {
+        fs::read_to_string(thread.path().join("comm")).is_ok_and(|it| it.trim() == "store-write")
+    });
+    let mut strace = Command::new("strace");
+    strace.args(["-qq", "-o", "/dev/null", "-e", "inject=pwritev2:delay_exit=400000", "-p"]);
+    let mut strace = process::Owned::spawn(strace.arg(writers.next().unwrap().file_name()));
+
+    let mut keys = (0..).map(|key: u32| key.to_string());
+    let mut call = || cluster.call(slow, "probe", "/nonce").key(&keys.next().unwrap());
+    wait_until("the slow node to lead no shard", || {
+        _ = call().once();
+        strace.ended().is_some() || !leads(slow)
+    });
+    if strace.ended().is_some() {
+        return println!("skipped: strace may not attach to a process here");
+    }
+    for _ in 0..20 {
+        assert_eq!(call().send().status, 200);
+        assert!(!leads(slow));
+    }
 }

@@ -124,7 +124,8 @@ impl Entry {
         let Unplaced { client, ref call, give_up } = unplaced;
         if io.now >= give_up || client.redirects > REDIRECTS_MAX {
             let detail = format_args!("no replica can answer for {} just now", call.service);
-            return client.reject(Code::RouteUnavailable.because(detail), io);
+            let problem = Code::RouteUnavailable.because(detail);
+            return client.reject(io.name_awaited(problem, &[io.shard_of(&call.service)]), io);
         }
         let waited = io.now - client.deadline.arrived;
         let pause = (waited / 2).clamp(PLACE_AFTER_MIN, PLACE_AFTER_MAX);

@@ -7,6 +7,7 @@ mod reserves;
 mod snapshot;
 mod writer;
 
+pub(crate) use rejoin::roll_call_suffices;
 pub(crate) use replica::{Progress, Replica};
 
 use crate::io::Io;

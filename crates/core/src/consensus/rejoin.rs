@@ -1,35 +1,47 @@
-//! How a restarted replica comes back, given that its disk may have forgotten entries and votes.
+//! How a replica comes back when nothing proves that its disk has all its entries and votes.
 //!
 //! It stays silent until it is *cleared*, which tells it two things: a term at least as high as any
 //! that it may have voted in, and a *floor*, a log position that covers all that it helped commit.
-//! From then on it follows, and votes only for candidates that have reached the floor. Once its own
-//! log has, it is a full voter again.
+//! From then on it follows, and votes only for candidates that have reached the floor. Once it has
+//! applied the floor, it is a full voter again. Time alone never clears it. These do:
 //!
-//! There are three ways to be cleared:
-//! - Every other replica answers a roll call, and fewer than a quorum have lost their disks. Each
-//!   committed entry is then on a disk that answered, and so is each term that was voted in.
 //! - The leader commits an entry without this replica. A candidate that holds a forgotten vote lacks
 //!   that entry, so it can no longer gather a quorum.
-//! - Its witness vouches for the disk, and a quorum has waited `ROLL_CALL_WAIT` for the rest. This alone
-//!   takes something on trust, and without it one node down and one restart would stop a group of 3.
+//! - Every other replica answers a roll call, and fewer than a quorum have lost their disks. Each
+//!   committed entry is then on a disk that answered, and so is each term that was voted in.
+//! - So many answer that the silent replicas, the lost disks and one old disk are fewer than a quorum.
+//!   Every quorum then includes a sound disk that answered. But a silent replica may still count a
+//!   forgotten acknowledgment or vote, so the roll call is held again with a *fence*: the term after the
+//!   highest that was reported. Only replicas that have durably entered it count. They help no earlier
+//!   leader commit, and no forgotten vote lies beyond it, since a candidate stands only after a quorum
+//!   has entered the term before its own (`replica/rejoining.rs`).
+//! - The operator overrules the wait.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
-use crate::config::{ROLL_CALL_WAIT, TICK};
 use crate::disk::{LogPosition, Trust};
 use crate::map::NodeId;
 use crate::note::Note;
 use crate::wire::Present;
 
-/// Waits are counted in ticks, so that time spent frozen is not taken for time spent asking.
-pub(super) const WAIT_TICKS: u32 = (ROLL_CALL_WAIT.as_millis() / TICK.as_millis()) as u32;
-const RECENT_TICKS: u32 = 10;
+/// A replica that has not answered for this long is away. Waits are counted in ticks, so that time
+/// spent frozen is not taken for time spent asking.
+const AWAY_TICKS: u32 = 10;
+/// A fence deposes the leader, so that first gets this long to clear the replica.
+const FENCE_TICKS: u32 = 10;
 
 pub(super) struct Rejoin {
     trust: Trust,
     replicas: usize,
     answers: BTreeMap<NodeId, Answer>,
-    quorum_ticks: u32,
+    ticks: u32,
+    /// For how long the answers have been enough for a fence.
+    enough_ticks: u32,
+    /// Zero until it is set. Answers from earlier terms do not count.
+    fence: u64,
     clearance: Option<Clearance>,
 }
 
@@ -47,12 +59,19 @@ enum Clearance {
     Vouched(LogPosition),
 }
 
+/// Whether a roll call can clear a replica. `lost` and `silent` include that replica, if it is either.
+pub(crate) fn roll_call_suffices(replicas: usize, silent: usize, lost: usize) -> bool {
+    let old = usize::from(silent > 0);
+    silent.saturating_add(lost + old) <= replicas / 2
+}
+
 impl Rejoin {
     pub fn new(trust: Trust, replicas: usize) -> Rejoin {
-        Rejoin { trust, replicas, answers: BTreeMap::new(), quorum_ticks: 0, clearance: None }
+        let (answers, clearance) = (BTreeMap::new(), None);
+        Rejoin { trust, replicas, answers, ticks: 0, enough_ticks: 0, fence: 0, clearance }
     }
 
-    /// Only the leader's word clears a learner: no number of answers is all of them, or a quorum.
+    /// Only the leader's word clears a learner: no number of answers is enough.
     pub fn of_learner(trust: Trust) -> Rejoin {
         Rejoin::new(trust, usize::MAX)
     }
@@ -69,6 +88,10 @@ impl Rejoin {
         self.clearance.is_none()
     }
 
+    pub fn fence(&self) -> u64 {
+        self.fence
+    }
+
     fn quorum(&self) -> usize {
         self.replicas / 2 + 1
     }
@@ -77,33 +100,50 @@ impl Rejoin {
         self.answers.values().filter(|answer| !answer.present.lost)
     }
 
-    fn all_answered(&self) -> bool {
-        self.answers.len() + 1 == self.replicas
+    fn silent_count(&self) -> usize {
+        self.replicas - 1 - self.answers.len()
     }
 
     fn lost_count(&self) -> usize {
         self.answers.len() - self.intact().count() + usize::from(self.is_lost())
     }
 
-    fn too_many_lost(&self) -> bool {
-        self.lost_count() >= self.quorum()
+    fn has_enough(&self) -> bool {
+        roll_call_suffices(self.replicas, self.silent_count(), self.lost_count())
     }
 
-    /// Returns a note once the wait for a hopeless group is over.
-    pub fn tick(&mut self) -> Option<Note> {
+    fn highest_term(&self) -> u64 {
+        self.answers.values().map(|answer| answer.present.term).max().unwrap_or(0)
+    }
+
+    /// Whether it has asked for a while, and no answer to come could clear it.
+    pub fn is_hopeless(&self) -> bool {
+        self.is_silent() && self.ticks > AWAY_TICKS && self.lost_count() >= self.quorum()
+    }
+
+    /// Whether `node` has left the roll call unanswered for a while.
+    pub fn misses(&self, node: NodeId) -> bool {
+        self.answers.get(&node).map_or(self.ticks, |answer| answer.age_ticks) > AWAY_TICKS
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks = self.ticks.saturating_add(1);
         for answer in self.answers.values_mut() {
             answer.age_ticks = answer.age_ticks.saturating_add(1);
         }
-        let recent = self.answers.values().filter(|answer| answer.age_ticks <= RECENT_TICKS);
-        if recent.count() + 1 < self.quorum() {
-            return None;
+        if self.is_silent() && self.fence == 0 && self.has_enough() {
+            self.enough_ticks += 1;
+            if self.enough_ticks > FENCE_TICKS {
+                (self.fence, self.ticks) = (self.highest_term() + 1, 0);
+                self.answers.clear();
+            }
         }
-        self.quorum_ticks = self.quorum_ticks.saturating_add(1);
-        let hopeless = self.is_silent() && self.too_many_lost();
-        (hopeless && self.quorum_ticks == RECENT_TICKS).then_some(Note::TooManyDisksLost)
     }
 
     pub fn hear(&mut self, from: NodeId, mut present: Present) {
+        if present.term < self.fence {
+            return;
+        }
         if self.clearance.is_some()
             && let Some(earlier) = self.answers.get(&from).filter(|earlier| !earlier.present.lost)
         {
@@ -122,31 +162,38 @@ impl Rejoin {
         if self.clearance.is_some() {
             return None;
         }
-        let needed = self.intact().count() < self.quorum();
+        let roll_call = Clearance::RollCall { needed: self.intact().count() < self.quorum() };
         let (note, clearance) = match vouched {
             Some(position) => (Note::ClearedByLeader, Clearance::Vouched(position)),
-            None if self.all_answered() && !self.too_many_lost() => {
-                (Note::ClearedByRollCall, Clearance::RollCall { needed })
-            }
-            None if self.trust == Trust::Whole && self.quorum_ticks >= WAIT_TICKS => {
-                (Note::ClearedByTimeout, Clearance::RollCall { needed })
-            }
+            None if !self.has_enough() => return None,
+            None if self.silent_count() == 0 => (Note::ClearedByRollCall, roll_call),
+            None if self.fence > 0 => (Note::ClearedByFence, roll_call),
             None => return None,
         };
         self.clearance = Some(clearance);
-        let terms = self.answers.values().map(|answer| answer.present.term);
-        Some((note, terms.chain(vouched.map(|position| position.term)).max().unwrap_or(0)))
+        Some((note, self.highest_term().max(vouched.map_or(0, |position| position.term))))
     }
 
-    pub fn floor(&self) -> Option<LogPosition> {
-        if let Clearance::Vouched(position) = self.clearance? {
-            return Some(position);
+    /// Goes by the replicas that answer, if those are a quorum with this one and none is known to have
+    /// forgotten anything. Returns the term in which it must not vote again.
+    pub fn overrule(&mut self) -> Option<u64> {
+        let is_here = |answer: &Answer| answer.age_ticks <= AWAY_TICKS;
+        if self.is_lost() || self.intact().filter(|it| is_here(it)).count() + 1 < self.quorum() {
+            return None;
         }
-        // The best log may end in entries that never committed. If its replica then stays away, a
-        // disk that seems whole stops waiting for it, as it would have in the roll call.
-        let patient = self.trust < Trust::Whole;
-        let counted = self.intact().filter(|answer| patient || answer.age_ticks < WAIT_TICKS);
-        Some(counted.map(|answer| answer.present.log).max().unwrap_or_default())
+        let term = self.highest_term();
+        self.answers.retain(|_, answer| is_here(answer));
+        self.clearance = Some(Clearance::RollCall { needed: false });
+        Some(term)
+    }
+
+    fn floor(&self) -> Option<LogPosition> {
+        Some(match self.clearance? {
+            Clearance::Vouched(position) => position,
+            Clearance::RollCall { .. } => {
+                self.intact().map(|answer| answer.present.log).max().unwrap_or_default()
+            }
+        })
     }
 
     fn is_needed(&self) -> bool {
@@ -163,93 +210,8 @@ impl Rejoin {
         self.may_vote_for(log)
     }
 
-    pub fn is_done(&self, log: LogPosition, applied: LogPosition, has_code: bool) -> bool {
-        let reached = |position| self.floor().is_some_and(|floor| position >= floor);
-        match self.trust {
-            Trust::Lost => reached(applied) && has_code,
-            // Only applying shows that the group was not released, and its heirs inherit the trust.
-            Trust::Unwitnessed => reached(applied),
-            Trust::Whole => reached(log),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn at(term: u64, index: u64) -> LogPosition {
-        LogPosition { term, index }
-    }
-
-    fn hear(rejoin: &mut Rejoin, node: u16, log: LogPosition, lost: bool) {
-        rejoin.hear(NodeId(node), Present { term: log.term + 1, log, lost });
-    }
-
-    #[test]
-    fn a_disk_that_seems_whole_votes_only_for_the_best_log_it_heard_of() {
-        let mut rejoin = Rejoin::new(Trust::Whole, 3);
-        hear(&mut rejoin, 2, at(3, 10), false);
-        assert_eq!(rejoin.clear(None), None);
-        hear(&mut rejoin, 3, at(3, 12), false);
-        assert_eq!(rejoin.clear(None), Some((Note::ClearedByRollCall, 4)));
-        assert!(!rejoin.may_vote_for(at(3, 10)));
-        assert!(rejoin.may_vote_for(at(3, 12)));
-    }
-
-    #[test]
-    fn only_a_disk_that_seems_whole_stops_waiting() {
-        let by_timeout = Some((Note::ClearedByTimeout, 4));
-        for (trust, cleared) in
-            [(Trust::Whole, by_timeout), (Trust::Unwitnessed, None), (Trust::Lost, None)]
-        {
-            let mut rejoin = Rejoin::new(trust, 3);
-            for _ in 0..WAIT_TICKS {
-                assert_eq!(rejoin.clear(None), None);
-                hear(&mut rejoin, 2, at(3, 10), false);
-                rejoin.tick();
-            }
-            assert_eq!(rejoin.clear(None), cleared);
-        }
-    }
-
-    #[test]
-    fn a_lost_disk_needs_its_state_and_code_before_it_votes() {
-        let mut rejoin = Rejoin::new(Trust::Lost, 3);
-        assert_eq!(rejoin.clear(Some(at(2, 7))), Some((Note::ClearedByLeader, 2)));
-        assert!(!rejoin.may_vote_for(at(9, 99)));
-        assert!(!rejoin.is_done(at(2, 7), at(2, 6), true));
-        assert!(!rejoin.is_done(at(2, 7), at(2, 7), false));
-        assert!(rejoin.is_done(at(2, 7), at(2, 7), true));
-    }
-
-    #[test]
-    fn the_floor_does_not_wait_for_a_log_that_was_lost_since() {
-        let mut rejoin = Rejoin::new(Trust::Whole, 3);
-        hear(&mut rejoin, 2, at(3, 10), false);
-        hear(&mut rejoin, 3, at(3, 12), false);
-        assert!(rejoin.clear(None).is_some());
-        hear(&mut rejoin, 3, at(0, 0), true);
-        assert!(rejoin.may_vote_for(at(3, 10)));
-        hear(&mut rejoin, 2, at(0, 0), true);
-        assert!(!rejoin.may_vote_for(at(3, 9)));
-    }
-
-    #[test]
-    fn a_quorum_of_lost_disks_never_clears() {
-        let mut rejoin = Rejoin::new(Trust::Lost, 3);
-        hear(&mut rejoin, 2, at(0, 0), true);
-        hear(&mut rejoin, 3, at(3, 12), false);
-        assert_eq!(rejoin.clear(None), None);
-        assert_eq!(Rejoin::new(Trust::Lost, 1).clear(None), None);
-    }
-
-    #[test]
-    fn a_pair_survives_one_lost_disk() {
-        let mut rejoin = Rejoin::new(Trust::Lost, 2);
-        hear(&mut rejoin, 2, at(3, 12), false);
-        assert!(rejoin.clear(None).is_some());
-        assert!(rejoin.may_vote_for(at(3, 12)));
-        assert!(!rejoin.may_stand(at(0, 0)));
+    /// Only applying shows that the group was not released, and its heirs inherit the trust.
+    pub fn is_done(&self, applied: LogPosition, has_code: bool) -> bool {
+        self.floor().is_some_and(|floor| applied >= floor) && (has_code || !self.is_lost())
     }
 }

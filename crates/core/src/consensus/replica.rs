@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod quorum_tests;
 mod ready;
+mod rejoining;
 mod salvage;
 mod succession;
 #[cfg(test)]
@@ -14,18 +15,19 @@ use raft::{INVALID_ID, SnapshotStatus, StateRole};
 use torpor_model::Instant;
 
 pub(crate) use self::ready::Progress;
+use self::rejoining::CodeWait;
 use super::log::Log;
 use super::rejoin::Rejoin;
 use super::reserves::Reserves;
 use super::snapshot::{Offers, Pull};
 use super::writer::Writer;
 use super::{Raft, node_of};
-use crate::disk::{Chunk, LogPosition, RecoveredGroup, Vote};
+use crate::disk::{Chunk, LogPosition, RecoveredGroup, Trust, Vote};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
-use crate::wire::{GroupMessage, Message, Present};
+use crate::wire::{GroupMessage, Message};
 
 /// The silence after which a leader steps down, and before which nobody votes against it.
 const ELECTION_TICKS: usize = 5;
@@ -41,12 +43,14 @@ pub(crate) struct Replica {
     writer: Writer,
     /// As last given to the writer.
     vote: Vote,
+    durable_term: u64,
     applied: LogPosition,
     /// None once this replica is a full voter.
     rejoin: Option<Rejoin>,
-    /// A disk that seemed whole may be old, and lack code that it helped make durable. After
-    /// rejoining: the floor to apply, and the ticks left to wait for code, which may be gone for good.
-    settling: Option<(LogPosition, u32)>,
+    /// Why it cannot rejoin, as last noted.
+    obstacle: Option<Note>,
+    /// It also follows each start, as the last boot may have ended within it.
+    code_wait: Option<CodeWait>,
     pull: Option<Pull>,
     offers: Offers,
     reserves: Reserves,
@@ -96,14 +100,17 @@ impl Replica {
             Some(_) => Rejoin::new(recovered.trust, voters.len()),
             None => Rejoin::of_learner(recovered.trust),
         };
+        let is_proven = recovered.trust == Trust::Whole || io.planted(Bug::VoteWithLostDisk);
         Replica {
             group,
             raft,
             writer: Writer::default(),
             vote: recovered.vote,
+            durable_term: recovered.vote.term,
             applied: recovered.applied,
-            rejoin: (!io.planted(Bug::VoteWithLostDisk)).then_some(rejoin),
-            settling: None,
+            rejoin: (!is_proven).then_some(rejoin),
+            obstacle: None,
+            code_wait: Some(CodeWait::START),
             pull: None,
             offers: Offers::default(),
             reserves: Reserves::new(group, io.config.node, voters),
@@ -140,7 +147,7 @@ impl Replica {
 
     /// Whether it votes, and would still count as whole after a crash. Only then may the next disk go.
     pub fn is_ready(&self) -> bool {
-        self.votes() && self.settling.is_none() && !self.writer.is_marking_whole()
+        self.votes() && self.code_wait.is_none() && !self.writer.is_marking_whole()
     }
 
     pub fn last(&self) -> LogPosition {
@@ -155,7 +162,6 @@ impl Replica {
 
     pub fn tick(&mut self, stalled: bool, io: &mut Io) {
         self.stalled = stalled;
-        self.settling.iter_mut().for_each(|(_, ticks)| *ticks = ticks.saturating_sub(1));
         if stalled && self.leads() {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
@@ -184,17 +190,7 @@ impl Replica {
         for follower in self.offers.tick(self.group, io) {
             self.raft.report_snapshot(follower.0.into(), SnapshotStatus::Failure);
         }
-
-        if let Some(note) = self.rejoin.as_mut().and_then(Rejoin::tick) {
-            io.note(note, self.group);
-        }
-        self.try_clear(None, io);
-        if let Some(rejoin) = &self.rejoin {
-            let roll_call = GroupMessage::RollCall { silent: rejoin.is_silent() };
-            for &node in io.config.map.replicas(self.group) {
-                io.peers.send(node, Message::Group(self.group, roll_call.clone()));
-            }
-        }
+        self.tick_rejoin(io);
     }
 
     /// Whether this tick brings the replica closer to standing. On slow disks an election takes two
@@ -226,11 +222,7 @@ impl Replica {
                 let voters = io.config.map.replicas(self.group);
                 self.step(message.into_raft(from, io.config.node, voters), io);
             }
-            GroupMessage::RollCall { .. } => {
-                let lost = self.rejoin.as_ref().is_some_and(Rejoin::is_lost);
-                let present = Present { term: self.term(), log: self.last(), lost };
-                io.send(from, Message::Group(self.group, GroupMessage::Present(present)));
-            }
+            GroupMessage::RollCall { fence, .. } => self.answer_roll_call(from, fence, io),
             GroupMessage::Present(present) => {
                 self.rejoin.iter_mut().for_each(|rejoin| rejoin.hear(from, present));
                 self.try_clear(None, io);
@@ -250,21 +242,6 @@ impl Replica {
         }
     }
 
-    fn try_clear(&mut self, vouched: Option<LogPosition>, io: &mut Io) {
-        let cleared = self.rejoin.as_mut().and_then(|rejoin| rejoin.clear(vouched));
-        let Some((note, term)) = cleared else { return };
-        io.note(note, self.group);
-        self.led_term = self.led_term.max(term);
-        let raft = &mut self.raft.raft;
-        if term > raft.term {
-            raft.become_follower(term, INVALID_ID);
-        }
-        // Its vote in this term may be spent. Giving it to itself spends it for sure.
-        if term == raft.term && raft.vote == INVALID_ID {
-            raft.vote = raft.id;
-        }
-    }
-
     fn step(&mut self, mut message: eraftpb::Message, io: &mut Io) {
         if self.rejoin.as_ref().is_some_and(Rejoin::is_silent) || !self.screen(&mut message, io) {
             return;
@@ -274,6 +251,9 @@ impl Replica {
                 let candidate = LogPosition { term: message.log_term, index: message.index };
                 if self.rejoin.as_ref().is_some_and(|rejoin| !rejoin.may_vote_for(candidate)) {
                     return io.note(Note::VoteWithheld, self.group);
+                }
+                if message.msg_type == MessageType::MsgRequestPreVote {
+                    self.prepare_pre_vote(message.term);
                 }
             }
             MessageType::MsgAppend if self.stalled => return,

@@ -32,6 +32,7 @@ pub(super) struct InFlight {
     first_appended: Option<u64>,
     whole: bool,
     pub held: Held,
+    pub term: Option<u64>,
     pub staged: bool,
     pub install: Option<LogPosition>,
     pub apply: Vec<LogPosition>,
@@ -69,7 +70,7 @@ impl Writer {
             || self.logging.as_ref().is_some_and(|write| write.install.is_some())
     }
 
-    /// Whether the disk has yet to learn that it is no longer lost.
+    /// Whether the disk has yet to learn that it is trusted again.
     pub fn is_marking_whole(&self) -> bool {
         self.next.whole || self.logging.as_ref().is_some_and(|write| write.whole)
     }
@@ -111,6 +112,7 @@ impl Writer {
             first_appended: first_index(&write.append),
             whole: write.whole,
             held: std::mem::take(&mut self.held),
+            term: write.vote.map(|vote| vote.term),
             staged: write.stage.is_some(),
             install: write.install,
             apply: Vec::new(),

@@ -108,6 +108,8 @@ impl Node {
                     group.receive(from, message, io);
                 }
             }
+            Message::TrustDisks => self.trust_disks(from),
+            Message::DisksTrusted(_) => {}
             Message::Order(round, order) => self.obey(from, round, order),
             Message::Report(round, report) => self.hear_report(from, round, report),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),

@@ -38,6 +38,8 @@ impl Node {
             stopping: self.io.stopping.has_begun(),
             engine: Some(self.io.config.engine),
             lacks_code: self.repair.is_behind(&self.io),
+            awaits: self.awaits(),
+            sync_time: self.writes.syncs.advertised,
             load: self.cells.load(),
             room: Some(self.io.disk.room(self.groups.keys().filter(|id| !id.is_root()).count())),
         }

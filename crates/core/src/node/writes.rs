@@ -1,6 +1,7 @@
 //! A node's writes: one at a time on each [`Track`], for all its groups together.
 
 use super::Node;
+use super::sync_times::SyncTimes;
 use crate::disk::{Track, Write, Written};
 use crate::event::Effect;
 use crate::map::GroupId;
@@ -16,6 +17,8 @@ pub(super) struct Writes {
     ending: Vec<GroupId>,
     /// The [`Written::order`] of the latest write that was heard of.
     latest: u64,
+    /// Of [`Track::Log`].
+    pub syncs: SyncTimes,
 }
 
 impl Writes {
@@ -53,12 +56,18 @@ impl Node {
         if write != Write::default() {
             assert_eq!(write.track(), track, "a write shows its track");
             self.writes.ticks[track as usize] = Some(0);
+            if track == Track::Log {
+                self.writes.syncs.begin(self.io.now);
+            }
             self.io.effects.push(Effect::Write(write));
         }
     }
 
     pub(super) fn written(&mut self, mut written: Written) {
         self.writes.ticks[written.track as usize].take().expect("a write was in flight");
+        if written.track == Track::Log {
+            self.writes.syncs.end(self.io.now);
+        }
         if written.order >= self.writes.latest {
             (self.writes.latest, self.repair.wanted_count) = (written.order, written.wanted_count);
             self.reshape.copied = std::mem::take(&mut written.copied);

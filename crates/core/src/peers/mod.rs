@@ -212,6 +212,7 @@ impl Peers {
         let leaders_changed = advert.leads != self.advert.leads;
         // These can change on every tick, and may as well wait for the next beat.
         (self.advert.load, self.advert.map) = (advert.load, advert.map);
+        self.advert.sync_time = advert.sync_time;
         self.advert.room = advert.room;
         if advert != self.advert {
             self.advert = advert;

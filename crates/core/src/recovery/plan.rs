@@ -7,6 +7,7 @@ use torpor_model::recovery::{Disk, LostGroup, LostReplica, RecoveryPlan, Refill,
 use torpor_model::{Code, Digest, Name, Problem};
 
 use super::{Remains, Survey};
+use crate::consensus::roll_call_suffices;
 use crate::disk::Trust;
 use crate::map::{ClusterMap, GroupId, NodeId, Shard};
 
@@ -31,8 +32,8 @@ type Answers = BTreeMap<NodeId, Remains>;
 fn is_alive(shard: &Shard, answers: &Answers) -> bool {
     let (all, quorum) = (shard.replicas.len(), shard.replicas.len() / 2 + 1);
     let count = |trust| answers.values().filter(|it| it.trust == trust).count();
-    let clears =
-        count(Trust::Whole) >= quorum || (answers.len() == all && count(Trust::Lost) < quorum);
+    let clears = count(Trust::Whole) >= quorum
+        || roll_call_suffices(all, all - answers.len(), count(Trust::Lost));
     let can_stand = answers.values().any(|it| it.trust != Trust::Lost && it.log.index > 0);
     answers.values().any(|it| it.leads) || (clears && can_stand)
 }
@@ -176,6 +177,7 @@ mod tests {
         use Trust::{Lost, Unwitnessed, Whole};
         let from = |node: &str, may_lose| Some((Source::Survivor, node.into(), may_lose));
         assert_eq!(judge(3, &[(Whole, 2, 9), (Whole, 2, 7)]), None);
+        assert_eq!(judge(5, &[(Unwitnessed, 2, 9); 4]), None);
         assert_eq!(judge(2, &[(Whole, 2, 9), (Lost, 0, 0)]), None);
         assert_eq!(judge(3, &[(Whole, 2, 7), (Unwitnessed, 2, 9)]), from("n2", true));
         assert_eq!(judge(5, &[(Whole, 2, 9), (Lost, 3, 8), (Whole, 2, 7)]), from("n2", true));

@@ -168,6 +168,10 @@ pub enum Message {
     Order(Round, Order),
     Report(Round, Report),
     Activity(ActivityMessage),
+    /// The operator says that no disk was put back in time, so roll calls need only a quorum.
+    TrustDisks,
+    /// The groups in which that ended a wait.
+    DisksTrusted(Vec<GroupId>),
 }
 
 /// Between an outpost and a replica. The outpost will start no generation below a `floor`.
@@ -195,9 +199,10 @@ pub enum SubleaseMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft(RaftMessage),
-    /// `silent` until the sender is cleared to take part again.
+    /// `silent` until the sender is cleared to take part again. The receiver enters the term `fence`.
     RollCall {
         silent: bool,
+        fence: u64,
     },
     Present(Present),
     /// The leader has committed this entry without the receiver.
@@ -268,6 +273,10 @@ pub struct Advert {
     pub engine: Option<u64>,
     /// It is behind with its code, whether or not others can take its calls.
     pub lacks_code: bool,
+    /// The replicas that it must hear from before it votes in a group.
+    pub awaits: Vec<(GroupId, NodeId)>,
+    /// What its last few syncs took together, or lately did.
+    pub sync_time: Duration,
     pub load: Load,
     pub room: Option<Room>,
 }
@@ -283,6 +292,7 @@ pub struct Load {
 /// A replica's answer to a roll call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Present {
+    /// The last that it has made durable.
     pub term: u64,
     pub log: LogPosition,
     pub lost: bool,

@@ -1,7 +1,8 @@
 //! Faults that destroy data, kept within what Torpor promises to survive.
 //!
 //! A node counts as harmed from the loss of its disk until it is ready and scrubbed again, and for as
-//! long as any of its code is spoiled. The harmed are never a quorum of any group.
+//! long as any of its code is spoiled. The harmed are never a quorum of any group, and at most one of them
+//! is unaware of its loss.
 
 use std::time::Duration;
 
@@ -46,7 +47,7 @@ impl World {
     }
 
     pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, span: Duration) -> bool {
-        let needs_copy = [Fault::OldDisk, Fault::OldMachine].contains(&fault);
+        let needs_copy = [Fault::OldDisk, Fault::OldVolume, Fault::OldMachine].contains(&fault);
         if needs_copy && !self.faults.copies.contains_key(&node) {
             self.copy_disk(node);
             // The copy is for this fault a little later, or for another that comes first.
@@ -56,10 +57,13 @@ impl World {
             }
             return false;
         }
-        if !self.may_harm(node)
-            || (fault == Fault::OldMachine && self.nodes().any(|it| self.faults.has_harmed(it)))
-        {
+        let may_go_unnoticed = fault != Fault::Wipe;
+        let another = self.faults.unaware.is_some_and(|unaware| unaware != node);
+        if !self.may_harm(node) || (may_go_unnoticed && another) {
             return false;
+        }
+        if may_go_unnoticed {
+            self.faults.unaware = Some(node);
         }
         if self.faults.victims.insert(node, self.machines[node].starts).is_none() {
             self.watch(node);
@@ -70,7 +74,7 @@ impl World {
         match fault {
             Fault::Wipe => self.wipe(node, span),
             Fault::DamageStore => self.damage_store(node, span),
-            _ => self.put_back(node, span, fault == Fault::OldMachine),
+            _ => self.put_back(node, span, fault),
         }
         true
     }
@@ -138,19 +142,17 @@ impl World {
     pub(super) fn lose_witness(&mut self, node: NodeId, downtime: Duration) {
         self.stop(node, downtime);
         self.machines[node].disk.contents().witness = File::default();
-        self.faults.unwitnessed.insert(node);
     }
 
-    fn put_back(&mut self, node: NodeId, downtime: Duration, with_witness: bool) {
+    fn put_back(&mut self, node: NodeId, downtime: Duration, fault: Fault) {
         let copy = self.faults.copies.remove(&node).expect("there is a copy");
-        if with_witness {
-            self.heal();
-            self.faults.truce = true;
+        match fault {
+            Fault::OldMachine => self.reboot(node, downtime.min(secs(3))),
+            _ => self.stop(node, downtime.min(secs(3))),
         }
-        self.stop(node, downtime.min(secs(3)));
         let mut contents = self.machines[node].disk.contents();
         (contents.database, contents.code) = (copy.database, copy.code);
-        if with_witness {
+        if fault != Fault::OldDisk {
             contents.witness = copy.witness;
         } else if self.dice.percent(25) {
             contents.witness = File::default();
@@ -160,7 +162,6 @@ impl World {
     fn watch(&mut self, node: NodeId) {
         self.after(WATCH, move |world| {
             if world.map.member(node).is_none() {
-                world.faults.truce = false;
                 return;
             }
             let restarted = world.machines[node].starts > world.faults.victims[&node];
@@ -170,7 +171,7 @@ impl World {
             trace!(world, "n{} has recovered from its harm", node.0);
             world.observe_recovery(node);
             world.faults.victims.remove(&node);
-            world.faults.truce = false;
+            world.faults.unaware.take_if(|unaware| *unaware == node);
         });
     }
 

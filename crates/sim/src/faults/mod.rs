@@ -42,13 +42,15 @@ macro_rules! faults {
 faults! {
     /// The process dies, and the page cache stays.
     Crash 4,
-    /// Unsynced writes are lost or torn, and the monotonic clock starts over.
+    /// The page cache is written out. The monotonic clock starts over, and the witness in memory is gone.
+    Reboot 3,
+    /// The same, but unsynced writes are lost or torn.
     PowerLoss 4,
     /// The same, some way into the next commit or recovery.
     PowerLossInCommit 3,
     /// Every machine loses power at once.
     Blackout 2,
-    /// The same, and the node stays away for longer than a roll call waits.
+    /// The same, and the node stays away for long.
     BlackoutWithAbsentee 1,
     /// The node stops, and its cell hosts go on.
     Freeze 8,
@@ -77,10 +79,12 @@ faults! {
     CorruptHost 1,
     Wipe 4,
     DamageStore 2,
-    /// The data folder is put back in time, and the witness stays.
+    /// The data folder is put back in time, and the witnesses stay.
     OldDisk 3,
-    /// The witness goes back too. No other fault comes until the node is ready again.
-    OldMachine 2,
+    /// The witness on disk goes back too.
+    OldVolume 2,
+    /// The same in a reboot, so that nothing shows it.
+    OldMachine 4,
     LoseWitness 1,
     DamageCode 2,
     /// The node is asked to stop, and is killed if that takes too long.
@@ -94,11 +98,9 @@ pub struct Faults {
     ambushes: Vec<Ambush>,
     /// Nodes whose disks were destroyed, with their count of starts then, until they are ready.
     victims: BTreeMap<NodeId, u64>,
-    /// Nodes that have not started since they lost their witness.
-    pub unwitnessed: BTreeSet<NodeId>,
+    /// The victim whose store may have forgotten something and does not know. A roll call allows for one.
+    pub unaware: Option<NodeId>,
     copies: BTreeMap<NodeId, Contents>,
-    /// No fault comes while this is set.
-    truce: bool,
 }
 
 impl World {
@@ -123,7 +125,7 @@ impl World {
     }
 
     pub fn strike(&mut self, fault: Fault, node: NodeId, span: Duration) {
-        if self.faults.truce || self.winding_down {
+        if self.winding_down {
             return;
         }
         trace!(self, "fault {fault:?} strikes n{} for {span:?}", node.0);
@@ -148,6 +150,7 @@ impl World {
                 return self
                     .restart_gently(node, Restart { notice, timeout, downtime, changes_engine });
             }
+            Fault::Reboot => self.reboot(node, span),
             Fault::PowerLoss => self.cut_power(node, span),
             Fault::Blackout => self.nodes().for_each(|node| {
                 let downtime = self.dice.between(span / 4, span);
@@ -195,7 +198,11 @@ impl World {
             Fault::KillHost | Fault::FreezeHost | Fault::CorruptHost => {
                 return self.strike_host(fault, node, span);
             }
-            Fault::Wipe | Fault::DamageStore | Fault::OldDisk | Fault::OldMachine => {
+            Fault::Wipe
+            | Fault::DamageStore
+            | Fault::OldDisk
+            | Fault::OldVolume
+            | Fault::OldMachine => {
                 return self.harm_disk(fault, node, span);
             }
             Fault::LoseWitness => self.lose_witness(node, span),

@@ -14,6 +14,7 @@ mod nested;
 mod outages;
 mod paused_holder;
 mod placement;
+mod reboots;
 mod recovery;
 mod rolling;
 mod schedules;
@@ -56,7 +57,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::FrozenTimeout | Scenario::DeletedKey => calm(&[10]),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
-        Scenario::RestartWhileDown => calm(&[3, 3, 5]),
+        Scenario::RestartWhileDown | Scenario::SlowLeader => calm(&[3, 3, 5]),
+        Scenario::ForgottenAck => calm(&[5]),
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
         Scenario::Schedules => calm(&[3]),
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
@@ -125,6 +127,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::HotService => hot::play(world)?,
         Scenario::FrozenTimeout => paused_holder::timeout(world)?,
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,
+        Scenario::ForgottenAck => reboots::forgotten_ack(world)?,
+        Scenario::SlowLeader => slowness::slow_leader(world)?,
         Scenario::RollingRestart => rolling::restart(world)?,
         Scenario::RollingUpgrade => rolling::upgrade(world)?,
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,

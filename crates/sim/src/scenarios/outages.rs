@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_core::config::{LEASE, ROLL_CALL_WAIT};
+use torpor_core::config::LEASE;
 use torpor_core::map::{Hash, NodeId};
 use torpor_model::api::Change;
 use torpor_model::{Code, ServiceId};
@@ -51,7 +51,7 @@ pub fn restart_while_down(world: &mut World) -> Script {
     let downtime = world.dice.scale(ms(10), secs(5));
     world.stop(restarted, downtime);
     world.run_for(downtime);
-    let (start, bound) = (world.now, ROLL_CALL_WAIT + LEASE * 2);
+    let (start, bound) = (world.now, LEASE * 2);
     world.wait_for("the restarted node", bound, |world| world.is_ready(restarted).then_some(()))?;
     measure_ms(world, "until the restarted node is ready", world.now - start, bound)?;
     world.call_until_success(restarted, &service)?;
@@ -157,15 +157,15 @@ fn wait_for_recovery(world: &mut World, node: NodeId) -> Script {
     world.wait_for("a recovery", RECOVERY, |world| (!world.faults.has_harmed(node)).then_some(()))
 }
 
-/// Lasts longer than a roll call waits, after which a replica that took chances would answer.
+/// Lasts so long that a replica that took chances would answer.
 pub fn lose_quorum(world: &mut World) -> Script {
     let service = world.clients.services[0].clone();
     world.wipe_quorum(world.shard_of(&service));
     world.run_for(LEASE * 2);
     let (since, known) = (world.now, world.clients.acknowledged.get(&service).copied());
     world.winding_down = false;
-    world.start_workload(since + ROLL_CALL_WAIT);
-    world.run_for(ROLL_CALL_WAIT + secs(1));
+    world.start_workload(since + RECOVERY);
+    world.run_for(RECOVERY + secs(1));
     world.winding_down = true;
     world.wait_for_answers()?;
     forbid(world, "a shard without a quorum answered", |call| {

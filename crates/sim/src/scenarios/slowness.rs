@@ -49,6 +49,37 @@ pub fn slow_disks(world: &mut World) -> Script {
     world.deploy(&service, None)
 }
 
+pub fn slow_leader(world: &mut World) -> Script {
+    let (service, slow) = one_service(world)?;
+    let shard = world.shard_of(&service);
+    (world.setup.workload.call_gap, world.setup.workload.keyed_percent) = (ms(50), 100);
+    world.start_workload(world.now + PATIENCE + secs(40));
+    world.run_for(secs(1));
+    let lag = |world: &mut World, most| Lag {
+        by: world.dice.scale(ms(300), most),
+        until: Instant::NEVER,
+    };
+    let start = world.now;
+    world.machines[slow].disk_lag = lag(world, secs(4));
+    world.wait_for("another leader", RECOVERY, |world| {
+        let leads = world.status(slow)?.replicas.iter().any(|replica| replica.leads);
+        world.leader_of(shard).filter(|_| !leads)
+    })?;
+    measure_ms(world, "until the slow node leads no group", world.now - start, secs(3))?;
+    world.run_for(secs(1));
+
+    // Longer than a leader waits before it offers the lead back.
+    let elections = world.observer.work.elections;
+    world.run_for(PATIENCE + secs(2));
+    measure(world, "elections beside one slow disk", world.observer.work.elections - elections, 0)?;
+    let all = lag(world, secs(2));
+    for (lag, span) in [(all, secs(20)), (Lag::default(), secs(10))] {
+        world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+        world.run_for(span);
+    }
+    measure(world, "elections among slow disks", world.observer.work.elections - elections, 0)
+}
+
 pub fn stalled_disk(world: &mut World) -> Script {
     let (service, leader) = one_service(world)?;
     world.start_workload(world.now + secs(15));

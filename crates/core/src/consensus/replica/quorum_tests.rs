@@ -28,7 +28,7 @@ impl Five {
             let (mut io, base) = (Io::new(config, Instant(1)), LogPosition { term: 1, index: 1 });
             let recovered = RecoveredGroup::of_heir(Trust::Whole, Some(base));
             io.peers.beat(io.now);
-            (Replica { rejoin: None, ..Replica::new(GROUP, recovered, &io) }, io)
+            (Replica::new(GROUP, recovered, &io), io)
         };
         let mut five =
             Five { replicas: map.replicas(GROUP).iter().map(start).collect(), frozen: None };
@@ -53,7 +53,7 @@ impl Five {
         self.replicas.iter_mut().for_each(|(_, io)| io.now = io.now + time);
         for from in (0..5).cycle().take(50) {
             let ((replica, io), mut effects) = (&mut self.replicas[from], Vec::new());
-            replica.poll(true, io);
+            replica.poll(0, io);
             if replica.start_write(Track::Log, io).is_some() {
                 replica.written(&mut Written::default(), io);
             }

@@ -5,10 +5,9 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
 use crate::config::Bounds;
-use crate::consensus::rejoin::{Rejoin, WAIT_TICKS};
 use crate::consensus::writer::Held;
 use crate::consensus::{node_of, send};
-use crate::disk::{GroupWrite, LogEntry, LogPosition, Track, Trust, Vote, Written};
+use crate::disk::{GroupWrite, LogEntry, LogPosition, Track, Vote, Written};
 use crate::io::Io;
 use crate::note::Note;
 use crate::planted::Bug;
@@ -31,7 +30,8 @@ pub(crate) struct Progress {
 
 impl Replica {
     /// Carries out what Raft has ready. Returns the latest round that a quorum confirmed.
-    pub fn poll(&mut self, has_code: bool, io: &mut Io) -> Option<u64> {
+    /// `wanted` counts the components that this node has yet to fetch.
+    pub fn poll(&mut self, wanted: u64, io: &mut Io) -> Option<u64> {
         let raft = &mut self.raft.raft;
         let announced =
             raft.raft_log.committed >= self.announce_to && raft.commit_to_current_term();
@@ -54,17 +54,7 @@ impl Replica {
         if self.closed {
             return None;
         }
-        let (last, applied) = (self.last(), self.applied);
-        let done = self.rejoin.take_if(|rejoin| rejoin.is_done(last, applied, has_code));
-        let floor = done.as_ref().and_then(Rejoin::floor);
-        self.settling = floor.map(|floor| (floor, WAIT_TICKS)).or(self.settling);
-        self.settling.take_if(|(floor, ticks)| applied >= *floor && (has_code || *ticks == 0));
-        if let Some(done) = done.filter(|rejoin| rejoin.trust() < Trust::Whole) {
-            self.writer.next.whole = true;
-            if done.is_lost() && !self.learns {
-                io.note(Note::Rebuilt, self.group);
-            }
-        }
+        self.finish_rejoin(wanted, io);
         confirmed
     }
 
@@ -89,8 +79,9 @@ impl Replica {
         }
         self.apply_up_to_release(&ready.take_committed_entries(), io);
 
+        let is_prompt = |message: &_| vouches_for_nothing(message, self.durable_term);
         let (prompt, held): (Vec<_>, _) =
-            ready.take_persisted_messages().into_iter().partition(vouches_for_nothing);
+            ready.take_persisted_messages().into_iter().partition(is_prompt);
         self.writer.hold(ready.number(), held);
         for message in ready.take_messages().into_iter().chain(prompt) {
             if message.msg_type == MessageType::MsgSnapshot {
@@ -141,6 +132,7 @@ impl Replica {
 
     pub fn written(&mut self, written: &mut Written, io: &mut Io) -> Progress {
         let Some(write) = self.writer.finish(written.track) else { return Progress::default() };
+        self.durable_term = write.term.unwrap_or(self.durable_term);
         self.release(write.held, io);
         if write.staged
             && let Some(offer) = self.pull.as_mut().and_then(|pull| pull.written(io))
@@ -163,7 +155,10 @@ impl Replica {
 }
 
 /// Such a message need not wait for the disk, so a slow sync neither causes nor delays an election.
-fn vouches_for_nothing(message: &eraftpb::Message) -> bool {
-    use MessageType::{MsgHeartbeatResponse, MsgRequestPreVote, MsgRequestPreVoteResponse};
-    matches!(message.msg_type, MsgHeartbeatResponse | MsgRequestPreVote | MsgRequestPreVoteResponse)
+fn vouches_for_nothing(message: &eraftpb::Message, durable_term: u64) -> bool {
+    match message.msg_type {
+        MessageType::MsgHeartbeatResponse | MessageType::MsgRequestPreVote => true,
+        MessageType::MsgRequestPreVoteResponse => message.term <= durable_term + 1,
+        _ => false,
+    }
 }

@@ -35,6 +35,6 @@ impl Replica {
             &[Entry { term, index, data, ..Entry::default() }],
         )
         .expect("it follows that entry");
-        (self.rejoin, self.settling, self.pull, self.writer.next.whole) = (None, None, None, true);
+        (self.rejoin, self.code_wait, self.pull, self.writer.next.whole) = (None, None, None, true);
     }
 }

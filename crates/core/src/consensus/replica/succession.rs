@@ -14,8 +14,9 @@ use crate::consensus::rejoin::Rejoin;
 use crate::disk::{LogEntry, LogPosition, RecoveredGroup};
 use crate::io::Io;
 use crate::map::{GroupId, Origin, Verdict};
+use crate::node::is_much_slower;
 use crate::state::placement::released_to;
-use crate::wire::{GroupMessage, Message, Present};
+use crate::wire::{Advert, GroupMessage, Message, Present};
 
 /// For how long a heir's other replicas leave the election to the first.
 const FIRST_HEIR_TICKS: usize = 2;
@@ -67,7 +68,10 @@ impl Replica {
     /// The map spreads first replicas evenly, so leaders are even once each group is back with its own.
     pub(super) fn yield_to_first(&mut self, io: &Io) {
         let first = io.config.map.replicas(self.group)[0];
-        let is_ready = io.peers.advert(first, io.now).is_some_and(|advert| advert.ready);
+        let own = io.peers.advert(io.config.node, io.now).expect("it has one").sync_time;
+        // With a margin, so that its disk does not make it yield again.
+        let is_fit = |advert: &Advert| advert.ready && !is_much_slower(advert.sync_time * 2, own);
+        let is_ready = io.peers.advert(first, io.now).is_some_and(is_fit);
         let is_due = (self.term_age.1 + 1).is_multiple_of(YIELD_TICKS);
         if is_due && is_ready && self.leads() && first != io.config.node {
             self.raft.transfer_leader(first.0.into());
@@ -135,9 +139,8 @@ impl Replica {
     /// This node's replica of a heir, which has this one's rows if it has a `base`.
     pub fn heir(&self, group: GroupId, base: Option<LogPosition>, io: &mut Io) -> Replica {
         let mut heir = Replica::new(group, RecoveredGroup::of_heir(self.trust(), base), io);
-        // A ready parent was not released before this boot, so no earlier boot was in the heir.
         if let Some(base) = base.filter(|_| self.is_ready()) {
-            heir.rejoin = None;
+            heir.code_wait = None;
             heir.raft.raft.election_elapsed = ELECTION_TICKS - FIRST_HEIR_TICKS;
             let first = io.config.map.replicas(group)[0];
             heir.first_heir = first == io.config.node;

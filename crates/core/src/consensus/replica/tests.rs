@@ -27,8 +27,7 @@ impl Follower {
         let config = Config { node, boot, map, bounds, planted, secret_key: None, engine };
         let io = Io::new(config, Instant(0));
         let base = Some(LogPosition { term: 1, index: 1 });
-        let mut replica = Replica::new(GROUP, RecoveredGroup::of_heir(Trust::Whole, base), &io);
-        replica.rejoin = None;
+        let replica = Replica::new(GROUP, RecoveredGroup::of_heir(Trust::Whole, base), &io);
         let mut follower = Follower { replica, leader, io };
         follower.pull(100);
         follower.write().expect("the rows are staged");
@@ -53,7 +52,7 @@ impl Follower {
     }
 
     fn write(&mut self) -> Option<GroupWrite> {
-        self.replica.poll(true, &mut self.io);
+        self.replica.poll(0, &mut self.io);
         let write = self.replica.start_write(Track::Log, &self.io)?;
         self.replica.written(&mut Written::default(), &mut self.io);
         Some(write)
@@ -71,7 +70,7 @@ fn the_rows_of_a_newer_snapshot_are_never_installed_as_those_of_the_last() {
 #[test]
 fn a_late_call_to_take_over_is_ignored_while_a_snapshot_is_installed() {
     let mut follower = Follower::restoring();
-    follower.replica.poll(true, &mut follower.io);
+    follower.replica.poll(0, &mut follower.io);
     follower.step(MessageType::MsgTimeoutNow, Message::default());
     follower.write().unwrap();
     assert_eq!((follower.replica.term(), follower.replica.applied()), (TERM, 100));

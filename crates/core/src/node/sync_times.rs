@@ -1,0 +1,84 @@
+//! How long this node's syncs take, and giving up the lead while a follower's take far less.
+//!
+//! A leader applies, and so answers, only what its own disk has, while a slow follower holds up nobody.
+//! Nodes advertise the sum of their last syncs, and a leader yields only to one with a fraction of its
+//! own. So where all disks are slow, the lead stays where it is.
+
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use super::Node;
+use crate::note::Note;
+
+const SYNCS: usize = 8;
+/// Below this sum a disk is never slow.
+const SLOW: Duration = Duration::from_secs(1);
+const MUCH_SLOWER: u32 = 4;
+/// The advertised sum falls by at most one part in this many each tick, which halves it in 2 s. So a stall
+/// of all disks does not move the lead to whichever recovers first.
+const DECAY_PARTS: u32 = 32;
+/// An attempt holds back proposals, so they get their turn between two that fail.
+const ATTEMPT_TICKS: usize = 10;
+
+#[derive(Default)]
+pub(super) struct SyncTimes {
+    /// The latest first.
+    finished: [Duration; SYNCS],
+    running_since: Option<Instant>,
+    slow_ticks: usize,
+    pub advertised: Duration,
+}
+
+/// Whether a node that advertises `slower` should leave the lead to one that advertises `faster`.
+pub(crate) fn is_much_slower(slower: Duration, faster: Duration) -> bool {
+    slower >= SLOW && slower / MUCH_SLOWER > faster
+}
+
+impl SyncTimes {
+    pub fn begin(&mut self, now: Instant) {
+        self.running_since = Some(now);
+    }
+
+    pub fn end(&mut self, now: Instant) {
+        self.finished.rotate_right(1);
+        self.finished[0] = now - self.running_since.take().expect("it had begun");
+    }
+
+    fn running(&self, now: Instant) -> Duration {
+        self.running_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    fn sum(&self, now: Instant) -> Duration {
+        self.finished.iter().sum::<Duration>() + self.running(now)
+    }
+
+    /// A disk that has just recovered is not slow, whatever the sum still says.
+    fn is_slow(&self, now: Instant) -> bool {
+        self.sum(now).min(self.finished[0].max(self.running(now)) * SYNCS as u32) >= SLOW
+    }
+}
+
+impl Node {
+    pub(super) fn tick_sync_times(&mut self) {
+        let (syncs, io) = (&mut self.writes.syncs, &mut self.io);
+        let (own, ticks) = (syncs.sum(io.now), syncs.slow_ticks);
+        syncs.advertised = own.max(syncs.advertised - syncs.advertised / DECAY_PARTS);
+        syncs.slow_ticks = if syncs.is_slow(io.now) { ticks + 1 } else { 0 };
+        if syncs.slow_ticks == 0 || !ticks.is_multiple_of(ATTEMPT_TICKS) {
+            return;
+        }
+        for (id, group) in self.groups.iter_mut().filter(|(_, group)| group.replica.leads()) {
+            let mut faster = group.fit_to_lead(io);
+            faster.retain(|node| {
+                let advert = io.peers.advert(*node, io.now);
+                advert.is_some_and(|advert| is_much_slower(own, advert.sync_time))
+            });
+            // Groups and attempts take turns among the faster replicas.
+            if let Some(turn) = (id.0 as usize + ticks / ATTEMPT_TICKS).checked_rem(faster.len()) {
+                io.note(Note::SlowDiskYielded, *id);
+                group.replica.yield_to(faster[turn]);
+            }
+        }
+    }
+}
