@@ -38,8 +38,8 @@ pub struct Catalog<'a> {
     /// What any answer of the control API has shown.
     pub acknowledged: Highest,
     pub sighted: Highest,
-    /// The generations that were seen before the control API was asked, and said that there is no
-    /// such service. That acknowledges a delete after them, whose number it does not show.
+    /// The generations that were acknowledged before the control API was asked, and said that there is
+    /// no such service. That acknowledges a delete after them, whose number it does not show.
     pub deleted: Highest,
 }
 
@@ -56,10 +56,11 @@ impl<'a> Catalog<'a> {
         let reads = service.reads.iter().filter_map(|read| Some((read.end, read.generation?)));
         let sighted = sightings.iter().map(|it| (it.end, it.generation)).chain(changes.clone());
         let sighted = Highest::new(sighted);
-        let deleted = absences(service).map(|(start, end)| (end, sighted.before(start)));
+        let acknowledged = Highest::new(changes.chain(reads));
+        let deleted = absences(service).map(|(start, end)| (end, acknowledged.before(start)));
         Catalog {
-            acknowledged: Highest::new(changes.chain(reads)),
             deleted: Highest::new(deleted),
+            acknowledged,
             sighted,
             releases: releases::derive(&actions),
             actions,

@@ -98,6 +98,8 @@ mod tests {
         assert_eq!(broken![first(), delete(), repeat(), old(13)], STALE);
         assert_eq!(broken![first(), delete(), read(11, 12, None), old(13)], STALE);
         assert_eq!(broken![first(), repeat()], STALE);
+        let (slow, early) = (deploy(1, 0, 90).acknowledged(1), call(2, 5, 6).success(1, 1));
+        assert_eq!(broken![slow, early, read(11, 12, None), old(13)], []);
         let revived = call(1, 15, 16).success(3, 2);
         assert_eq!(broken![first(), delete(), repeat(), deploy(2, 13, 14), revived], []);
     }
