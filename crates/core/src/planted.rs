@@ -92,6 +92,8 @@ bugs! {
     UnfencedWrite,
     /// A leader takes asks from a node that has missed a recovery.
     NoEraFence,
+    /// A group has as many replicas as there can be, even if one zone then holds half of them.
+    SizeIgnoresZones,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -25,6 +25,7 @@ use self::muster::Muster;
 use self::spread::Spread;
 use crate::io::Io;
 use crate::map::{ClusterMap, MapVersion, NodeId, Shard};
+use crate::planted::Planted;
 
 /// The root leader's part. Like all of a leader's state, it lasts one term.
 #[derive(Default)]
@@ -62,7 +63,7 @@ impl Planner {
         }
         next.removed.extend(next.members.extract_if(.., |member| left.contains(&member.id)));
         next.seats.retain(|node, _| !left.contains(node));
-        plan(&mut next, &inputs.1);
+        plan(&mut next, &inputs.1, io.config.planted);
         if next == *known {
             self.settled = Some(inputs);
             return None;
@@ -72,9 +73,9 @@ impl Planner {
     }
 }
 
-fn plan(map: &mut ClusterMap, silent: &BTreeSet<NodeId>) {
+fn plan(map: &mut ClusterMap, silent: &BTreeSet<NodeId>, planted: Planted) {
     map.moves = map.open_moves().cloned().collect();
-    if let Some(spread) = Spread::of(map) {
+    if let Some(spread) = Spread::of(map, planted) {
         let pools = pools::regroup(map, &spread);
         moves::plan(map, &spread, &pools, silent);
     }
@@ -83,7 +84,7 @@ fn plan(map: &mut ClusterMap, silent: &BTreeSet<NodeId>) {
 /// Makes at once the moves that the root of a new cluster would begin with.
 pub(crate) fn settle(mut map: ClusterMap) -> ClusterMap {
     loop {
-        plan(&mut map, &BTreeSet::new());
+        plan(&mut map, &BTreeSet::new(), Planted::default());
         if map.moves.is_empty() {
             return map;
         }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use torpor_model::api::Membership;
 
 use crate::map::{ClusterMap, Member, NodeId, REPLICAS};
+use crate::planted::{Bug, Planted};
 
 /// Capacities are counted in this many parts of a node.
 const NODE_PARTS: usize = 100;
@@ -55,7 +56,7 @@ fn minority(replicas: usize) -> usize {
 
 impl Spread {
     /// None if no member is active.
-    pub fn of(map: &ClusterMap) -> Option<Spread> {
+    pub fn of(map: &ClusterMap, planted: Planted) -> Option<Spread> {
         let (mut zones, mut machines) = (BTreeMap::new(), BTreeMap::new());
         let mut sites_of = |wanted: Membership| -> BTreeMap<NodeId, Site> {
             let members = map.members.iter().filter(|it| map.seats[&it.id].membership == wanted);
@@ -69,6 +70,10 @@ impl Spread {
         let (sites, dead) = (sites_of(Membership::Active), sites_of(Membership::Dead));
         let staying: Vec<Site> = sites.values().chain(dead.values()).copied().collect();
         let most = if staying.len() <= map.whole_up_to { staying.len() } else { REPLICAS };
+        let group_size = |sites: &[Site], most: usize| match planted.has(Bug::SizeIgnoresZones) {
+            false => group_size(sites, most),
+            true => most.min(sites.len()),
+        };
         let replicas_wanted = group_size(&staying, most);
         let replicas = group_size(&staying[..sites.len()], replicas_wanted);
         let mut spread = Spread { sites, replicas_wanted, replicas, per_zone: 0, per_machine: 0 };
