@@ -145,3 +145,57 @@ fn a_call_over_the_concurrency_quota_is_refused_and_calls_are_billed_once() {
     drop(held);
     wait_until("a call to fit again", || call().status == 200);
 }
+
+/// Sends `count` calls that sleep for a second to a node at once, and returns how many got 429.
+fn refusals(cluster: &Cluster, node: usize, count: usize) -> usize {
+    let call = || cluster.call(node, "probe", "/sleep/1000").once().unwrap().status;
+    std::thread::scope(|scope| {
+        let calls: Vec<_> = (0..count).map(|_| scope.spawn(call)).collect();
+        calls.into_iter().map(|call| call.join().unwrap()).filter(|status| *status == 429).count()
+    })
+}
+
+#[test]
+fn a_share_from_a_busier_time_refuses_no_call_below_the_quota() {
+    let cluster = Cluster::start_with(2, &["--cores", "1", "--cells", "64"]);
+    cluster.deploy("probe", PROBE, "");
+    cluster.cli(&["tenant", "quota", "--concurrent-calls", "20"]).ok();
+    std::thread::scope(|scope| {
+        let sleep = |node| cluster.call(node, "probe", "/sleep/2500").send();
+        (0..19).for_each(|call| _ = scope.spawn(move || sleep(usize::from(call == 0))));
+    });
+    let are_billed = || cluster.cli(&["tenant", "usage", "--json"]).json()[0]["usage"]["calls"].as_u64() >= Some(19);
+    wait_until("the calls to be billed, which takes seconds", are_billed);
+    assert_eq!(refusals(&cluster, 1, 6), 0);
+}
+
+#[test]
+fn a_raised_quota_on_calls_holds_from_its_acknowledgment() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "limits.timeout = '15m'");
+    cluster.cli(&["tenant", "quota", "--concurrent-calls", "1"]).ok();
+    let _held = wait_for(LONG_SLEEP, || cluster.hold_cell(0, None));
+    for raised in ["5", "none"] {
+        cluster.cli(&["tenant", "quota", "--concurrent-calls", "1"]).ok();
+        wait_until("the quota to hold", || refusals(&cluster, 0, 4) == 4);
+        cluster.cli(&["tenant", "quota", "--concurrent-calls", raised]).ok();
+        assert_eq!(refusals(&cluster, 0, 4), 0);
+    }
+}
+
+#[test]
+fn a_raised_quota_on_data_holds_from_its_acknowledgment() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("a", CAPABLE, STORES);
+    let mut keys = 0;
+    let mut add_key = || {
+        keys += 1;
+        guest(&cluster, 0, "a", &format!("kv default set k{keys}\n{}", "x".repeat(1000)))
+    };
+    for quota in ["--key-value", "--storage"] {
+        cluster.cli(&["tenant", "quota", quota, "100"]).ok();
+        wait_until("the quota to hold", || add_key().contains("quota_exceeded"));
+        cluster.cli(&["tenant", "quota", quota, "100MiB"]).ok();
+        assert_eq!(add_key(), "done");
+    }
+}

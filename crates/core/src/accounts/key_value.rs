@@ -45,15 +45,20 @@ pub(super) struct Operation {
 enum Kind {
     /// Kept so that it can be asked again, with room for a larger answer.
     Read(Box<Access>),
-    Write {
-        quota_is_known: bool,
-    },
+    /// Kept so that it can be sent again, if a stale quota refuses it.
+    Write(Box<Access>, Basis),
 }
 
-pub(super) struct Write {
-    operation: Operation,
-    access: Access,
+/// What the node knew of the quota under which it sent a write.
+#[derive(Clone, Copy)]
+pub(super) enum Basis {
+    Fresh,
+    Stale,
+    /// The tenant's shard has not answered.
+    Unknown,
 }
+
+pub(super) struct Write(Operation);
 
 pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut Io) {
     query(id, access, ANSWER_BYTES_USUAL, deadline.min(io.now + ASK_FOR), io);
@@ -70,10 +75,10 @@ pub(crate) fn write(
         false => (fence, deadline.min(io.now + ASK_FOR)),
         true => (Instant::NEVER, io.now + ASK_FOR),
     };
-    let kind = Kind::Write { quota_is_known: false };
+    let kind = Kind::Write(Box::new(access.clone()), Basis::Unknown);
     if let Some(operation) = Operation::admit(id, &access, 0, expires, kind, io) {
         io.accounts.in_flight.writes.insert(id, (fence, None));
-        standing::send_under_quota(Write { operation, access }, io);
+        standing::send_under_quota(Write(operation), false, io);
     }
 }
 
@@ -97,13 +102,14 @@ fn query(id: HostCallId, access: Access, bytes_max: usize, expires: Instant, io:
 
 impl Write {
     pub fn tenant(&self) -> &Name {
-        &self.operation.tenant
+        &self.0.tenant
     }
 
-    pub fn send(self, quota_bytes: u64, quota_is_known: bool, io: &mut Io) {
-        let Write { mut operation, access } = self;
-        let (hash, expires) = (access.hash(), operation.expires);
-        operation.kind = Kind::Write { quota_is_known };
+    pub fn send(self, quota_bytes: u64, basis: Basis, io: &mut Io) {
+        let Write(mut operation) = self;
+        let Kind::Write(access, sent_on) = &mut operation.kind else { unreachable!("it is one") };
+        *sent_on = basis;
+        let (hash, access, expires) = (access.hash(), Access::clone(access), operation.expires);
         let command = Command::KeyValue(KeyValueCommand { access, token: io.token(), quota_bytes });
         let (id, (fence, _)) = (operation.id, io.accounts.in_flight.writes[&operation.id]);
         let op = Op::Command(command, Guard::Fence(fence));
@@ -136,6 +142,12 @@ impl Operation {
     }
 
     pub fn end(self, answer: Result<Found, Silence>, io: &mut Io) {
+        let is_over_quota =
+            matches!(answer, Ok(Found::Rejected(Problem { code: Code::QuotaExceeded, .. })));
+        if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Stale)) {
+            io.accounts.in_flight.writes.entry(self.id).and_modify(|(_, ask)| *ask = None);
+            return standing::send_under_quota(Write(self), true, io);
+        }
         let in_flight = &mut io.accounts.in_flight;
         in_flight.writes.remove(&self.id);
         in_flight.bytes -= self.bytes;
@@ -153,9 +165,7 @@ impl Operation {
                 let Kind::Read(access) = self.kind else { unreachable!("only a read is bounded") };
                 return query(self.id, *access, bytes + ANSWER_BYTES_USUAL, self.expires, io);
             }
-            Ok(Found::Rejected(Problem { code: Code::QuotaExceeded, .. }))
-                if matches!(self.kind, Kind::Write { quota_is_known: false }) =>
-            {
+            _ if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Unknown)) => {
                 let detail =
                     "the tenant's shard did not say in time whether there is room for this";
                 Err(Code::ShardUnavailable.because(detail).into())
@@ -168,7 +178,7 @@ impl Operation {
     }
 
     fn unanswered(&self, silence: Silence) -> Problem {
-        match matches!(self.kind, Kind::Write { .. }) && silence == Silence::Unanswered {
+        match matches!(self.kind, Kind::Write(..)) && silence == Silence::Unanswered {
             true => Code::OutcomeUnavailable
                 .because("the shard did not answer in time; the write may have taken effect"),
             false => {

@@ -1,16 +1,18 @@
 //! What a node does for the tenants whose calls it runs: it meters them, holds them to their
 //! quotas, and takes their guests' key-value operations to the right leader.
 //!
-//! No call waits for any of this. Nothing is kept for a tenant that has had no call for a minute.
+//! A call waits for none of this, unless it would pass its node's share of a quota. Nothing is kept for a tenant that has had no call for a minute.
 
 pub(crate) mod key_value;
 pub(crate) mod meter;
+pub(crate) mod share;
 pub(crate) mod standing;
 
 use torpor_model::{Instant, Name};
 
 use self::key_value::{InFlight, Operation};
 use self::meter::{Meter, Tab};
+pub use self::share::{Demand, Share};
 pub use self::standing::Standing;
 use self::standing::Standings;
 use crate::asks::Asker;

@@ -1,18 +1,22 @@
-//! What a node knows of a busy tenant's quotas, and its share of that tenant's concurrent calls.
+//! What a node knows of a busy tenant's quotas, and when it asks the tenant's leader again.
 //!
-//! A node asks the tenant's leader in the background, and only about tenants that it finds running
-//! at two ticks in a row, that have several calls here, or that write data. So a lone short call
-//! costs nothing.
+//! A node asks in the background, and only about tenants that it finds running at two ticks in a row,
+//! that have several calls here, or that write data. So a lone short call costs nothing.
+//!
+//! A standing refuses nothing for a quota unless it is *fresh*: asked for within [`FRESH_FOR`]. A change of
+//! quotas is acknowledged only that long after it commits, so nothing is refused by the old ones then.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::KEY_VALUE_BYTES_DEFAULT;
-use torpor_model::{Code, Instant, Name, Problem};
+use torpor_model::{Instant, Name};
 
 use super::Purpose;
-use super::key_value::Write;
+use super::key_value::{Basis, Write};
+use super::share::{BURST_CALLS, Demand, Peak, Share, Verdict};
+use crate::config::shrink;
 use crate::io::{Io, Signal};
 use crate::map::Hash;
 use crate::state::{Found, Query, TenantQuery};
@@ -26,9 +30,9 @@ const QUOTA_REFRESH: Duration = Duration::from_secs(5);
 const TRUSTED_FOR: Duration = Duration::from_secs(10);
 /// After this, the node carries on with what it knew.
 const ASK_FOR: Duration = Duration::from_millis(500);
+/// Lasts until the next standing comes, so the calls of a flood are refused without a wait.
+pub(crate) const FRESH_FOR: Duration = SHARE_REFRESH.saturating_add(ASK_FOR);
 const KEPT_FOR: Duration = Duration::from_secs(60);
-/// So many calls of one tenant at once are not left for the next tick to find.
-const BURST_CALLS: usize = 4;
 /// Beyond either, a node learns of no further tenant's calls. Writes have their own bound.
 const TENANTS_MAX: usize = 65_536;
 const ASKS_MAX: usize = 256;
@@ -36,8 +40,8 @@ const ASKS_MAX: usize = 256;
 /// A tenant's leader's word to one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
-    /// The node's share of the quota on concurrent calls.
-    pub calls_max: Option<u64>,
+    /// None if there is no quota on concurrent calls.
+    pub share: Option<Share>,
     /// For each service. Zero while the tenant's storage is full.
     pub key_value_bytes: u64,
     /// The node is to count what the tenant stores.
@@ -47,7 +51,7 @@ pub struct Standing {
 impl Standing {
     /// Of a tenant with no quotas.
     pub(crate) const USUAL: Standing =
-        Standing { calls_max: None, key_value_bytes: KEY_VALUE_BYTES_DEFAULT, recount: false };
+        Standing { share: None, key_value_bytes: KEY_VALUE_BYTES_DEFAULT, recount: false };
 }
 
 #[derive(Default)]
@@ -56,31 +60,51 @@ pub(super) struct Standings {
     /// Each key of `known` once, with when it is next looked at for idleness.
     oldest_first: VecDeque<(Instant, Name)>,
     asking: usize,
-    /// The tenants that had calls at the last tick.
-    sampled: BTreeSet<Name>,
+    /// The calls that each tenant had at the last tick.
+    sampled: BTreeMap<Name, u64>,
+    /// The tenants whose leaders keep calls for this node, which it must renew or give back.
+    holding: BTreeSet<Name>,
 }
 
 struct Known {
     standing: Standing,
+    fresh_until: Instant,
+    /// When the latest ask began, and what it said.
+    asked: Option<(Instant, Demand)>,
     /// None before the first ask has ended.
     learned: Option<Instant>,
     /// Whether that ask was answered. If not, `standing` is older, or only the usual one.
     answered: bool,
-    /// The most calls that the tenant has wanted at once here since the last ask.
-    calls_peak: usize,
+    peak: Peak,
+    /// Until then, calls are given back only with the next refresh.
+    keeps_until: Instant,
     /// While an ask is open: the writes that wait for it.
     asking: Option<Vec<Write>>,
 }
 
 impl Known {
     fn needs_refresh(&self, now: Instant) -> bool {
-        let soon = self.standing.calls_max.is_some() || !self.answered;
+        let soon = self.standing.share.is_some() || !self.answered;
         let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
-        self.asking.is_none() && !self.is_younger(every, now)
+        self.asked.is_none_or(|(at, _)| now - at >= every)
     }
 
     fn is_younger(&self, age: Duration, now: Instant) -> bool {
         self.learned.is_some_and(|learned| now - learned < age)
+    }
+
+    fn basis(&self, now: Instant) -> Basis {
+        match self.answered {
+            true if now < self.fresh_until => Basis::Fresh,
+            true => Basis::Stale,
+            false => Basis::Unknown,
+        }
+    }
+
+    /// The calls that the leader keeps for this node.
+    fn held(&self) -> u64 {
+        let (share, asked) = (self.standing.share, self.asked);
+        share.zip(asked).map_or(0, |(share, (_, demand))| demand.wanted.min(share.calls))
     }
 }
 
@@ -90,12 +114,20 @@ impl Standings {
             self.oldest_first.push_back((now + KEPT_FOR, tenant.clone()));
             Known {
                 standing: Standing::USUAL,
+                fresh_until: now,
+                asked: None,
                 learned: None,
                 answered: false,
-                calls_peak: 0,
+                peak: Peak::default(),
+                keeps_until: now,
                 asking: None,
             }
         })
+    }
+
+    fn has_room_for(&self, tenant: &Name) -> bool {
+        self.asking < ASKS_MAX
+            && (self.known.len() < TENANTS_MAX || self.known.contains_key(tenant))
     }
 
     pub fn forget_idle(&mut self, now: Instant) {
@@ -103,97 +135,124 @@ impl Standings {
             let known = &self.known[&tenant];
             match known.asking.is_some() || known.is_younger(KEPT_FOR, now) {
                 true => self.oldest_first.push_back((now + KEPT_FOR, tenant)),
-                false => _ = self.known.swap_remove(&tenant),
+                false => {
+                    self.known.swap_remove(&tenant);
+                    self.holding.remove(&tenant);
+                }
             }
         }
     }
 }
 
-/// Why one more call is refused, when `calls` of its tenant run or wait on this node.
-pub(crate) fn refusal(tenant: &Name, calls: usize, io: &mut Io) -> Option<Problem> {
+/// Judges the first of `coming` calls, when `running` of its tenant run or wait for a cell on this node.
+pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -> Verdict {
     // Every node's share is at least one.
-    if calls == 0 {
-        return None;
+    if running == 0 {
+        return Verdict::Admit;
     }
-    let (mut share, mut is_stale) = (None, true);
+    let (running, now) = (running as u64, io.now);
+    let (mut verdict, mut wanted, mut is_due) = (Verdict::Admit, running + coming as u64, true);
     if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
-        known.calls_peak = known.calls_peak.max(calls + 1);
-        share = known.standing.calls_max.filter(|share| calls as u64 >= *share);
-        is_stale = known.needs_refresh(io.now);
+        is_due = known.needs_refresh(now);
+        if let Some(share) = known.standing.share {
+            verdict = share.judge(tenant, running, now < known.fresh_until);
+            // Each call that is refused would have run beside the last.
+            if let Verdict::Refuse(_) = verdict {
+                wanted = wanted.max(known.peak.get(now) + 1);
+            }
+            known.peak.raise(wanted, now);
+        }
     }
-    if is_stale && (share.is_some() || calls >= BURST_CALLS) {
-        observe(tenant, calls + 1, io);
+    let is_urgent = matches!(verdict, Verdict::Unsure(_));
+    if (is_urgent || is_due && running >= BURST_CALLS) && io.accounts.standings.has_room_for(tenant)
+    {
+        refresh(tenant, Demand { running, wanted }, is_urgent, io);
     }
-    let share = share?;
-    Some(Code::QuotaExceeded.because(format_args!(
-        "{tenant} is at its quota of concurrent calls, of which this node's share is {share}"
-    )))
+    verdict
+}
+
+/// Whether an ask is open to a leader that has answered the last one.
+pub(crate) fn expects_news(tenant: &Name, io: &Io) -> bool {
+    let known = io.accounts.standings.known.get(tenant);
+    known.is_some_and(|known| known.answered && known.asking.is_some())
 }
 
 /// Takes the calls that each tenant has at a tick.
 pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mut Io) {
-    let earlier = std::mem::take(&mut io.accounts.standings.sampled);
-    for (tenant, calls) in calls {
-        io.accounts.standings.sampled.insert(tenant.clone());
-        if earlier.contains(tenant) {
-            observe(tenant, calls, io);
+    let standings = &mut io.accounts.standings;
+    let sampled = calls.map(|(tenant, calls)| (tenant.clone(), calls as u64)).collect();
+    let earlier = std::mem::replace(&mut standings.sampled, sampled);
+    let lasting = earlier.into_keys().filter(|tenant| standings.sampled.contains_key(tenant));
+    for tenant in lasting.chain(standings.holding.iter().cloned()).collect::<BTreeSet<_>>() {
+        if io.accounts.standings.has_room_for(&tenant) {
+            let demand = sampled_demand(&tenant, io);
+            let known = io.accounts.standings.entry(&tenant, io.now);
+            // Other nodes may want what this one has stopped using.
+            let gives_back = io.now >= known.keeps_until
+                && known.asking.is_none()
+                && demand.wanted.max(known.peak.get(io.now)) < known.held() / 2;
+            if gives_back {
+                known.keeps_until = io.now + SHARE_REFRESH;
+            }
+            refresh(&tenant, demand, gives_back, io);
         }
     }
 }
 
-/// The tenant wants `calls` at once on this node.
-fn observe(tenant: &Name, calls: usize, io: &mut Io) {
-    let standings = &mut io.accounts.standings;
-    let is_full = standings.known.len() >= TENANTS_MAX && !standings.known.contains_key(tenant);
-    if standings.asking < ASKS_MAX && !is_full {
-        let known = standings.entry(tenant, io.now);
-        known.calls_peak = known.calls_peak.max(calls);
-        refresh(tenant, io);
-    }
+fn sampled_demand(tenant: &Name, io: &Io) -> Demand {
+    let running = io.accounts.standings.sampled.get(tenant).copied().unwrap_or(0);
+    Demand { running, wanted: running }
 }
 
-fn refresh(tenant: &Name, io: &mut Io) {
+/// Asks if that is due. An urgent ask comes earlier, unless the last one went unanswered.
+fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     let known = io.accounts.standings.entry(tenant, io.now);
-    if !known.needs_refresh(io.now) {
+    if known.asking.is_some() || !(known.needs_refresh(io.now) || is_urgent && known.answered) {
         return;
     }
-    known.asking = Some(Vec::new());
-    let query = TenantQuery::Standing { calls: std::mem::take(&mut known.calls_peak) as u64 };
+    calls.wanted = calls.wanted.max(known.peak.get(io.now));
+    (known.asking, known.asked) = (Some(Vec::new()), Some((io.now, calls)));
+    if let Some(share) = &mut known.standing.share {
+        share.is_capped &= calls.wanted > 0;
+    }
     io.accounts.standings.asking += 1;
+    let query = TenantQuery::Standing { calls };
     let op = Op::Query(Query::Tenant { tenant: tenant.clone(), query });
-    super::ask(
-        Hash::of_tenant(tenant),
-        op,
-        Purpose::Standing(tenant.clone()),
-        io.now + ASK_FOR,
-        io,
-    );
+    let purpose = Purpose::Standing(tenant.clone());
+    super::ask(Hash::of_tenant(tenant), op, purpose, io.now + ASK_FOR, io);
 }
 
-/// Sends a write under its tenant's quota, as soon as that is known.
-pub(super) fn send_under_quota(write: Write, io: &mut Io) {
+/// Sends a write under its tenant's quota, as soon as that is known. One that a stale quota has
+/// `refused` waits for a fresh one.
+pub(super) fn send_under_quota(write: Write, refused: bool, io: &mut Io) {
     let tenant = write.tenant().clone();
-    refresh(&tenant, io);
+    let is_urgent = refused && io.accounts.standings.entry(&tenant, io.now).fresh_until <= io.now;
+    refresh(&tenant, sampled_demand(&tenant, io), is_urgent, io);
     let known = io.accounts.standings.entry(&tenant, io.now);
-    match known.is_younger(TRUSTED_FOR, io.now) {
-        true => write.send(known.standing.key_value_bytes, known.answered, io),
-        false => known.asking.as_mut().expect("it is due for a refresh").push(write),
+    let waits = is_urgent || !known.is_younger(TRUSTED_FOR, io.now);
+    match known.asking.as_mut().filter(|_| waits) {
+        Some(waiting) => waiting.push(write),
+        None => write.send(known.standing.key_value_bytes, known.basis(io.now), io),
     }
 }
 
 pub(super) fn learn(tenant: &Name, found: Option<Found>, io: &mut Io) {
-    io.accounts.standings.asking -= 1;
-    let known = io.accounts.standings.entry(tenant, io.now);
-    let waiting = known.asking.take().expect("it was asked for");
-    let answered = matches!(found, Some(Found::Standing(_)));
-    (known.learned, known.answered) = (Some(io.now), answered);
+    let standings = &mut io.accounts.standings;
+    standings.asking -= 1;
+    let known = standings.entry(tenant, io.now);
+    let (waiting, (asked_at, _)) = known.asking.take().zip(known.asked).expect("it was asked for");
+    (known.learned, known.answered) = (Some(io.now), matches!(found, Some(Found::Standing(_))));
     if let Some(Found::Standing(standing)) = found {
-        known.standing = standing;
+        (known.standing, known.fresh_until) = (standing, asked_at + shrink(FRESH_FOR));
     }
-    let (quota_bytes, recount) =
-        (known.standing.key_value_bytes, std::mem::take(&mut known.standing.recount));
+    let (quota_bytes, basis) = (known.standing.key_value_bytes, known.basis(io.now));
+    let recount = std::mem::take(&mut known.standing.recount);
+    match known.held() {
+        0 => standings.holding.remove(tenant),
+        _ => standings.holding.insert(tenant.clone()),
+    };
     if recount {
         io.signal(Signal::Recount(tenant.clone()));
     }
-    waiting.into_iter().for_each(|write| write.send(quota_bytes, answered, io));
+    waiting.into_iter().for_each(|write| write.send(quota_bytes, basis, io));
 }

@@ -6,6 +6,7 @@
 
 mod admission;
 mod ending;
+mod quota;
 mod reports;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use torpor_model::call::{Reply, Response, Timing};
 use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
 
 use self::ending::refuse;
+use self::quota::AwaitingShare;
 use super::callers::Callers;
 use super::hosts::Hosts;
 use super::queue::{Queue, Ticket};
@@ -42,6 +44,7 @@ pub(crate) struct Cells {
     hosts: Hosts,
     jobs: Timed<CallId, Admitted>,
     queue: Queue,
+    awaiting_share: AwaitingShare,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its job may be gone already.
     activations: Table<ActivationId, (HostId, CallId, ServiceId)>,
@@ -68,6 +71,7 @@ enum Answer {
 
 #[derive(Clone, Copy)]
 enum Stage {
+    AwaitingShare { place: u64 },
     Queued { ticket: Ticket },
     Running { host: HostId, activation: ActivationId, entered: Instant, since: Instant },
     AwaitingCode,
@@ -80,6 +84,7 @@ impl Cells {
             hosts: Hosts::new(bounds),
             jobs: Timed::default(),
             queue: Queue::default(),
+            awaiting_share: AwaitingShare::default(),
             awaiting_code: BTreeSet::new(),
             activations: Table::default(),
             verdicts: Timed::default(),
@@ -101,9 +106,9 @@ impl Cells {
         self.hosts.counts()
     }
 
-    /// Calls that wait for a cell or for their code.
+    /// Calls that wait for their quota, a cell or their code.
     pub fn queued(&self) -> usize {
-        self.queue.len() + self.awaiting_code.len()
+        self.awaiting_share.len() + self.queue.len() + self.awaiting_code.len()
     }
 
     pub fn all_hosts_up(&self) -> bool {
@@ -149,6 +154,7 @@ impl Cells {
     fn leave(&mut self, admitted: &Admitted, io: &mut Io) {
         let job = &admitted.job;
         match admitted.stage {
+            Stage::AwaitingShare { place } => self.awaiting_share.leave(job.held.tenant(), place),
             Stage::Queued { ticket } => self.queue.leave(job.held.tenant(), ticket),
             Stage::AwaitingCode => _ = self.awaiting_code.remove(&(job.component, job.held.id)),
             Stage::Running { host, activation: id, .. } if self.activations.contains_key(&id) => {
@@ -229,7 +235,7 @@ impl Cells {
             let admitted = self.take(id, io).expect("just found");
             let code = match admitted.stage {
                 Stage::Running { .. } => Code::LeaseLost,
-                Stage::Queued { .. } | Stage::AwaitingCode => Code::RouteUnavailable,
+                _ => Code::RouteUnavailable,
             };
             self.end(admitted, code.because(LAPSED), io);
         }
@@ -276,6 +282,10 @@ impl Cells {
                     self.time_out(admitted, leases, io);
                     continue;
                 }
+                Stage::AwaitingShare { .. } => {
+                    self.admit_overdue(admitted.job, leases, io);
+                    continue;
+                }
                 Stage::AwaitingCode => no_code(),
                 Stage::Queued { .. } => {
                     io.note(Note::QueueExpired, None);
@@ -292,6 +302,7 @@ impl Cells {
             };
             self.start(job, repairs, entered, leases, io);
         }
+        self.admit_awaiting(leases, io);
     }
 }
 

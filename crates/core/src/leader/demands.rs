@@ -1,7 +1,8 @@
 //! How a tenant's leader divides its quota of concurrent calls between the nodes that run them.
 //!
-//! Each node says how many calls it has wanted at once, and gets that proportion of the quota. A new
-//! leader knows no demands, and has learned them all after one round of asks.
+//! Each node says how many calls it runs and wants. While the quota has room for all, each gets that
+//! and a part of the rest. Otherwise those that want most get equal shares, and a share grows only as
+//! others' calls end. A new leader knows no demands, and has learned them all after one round of asks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,8 +10,8 @@ use std::time::Duration;
 use torpor_model::tenant::{KEY_VALUE_BYTES_DEFAULT, Quota};
 use torpor_model::{Instant, Name};
 
-use crate::accounts::Standing;
 use crate::accounts::standing::SHARE_REFRESH;
+use crate::accounts::{Demand, Share, Standing};
 use crate::map::{Hash, NodeId};
 use crate::state::{Book, Command, LISTED_BOOKS_MAX, Query, TenantAction, TenantQuery};
 use crate::wire::Op;
@@ -25,9 +26,34 @@ const RECOUNT_EVERY: Duration = Duration::from_secs(10);
 pub(super) struct Demands {
     /// Every tenant that may have a quota, unless they are too many to list.
     limited: Option<BTreeSet<Hash>>,
-    calls: BTreeMap<Name, BTreeMap<NodeId, (u64, Instant)>>,
+    calls: BTreeMap<Name, BTreeMap<NodeId, Holding>>,
     recounted: BTreeMap<Name, Instant>,
     tidied: Instant,
+}
+
+struct Holding {
+    wanted: u64,
+    /// What the node runs, or was given and wants. No other node is given these.
+    held: u64,
+    at: Instant,
+}
+
+/// The share of a node that wants `wanted` calls, beside what the `others` want and hold.
+fn share(quota: u64, wanted: u64, others: &BTreeMap<NodeId, Holding>) -> Share {
+    let mut wants: Vec<u64> = others.values().map(|other| other.wanted).collect();
+    wants.sort_unstable();
+    let nodes = wants.len() as u64 + 1;
+    let (mut left, mut rivals) = (quota, nodes);
+    for want in wants {
+        if want <= left / rivals {
+            (left, rivals) = (left - want, rivals - 1);
+        }
+    }
+    let free = quota.saturating_sub(others.values().map(|other| other.held).sum());
+    let most = left.div_ceil(rivals).min(free).max(1);
+    // Slack spares a node most waits. It is kept from no other, so it must be small.
+    let slack = most.saturating_sub(wanted) / (2 * nodes);
+    Share { quota, calls: (wanted + slack).clamp(1, most), is_capped: wanted > most }
 }
 
 impl Demands {
@@ -56,21 +82,23 @@ impl Demands {
     pub fn standing(
         &mut self,
         tenant: &Name,
-        (node, calls): (NodeId, u64),
+        (node, Demand { running, wanted }): (NodeId, Demand),
         book: &Book,
         now: Instant,
     ) -> Standing {
-        let calls_max = book.quota(Quota::ConcurrentCalls).map(|quota| {
-            let (demands, calls) = (self.calls.entry(tenant.clone()).or_default(), calls.max(1));
-            demands.insert(node, (calls, now));
-            let total: u64 = demands.values().map(|(calls, _)| calls).sum();
-            (u128::from(quota) * u128::from(calls) / u128::from(total)).max(1) as u64
+        let share = book.quota(Quota::ConcurrentCalls).map(|quota| {
+            let holdings = self.calls.entry(tenant.clone()).or_default();
+            holdings.remove(&node);
+            let share = share(quota, wanted, holdings);
+            let holding = Holding { wanted, held: running.max(wanted.min(share.calls)), at: now };
+            holdings.extend((wanted > 0).then_some((node, holding)));
+            share
         });
         let full = book.is_storage_full();
         let recount = full != Some(false) && !self.recounted.contains_key(tenant);
         self.recounted.extend(recount.then(|| (tenant.clone(), now)));
         let quota = book.quota(Quota::KeyValueBytes).unwrap_or(KEY_VALUE_BYTES_DEFAULT);
-        Standing { calls_max, key_value_bytes: if full == Some(true) { 0 } else { quota }, recount }
+        Standing { share, key_value_bytes: if full == Some(true) { 0 } else { quota }, recount }
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -80,7 +108,7 @@ impl Demands {
         self.tidied = now;
         self.recounted.retain(|_, at| now - *at < RECOUNT_EVERY);
         self.calls.retain(|_, demands| {
-            demands.retain(|_, (_, at)| now - *at < DEMAND_LASTS);
+            demands.retain(|_, holding| now - holding.at < DEMAND_LASTS);
             !demands.is_empty()
         });
     }
@@ -90,18 +118,35 @@ impl Demands {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_quota_is_divided_by_demand_and_returns_from_a_silent_node() {
+    /// Asks a leader whose tenant has a quota of 100. Returns the share, and whether it is capped.
+    fn leader() -> impl FnMut(u16, [u64; 2], u64) -> (u64, bool) {
         let (mut demands, mut book) = (Demands::default(), Book::default());
         book.quotas.insert(Quota::ConcurrentCalls, 100);
-        let mut share = |node, calls, seconds| {
+        move |node, [running, wanted], seconds| {
             let now = Instant(0) + Duration::from_secs(seconds);
             demands.tick(now);
-            demands.standing(&"t".parse().unwrap(), (NodeId(node), calls), &book, now).calls_max
-        };
-        assert_eq!(share(1, 30, 0), Some(100));
-        assert_eq!([share(2, 10, 0), share(1, 30, 1)], [Some(25), Some(75)]);
-        assert_eq!([share(1, 3000, 2), share(3, 1, 2)], [Some(99), Some(1)]);
-        assert_eq!(share(1, 30, 9), Some(100));
+            let asker = (NodeId(node), Demand { running, wanted });
+            let share = demands.standing(&"t".parse().unwrap(), asker, &book, now).share.unwrap();
+            (share.calls, share.is_capped)
+        }
+    }
+
+    #[test]
+    fn no_node_is_capped_while_the_quota_has_room() {
+        let mut ask = leader();
+        assert_eq!(ask(1, [1, 2], 0), (51, false));
+        assert_eq!([ask(2, [1, 98], 0), ask(2, [98, 99], 0)], [(98, false), (98, true)]);
+        ask(2, [0, 0], 0);
+        assert_eq!(ask(1, [2, 100], 0), (100, false));
+        assert_eq!([ask(3, [1, 100], 1), ask(3, [1, 100], 9)], [(1, true), (100, false)]);
+    }
+
+    #[test]
+    fn floods_come_to_equal_shares_only_as_calls_end() {
+        let mut ask = leader();
+        assert_eq!([ask(3, [10, 10], 0).1, ask(1, [1, 5000], 0).1], [false, true]);
+        assert_eq!([ask(2, [1, 200], 0), ask(1, [90, 5000], 1)], [(1, true), (45, true)]);
+        assert_eq!(ask(2, [1, 200], 1), (1, true));
+        assert_eq!([ask(1, [45, 5000], 2), ask(2, [1, 200], 2)], [(45, true), (45, true)]);
     }
 }

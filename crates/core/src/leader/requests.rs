@@ -6,6 +6,7 @@ use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
 use super::barrier::{Answer, Scope};
 use super::{Confirmable, Leader, Purpose};
+use crate::accounts::Demand;
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
 use crate::io::Io;
@@ -66,7 +67,7 @@ enum Subject {
     },
     Standing {
         tenant: Name,
-        calls: u64,
+        calls: Demand,
     },
     Other,
 }
@@ -255,6 +256,12 @@ impl Leader {
             (Command::Change(change), _) => {
                 change.unix_ms =
                     WallTime::of(self.group, io).map_or(change.unix_ms, WallTime::unix_ms);
+            }
+            // Nor the audit trail's, which never goes back.
+            (Command::Tenant(command), _) => {
+                if let Some(unix_ms) = command.action.unix_ms() {
+                    *unix_ms = WallTime::of(self.group, io).map_or(*unix_ms, WallTime::unix_ms);
+                }
             }
             (_, Guard::Synced(synced)) => {
                 let replicas = io.config.map.replicas(self.group);

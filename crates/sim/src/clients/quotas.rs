@@ -135,7 +135,6 @@ impl World {
         );
     }
 
-    /// Afterwards every node has heard of it, or asks again before it refuses a second call.
     /// This cluster was restored from `old`.
     pub fn take_over_quotas(&mut self, old: &World) {
         let tenants = old.clients.services.iter().map(|service| service.tenant.clone());
@@ -147,9 +146,13 @@ impl World {
         let none =
             [ConcurrentCalls, DeploysPerMinute, KeyValueBytes, StorageBytes].map(|it| (it, None));
         for tenant in std::mem::take(&mut self.clients.limited.tenants) {
-            self.ask(None, &put(tenant, none.into()))?.map_err(|it| failure("NoProgress", it))?;
+            self.set_quotas(tenant, none.into())?;
         }
         Ok(())
+    }
+
+    pub fn set_quotas(&mut self, tenant: Name, quotas: QuotaChanges) -> Script {
+        self.ask(None, &put(tenant, quotas))?.map(drop).map_err(|it| failure("NoProgress", it))
     }
 
     /// The trail has the service's newest change, and no call is billed twice.

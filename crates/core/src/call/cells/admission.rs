@@ -8,7 +8,6 @@ use torpor_model::activation::{Activation, ActivationId, ActivationLease};
 use torpor_model::{Code, Instant, Name, Problem};
 
 use super::{Admitted, Cells, LAPSED, Stage, refuse, too_late};
-use crate::accounts::standing;
 use crate::call::Job;
 use crate::config::Bounds;
 use crate::event::Effect;
@@ -44,14 +43,6 @@ impl Cells {
         io.note(Note::QueueFull, None);
         self.pressure.observe(queue_wait);
         Some(Code::Overloaded.because("no cell will come free in time for this tenant"))
-    }
-
-    pub fn admit(&mut self, job: Job, leases: &RouteLeases, io: &mut Io) {
-        let tenant = job.held.tenant();
-        if let Some(problem) = standing::refusal(tenant, self.queue.calls_of(tenant), io) {
-            return refuse(job, problem, io);
-        }
-        self.enter(job, 0, leases, io);
     }
 
     pub(super) fn enter(&mut self, job: Job, repairs: u8, leases: &RouteLeases, io: &mut Io) {

@@ -4,6 +4,7 @@ mod admission;
 mod gathering;
 mod requests;
 
+use torpor_model::tenant::Quota;
 use torpor_model::{Instant, Name, Problem};
 
 use self::admission::Admission;
@@ -11,8 +12,9 @@ use self::gathering::Gathering;
 use self::requests::Serving;
 pub use self::requests::{TenantReply, TenantRequest};
 use super::{ControlReply, ControlRequest};
+use crate::accounts::standing::FRESH_FOR;
 use crate::asks::Asker;
-use crate::config::CONTROL_TIMEOUT;
+use crate::config::{CONTROL_TIMEOUT, stretch};
 use crate::event::RequestId;
 use crate::io::Io;
 use crate::map::Hash;
@@ -34,11 +36,17 @@ struct Errand {
     expires: Instant,
     asks: Vec<AskId>,
     gathering: Option<Gathering>,
+    /// The quotas that it changes.
+    quotas: Vec<Quota>,
 }
 
 enum Work {
     Serving(Serving),
     Admission(Admission),
+    /// Quotas have changed, and nodes may still refuse by the old ones.
+    Outlasting {
+        created: bool,
+    },
 }
 
 /// What an errand does next.
@@ -101,7 +109,8 @@ impl Errands {
 
     fn begin(&mut self, id: RequestId, work: Work, step: Step, io: &mut Io) {
         let expires = io.now + CONTROL_TIMEOUT;
-        let errand = Errand { work, expires, asks: Vec::new(), gathering: None };
+        let errand =
+            Errand { work, expires, asks: Vec::new(), gathering: None, quotas: Vec::new() };
         assert!(self.take(id, errand, step, io).is_none(), "an errand begins with an ask");
     }
 
@@ -117,6 +126,9 @@ impl Errands {
             Step::End(ending) => return errand.end(id, ending),
             Step::Query(hash, query) => vec![(map.shard_of(hash), Op::Query(query))],
             Step::Act(tenant, action) => {
+                if let TenantAction::Put { quotas, .. } = &action {
+                    errand.quotas = quotas.keys().copied().collect();
+                }
                 let shard = map.shard_of(Hash::of_tenant(&tenant));
                 let command = Command::Tenant(TenantCommand { tenant, token: io.token(), action });
                 vec![(shard, Op::Command(command, Guard::None))]
@@ -153,6 +165,14 @@ impl Errands {
         super::cancel(&errand.asks, io);
         let step = match (heard, &mut errand.work) {
             (Heard::Found(Found::Rejected(problem)), _) => Step::End(Err(problem)),
+            (Heard::Found(Found::Stored { created }), work)
+                if errand.quotas.iter().any(|quota| may_be_cached(*quota, created)) =>
+            {
+                *work = Work::Outlasting { created };
+                self.open.insert(id, io.now + stretch(FRESH_FOR), errand);
+                return None;
+            }
+            (_, Work::Outlasting { .. }) => unreachable!("it asks nothing more"),
             (heard, Work::Serving(serving)) => serving.hear(heard),
             (heard, Work::Admission(admission)) => admission.hear(heard),
         };
@@ -163,12 +183,24 @@ impl Errands {
     pub fn pop_due(&mut self, io: &mut Io) -> Option<Ended> {
         loop {
             let (id, errand) = self.open.pop_due(io.now)?;
+            if let Work::Outlasting { created } = errand.work {
+                return errand.end(id, Ok(Ending::Reply(ControlReply::Stored { created }.into())));
+            }
             let changes = matches!(&errand.work, Work::Serving(serving) if serving.changes());
             let problem = super::unanswered(super::cancel(&errand.asks, io) && changes);
             if let Some(ended) = errand.end(id, Err(problem)) {
                 return Some(ended);
             }
         }
+    }
+}
+
+/// Whether a node may hold an earlier limit for `quota`. A tenant that is `created` had only defaults.
+fn may_be_cached(quota: Quota, created: bool) -> bool {
+    match quota {
+        Quota::KeyValueBytes => true,
+        Quota::ConcurrentCalls | Quota::StorageBytes => !created,
+        Quota::Services | Quota::DeploysPerMinute => false,
     }
 }
 

@@ -14,6 +14,7 @@ use super::expiry::{GroupClock, GroupTime};
 use super::once::once;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::{Found, Token, audit};
+use crate::accounts::Demand;
 use crate::map::Hash;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,9 +61,9 @@ enum Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TenantQuery {
     Book,
-    /// The same, for a node that has `calls` of the tenant's calls and wants its share.
+    /// The same, for a node that wants its share of the tenant's calls.
     Standing {
-        calls: u64,
+        calls: Demand,
     },
     Status,
     Tokens {
@@ -73,6 +74,18 @@ pub enum TenantQuery {
         after: Option<Name>,
         limit: usize,
     },
+}
+
+impl TenantAction {
+    /// The time of its entry in the audit trail.
+    pub(crate) fn unix_ms(&mut self) -> Option<&mut u64> {
+        match self {
+            TenantAction::Put { unix_ms, .. }
+            | TenantAction::AddToken { unix_ms, .. }
+            | TenantAction::RevokeToken { unix_ms, .. } => Some(unix_ms),
+            _ => None,
+        }
+    }
 }
 
 impl TenantCommand {

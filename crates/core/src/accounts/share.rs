@@ -1,0 +1,81 @@
+//! A node's share of a tenant's quota on concurrent calls, and what it does with one more call.
+//!
+//! Only a share that is fresh, and that the leader has capped, refuses. Past any other, a call waits
+//! while the node asks for more. Each such ask admits a call or ends in a cap, and a cap is renewed
+//! at a fixed pace, so a flood causes no asks.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::{Code, Instant, Name, Problem};
+
+use crate::config::TICK;
+
+/// So many calls of one tenant at once are not left for a tick to find, nor to a stale share.
+pub(super) const BURST_CALLS: u64 = 4;
+/// Short calls come and go, so a node counts as wanting the most that it has wanted in this time.
+const PEAK_LASTS: Duration = TICK.saturating_mul(2);
+
+/// What a node tells the tenant's leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    pub running: u64,
+    /// At least as many. Zero gives the share back.
+    pub wanted: u64,
+}
+
+/// The leader's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub quota: u64,
+    /// At least one.
+    pub calls: u64,
+    /// The node wanted more, and the quota had no more for it.
+    pub is_capped: bool,
+}
+
+pub(crate) enum Verdict {
+    Admit,
+    /// The leader has not said that there is no room. The problem stands if it does not say in time.
+    Unsure(Option<Problem>),
+    Refuse(Problem),
+}
+
+impl Share {
+    /// Judges one more call beside `running`.
+    pub(super) fn judge(self, tenant: &Name, running: u64, is_fresh: bool) -> Verdict {
+        let Share { quota, calls, is_capped } = self;
+        if running < if is_fresh { calls } else { calls.min(BURST_CALLS) } {
+            return Verdict::Admit;
+        }
+        if is_fresh && is_capped {
+            return Verdict::Refuse(Code::QuotaExceeded.because(format_args!(
+                "{tenant} is at its quota of {quota} concurrent calls, and this node's share is {calls}"
+            )));
+        }
+        let is_over = running >= if is_capped { calls } else { quota };
+        Verdict::Unsure(is_over.then(|| {
+            let detail = "the tenant's shard did not say in time whether its quota has room";
+            Code::Overloaded.because(detail)
+        }))
+    }
+}
+
+/// The most calls that a tenant has lately wanted at once on this node.
+#[derive(Default)]
+pub(super) struct Peak {
+    calls: u64,
+    at: Instant,
+}
+
+impl Peak {
+    pub fn get(&self, now: Instant) -> u64 {
+        if now - self.at < PEAK_LASTS { self.calls } else { 0 }
+    }
+
+    pub fn raise(&mut self, calls: u64, now: Instant) {
+        if calls >= self.get(now) {
+            *self = Peak { calls, at: now };
+        }
+    }
+}
