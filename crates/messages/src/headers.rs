@@ -1,11 +1,13 @@
 //! Reading headers strictly, and keeping back those that belong to one hop or to Torpor.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::header::{CONNECTION, CONTENT_LENGTH, COOKIE, HOST, TRANSFER_ENCODING};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Version};
 use torpor_model::call::{Headers, header};
-use torpor_model::limits::HEADER_BYTES_MAX;
+use torpor_model::limits::{HEADER_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::{CallKey, Problem, Size};
 
 use crate::invalid;
@@ -128,6 +130,14 @@ pub fn single(headers: &HeaderMap, name: HeaderName) -> Result<Option<&str>, Pro
 pub fn key(headers: &HeaderMap) -> Result<Option<CallKey>, Problem> {
     let key = single(headers, IDEMPOTENCY_KEY)?.map(CallKey::from_header);
     key.transpose().map_err(|error| invalid(format!("bad Idempotency-Key: {error}")))
+}
+
+pub fn timeout(headers: &HeaderMap) -> Result<Option<Duration>, Problem> {
+    match single(headers, TIMEOUT_MS)?.map(whole_number) {
+        None => Ok(None),
+        Some(Some(ms @ 1..)) => Ok(Some(Duration::from_millis(ms).min(TIMEOUT_MAX.0))),
+        Some(_) => Err(invalid("Torpor-Timeout-Ms must be a positive integer")),
+    }
 }
 
 /// The host that a request is for, with its port if it has one.

@@ -11,7 +11,8 @@ use tokio::sync::Semaphore;
 use torpor_model::activation::{Activation, ActivationId, Secrets};
 use torpor_model::call::header;
 use torpor_model::host_call::{
-    FromGuest, HOST_CALLS_AT_ONCE_MAX, HostCall, HostCallId, HostFailure, HostResult,
+    FromGuest, HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure,
+    HostResult,
 };
 use torpor_model::logs::{Output, Stream, TraceId};
 use torpor_model::{Generation, Instant, ServiceId};
@@ -91,6 +92,11 @@ impl Line {
             self.remark(format_args!("denied: {reason}"));
         }
         result
+    }
+
+    /// For a request that the host answers itself. False once the guest has made all its host calls.
+    pub fn skip_call(&self) -> bool {
+        self.next_number.fetch_add(1, Ordering::Relaxed) < HOST_CALLS_MAX
     }
 
     pub fn print(&self, stream: Stream, bytes: &[u8]) {

@@ -71,13 +71,20 @@ async fn send(
     let (head, body) = request.into_parts();
     let host = head.uri.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
     let request = collect(&head, body).await?;
-    let (method, key) = (head.method.clone(), headers::key(&head.headers));
+    let (method, keyed) =
+        (head.method.clone(), head.headers.contains_key(headers::IDEMPOTENCY_KEY));
+    let timeout = headers::key(&head.headers).and(headers::timeout(&head.headers));
     drop(head);
-    let mut answer = match (host.strip_suffix(SERVICE_DOMAIN), key) {
-        (Some(_), Err(problem)) => reply::render(Reply::unrecorded(problem, true), &method),
-        (Some(service), Ok(_)) => {
+    let mut answer = match (host.strip_suffix(SERVICE_DOMAIN), timeout) {
+        // It counts as a host call, since each 0.2 answer leaves the count of memory a little short.
+        (Some(_), Err(problem)) if line.skip_call() => {
+            reply::render(Reply::unrecorded(problem, keyed), &method)
+        }
+        (Some(_), Err(problem)) => return Err(Error::InternalError(Some(problem.to_string()))),
+        (Some(service), Ok(timeout)) => {
             let service = service.parse().map_err(|_| Error::HttpRequestUriInvalid)?;
-            let call = ServiceCall { service, request, timeout: options.first_byte_timeout };
+            let timeout = timeout.into_iter().chain(options.first_byte_timeout).min();
+            let call = ServiceCall { service, request, timeout };
             ask(line, HostCall::Service(call), &host, &method).await?
         }
         (None, _) => {

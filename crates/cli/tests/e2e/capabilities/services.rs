@@ -125,6 +125,10 @@ fn a_callee_gets_the_request_that_it_would_from_a_client() {
         assert!(seen.contains("\n\ncookie: a=1; b=2\ncontent-length: 4\ntorpor-caller"), "{seen}");
         let twice = result("idempotency-key=a idempotency-key=b\necho");
         assert!(twice.starts_with("400") && twice.contains("only once"), "{twice}");
+        assert!(result("torpor-timeout-ms=soon\necho").starts_with("400"));
+        assert!(result("torpor-timeout-ms=200\nsleep 20000").starts_with("504"));
+        let endless = format!("times 10001\n{}", fetch("p2", "idempotency-key="));
+        assert!(admitted(order(&cluster, caller, &endless)).starts_with("error"));
     }
 }
 
