@@ -17,6 +17,7 @@ mod console;
 mod contexts;
 mod disks;
 mod founding;
+mod given_up;
 mod guests;
 mod harness;
 mod key_value;

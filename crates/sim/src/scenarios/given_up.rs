@@ -51,6 +51,17 @@ pub fn play(world: &mut World) -> Script {
     }
     world.run_for(LIFE);
 
+    break_links(
+        world,
+        entry,
+        &replicas,
+        CallDraft { target: writer.clone(), ..CallDraft::plain(&service) },
+    );
+    lose_hosts(
+        world,
+        &replicas,
+        CallDraft { target: writer.clone(), ..CallDraft::plain(&service) },
+    );
     lose_ledger(world, &service, &writer)?;
     lose_leader(world, &service)
 }
@@ -62,6 +73,30 @@ fn call_all(world: &mut World, entry: NodeId, draft: CallDraft) {
 fn cut(world: &mut World, from: &[NodeId], to: &[NodeId]) {
     let (from, to) = (from.iter().copied().collect(), to.iter().copied().collect());
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, LIFE);
+}
+
+/// Only the entry hears that its links broke, and its word to the holders is slow.
+fn break_links(world: &mut World, entry: NodeId, holders: &[NodeId], draft: CallDraft) {
+    call_all(world, entry, draft);
+    world.run_for(ms(200));
+    world.network.lags.insert((entry, Lane::Calls), Lag { by: LEASE, until: world.now + LEASE });
+    holders.iter().for_each(|holder| world.break_link(entry, *holder));
+    world.run_for(LIFE + LEASE);
+}
+
+/// Cell hosts die while their guests' writes are on a slow way to the leader.
+fn lose_hosts(world: &mut World, holders: &[NodeId], draft: CallDraft) {
+    for &holder in holders {
+        call_all(world, holder, draft.clone());
+    }
+    world.run_for(ms(20));
+    let lag = Lag { by: ms(300), until: world.now + LEASE };
+    world.network.lags.extend(holders.iter().map(|holder| ((*holder, Lane::Log), lag)));
+    world.run_for(ms(100));
+    for &holder in holders {
+        world.hosts(holder).for_each(|host| world.kill_host(holder, host));
+    }
+    world.run_for(LIFE);
 }
 
 /// A holder loses its keys' ledger, and keeps its route lease.
