@@ -2,12 +2,13 @@
 //! segment of the path names a behaviour, and any unknown one is the tour.
 
 mod misuse;
+#[path = "../../tour/src/work.rs"]
+mod work;
 
 use std::fmt::Write;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::Poll;
-use std::time::Duration;
 
 use http_body_util::{BodyExt, Full};
 use wasip3::http::types::{ErrorCode, Fields, Request, Response};
@@ -143,22 +144,7 @@ fn then(work: String) -> Response {
         writer.write_all(b"accepted".into()).await;
         drop(writer);
         drop(ending.write(Ok(None)).await);
-        match work.split_once('/').unwrap_or((&work, "")) {
-            ("sleep", time_ms) => {
-                yield_async().await;
-                std::thread::sleep(Duration::from_millis(time_ms.parse().unwrap()));
-            }
-            ("spin", _) => loop {
-                std::hint::spin_loop();
-            },
-            ("hog", _) => loop {
-                std::mem::forget(std::hint::black_box(vec![1_u8; 1 << 20]));
-            },
-            ("trap", _) => std::process::abort(),
-            ("exit", _) => std::process::exit(0),
-            _ => {}
-        }
-        println!("done");
+        work::work(&work);
     });
     let response = Response::new(Fields::new(), Some(contents), trailers).0;
     response.set_status_code(202).unwrap();

@@ -1,7 +1,5 @@
 //! The ways in which a response can end, and what a guest can do after it.
 
-use std::time::Duration;
-
 use wasip2::http::outgoing_handler;
 use wasip2::http::types::*;
 
@@ -22,21 +20,11 @@ pub fn frame(parts: &str, out: ResponseOutparam) {
 
 pub fn then(work: &str, out: ResponseOutparam) {
     frame("202/8/accepted", out);
-    match work.split_once('/').unwrap_or((work, "")) {
-        ("sleep", time_ms) => std::thread::sleep(Duration::from_millis(time_ms.parse().unwrap())),
-        ("ask", authority) => ask(authority).subscribe().block(),
-        ("ask-and-leave", authority) => std::mem::forget(ask(authority)),
-        ("spin", _) => loop {
-            std::hint::spin_loop();
-        },
-        ("hog", _) => loop {
-            std::mem::forget(std::hint::black_box(vec![1_u8; 1 << 20]));
-        },
-        ("trap", _) => std::process::abort(),
-        ("exit", _) => std::process::exit(0),
-        _ => {}
+    match work.split_once('/') {
+        Some(("ask", authority)) => ask(authority).subscribe().block(),
+        Some(("ask-and-leave", authority)) => std::mem::forget(ask(authority)),
+        _ => crate::work::work(work),
     }
-    println!("done");
 }
 
 fn ask(authority: &str) -> FutureIncomingResponse {

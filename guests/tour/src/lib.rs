@@ -12,6 +12,7 @@
 
 mod endings;
 mod hoard;
+mod work;
 
 use std::fmt::Write;
 
