@@ -105,12 +105,11 @@ Thousands of calls a second through a node, in three runs on an otherwise idle v
 | Directly | 14.0, 16.6, 11.1 | 73, 58, 73 | 114, 140, 87 |
 
 It costs about 1,000 lines, none `unsafe`, and a second implementation of streams. `guests/tour-p3` holds that to Wasmtime's, with each import and 21 misuses.
-Two differences concern broken guests. A bad buffer traps when it is offered, where Wasmtime waits until it is used. And a guest that
-traps just after completing its response has succeeded, as in 0.2, where Wasmtime may see the trap first.
+One difference concerns broken guests: a bad buffer traps when it is offered, where Wasmtime waits until it is used.
 
-We then compared 3,200 random orders of reads, writes, drops and waits, and found two more. A request's body that was passed on was not stopped at its declared
-length, which is fixed. The other is Wasmtime's: if a guest reads part of a body and passes the stream on, it drops what it had buffered. Such a guest gets
-its whole body only when it runs directly. We left that and documented it, as we use Wasmtime unpatched.
+We then compared 3,200 random orders of reads, writes, drops and waits, and found two more. A request's body that was passed on was not held to its declared
+length. And under Wasmtime, a guest that read part of a body and passed the stream on lost the rest. [Both ways now agree](responses.md) on these, and on
+a trap just after the response.
 
 ## What is left
 
