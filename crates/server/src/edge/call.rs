@@ -8,7 +8,7 @@ use http::Method;
 use http::request::Parts;
 use torpor_cell::now;
 use torpor_model::call::{Call, Reply, Request, Standing, Timing};
-use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
+use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Code, Executed, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::activity::{REQUEST_BYTES, request_weight};
@@ -175,7 +175,12 @@ fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
         return Err(invalid("a call needs a path, and cannot be a CONNECT"));
     }
     let request = Request::default();
-    Ok(Call { service, key: headers::key(&head.headers)?, timeout: timeout(head)?, request })
+    Ok(Call {
+        service,
+        key: headers::key(&head.headers)?,
+        timeout: headers::timeout(&head.headers)?,
+        request,
+    })
 }
 
 fn request(head: &Parts, body: Bytes, client: &Client) -> Result<Request, Problem> {
@@ -198,18 +203,10 @@ fn is_port(text: &str) -> bool {
     headers::whole_number(text).is_some_and(|port| port <= u16::MAX.into())
 }
 
-fn timeout(head: &Parts) -> Result<Option<Duration>, Problem> {
-    let text = headers::single(&head.headers, headers::TIMEOUT_MS)?;
-    match text.map(headers::whole_number) {
-        None => Ok(None),
-        Some(Some(ms @ 1..)) => Ok(Some(Duration::from_millis(ms).min(TIMEOUT_MAX.0))),
-        Some(_) => Err(invalid("Torpor-Timeout-Ms must be a positive integer")),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use http::Version;
+    use torpor_model::limits::TIMEOUT_MAX;
 
     use super::*;
 

@@ -33,7 +33,6 @@ pub(crate) use self::listener::Listener;
 use self::occupancy::Occupant;
 pub(crate) use self::occupancy::{Crowd, Occupancy};
 pub(crate) use self::tls::Certificates;
-pub(crate) use torpor_messages::headers::{HEADERS_PARSED_MAX, strip as strip_hop_headers};
 
 /// An extension of an answer that must not be sent. Its stream or connection is broken instead.
 #[derive(Clone)]

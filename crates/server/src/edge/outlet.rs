@@ -46,7 +46,7 @@ fn cause(bare: &[u8]) -> Option<Problem> {
     Some(match bare.strip_prefix(b"HTTP/1.")?.get(2..5)? {
         b"414" | b"431" => invalid(format!(
             "the path and headers are over the limit of {limit}, or there are over {} headers",
-            super::HEADERS_PARSED_MAX
+            super::headers::HEADERS_PARSED_MAX
         )),
         _ => invalid("the request is not well-formed HTTP/1.1"),
     })

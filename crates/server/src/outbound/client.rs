@@ -22,7 +22,6 @@ use torpor_model::{Code, Executed, Instant, Name, Problem};
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place, reusable_for};
 use crate::budget::tie;
-use crate::edge::strip_hop_headers;
 use crate::shares::{Claim, Shares, no_room_for};
 
 pub(super) struct Client {
@@ -126,7 +125,7 @@ fn to_http(mut request: Request) -> Option<http::Request<Full<Bytes>>> {
     if [Method::POST, Method::PUT, Method::PATCH].contains(&method) || !request.body.is_empty() {
         builder = builder.header(CONTENT_LENGTH, request.body.len());
     }
-    strip_hop_headers(&mut request.headers);
+    headers::strip(&mut request.headers);
     for (name, value) in request.headers {
         let lower = http::HeaderName::from_lowercase(name.as_bytes()).ok()?;
         builder = builder.header(lower, HeaderValue::from_maybe_shared(value).ok()?);
