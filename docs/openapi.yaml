@@ -406,6 +406,20 @@ paths:
           description: A page
           content: {application/json: {schema: {$ref: "#/components/schemas/LogPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/prune:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    post:
+      operationId: prune
+      summary: Drop all but the newest generations, and every upload that those do not name
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Prune"}}}
+      responses:
+        "200":
+          description: They count as storage no more
+          content: {application/json: {schema: {$ref: "#/components/schemas/Prune"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/schedules:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -769,6 +783,11 @@ components:
         sticky_header: {type: string}
         canary: {type: integer, minimum: 1, maximum: 100}
       oneOf: [{required: [component]}, {required: [routes]}]
+    Prune:
+      type: object
+      additionalProperties: false
+      properties:
+        keep: {type: integer, minimum: 1, default: 2}
     Rollout:
       description: 100 promotes the canary, and 0 drops it.
       type: object

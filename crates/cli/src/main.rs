@@ -53,6 +53,8 @@ enum Verb {
     Rollback(verbs::rollback::Arguments),
     /// Delete a service, keeping its history
     Delete(verbs::delete::Arguments),
+    /// Drop a service's older generations and unused uploads, to free storage
+    Prune(verbs::prune::Arguments),
     /// List the tenant's services
     List,
     /// Show a service's current generation
@@ -109,6 +111,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Deploy(arguments) => block_on(verbs::deploy::run(arguments, settings)),
         Verb::Rollout(arguments) => block_on(verbs::rollout::run(arguments, settings)),
         Verb::Rollback(arguments) => block_on(verbs::rollback::run(arguments, settings)),
+        Verb::Prune(arguments) => block_on(verbs::prune::run(arguments, settings)),
         Verb::Delete(arguments) => block_on(verbs::delete::run(arguments, settings)),
         Verb::List => block_on(verbs::list::run(settings)),
         Verb::Status(arguments) => block_on(verbs::status::run(arguments, settings)),

@@ -1,6 +1,7 @@
 //! The JSON bodies of the control API. `S` stands for `/v1/tenants/{tenant}/services/{service}`.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -298,6 +299,17 @@ pub struct GroupStatus {
     pub root: bool,
     pub leader: Option<Name>,
     pub replicas: Vec<Name>,
+}
+
+/// The current generation, and one to roll back to.
+pub const PRUNE_KEEP_DEFAULT: NonZeroU32 = NonZeroU32::new(2).unwrap();
+
+/// The body of `POST S/prune`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PruneBody {
+    /// How many of the newest generations stay.
+    pub keep: Option<NonZeroU32>,
 }
 
 #[cfg(test)]

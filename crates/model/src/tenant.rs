@@ -17,7 +17,7 @@ pub const KEY_VALUE_BYTES_DEFAULT: u64 = 256 << 20;
 #[serde(rename_all = "snake_case")]
 pub enum Quota {
     Services,
-    /// The components of all current generations, and all key-value data.
+    /// Uploads, history, recorded outcomes and key-value data.
     StorageBytes,
     /// For each service.
     KeyValueBytes,

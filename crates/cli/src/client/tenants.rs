@@ -1,7 +1,10 @@
-//! The requests that change tenants and secrets.
+//! The requests that change tenants and secrets, and that free storage.
+
+use std::num::NonZeroU32;
 
 use ::http::{Method, StatusCode};
 use torpor_model::api::Acknowledgment;
+use torpor_model::api::PruneBody;
 use torpor_model::tenant::{QuotaChanges, TokenBody, TokenId};
 use torpor_model::{Generation, Name, ServiceId};
 
@@ -32,6 +35,14 @@ impl Client {
         let ask = Ask::new(Method::DELETE, format!("{}/tokens/{id}", tenant_path(tenant)));
         let doubt = format!("It may be revoked. Find out with `torpor tenant tokens {tenant}`.");
         self.send(Ask { doubt: Some(doubt), ..ask }).await?;
+        Ok(())
+    }
+
+    pub async fn prune(&self, id: &ServiceId, keep: NonZeroU32) -> anyhow::Result<()> {
+        let ask = Ask::new(Method::POST, format!("{}/prune", service_path(id)));
+        let ask = ask.with_body(JSON, serde_json::to_vec(&PruneBody { keep: Some(keep) })?);
+        let doubt = Some("It may have been done. Find out with `torpor history`.".into());
+        self.send(Ask { doubt, ..ask }).await?;
         Ok(())
     }
 

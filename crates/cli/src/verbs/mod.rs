@@ -16,6 +16,7 @@ pub mod logs;
 pub mod new;
 pub mod node;
 pub mod outcome;
+pub mod prune;
 pub mod rollback;
 pub mod rollout;
 pub mod schedules;

@@ -130,6 +130,7 @@ impl Described {
         for read in ["S", "S/calls/{key}", "S/generations/{generation}", "T/services"] {
             self.ok(&format!("get {read}"), Value::Null);
         }
+        self.ok("post S/prune", json!({"keep": 5}));
         self.ok("delete S", Value::Null);
         self.ok("get S/generations", Value::Null);
     }

@@ -36,6 +36,17 @@ pub enum Bearer {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "a request is kept only while it is in flight")]
 pub enum ControlRequest {
+    /// `Stored`, if the tenant's quota and the disks have room for this upload. It comes before the compile.
+    Room {
+        service: ServiceId,
+        component: Digest,
+        size_bytes: u64,
+    },
+    /// `Stored`. Drops all but the newest `keep` generations, and the code that those do not name.
+    Prune {
+        service: ServiceId,
+        keep: u32,
+    },
     /// `Stored`. The driver has checked the digest and compiled the component, and holds its code
     /// for `Effect::PushCode` until the reply.
     Upload {

@@ -23,7 +23,7 @@ use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::event::{Effect, RequestId};
 use crate::io::{Io, Signal};
 use crate::map::{GroupId, Hash, NodeId};
-use crate::state::{Command, Found};
+use crate::state::{Command, Found, UploadQuery};
 use crate::timed::Timed;
 use crate::wire::{AskId, Guard, Op};
 
@@ -75,6 +75,10 @@ impl Control {
                 let upload = Upload::start(id, service, component, facts, io);
                 self.uploads.insert(id, io.now + UPLOAD_TIMEOUT, upload);
                 self.advance_upload(id, io);
+            }
+            ControlRequest::Room { service, component, size_bytes } => {
+                let upload = UploadQuery { service, component, size_bytes, limit: None };
+                self.errands.admit_upload(id, upload, io);
             }
             // Those who run a cluster need its status most when the root is down.
             ControlRequest::Cluster if io.leader(io.config.map.root.group).is_none() => {

@@ -17,7 +17,7 @@ use crate::io::Io;
 use crate::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use crate::planted::Bug;
 use crate::state::placement::PlacementCommand;
-use crate::state::{self, ChangeCommand, Command, Found, Query, Receipt};
+use crate::state::{self, ChangeCommand, Command, Found, PruneCommand, Query, Receipt};
 use crate::wire::{self, Guard, Op};
 
 /// For how long a change that is repeated with its `Idempotency-Key` does nothing.
@@ -50,6 +50,10 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             };
             (hash, Op::Command(Command::Change(change), Guard::None))
         }
+        ControlRequest::Prune { service, keep } => {
+            let (hash, token) = (Hash::of_service(&service), io.token());
+            (hash, Op::Command(Command::Prune(PruneCommand { service, keep, token }), Guard::None))
+        }
         ControlRequest::Service { service } => generations(&service, Generation(u64::MAX), 1),
         ControlRequest::Generation { service, generation } => generations(&service, generation, 1),
         ControlRequest::History { service, after, limit } => {
@@ -79,6 +83,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             return vec![(io.config.map.root.group, Op::Command(command, Guard::None))];
         }
         ControlRequest::Upload { .. }
+        | ControlRequest::Room { .. }
         | ControlRequest::Tenant(_)
         | ControlRequest::Replicas(_)
         | ControlRequest::Recover { .. }

@@ -40,6 +40,7 @@ impl Scope {
                 | Command::Placement(_),
                 _,
             ) => None,
+            Op::Command(Command::Prune(prune), _) => Some(one(&prune.service)),
             Op::Query(Query::Growth(change)) => Some(one(&change.service)),
             Op::Query(Query::Generations { service, .. } | Query::Schedules { service }) => {
                 Some(one(service))
@@ -58,6 +59,7 @@ impl Scope {
                 | Query::Token { .. }
                 | Query::Tenant { .. }
                 | Query::Code { .. }
+                | Query::Upload(_)
                 | Query::Map,
             ) => None,
             _ => Some(Scope::Shard),

@@ -18,8 +18,13 @@ use torpor_model::{
 use super::expiry::GroupClock;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
-use super::{Found, audit, code, key_value, rollback, secrets, survey};
+use super::storage::ROW_OVERHEAD_BYTES;
+use super::{Found, audit, code, key_value, rollback, secrets};
 use crate::planted::{Bug, Planted};
+use crate::wire;
+
+/// With its author, and the index that its generation also has.
+const RECEIPT_BYTES_MAX: usize = 72;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredGeneration {
@@ -123,6 +128,15 @@ fn is_deleted_with_data(rows: &impl Rows, service: &ServiceId) -> Result<bool, D
     let Some(deleted) = key_value::kept_over(rows, service)? else { return Ok(false) };
     let newest = generations(rows, service, Generation(u64::MAX), 1)?.pop();
     Ok(newest.is_some_and(|newest| newest.record.generation == deleted))
+}
+
+pub(super) fn history_length(
+    rows: &impl Rows,
+    service: &ServiceId,
+    most: usize,
+) -> Result<usize, DiskError> {
+    let all = Key::of_service(Space::Generation, service);
+    Ok(rows.scan(&all.0, &all.end().0, most)?.len())
 }
 
 pub(super) fn forget_generation(
@@ -232,15 +246,26 @@ impl ChangeCommand {
         }
         let next =
             match Stop::settle(self.next_generation(rows, Rules::Current, Planted::default()))? {
-                Ok(next) => survey::holdings_of(rows, &self.service, next.release.as_ref())?,
+                Ok(next) => next,
                 Err(problem) => return Ok(Found::Rejected(problem)),
             };
+        let current = generations(rows, &self.service, Generation(u64::MAX), 1)?.pop();
+        let exists = current.is_some_and(|current| current.record.release.is_some());
+        let services = u64::from(next.release.is_some() && !exists);
         let is_deploy = matches!(self.change, Change::Deploy { .. });
-        let mut replaced = survey::holdings_now(rows, &self.service)?;
+        let mut storage_bytes = if is_deploy { self.bytes_stored(&next) } else { 0 };
         if is_deploy && is_deleted_with_data(rows, &self.service)? {
-            replaced.storage_bytes += key_value::stored_bytes(rows, &self.service)?;
+            storage_bytes =
+                storage_bytes.saturating_sub(key_value::stored_bytes(rows, &self.service)?);
         }
-        Ok(Found::Growth { growth: next.less(replaced), is_deploy })
+        Ok(Found::Growth { growth: Holdings { services, storage_bytes }, is_deploy })
+    }
+
+    /// What the generation and its receipt will be charged, or a little more.
+    fn bytes_stored(&self, made: &GenerationRecord) -> u64 {
+        let keys =
+            generation_key(&self.service, made.generation).0.len() + self.receipt_key().0.len();
+        (keys + wire::size_of(made) + RECEIPT_BYTES_MAX) as u64 + 2 * ROW_OVERHEAD_BYTES
     }
 
     fn next_generation(

@@ -63,7 +63,7 @@ fn note(
     unused_key(service, component).put(rows, &Unused { service: service.clone(), component, since })
 }
 
-fn components(record: &GenerationRecord) -> impl Iterator<Item = Digest> {
+pub(super) fn components(record: &GenerationRecord) -> impl Iterator<Item = Digest> {
     let revisions = record.release.iter().flat_map(|release| release.revisions());
     revisions.flat_map(|revision| &revision.routes).map(|route| route.component)
 }
@@ -140,11 +140,12 @@ pub(super) fn record(
 }
 
 /// The one place where a code row goes.
-fn forget(
+pub(super) fn forget(
     rows: &mut impl RowsMut,
     service: &ServiceId,
     component: Digest,
 ) -> Result<(), DiskError> {
+    rows.delete(&unused_key(service, Some(component)).0)?;
     rows.delete(&code_key(service, component).0)
 }
 
@@ -227,7 +228,7 @@ fn review_page(
         match component {
             Some(component) if is_named(rows, &service, component)? => {}
             Some(component) => forget(rows, &service, component)?,
-            None if is_deleted(rows, &service)? => drop_history(rows, &service, clock)?,
+            None if is_deleted(rows, &service)? => _ = drop_history(rows, &service, 1, clock)?,
             None => {}
         }
     }
@@ -253,20 +254,24 @@ fn is_named(rows: &impl Rows, service: &ServiceId, component: Digest) -> Result<
     Ok(history.iter().flat_map(|stored| components(&stored.record)).any(|it| it == component))
 }
 
-/// The data goes with it. The delete itself stays, so that numbers only rise.
-fn drop_history(
+/// Drops all but the newest `keep` generations, and returns those. The newest always stays, so that
+/// numbers only rise. A deleted service's data goes with the last generation that could bring it back.
+pub(super) fn drop_history(
     rows: &mut impl RowsMut,
     service: &ServiceId,
+    keep: usize,
     clock: &mut GroupClock,
-) -> Result<(), DiskError> {
-    let (history, now) = (history(rows, service)?, clock.now);
-    let delete = history[0].record.generation;
-    if key_value::kept_over(rows, service)? == Some(delete) {
-        key_value::erase(rows, clock, service, delete)?;
+) -> Result<Vec<catalog::StoredGeneration>, DiskError> {
+    let (mut kept, now) = (history(rows, service)?, clock.now);
+    let dropped = kept.split_off(keep.max(1).min(kept.len()));
+    if let [only] = &kept[..]
+        && key_value::kept_over(rows, service)? == Some(only.record.generation)
+    {
+        key_value::erase(rows, clock, service, only.record.generation)?;
     }
-    for stored in &history[1..] {
+    for stored in &dropped {
         catalog::forget_generation(rows, service, &stored.record)?;
         components(&stored.record).try_for_each(|it| note(rows, service, Some(it), now))?;
     }
-    Ok(())
+    Ok(kept)
 }

@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 
 use torpor_model::ServiceId;
 
-use super::rows::{self, DiskError, Row, RowsMut, Space};
+use super::rows::{self, DiskError, Row, Rows, RowsMut, Space};
 use super::schedules::{Due, ScheduleCommand};
+use super::storage::Charged;
 use super::{Command, Query, expiry};
 use crate::map::Hash;
 
@@ -17,6 +18,7 @@ impl Command {
             Command::Code(command) => return command.home(),
             Command::Change(change) => Hash::of_service(&change.service),
             Command::KeyValue(command) => command.access.hash(),
+            Command::Prune(command) => Hash::of_service(&command.service),
             Command::Tenant(command) => command.hash(),
             Command::Begin(begin) => Hash::of_call(&begin.service, &begin.key),
             Command::Finish(finish) => Hash::of_call(&finish.service, &finish.key),
@@ -49,6 +51,7 @@ impl Query {
             Query::Call { service, key } => Hash::of_call(service, key),
             Query::KeyValue { access, .. } => access.hash(),
             Query::Page(cursor) => cursor.start,
+            Query::Upload(upload) => Hash::of_service(&upload.service),
             Query::Growth(change) => Hash::of_service(&change.service),
             Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),
             Query::Map | Query::Survey(_) | Query::Services { .. } | Query::Due { .. } => {
@@ -74,7 +77,7 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         Space::Clock | Space::Collection | Space::Timeline | Space::Map => {
             return Ok(Home::Everywhere);
         }
-        Space::Usage => return Ok(Home::Recounted),
+        Space::Usage | Space::Stored => return Ok(Home::Recounted),
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
         Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
@@ -109,7 +112,9 @@ pub fn inherit_row(
     heir: &mut impl RowsMut,
     range: &RangeInclusive<Hash>,
 ) -> Result<(), DiskError> {
-    add(key, value, heir, range)
+    let mut heir = Charged::new(heir);
+    add(key, value, &mut heir, range)?;
+    heir.settle_inheritance()
 }
 
 /// Follows a change to a key of the parent that [`inherit_row`] has passed. Without a value, a deletion.
@@ -120,16 +125,18 @@ pub fn inherit_change(
     range: &RangeInclusive<Hash>,
 ) -> Result<(), DiskError> {
     let is_expiry = key[0] == Space::Expiry as u8;
-    if key[0] != Space::Usage as u8
+    let mut heir = Charged::new(heir);
+    if !matches!(Space::of(key[0]), Some(Space::Usage | Space::Stored))
         && (is_expiry || value.is_none())
         && let Some(earlier) = heir.get(key)?
     {
         heir.delete(key)?;
         if is_expiry {
-            expiry::refund(heir, &earlier)?;
+            expiry::refund(&mut heir, &earlier)?;
         }
     }
-    value.map_or(Ok(()), |value| add(key, value, heir, range))
+    value.map_or(Ok(()), |value| add(key, value, &mut heir, range))?;
+    heir.settle_inheritance()
 }
 
 fn add(

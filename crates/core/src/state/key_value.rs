@@ -16,12 +16,11 @@ use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 use super::expiry::GroupClock;
 use super::once::once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
+use super::storage::ROW_OVERHEAD_BYTES;
 use super::{Found, Token};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
-/// What a key costs against the quota beyond its own bytes and its value's.
-const ROW_OVERHEAD_BYTES: u64 = 64;
 /// The values that one read may return, and that one listing or one sweep passes over.
 const READ_BYTES_MAX: usize = 8 * OPERATION_BYTES_MAX;
 /// Values may be large, so only this many are in memory at once.

@@ -11,13 +11,16 @@ mod expiry;
 mod home;
 mod key_value;
 mod ledger;
+mod limit;
 mod once;
 pub(crate) mod placement;
+mod prune;
 mod rescue;
 mod rollback;
 mod rows;
 pub(crate) mod schedules;
 mod secrets;
+mod storage;
 mod survey;
 mod tenants;
 #[cfg(test)]
@@ -42,11 +45,15 @@ pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
+use self::limit::Held;
+pub use self::limit::{Limit, UploadQuery};
 use self::placement::{Learned, PlacementCommand};
+pub use self::prune::PruneCommand;
 pub use self::rescue::RescueCommand;
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
+use self::storage::{Charged, Steps};
 pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
@@ -91,6 +98,7 @@ pub enum Command {
     Code(CodeCommand),
     Rescue(RescueCommand),
     Change(ChangeCommand),
+    Prune(PruneCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +150,7 @@ pub enum Query {
     },
     /// The leader reads this one from a snapshot.
     Page(Cursor),
+    Upload(UploadQuery),
 }
 
 /// What a query found, or what a command left behind.
@@ -203,6 +212,9 @@ pub struct Applied {
     pub(crate) placement: Option<Box<Learned>>,
     /// For a leader's first entry: the tenants that have quotas, unless they are too many.
     pub(crate) limited: Option<BTreeSet<Hash>>,
+    /// Of what tenants store here. Their books have yet to hear of it, unless it `is_booked`.
+    pub(crate) growth: Steps,
+    pub(crate) is_booked: bool,
 }
 
 /// The data of a log entry.
@@ -218,10 +230,17 @@ pub fn apply(
     planted: crate::planted::Planted,
 ) -> Result<Applied, DiskError> {
     // Raft itself writes an empty entry for each new leader.
-    let (time, command) = match entry.data.is_empty() {
-        true => (GroupTime::default(), Command::Mark),
-        false => rows::decode(&entry.data)?,
+    let ((time, mut command), limit): (_, Option<Limit>) = match entry.data.is_empty() {
+        true => ((GroupTime::default(), Command::Mark), None),
+        false => rows::decode_extended(&entry.data)?,
     };
+    let held = limit.map_or(Ok(Held::Free), |limit| limit.hold(&mut command, rows))?;
+    let is_booked = command.is_booked_by_sender();
+    if entry.data.is_empty() {
+        storage::complete(rows)?;
+    }
+    let mut charged = Charged::new(rows);
+    let rows = &mut charged;
     let mut clock = GroupClock::load(rows)?;
     clock.now = clock.now.max(time);
     let (mut route, mut outlook) = (None, None);
@@ -232,6 +251,8 @@ pub fn apply(
         Ok(found)
     };
     let found = match command {
+        _ if matches!(held, Held::Refused(_)) => Found::Nothing,
+        Command::Prune(command) => command.apply(rows, &mut clock)?,
         Command::Mark => {
             learned = Learned::load(rows)?;
             Found::Nothing
@@ -277,7 +298,9 @@ pub fn apply(
         limited = Book::owners(rows)?;
     }
     Ok(Applied {
-        found,
+        found: held.explain(found),
+        growth: charged.settle_entry()?,
+        is_booked,
         limited,
         route,
         clock,
@@ -310,6 +333,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         Query::Tenant { tenant, query } => query.query(rows, tenant)?,
         Query::Page(_) => unreachable!("a page comes from a snapshot"),
         Query::Growth(change) => change.growth(rows)?,
+        Query::Upload(upload) => upload.query(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => code::find(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,

@@ -111,6 +111,7 @@ spaces! {
     Roster = 38,
     Unused = 20,
     Collection = 21,
+    Stored = 39,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,9 +182,7 @@ impl Key {
         &self,
         rows: &impl Rows,
     ) -> Result<Option<(T, Option<U>)>, DiskError> {
-        let Some(value) = rows.get(&self.0)? else { return Ok(None) };
-        let (first, rest) = postcard::take_from_bytes(&value).map_err(damaged)?;
-        Ok(Some((first, (!rest.is_empty()).then(|| decode(rest)).transpose()?)))
+        rows.get(&self.0)?.map(|value| decode_extended(&value)).transpose()
     }
 }
 
@@ -195,6 +194,14 @@ pub fn code_named_by(key: &[u8]) -> Option<Digest> {
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_io(value, Vec::with_capacity(VALUE_BYTES_USUAL)).expect("our types encode")
+}
+
+/// A value, and the one that later versions may put after it.
+pub(super) fn decode_extended<T: DeserializeOwned, U: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(T, Option<U>), DiskError> {
+    let (first, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+    Ok((first, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
 }
 
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {

@@ -1,16 +1,18 @@
 //! Questions that every shard answers for its own rows. Whoever asks merges the pages.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_model::activation::ComponentFacts;
+use torpor_model::Name;
 use torpor_model::tenant::{AuditEntry, Holdings};
-use torpor_model::{Generation, Name, Release, ServiceId};
 
 use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
-use super::{Found, catalog, key_value};
+use super::{Found, catalog, storage};
+
+/// Before every name.
+const STORAGE_PLACE: &[u8] = &[0];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
@@ -24,7 +26,7 @@ pub struct Survey {
 pub enum Topic {
     /// Those that were created, and those that only have services. A place is a name.
     Tenants,
-    /// What each service of a tenant holds. A place is its name.
+    /// Each service of a tenant, in the place of its name, and before them all that the tenant stores.
     Holdings(Name),
     Audit(Name),
 }
@@ -36,7 +38,7 @@ pub enum Item {
     Audit(AuditEntry),
 }
 
-/// By their places, which no two shards give to different items.
+/// By their places. Where two shards give one, they give the same item, or holdings that add up.
 pub type Items = BTreeMap<Bytes, Item>;
 
 impl Survey {
@@ -72,15 +74,16 @@ impl Survey {
 
     fn holdings(&self, rows: &impl Rows, tenant: &Name) -> Result<Items, DiskError> {
         let after = str::from_utf8(&self.after).ok().and_then(|name| name.parse().ok());
-        let item = |name: Name| {
-            let place = Bytes::copy_from_slice(name.as_str().as_bytes());
-            let service = ServiceId { tenant: tenant.clone(), service: name };
-            let mut held = holdings_now(rows, &service)?;
-            held.storage_bytes += key_value::stored_bytes(rows, &service)?;
-            Ok((place, Item::Holdings(held)))
+        let item = |place, services, storage_bytes| {
+            (Bytes::copy_from_slice(place), Item::Holdings(Holdings { services, storage_bytes }))
         };
         let listed = catalog::services(rows, tenant, after.as_ref(), self.limit)?;
-        listed.into_iter().map(|summary| item(summary.name)).collect()
+        let mut items: Items =
+            listed.iter().map(|it| item(it.name.as_str().as_bytes(), 1, 0)).collect();
+        if self.after.is_empty() {
+            items.extend([item(STORAGE_PLACE, 0, storage::stored_by(rows, tenant)?)]);
+        }
+        Ok(items)
     }
 
     fn audit(&self, rows: &impl Rows, tenant: &Name) -> Result<Items, DiskError> {
@@ -97,25 +100,4 @@ impl Survey {
 
 fn first_name(key: &[u8]) -> &[u8] {
     key.split(|byte| *byte == 0).next().unwrap_or(key)
-}
-
-/// The service itself and its code, without its data.
-pub(super) fn holdings_now(rows: &impl Rows, service: &ServiceId) -> Result<Holdings, DiskError> {
-    let current = catalog::generations(rows, service, Generation(u64::MAX), 1)?.pop();
-    holdings_of(rows, service, current.as_ref().and_then(|it| it.record.release.as_ref()))
-}
-
-pub(super) fn holdings_of(
-    rows: &impl Rows,
-    service: &ServiceId,
-    release: Option<&Release>,
-) -> Result<Holdings, DiskError> {
-    let Some(release) = release else { return Ok(Holdings::default()) };
-    let routes = release.revisions().flat_map(|revision| &revision.routes);
-    let mut storage_bytes = 0;
-    for component in routes.map(|route| route.component).collect::<BTreeSet<_>>() {
-        let facts: Option<ComponentFacts> = catalog::code_key(service, component).get(rows)?;
-        storage_bytes += facts.map_or(0, |facts| facts.size_bytes);
-    }
-    Ok(Holdings { services: 1, storage_bytes })
 }

@@ -1,5 +1,6 @@
 mod rescue;
 mod schedules;
+mod storage;
 mod tenancy;
 mod ways_back;
 

@@ -163,6 +163,7 @@ fn tenant_of(query: &Query) -> Option<&Name> {
         | Query::Schedules { service }
         | Query::Code { service, .. } => Some(&service.tenant),
         Query::KeyValue { access, .. } => Some(&access.service.tenant),
+        Query::Upload(upload) => Some(&upload.service.tenant),
         Query::Growth(change) => Some(&change.service.tenant),
         Query::Services { tenant, .. } | Query::Tenant { tenant, .. } => Some(tenant),
         Query::Page(_) => None,

@@ -133,6 +133,7 @@ impl World {
                 }
             }
             (Request::Tenant(_), Ok(Reply::Stored { .. } | Reply::Tenant(_)))
+            | (Request::Room { .. } | Request::Prune { .. }, Ok(Reply::Stored { .. }))
             | (Request::CheckToken { .. }, Ok(Reply::Authorized))
             | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::Backup(_), Ok(Reply::Page(_)))

@@ -23,9 +23,16 @@ impl Gathering {
         Gathering { limit, items: Items::new(), complete_until: None }
     }
 
-    pub fn merge(&mut self, mut page: Items) {
+    pub fn merge(&mut self, page: Items) {
         let page_end = page.keys().nth(self.limit - 1).cloned();
-        self.items.append(&mut page);
+        for (place, mut item) in page {
+            if let (Item::Holdings(more), Some(Item::Holdings(sum))) =
+                (&mut item, self.items.get(&place))
+            {
+                *more = more.plus(*sum);
+            }
+            self.items.insert(place, item);
+        }
         let own_end = self.items.keys().nth(ITEMS_MAX).cloned();
         let ends = [self.complete_until.take(), page_end, own_end];
         self.complete_until = ends.into_iter().flatten().min();

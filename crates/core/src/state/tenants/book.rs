@@ -13,6 +13,7 @@ use torpor_model::{Code, Name, Problem, Size};
 use super::Verdict;
 use crate::map::Hash;
 use crate::state::GroupTime;
+use crate::state::limit::ROOM_ADVICE;
 use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
 
 const MINUTE_US: u64 = 60_000_000;
@@ -101,7 +102,7 @@ impl Book {
         self.quotas != before
     }
 
-    /// Key-value data grew or shrank.
+    /// What the tenant stores grew or shrank, other than by a charge.
     pub(super) fn grow(&mut self, bytes: i64) {
         if let Some(held) = &mut self.held {
             held.storage_bytes = held.storage_bytes.saturating_add_signed(bytes);
@@ -148,7 +149,7 @@ impl Book {
         let detail = match over(Quota::Services, held.services, growth.services) {
             Some(limit) => format!("{tenant} has reached its quota of {limit} services"),
             None => format!(
-                "{tenant} stores {}, and {} more would pass its quota of {}",
+                "{tenant} stores {}, and {} more would pass its quota of {}; {ROOM_ADVICE}",
                 Size(held.storage_bytes),
                 Size(growth.storage_bytes),
                 Size(over(Quota::StorageBytes, held.storage_bytes, growth.storage_bytes)?)

@@ -172,7 +172,7 @@ impl Group {
         group
     }
 
-    fn elect(&mut self) {
+    pub(super) fn elect(&mut self) {
         let position = LogPosition { term: 2, index: self.index + 1 };
         apply(self, &LogEntry { position, data: Bytes::new() }, Default::default()).unwrap();
     }

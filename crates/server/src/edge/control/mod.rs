@@ -26,7 +26,7 @@ use http::{HeaderValue, StatusCode};
 use serde::Serialize;
 use serde_json::json;
 use torpor_core::control::{Bearer, ControlRequest};
-use torpor_model::api::Change;
+use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenId;
@@ -138,6 +138,12 @@ impl ControlEdge {
             Route::Upload(service, digest) => {
                 return self.upload(service, digest, seat, body).await;
             }
+            Route::Prune(service) => {
+                let PruneBody { keep } = parse::settings(&self.read_json(&seat, body).await?)?;
+                let keep = keep.unwrap_or(PRUNE_KEEP_DEFAULT).get();
+                let reply = seat.ask(ControlRequest::Prune { service, keep }, None).await?;
+                return Ok(render::stored(reply, &json!({ "keep": keep })));
+            }
             Route::Tenants => tenants::list(head)?,
             Route::Tenant(tenant, route) => {
                 return self.tenant(tenant, route, seat, head, body).await;
@@ -221,6 +227,12 @@ impl ControlEdge {
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let component = self.read(&seat, body, COMPONENT_BYTES_MAX, COMPONENT_TIME_MAX).await?;
+        let size_bytes = component.len() as u64;
+        let room = ControlRequest::Room { service: service.clone(), component: digest, size_bytes };
+        let (tenant, bearer) = (seat.tenant(), seat.bearer.clone());
+        seat.ask(room, None).await?;
+        let mut seat = self.inputs.control_seat(tenant)?;
+        seat.bearer = bearer;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
         let request = ControlRequest::Upload { service, component: digest, facts };
         let reply = seat.ask(request, Some(bundle));

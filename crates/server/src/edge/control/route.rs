@@ -30,6 +30,7 @@ pub(super) enum Route {
     List(Name),
     Service(ServiceId),
     Delete(ServiceId),
+    Prune(ServiceId),
     Upload(ServiceId, Digest),
     Download(ServiceId, Digest),
     History(ServiceId),
@@ -58,6 +59,7 @@ impl Route {
         match self {
             Route::Service(service)
             | Route::Delete(service)
+            | Route::Prune(service)
             | Route::Upload(service, _)
             | Route::Download(service, _)
             | Route::History(service)
@@ -139,6 +141,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                     let invalid = || Invalid("a generation is a whole number".into());
                     Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
                 }
+                ("POST", ["prune"]) => Route::Prune(id()?),
                 ("GET", ["logs"]) => Route::Logs(id()?),
                 ("GET", ["schedules"]) => Route::Schedules(id()?),
                 ("PUT", ["secrets", name]) => Route::SetSecret(id()?, secret_name(name)?),

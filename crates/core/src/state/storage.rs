@@ -1,0 +1,159 @@
+//! What each tenant stores in a shard: its outcomes, key-value data, uploads and history.
+//!
+//! A tenant's total is a function of the shard's other rows, and every change to those passes through
+//! [`Charged`]. So no command can forget to charge, and a split's heirs add up their own. Versions up
+//! to 0.3 kept no totals, so a leader's first entry counts them if the shard lacks its mark.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use torpor_model::activation::ComponentFacts;
+use torpor_model::{Generation, Name};
+
+use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use crate::map::Hash;
+
+/// What a row costs beyond its key and its value.
+pub(super) const ROW_OVERHEAD_BYTES: u64 = 64;
+/// Growth is told in steps of this size, so that a tenant with few calls causes no traffic for it.
+const STEP_BYTES: u64 = 64 << 10;
+const SCAN_ROWS: usize = 256;
+
+/// A service's `Usage` row adds up its outcomes, and its `Account` row its key-value data.
+const CHARGED: [Space; 5] =
+    [Space::Usage, Space::Account, Space::Code, Space::Generation, Space::Receipt];
+
+/// By how much tenants' totals changed, in whole steps.
+pub(super) type Steps = Vec<(Name, i64)>;
+
+/// The tenant that is charged for the row with this key, if any.
+fn payer(key: &[u8]) -> Option<&[u8]> {
+    let names = match CHARGED.into_iter().find(|space| key.first() == Some(&(*space as u8)))? {
+        Space::Usage => &key[1..],
+        _ => key.get(1 + size_of::<Hash>()..)?,
+    };
+    names.split(|byte| *byte == 0).next()
+}
+
+fn cost(key: &[u8], value: &[u8]) -> Result<i64, DiskError> {
+    let bytes = match Space::of(key[0]) {
+        Some(Space::Usage) => rows::decode(value)?,
+        Some(Space::Account) => rows::decode::<(Generation, u64)>(value)?.1,
+        Some(Space::Code) => rows::decode::<ComponentFacts>(value)?.size_bytes,
+        _ => (key.len() + value.len()) as u64 + ROW_OVERHEAD_BYTES,
+    };
+    Ok(bytes as i64)
+}
+
+fn total_key(tenant: &[u8]) -> Key {
+    Key::new(Space::Stored).bytes(tenant).bytes(&[0])
+}
+
+/// It sorts before all that is charged, and every heir gets it.
+fn mark_key() -> Key {
+    Key::new(Space::Clock).name("charged")
+}
+
+pub(super) fn stored_by(rows: &impl Rows, tenant: &Name) -> Result<u64, DiskError> {
+    Ok(total_key(tenant.as_str().as_bytes()).get(rows)?.unwrap_or(0))
+}
+
+/// Rows that note what each change costs its tenant.
+pub(super) struct Charged<'a, R> {
+    rows: &'a mut R,
+    changes: BTreeMap<Vec<u8>, i64>,
+}
+
+impl<'a, R: RowsMut> Charged<'a, R> {
+    pub fn new(rows: &'a mut R) -> Self {
+        Charged { rows, changes: BTreeMap::new() }
+    }
+
+    fn note(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
+        let Some(tenant) = payer(key) else { return Ok(()) };
+        let cost = |value: Option<&[u8]>| value.map_or(Ok(0), |value| cost(key, value));
+        let change = cost(value)? - cost(self.rows.get(key)?.as_deref())?;
+        *self.changes.entry(tenant.to_vec()).or_default() += change;
+        Ok(())
+    }
+
+    /// Ends an entry. Until the shard is counted, entries do only what their own version did.
+    pub fn settle_entry(self) -> Result<Steps, DiskError> {
+        self.settle(|rows| Ok(rows.get(&mark_key().0)?.is_some()))
+    }
+
+    /// Ends what a heir was given. Its parent may be counted while the copy is under way.
+    pub fn settle_inheritance(self) -> Result<(), DiskError> {
+        self.settle(|_| Ok(true)).map(drop)
+    }
+
+    fn settle(self, may_open: impl Fn(&R) -> Result<bool, DiskError>) -> Result<Steps, DiskError> {
+        let mut steps = Steps::new();
+        for (tenant, change) in self.changes.into_iter().filter(|(_, change)| *change != 0) {
+            let key = total_key(&tenant);
+            let before: u64 = match key.get(self.rows)? {
+                Some(before) => before,
+                None if may_open(self.rows)? => 0,
+                None => continue,
+            };
+            let after = before.saturating_add_signed(change);
+            match after {
+                0 => self.rows.delete(&key.0)?,
+                _ => key.put(self.rows, &after)?,
+            }
+            let [before, after] = [before, after].map(|it| (it - it % STEP_BYTES) as i64);
+            if before != after {
+                let name = str::from_utf8(&tenant).ok().and_then(|name| name.parse().ok());
+                steps.extend(name.map(|name| (name, after - before)));
+            }
+        }
+        Ok(steps)
+    }
+}
+
+impl<R: Rows> Rows for Charged<'_, R> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.rows.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
+        self.rows.scan(start, end, limit)
+    }
+}
+
+impl<R: RowsMut> RowsMut for Charged<'_, R> {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        self.note(key, Some(value))?;
+        self.rows.put(key, value)
+    }
+
+    fn delete(&mut self, key: &[u8]) -> Result<(), DiskError> {
+        self.note(key, None)?;
+        self.rows.delete(key)
+    }
+}
+
+/// Part of each leader's first entry, so it comes before any read or limit. It has work at most once.
+pub(super) fn complete(rows: &mut impl RowsMut) -> Result<(), DiskError> {
+    if rows.get(&mark_key().0)?.is_some() {
+        return Ok(());
+    }
+    let totals = Key::new(Space::Stored);
+    for Row { key, .. } in rows.scan(&totals.0, &totals.end().0, usize::MAX)? {
+        rows.delete(&key)?;
+    }
+    let mut totals = BTreeMap::<Vec<u8>, i64>::new();
+    for space in CHARGED {
+        let (mut start, end) = (Key::new(space), Key::new(space).end());
+        while let page = rows.scan(&start.0, &end.0, SCAN_ROWS)?
+            && let Some(last) = page.last()
+        {
+            start = Key(last.key.to_vec()).bytes(&[0]);
+            for (row, tenant) in page.iter().filter_map(|row| Some((row, payer(&row.key)?))) {
+                *totals.entry(tenant.to_vec()).or_default() += cost(&row.key, &row.value)?;
+            }
+        }
+    }
+    mark_key().put(rows, &())?;
+    Charged { rows, changes: totals }.settle_entry().map(drop)
+}

@@ -1,0 +1,125 @@
+//! What tenants are charged for, and what a limit refuses.
+
+use torpor_model::key_value::{KeyValueCall, KeyValueOp};
+
+use super::*;
+
+impl Group {
+    fn stored(&self) -> u64 {
+        super::super::storage::stored_by(self, &service("s").tenant).unwrap()
+    }
+
+    fn run_within(&mut self, command: Command, bytes: u64) -> Found {
+        self.index += 1;
+        let data = rows::encode(&(self.time, command, Limit::Disks(bytes))).into();
+        let entry = LogEntry { position: LogPosition { term: 1, index: self.index }, data };
+        apply(self, &entry, Default::default()).unwrap().found
+    }
+
+    fn write_of(&self, name: &str, bytes: usize) -> Command {
+        let op = KeyValueOp::Set(vec![("k".into(), vec![0; bytes].into())]);
+        let call = KeyValueCall { store: "default".into(), op };
+        Command::KeyValue(KeyValueCommand {
+            access: Access { service: service(name), generation: Generation(1), call },
+            token: Token { boot: Boot(1), number: self.index },
+            quota_bytes: 1 << 20,
+        })
+    }
+
+    /// Something of each kind, in several services.
+    fn store_all_kinds(&mut self) {
+        for (name, number) in ["s", "a", "b", "c", "d"].into_iter().zip(1..) {
+            self.upload(name, "deployed", 0);
+            self.upload(name, "unused", 0);
+            self.try_change(name, deploy("deployed", 100), 1, None).unwrap();
+            self.run(self.write_of(name, 1000));
+            self.begin(name, number, u64::MAX);
+            self.finish(name, number, Code::GuestTrapped);
+        }
+    }
+}
+
+fn is_refused(found: Found) -> bool {
+    matches!(found, Found::Rejected(it) if it.detail.contains("the disks are too full"))
+}
+
+#[test]
+fn rows_from_before_the_totals_are_charged_like_new_ones_and_heirs_share_the_charge() {
+    let (mut new, mut old) = (Group::default(), Group::default());
+    new.elect();
+    new.store_all_kinds();
+    old.store_all_kinds();
+    assert_eq!(old.stored(), 0);
+    old.elect();
+    assert!(new.stored() > 7000 && old.stored() == new.stored());
+
+    let shares =
+        [Hash(0)..=Hash(u64::MAX / 2), Hash(u64::MAX / 2 + 1)..=Hash(u64::MAX)].map(|range| {
+            let mut heir = Group::default();
+            for row in new.scan(&[0], &[u8::MAX], usize::MAX).unwrap() {
+                inherit_row(&row, &mut heir, &range).unwrap();
+            }
+            heir.elect();
+            heir.stored()
+        });
+    assert!(shares[0] > 0 && shares[1] > 0 && shares[0] + shares[1] == new.stored());
+}
+
+#[test]
+fn only_its_last_generation_is_left_of_a_service_that_is_deleted_and_pruned() {
+    let mut group = Group::default();
+    group.elect();
+    group.upload("s", "code", 0);
+    group.change(deploy("code", 100)).unwrap();
+    group.run(group.write_of("s", 5000));
+    group.begin("key", 1, u64::MAX);
+    group.change(Change::Delete).unwrap();
+    group.sweep_at(1_000_000);
+    assert!(group.stored() > 5000, "the data stays while a rollback can bring it back");
+    let token = Token { boot: Boot(2), number: 1 };
+    let prune = Command::Prune(PruneCommand { service: service("s"), keep: 1, token });
+    group.run(prune.clone());
+    assert!(group.stored() < 100 && group.history().len() == 1);
+
+    group.upload("s", "later", 0);
+    group.run(prune);
+    assert_eq!(group.change(deploy("later", 100)), Ok(3), "a repeated ask drops nothing more");
+    assert_eq!(group.change(deploy("code", 100)), Err(Code::ComponentNotFound));
+}
+
+#[test]
+fn a_limit_refuses_only_what_adds() {
+    let mut group = Group::default();
+    group.elect();
+    group.store_all_kinds();
+    let limit = group.stored();
+    let begin = |key: &str| {
+        Command::Begin(Begin {
+            service: service("s"),
+            key: key.parse().unwrap(),
+            request: Digest::of(b"request"),
+            token: Token { boot: Boot(2), number: 1 },
+            generation: Generation(1),
+            timeout: Duration::ZERO,
+            retention: Duration::ZERO,
+            quota_bytes: u64::MAX,
+            refusal: None,
+        })
+    };
+    let change = |change, key| {
+        Command::Change(ChangeCommand { history_generations: 100, ..command("s", change, key) })
+    };
+    for adding in [begin("new"), group.write_of("s", 1001), change(deploy("unused", 100), 2)] {
+        assert!(is_refused(group.run_within(adding, limit)));
+    }
+    assert_eq!(group.stored(), limit);
+    assert!(matches!(group.run_within(begin("s"), 0), Found::Call(_)));
+    assert!(matches!(group.run_within(group.write_of("s", 900), 0), Found::KeyValue(_)));
+    let repeated = group.run_within(change(deploy("deployed", 100), 1), 0);
+    assert!(matches!(repeated, Found::Changed { replayed: true, .. }));
+    for key in 2..30 {
+        let rollback = change(Change::Rollback { to: Generation(key - 1) }, key);
+        assert!(matches!(group.run_within(rollback, 0), Found::Changed { .. }));
+    }
+    assert!(group.history().len() < 15, "rollbacks do not lengthen the history");
+}
