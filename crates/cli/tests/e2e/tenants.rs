@@ -164,7 +164,9 @@ fn a_share_from_a_busier_time_refuses_no_call_below_the_quota() {
         let sleep = |node| cluster.call(node, "probe", "/sleep/2500").send();
         (0..19).for_each(|call| _ = scope.spawn(move || sleep(usize::from(call == 0))));
     });
-    let are_billed = || cluster.cli(&["tenant", "usage", "--json"]).json()[0]["usage"]["calls"].as_u64() >= Some(19);
+    let are_billed = || {
+        cluster.cli(&["tenant", "usage", "--json"]).json()[0]["usage"]["calls"].as_u64() >= Some(19)
+    };
     wait_until("the calls to be billed, which takes seconds", are_billed);
     assert_eq!(refusals(&cluster, 1, 6), 0);
 }

@@ -130,15 +130,6 @@ fn is_deleted_with_data(rows: &impl Rows, service: &ServiceId) -> Result<bool, D
     Ok(newest.is_some_and(|newest| newest.record.generation == deleted))
 }
 
-pub(super) fn history_length(
-    rows: &impl Rows,
-    service: &ServiceId,
-    most: usize,
-) -> Result<usize, DiskError> {
-    let all = Key::of_service(Space::Generation, service);
-    Ok(rows.scan(&all.0, &all.end().0, most)?.len())
-}
-
 pub(super) fn forget_generation(
     rows: &mut impl RowsMut,
     service: &ServiceId,
@@ -235,7 +226,7 @@ impl ChangeCommand {
         Digest::of(&rows::encode(&self.change))
     }
 
-    fn receipt_key(&self) -> Key {
+    pub(super) fn receipt_key(&self) -> Key {
         Key::of_service(Space::Receipt, &self.service).bytes(&self.receipt.name.0)
     }
 

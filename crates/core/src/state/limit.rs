@@ -9,13 +9,15 @@ use torpor_model::limits::CHANGE_BYTES_MAX;
 use torpor_model::tenant::Holdings;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
-use super::rows::{DiskError, Rows};
-use super::{CodeCommand, Command, Found, catalog, key_value, storage};
+use super::rows::{DiskError, Key, Rows, Space};
+use super::{ChangeCommand, CodeCommand, Command, Found, catalog, key_value, storage};
 
 /// With a canary, secrets and its receipt. While more is left, no change need be looked at.
 const GENERATION_BYTES_MAX: u64 = 8 * CHANGE_BYTES_MAX as u64;
 /// A tenant with no room can still roll back. Its histories then grow no longer than this.
 const SHORT_HISTORY_GENERATIONS: usize = 10;
+/// Nor may one of its services have more changes than this that are remembered by their keys.
+const RECEIPTS_MAX: usize = 1000;
 
 /// What a tenant may hold in one shard. In a log entry it follows the command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,17 +85,27 @@ impl Limit {
             Command::Change(change) if left < GENERATION_BYTES_MAX => match change.change {
                 Change::Deploy { .. } => refuse_beyond(change.growth(rows)?),
                 _ if left > 0 => Held::Free,
-                _ => {
-                    let kept = change.history_generations as usize;
-                    let length = catalog::history_length(rows, &change.service, kept)?;
-                    let most = length.max(SHORT_HISTORY_GENERATIONS).min(kept);
-                    change.history_generations = most as u32;
-                    Held::Free
-                }
+                _ if keep_from_growing(change, rows)? => Held::Free,
+                _ => Held::Refused(self.refusal(&tenant)),
             },
             _ => Held::Free,
         })
     }
+}
+
+/// For a change that is no deploy, of a tenant with no room. Returns whether it may be made.
+fn keep_from_growing(change: &mut ChangeCommand, rows: &impl Rows) -> Result<bool, DiskError> {
+    let count = |space, most| {
+        let all = Key::of_service(space, &change.service);
+        rows.scan(&all.0, &all.end().0, most).map(|found| found.len())
+    };
+    let kept = change.history_generations as usize;
+    let length = count(Space::Generation, kept)?.max(SHORT_HISTORY_GENERATIONS).min(kept);
+    let may = matches!(change.change, Change::Delete | Change::Purge)
+        || count(Space::Receipt, RECEIPTS_MAX)? < RECEIPTS_MAX
+        || rows.get(&change.receipt_key().0)?.is_some();
+    change.history_generations = length as u32;
+    Ok(may)
 }
 
 pub(super) const ROOM_ADVICE: &str =

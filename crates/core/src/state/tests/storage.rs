@@ -117,9 +117,10 @@ fn a_limit_refuses_only_what_adds() {
     assert!(matches!(group.run_within(group.write_of("s", 900), 0), Found::KeyValue(_)));
     let repeated = group.run_within(change(deploy("deployed", 100), 1), 0);
     assert!(matches!(repeated, Found::Changed { replayed: true, .. }));
-    for key in 2..30 {
-        let rollback = change(Change::Rollback { to: Generation(key - 1) }, key);
-        assert!(matches!(group.run_within(rollback, 0), Found::Changed { .. }));
-    }
+    let rollback = |key| change(Change::Rollback { to: Generation(key - 1) }, key);
+    let refused = (2..5000).find(|key| is_refused(group.run_within(rollback(*key), 0)));
+    assert!(refused > Some(100), "many rollbacks go through, but not without end");
+    assert!(matches!(group.run_within(rollback(99), 0), Found::Changed { replayed: true, .. }));
+    assert!(matches!(group.run_within(change(Change::Delete, 0), 0), Found::Changed { .. }));
     assert!(group.history().len() < 15, "rollbacks do not lengthen the history");
 }
