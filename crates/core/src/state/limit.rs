@@ -85,8 +85,10 @@ impl Limit {
             Command::Change(change) if left < GENERATION_BYTES_MAX => match change.change {
                 Change::Deploy { .. } => refuse_beyond(change.growth(rows)?),
                 _ if left > 0 => Held::Free,
-                _ if keep_from_growing(change, rows)? => Held::Free,
-                _ => Held::Refused(self.refusal(&tenant)),
+                _ => match keep_from_growing(change, rows)? {
+                    true => Held::Free,
+                    false => Held::Refused(self.refusal(&tenant)),
+                },
             },
             _ => Held::Free,
         })
