@@ -62,6 +62,8 @@ notes! {
     FinishFenced "recorded a late result as lost",
     LedgerFull "refused a key because the ledger is full",
     LedgerBusy "refused a key because commits are falling behind",
+    StandingAsked "asked a tenant's leader about its quotas",
+    ShareAwaited "a call waits for a larger share of its tenant's quota",
     QueueFull "refused a call because its tenant's queue is full or stands",
     QueueExpired "refused a call that waited too long for a cell",
     FiringRetried "will try a refused firing again",
@@ -94,6 +96,8 @@ impl Note {
                 | FinishFenced
                 | LedgerFull
                 | LedgerBusy
+                | StandingAsked
+                | ShareAwaited
                 | QueueFull
                 | QueueExpired
                 | FiringRetried

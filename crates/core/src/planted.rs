@@ -94,6 +94,12 @@ bugs! {
     NoEraFence,
     /// A group has as many replicas as there can be, even if one zone then holds half of them.
     SizeIgnoresZones,
+    /// A node refuses calls by its share of a quota, however long ago it asked for that.
+    StaleShare,
+    /// A change of quotas is acknowledged while nodes may still refuse by the old ones.
+    HastyRaise,
+    /// A node with no shard stays ready when it is removed.
+    ReadyWhenRemoved,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -46,6 +46,7 @@ impl World {
             self.wait_until_placed()?;
             self.wait_until_ready()?;
         }
+        self.audit_removed()?;
         self.lift_quotas()?;
         self.audit_schedules()?;
         let mut services = self.clients.services.clone();

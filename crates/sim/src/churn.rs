@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_core::config::LEASE;
 use torpor_core::control::ControlRequest;
 use torpor_core::map::{ClusterMap, Member, NodeId};
 use torpor_model::Instant;
@@ -138,6 +139,13 @@ impl World {
                 (map, changed) = (self.map.clone(), self.now);
             }
         }
+    }
+
+    /// Removed nodes run on, and no load balancer may take them for members.
+    pub fn audit_removed(&mut self) -> Script {
+        let is_ready = |world: &World| world.map.removed.iter().any(|it| world.is_ready(it.id));
+        let unready = self.wait_for("them", LEASE * 2, |world| (!is_ready(world)).then_some(()));
+        unready.map_err(|_| failure("RemovedButReady", format_args!("{:?}", self.map.removed)))
     }
 
     /// What must hold once placement is at rest, judged without the planner's help.

@@ -40,6 +40,7 @@ scenarios! {
     CatalogGrowth   "catalog-growth"    1 "Dormant services are added, and an idle cluster does no more work",
     Overload        "overload"          1 "Three times capacity is offered, with and without keys, and the excess is refused in time",
     NoisyTenants    "noisy-tenants"     1 "Modest tenants call beside spinners, sleepers, floods and a crawler",
+    Quotas          "quotas"            2 "A tenant's calls move between nodes and flood them, and only those over its quota are refused",
     NestedCalls     "nested-calls"      1 "Callers want three times the cells there are, their callees still get some, and then a node freezes at a host call",
     Spill           "spill"             3 "One node gets twice what it can take, and the other replicas take the rest",
     HotService      "hot-service"       10 "One service gets more than its replicas can take, spreads, is rolled out, and shrinks back",

@@ -17,12 +17,13 @@ fn assert_caught(bug: Bug) {
         Bug::CollectWhileBehind => Scenario::SlowCollector,
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,
+        Bug::StaleShare | Bug::HastyRaise => Scenario::Quotas,
         Bug::NoOutpostWait => Scenario::HotFaults,
         Bug::NoEraFence => Scenario::Recover,
         Bug::NoParentWait => Scenario::LeftBehind,
         Bug::TrustStalePeers => Scenario::StalePeer,
         Bug::CollectUnawares => Scenario::UnawareReplica,
-        Bug::ReleaseWithoutCode => Scenario::Resize,
+        Bug::ReleaseWithoutCode | Bug::ReadyWhenRemoved => Scenario::Resize,
         _ => Scenario::Random,
     };
     let caught = (0..SEEDS_MAX).find_map(|seed| {

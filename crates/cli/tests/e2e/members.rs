@@ -1,11 +1,12 @@
 //! A cluster that grows and shrinks while it serves, and a hot service that spreads in it.
 
 use std::fs;
+use std::process::Command;
 
 use torpor_model::cluster_file::ClusterFileNode;
 use torpor_server::NodeConfig;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, Link, Network, run, wait_until};
 
 /// The new member has a loopback address of its own, so the ports of the first founder are free.
 pub fn invite(cluster: &Cluster, name: &str, host: &str) -> String {
@@ -38,6 +39,14 @@ pub fn start_joined(cluster: &mut Cluster, name: &str) -> usize {
     cluster.nodes().end - 1
 }
 
+/// The variables under which a program's wall clock is wrong: by an offset, such as `-2m`, or from a
+/// start, such as `@1970-01-01 00:00:00`.
+pub fn wrong_clock(clock: &str) -> [(&'static str, String); 3] {
+    let library = run(Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"])).ok();
+    [("LD_PRELOAD", library.trim()), ("FAKETIME", clock), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]
+        .map(|(name, value)| (name, value.to_owned()))
+}
+
 pub fn groups_of(cluster: &Cluster, name: &str) -> Option<u64> {
     let status = cluster.cli(&["cluster", "status", "--json"]).json();
     let member = status["members"].as_array().unwrap().iter().find(|it| it["name"] == name)?;
@@ -60,6 +69,7 @@ fn a_new_member_takes_over_everything_from_the_founder() {
 
     assert_eq!(cluster.cli(&["node", "remove", "n1"]).ok(), "n1 is removed\n");
     assert_eq!(groups_of(&cluster, "n1"), None);
+    assert_eq!(cluster.control(0, "/readyz").once().unwrap().status, 503);
     cluster.kill(0);
     cluster.kill(heir);
     cluster.restart(heir);
@@ -68,6 +78,55 @@ fn a_new_member_takes_over_everything_from_the_founder() {
     cluster.deploy_hello("later");
     cluster.assert_hello(1..2, 2, "later");
     cluster.cli(&["node", "invite", "n1=127.0.0.3"]).fails(4, "never used again");
+}
+
+#[test]
+fn a_node_that_is_removed_without_hearing_of_it_is_not_ready() {
+    let mut cluster = Cluster::start(2);
+    let network = Network::between(&mut cluster);
+    cluster.cli(&["node", "drain", "n2"]).ok();
+    wait_until("n2 to know that it holds nothing", || {
+        cluster.control(1, "/v1/node").send().json(200)["replicas"] == serde_json::json!([])
+    });
+    cluster.wait_ready(1);
+    network.set(&[1], Link::Cut);
+    cluster.cli(&["node", "remove", "n2"]).ok();
+    network.set(&[1], Link::WHOLE);
+    wait_until("n2 not to be ready", || {
+        cluster.control(1, "/readyz").once().unwrap().status == 503
+    });
+}
+
+#[test]
+fn nodes_join_and_serve_whatever_their_clocks_say() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("kept");
+    for (name, host, clock) in [
+        ("early", "127.0.0.2", "@1970-01-01 00:00:01"),
+        ("late", "127.0.0.3", "@5000-01-01 00:00:00"),
+    ] {
+        let token = invite(&cluster, name, host);
+        let node = join(&mut cluster, name, &token);
+        cluster.kill(node);
+        let settings = wrong_clock(clock).map(|(name, value)| format!("{name}={value}"));
+        let command = &mut cluster.file.nodes[node].command;
+        command.splice(..0, ["env".into()].into_iter().chain(settings));
+        cluster.restart(node);
+        cluster.wait_ready(node);
+        cluster.assert_hello(node..node + 1, 1, "kept");
+        cluster
+            .control(node, &format!("/v1/tenants/{name}"))
+            .post("{}")
+            .method("PUT")
+            .send()
+            .json(201);
+
+        let server = format!("https://{}", cluster.file.nodes[node].control);
+        let mut audit = cluster.command(&["tenant", "audit", name, "--json", "--server", &server]);
+        let made = run(audit.envs(wrong_clock(clock))).json()[0]["unix_ms"].as_u64().unwrap();
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        assert!(now.abs_diff(made) < 3_600_000, "{name} was created at {made}");
+    }
 }
 
 #[test]

@@ -19,6 +19,8 @@ use super::share::{BURST_CALLS, Demand, Peak, Share, Verdict};
 use crate::config::shrink;
 use crate::io::{Io, Signal};
 use crate::map::Hash;
+use crate::note::Note;
+use crate::planted::Bug;
 use crate::state::{Found, Query, TenantQuery};
 use crate::timed::Table;
 use crate::wire::Op;
@@ -76,8 +78,6 @@ struct Known {
     /// Whether that ask was answered. If not, `standing` is older, or only the usual one.
     answered: bool,
     peak: Peak,
-    /// Until then, calls are given back only with the next refresh.
-    keeps_until: Instant,
     /// While an ask is open: the writes that wait for it.
     asking: Option<Vec<Write>>,
 }
@@ -119,7 +119,6 @@ impl Standings {
                 learned: None,
                 answered: false,
                 peak: Peak::default(),
-                keeps_until: now,
                 asking: None,
             }
         })
@@ -150,12 +149,13 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
     if running == 0 {
         return Verdict::Admit;
     }
-    let (running, now) = (running as u64, io.now);
+    let (running, now, trusts_stale) = (running as u64, io.now, io.planted(Bug::StaleShare));
     let (mut verdict, mut wanted, mut is_due) = (Verdict::Admit, running + coming as u64, true);
     if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
         is_due = known.needs_refresh(now);
         if let Some(share) = known.standing.share {
-            verdict = share.judge(tenant, running, now < known.fresh_until);
+            let share = Share { is_capped: share.is_capped || trusts_stale, ..share };
+            verdict = share.judge(tenant, running, now < known.fresh_until || trusts_stale);
             // Each call that is refused would have run beside the last.
             if let Verdict::Refuse(_) = verdict {
                 wanted = wanted.max(known.peak.get(now) + 1);
@@ -188,12 +188,7 @@ pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mu
             let demand = sampled_demand(&tenant, io);
             let known = io.accounts.standings.entry(&tenant, io.now);
             // Other nodes may want what this one has stopped using.
-            let gives_back = io.now >= known.keeps_until
-                && known.asking.is_none()
-                && demand.wanted.max(known.peak.get(io.now)) < known.held() / 2;
-            if gives_back {
-                known.keeps_until = io.now + SHARE_REFRESH;
-            }
+            let gives_back = 2 * demand.wanted.max(known.peak.get(io.now)) < known.held();
             refresh(&tenant, demand, gives_back, io);
         }
     }
@@ -216,6 +211,7 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
         share.is_capped &= calls.wanted > 0;
     }
     io.accounts.standings.asking += 1;
+    io.note(Note::StandingAsked, None);
     let query = TenantQuery::Standing { calls };
     let op = Op::Query(Query::Tenant { tenant: tenant.clone(), query });
     let purpose = Purpose::Standing(tenant.clone());

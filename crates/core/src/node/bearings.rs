@@ -84,6 +84,16 @@ impl Node {
         };
     }
 
+    /// Peers shut a removed node out, and so cannot tell it. Any shard that it has then lacks a lease.
+    /// With none, it is in the cluster only while it hears a node that has one.
+    pub(super) fn is_in_cluster(&self, now: Instant) -> bool {
+        let seat = self.io.config.map.seats.get(&self.io.config.node);
+        self.replicas().any(|(id, _)| !id.is_root())
+            || self.io.planted(Bug::ReadyWhenRemoved)
+            || seat.is_some_and(|seat| seat.membership != Membership::Leaving)
+                && self.io.peers.any_serves(now)
+    }
+
     pub(super) fn knows_its_groups(&self) -> bool {
         let (io, map) = (&self.io, &self.io.config.map);
         let (newest, holds_some) = (io.peers.newest_map(io.now), self.replicas().count() > 0);

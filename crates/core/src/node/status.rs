@@ -19,6 +19,7 @@ impl Node {
         let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
             && self.bearings.found
+            && self.is_in_cluster(now)
             && !self.cells.stands_aside
             && !self.repair.is_stuck()
             && !self.repair.census.is_unready(now)

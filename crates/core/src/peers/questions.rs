@@ -80,6 +80,12 @@ impl Peers {
         self.session(node).filter(|_| self.is_present(node, now)).map(|session| &session.advert)
     }
 
+    /// Whether any peer that is present takes the calls of some shard.
+    pub fn any_serves(&self, now: Instant) -> bool {
+        let mut adverts = self.in_touch.iter().filter_map(|node| self.advert(*node, now));
+        adverts.any(|advert| !advert.serves.is_empty())
+    }
+
     /// The newest map of any peer that is present.
     pub fn newest_map(&self, now: Instant) -> Option<MapVersion> {
         let maps = self.in_touch.iter().filter_map(|node| Some(self.advert(*node, now)?.map));

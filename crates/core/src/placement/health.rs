@@ -77,7 +77,8 @@ impl Health {
         judged
     }
 
-    /// The leaving members that hold nothing, and run no call that shutting them out would fail.
+    /// The leaving members that hold nothing, run no call that shutting them out would fail, and no
+    /// longer invite any.
     pub fn done_leaving(&self, map: &ClusterMap, io: &mut Io) -> Vec<NodeId> {
         let leaving = map.seats.iter().filter(|(_, seat)| seat.membership == Membership::Leaving);
         let mut leaving: Vec<_> = leaving.map(|(node, _)| *node).collect();
@@ -88,7 +89,7 @@ impl Health {
         leaving.retain(|node| {
             io.peers.greet(*node, io.now);
             match io.peers.advert(*node, io.now) {
-                Some(advert) => advert.serves.is_empty() && !advert.lingers,
+                Some(advert) => advert.serves.is_empty() && !advert.lingers && !advert.ready,
                 None => self.silent.contains_key(node),
             }
         });

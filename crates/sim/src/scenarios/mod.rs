@@ -15,6 +15,7 @@ mod outages;
 mod paused_holder;
 mod placement;
 mod reboots;
+mod quotas;
 mod recovery;
 mod rolling;
 mod schedules;
@@ -60,6 +61,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::RestartWhileDown | Scenario::SlowLeader => calm(&[3, 3, 5]),
         Scenario::ForgottenAck => calm(&[5]),
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
+        Scenario::Quotas => calm(&[3, 5]),
         Scenario::Schedules => calm(&[3]),
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
         Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
@@ -120,6 +122,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Overload => load::overload(world)?,
         Scenario::NoisyTenants => load::noisy_tenants(world)?,
         Scenario::NestedCalls => nested::play(world)?,
+        Scenario::Quotas => quotas::play(world)?,
         Scenario::Spill => load::spill(world)?,
         Scenario::Collection => code::collection(world)?,
         Scenario::SlowCollector => code::slow_collector(world)?,

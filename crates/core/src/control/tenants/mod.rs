@@ -18,6 +18,7 @@ use crate::config::{CONTROL_TIMEOUT, stretch};
 use crate::event::RequestId;
 use crate::io::Io;
 use crate::map::Hash;
+use crate::planted::Bug;
 use crate::state::{ChangeCommand, Command, Found, Query, Survey, TenantAction};
 use crate::state::{TenantCommand, TenantQuery};
 use crate::timed::Timed;
@@ -109,8 +110,7 @@ impl Errands {
 
     fn begin(&mut self, id: RequestId, work: Work, step: Step, io: &mut Io) {
         let expires = io.now + CONTROL_TIMEOUT;
-        let errand =
-            Errand { work, expires, asks: Vec::new(), gathering: None, quotas: Vec::new() };
+        let errand = Errand { work, expires, asks: Vec::new(), gathering: None, quotas: Vec::new() };
         assert!(self.take(id, errand, step, io).is_none(), "an errand begins with an ask");
     }
 
@@ -166,7 +166,8 @@ impl Errands {
         let step = match (heard, &mut errand.work) {
             (Heard::Found(Found::Rejected(problem)), _) => Step::End(Err(problem)),
             (Heard::Found(Found::Stored { created }), work)
-                if errand.quotas.iter().any(|quota| may_be_cached(*quota, created)) =>
+                if errand.quotas.iter().any(|quota| may_be_cached(*quota, created))
+                    && !io.planted(Bug::HastyRaise) =>
             {
                 *work = Work::Outlasting { created };
                 self.open.insert(id, io.now + stretch(FRESH_FOR), errand);
