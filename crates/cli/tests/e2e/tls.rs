@@ -7,6 +7,7 @@ use bytes::Bytes;
 use http_body_util::Empty;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use crate::harness::{Cluster, run, wait_until};
@@ -27,15 +28,19 @@ fn install_pair(cluster: &Cluster, file: &str, cert: &rcgen::Certificate, key: &
     fs::write(folder.join(file), pem.replace('\n', "\r\n")).unwrap();
 }
 
+pub fn trusting(authority: CertificateDer<'static>) -> ClientConfig {
+    let mut roots = RootCertStore::empty();
+    roots.add(authority).unwrap();
+    #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
+    let config = ClientConfig::builder_with_provider(crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    config.with_root_certificates(roots).with_no_client_auth()
+}
+
 /// Calls `hello` over HTTP/2, as chosen by ALPN, and trusts only `certificate`.
 #[tokio::main(flavor = "current_thread")]
 async fn call(cluster: &Cluster, certificate: &rcgen::Certificate) -> anyhow::Result<u16> {
-    let mut roots = RootCertStore::empty();
-    roots.add(certificate.der().clone())?;
-    #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
-    let config = ClientConfig::builder_with_provider(crypto::ring::default_provider().into());
-    let config = config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-    let mut config = config.with_no_client_auth();
+    let mut config = trusting(certificate.der().clone());
     config.alpn_protocols = vec!["http/1.1".into(), "h2".into()];
     let socket = tokio::net::TcpStream::connect(&cluster.file.nodes[0].calls).await?;
     let stream = TlsConnector::from(Arc::new(config)).connect(HOST.try_into()?, socket).await?;

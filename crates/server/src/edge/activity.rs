@@ -17,8 +17,6 @@ use super::headers;
 pub(super) const CONNECTION_BYTES: usize = 20 << 10;
 /// Each of hyper's two buffers for HTTP/1 begins at this. They double as needed, and stay so.
 pub(super) const BUFFER_BYTES: usize = 8 << 10;
-/// A request's task and its stream, from its head until its answer is written.
-pub(super) const REQUEST_BYTES: usize = 4 << 10;
 /// What is left of a request once its answer's head is in hyper's queue, or its body is discarded.
 const STREAM_BYTES: usize = 1 << 10;
 /// What the kernel and TLS hold for a client that does not read.
@@ -303,10 +301,10 @@ impl Exchange {
         }
     }
 
-    /// Its answer has a body of `body_bytes`, of which the connection pays for `unclaimed_bytes`.
-    pub fn answer(&mut self, head_bytes: usize, body_bytes: usize, unclaimed_bytes: usize) {
+    /// Its answer has a body of `body_bytes`, and until that is written it holds `bytes`.
+    pub fn answer(&mut self, head_bytes: usize, body_bytes: usize, bytes: usize) {
         self.enter(Stage::Answered);
-        let (mut activity, bytes) = (self.activity.lock(), REQUEST_BYTES + unclaimed_bytes);
+        let mut activity = self.activity.lock();
         activity.exchange_bytes += bytes;
         activity.exchange_bytes -= std::mem::replace(&mut self.bytes, bytes);
         activity.unsent_bytes += STREAM_BYTES + head_bytes;

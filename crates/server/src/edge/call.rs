@@ -11,7 +11,7 @@ use torpor_model::call::{Call, Reply, Request, Standing, Timing};
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Code, Executed, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
-use super::activity::{REQUEST_BYTES, request_weight};
+use super::activity::request_weight;
 use super::{Answer, Body, Client, Edge, Occupant, Withheld, headers, invalid, reply};
 use crate::budget::tie;
 use crate::driver::Inputs;
@@ -27,7 +27,7 @@ const HEAD_COPIES: usize = 2;
 const SEATED_HEAD_BYTES_MAX: usize = 3 << 10;
 /// The most memory that an open call holds without a claim.
 pub(crate) const SEAT_BYTES: usize =
-    REQUEST_BYTES + HEAD_COPIES * SEATED_HEAD_BYTES_MAX + UNCOUNTED_BYTES_MAX;
+    CallEdge::TASK_BYTES + HEAD_COPIES * SEATED_HEAD_BYTES_MAX + UNCOUNTED_BYTES_MAX;
 
 pub(crate) struct CallEdge {
     pub domain: String,
@@ -38,6 +38,7 @@ pub(crate) struct CallEdge {
 }
 
 impl Edge for CallEdge {
+    const TASK_BYTES: usize = 4 << 10;
     const CLAIMS_REQUESTS: bool = true;
     const UNCLAIMED_BYTES_MAX: usize = UNCOUNTED_BYTES_MAX;
 
@@ -88,15 +89,16 @@ impl CallEdge {
     ) -> Result<Ended, Problem> {
         // Most refusals happen here, before anything is copied or read.
         let (tenant, arrived, read) = (&call.service.tenant, body.arrived, now());
-        if call.timeout.is_some_and(|timeout| read - arrived >= timeout) {
-            return Err(too_late());
-        }
         occupant.serve(head, Some(tenant))?;
         let seat = self.inputs.seat(&call, read)?;
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = self.claim(tenant, head, body)?;
         let body = body.read_with(BODY_BYTES_MAX, time_max, claim).await?;
+        // Not before the body is read, or its connection would have to close.
+        if call.timeout.is_some_and(|timeout| read - arrived >= timeout) {
+            return Err(too_late());
+        }
         call.request = request(head, body, &occupant.client)?;
         let answer_by = torpor_core::refuse_by(&call, arrived);
         let (fenced, place) = seat.call(call, arrived).await?;

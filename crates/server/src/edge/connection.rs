@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use torpor_model::Problem;
 use torpor_model::call::Scheme;
 
-use super::activity::{REQUEST_BYTES, request_weight, weight};
+use super::activity::{request_weight, weight};
 use super::arrival::Arrivals;
 use super::body::Body;
 use super::inlet::{HEAD_BYTES_PARSED_MAX, Inlet, Socket};
@@ -180,7 +180,7 @@ impl<E: Edge> Connection<E> {
         request: Request<Incoming>,
     ) -> impl Future<Output = io::Result<Response<Payload>>> {
         let (head, body) = request.into_parts();
-        let bytes = if E::CLAIMS_REQUESTS { 0 } else { REQUEST_BYTES + request_weight(&head) };
+        let bytes = if E::CLAIMS_REQUESTS { 0 } else { E::TASK_BYTES + request_weight(&head) };
         let mut body = Body::new(body, &self.occupant.activity, bytes);
         async move {
             let Connection { edge, occupant } = &*self;
@@ -199,7 +199,8 @@ impl<E: Edge> Connection<E> {
                 reply::frame(&mut answer, &head.method);
             }
             let (mut exchange, length) = (body.end(head.version), answer.body().len());
-            exchange.answer(weight(answer.headers()), length, length.min(E::UNCLAIMED_BYTES_MAX));
+            let held = E::TASK_BYTES + length.min(E::UNCLAIMED_BYTES_MAX);
+            exchange.answer(weight(answer.headers()), length, held);
             if head.version == Version::HTTP_2 {
                 // A connection whose client does not read is not polled for this answer.
                 occupant.settle();

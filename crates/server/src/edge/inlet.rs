@@ -220,7 +220,8 @@ impl Inlet {
         if !activity.has_unanswered() {
             activity.unfinished_bytes += bytes;
         }
-        let needed = (2 * bytes.max(activity.unfinished_bytes)).max(self.buffer_bytes);
+        // The buffer is up to twice what it holds, and a head keeps an earlier one alive.
+        let needed = (3 * bytes.max(activity.unfinished_bytes)).max(self.buffer_bytes);
         activity.fixed_bytes += needed - std::mem::replace(&mut self.buffer_bytes, needed);
     }
 }

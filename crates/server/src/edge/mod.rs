@@ -39,6 +39,8 @@ pub(crate) use self::tls::Certificates;
 struct Withheld;
 
 pub(crate) trait Edge: Send + Sync + 'static {
+    /// A request's task and its stream, from its head until its answer is written.
+    const TASK_BYTES: usize = 12 << 10;
     /// Whether it counts the memory of its open requests. Otherwise their connections do.
     const CLAIMS_REQUESTS: bool = false;
     /// The most that an answer's body can have without a claim. Its connection counts that.

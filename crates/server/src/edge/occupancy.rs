@@ -53,8 +53,8 @@ impl Crowd {
         self.connections >= bound.connections || self.bytes >= bound.bytes
     }
 
-    fn add(&mut self, bytes: usize) {
-        (self.connections, self.bytes) = (self.connections + 1, self.bytes + bytes);
+    fn with(self, bytes: usize) -> Crowd {
+        Crowd { connections: self.connections + 1, bytes: self.bytes + bytes }
     }
 }
 
@@ -179,7 +179,7 @@ impl Occupancy {
             let activity = shared.lock();
             match activity.if_closed(now) {
                 _ if activity.is_evicted() => {}
-                None => staying.add(activity.charged_bytes),
+                None => staying = staying.with(activity.charged_bytes),
                 Some((loss, waited)) => {
                     candidates.push((loss, activity.charged_bytes, waited, shared));
                 }
@@ -191,10 +191,11 @@ impl Occupancy {
             (Reverse(*loss), *bytes as u128 * waited.as_micros())
         });
         for (_, bytes, waited, shared) in candidates {
-            if staying.reaches(self.bound.sixteenths(13)) && waited >= EVICTED_AFTER_MIN {
+            if !staying.with(bytes).reaches(self.bound.sixteenths(13)) {
+                staying = staying.with(bytes);
+            } else if waited >= EVICTED_AFTER_MIN {
                 shared.lock().evict();
             }
-            staying.add(bytes);
         }
         has_room
     }

@@ -6,6 +6,7 @@ mod http;
 mod network;
 mod origin;
 pub mod process;
+pub mod raw;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};

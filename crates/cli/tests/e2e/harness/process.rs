@@ -48,6 +48,15 @@ pub fn is_alive(pid: u32) -> bool {
         || number("Threads:") > Some(1)
 }
 
+pub fn is_stopped(pid: u32) -> bool {
+    status(pid, "State:").is_some_and(|state| state.starts_with('T'))
+}
+
+/// The most memory that it has ever had resident.
+pub fn peak_kib(pid: u32) -> u64 {
+    status(pid, "VmHWM:").unwrap().trim_end_matches(" kB").parse().unwrap()
+}
+
 pub fn wait_gone(pids: &[u32]) {
     wait_until("processes to end", || !pids.iter().any(|pid| is_alive(*pid)));
 }

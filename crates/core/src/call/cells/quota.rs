@@ -53,7 +53,8 @@ impl Cells {
             return self.follow(verdict, job, leases, io);
         }
         io.note(Note::ShareAwaited, None);
-        let (id, place, due) = (job.held.id, io.number(), job.waits_until(io.now, bounds.queue_wait));
+        let (id, place, due) =
+            (job.held.id, io.number(), job.waits_until(io.now, bounds.queue_wait));
         self.awaiting_share.lines.entry(tenant.clone()).or_default().insert(place, id);
         self.awaiting_share.len += 1;
         self.jobs.insert(id, due, Admitted::new(job, Stage::AwaitingShare { place }, 0));
@@ -63,7 +64,8 @@ impl Cells {
     pub(super) fn admit_awaiting(&mut self, leases: &RouteLeases, io: &mut Io) {
         for tenant in self.awaiting_share.lines.keys().cloned().collect::<Vec<_>>() {
             while let Some(line) = self.awaiting_share.lines.get(&tenant) {
-                let verdict = standing::judge(&tenant, self.queue.calls_of(&tenant), line.len(), io);
+                let verdict =
+                    standing::judge(&tenant, self.queue.calls_of(&tenant), line.len(), io);
                 if must_wait(&verdict, &tenant, io) {
                     break;
                 }

@@ -110,7 +110,8 @@ impl Errands {
 
     fn begin(&mut self, id: RequestId, work: Work, step: Step, io: &mut Io) {
         let expires = io.now + CONTROL_TIMEOUT;
-        let errand = Errand { work, expires, asks: Vec::new(), gathering: None, quotas: Vec::new() };
+        let errand =
+            Errand { work, expires, asks: Vec::new(), gathering: None, quotas: Vec::new() };
         assert!(self.take(id, errand, step, io).is_none(), "an errand begins with an ask");
     }
 

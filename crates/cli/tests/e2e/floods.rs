@@ -1,0 +1,121 @@
+//! Clients that hold on to all they can: a small node stays within its memory, and serves others.
+
+use std::io::{ErrorKind, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::harness::{Cluster, PATIENCE, PROBE, process, raw};
+
+const MEMORY_MIB: u64 = 512;
+const FLOODED: &str = "probe.flood.localhost";
+const STREAMS: u32 = 4000;
+/// A node that has taken nothing for this long has taken all that it will.
+const STALL: Duration = Duration::from_secs(1);
+
+fn small_node() -> Cluster {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let mut cluster = Cluster::start(1);
+    cluster.configure(0, "memory", format!("{MEMORY_MIB}MiB"));
+    cluster.power_cut();
+    cluster.deploy("probe", PROBE, "");
+    cluster.cli(&["tenant", "create", "flood"]).ok();
+    cluster.cli(&["deploy", "--tenant", "flood"]).ok();
+    cluster
+}
+
+/// Offers `bytes` on each of `count` connections, and reads nothing.
+fn flood(address: &str, count: usize, bytes: &[u8]) -> Vec<TcpStream> {
+    let mut sockets: Vec<_> = (0..count).map(|_| (raw::connect(address), bytes)).collect();
+    sockets.iter().for_each(|(socket, _)| socket.set_nonblocking(true).unwrap());
+    let (began, mut moved) = (Instant::now(), Instant::now());
+    while moved.elapsed() < STALL {
+        for (socket, unsent) in sockets.iter_mut().filter(|(_, unsent)| !unsent.is_empty()) {
+            match socket.write(unsent) {
+                Ok(sent) => (*unsent, moved) = (&unsent[sent..], Instant::now()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(_closed) => *unsent = &[],
+            }
+        }
+        assert!(began.elapsed() < PATIENCE);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    sockets.into_iter().map(|(socket, _)| socket).collect()
+}
+
+fn streams(count: u32, path: &str, more: &[(&str, &str)], flags: u8) -> Vec<u8> {
+    let heads = (0..count).map(|index| raw::head(2 * index + 1, FLOODED, path, more, flags));
+    heads.collect::<Vec<_>>().concat()
+}
+
+#[track_caller]
+fn assert_unharmed(cluster: &Cluster) {
+    assert_eq!(cluster.anonymous(0, "/healthz").once().unwrap().status, 200);
+    assert_eq!(cluster.control(0, "/metrics").once().unwrap().status, 200);
+    cluster.cli(&["list"]).ok();
+    let body = "x".repeat(1 << 20);
+    assert!(cluster.call(0, "probe", "/echo").post(body.clone()).send().text().ends_with(&body));
+    let peak_mib = process::peak_kib(cluster.pid(0)) >> 10;
+    assert!(peak_mib < MEMORY_MIB * 5 / 8, "the node's own process took {peak_mib} MiB");
+    let log = std::fs::read_to_string(cluster.path("restarted-0.log")).unwrap();
+    assert!(!log.contains("a cell host ended"), "{log}");
+}
+
+#[test]
+fn heads_count_whether_they_are_finished_or_not() {
+    let cluster = small_node();
+    let (calls, long) = (&cluster.file.nodes[0].calls, "x".repeat(60_000));
+    let bodiless = [raw::opening(), streams(1000, "/echo", &[("x", &long)], 0)].concat();
+    let unfinished = format!("GET / HTTP/1.1\r\nx: {}", long.repeat(8)).into_bytes();
+    // One field, and then 15,000 references to it.
+    let packed = [&b"\x40\x01x\x01y"[..], &[0xbe; 15_000]].concat();
+    let expanding = [raw::opening(), raw::frame(raw::HEADERS, 0, 1, &packed)].concat();
+    for (count, bytes) in [(13, bodiless), (1000, unfinished), (600, expanding)] {
+        let _open = flood(calls, count, &bytes);
+        assert_unharmed(&cluster);
+    }
+}
+
+#[test]
+fn answers_that_nobody_takes_count() {
+    let cluster = small_node();
+    let requests = streams(STREAMS, "/bytes/2000", &[], raw::END_STREAM);
+    let no_window = raw::frame(raw::SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    for opening in [raw::opening(), [raw::PREFACE, &no_window].concat()] {
+        let _open = flood(&cluster.file.nodes[0].calls, 200, &[&opening[..], &requests].concat());
+        assert_unharmed(&cluster);
+    }
+}
+
+#[test]
+fn one_tenants_stalled_uploads_refuse_no_other_tenant() {
+    let cluster = small_node();
+    let calls = &cluster.file.nodes[0].calls;
+    let stalled = |stream| {
+        let head = raw::head(stream, FLOODED, "/echo", &[("content-length", "65000")], 0);
+        [head, raw::frame(raw::DATA, 0, stream, &[0; 16_000]).repeat(3)].concat()
+    };
+    // Within the window that the node has yet to give.
+    let _http2 = flood(
+        calls,
+        300,
+        &[raw::opening(), (1..20).step_by(2).flat_map(stalled).collect()].concat(),
+    );
+    assert_unharmed(&cluster);
+    let head = format!("POST /echo HTTP/1.1\r\nhost: {FLOODED}\r\ncontent-length: 65000\r\n\r\n");
+    let _http1 = flood(calls, 2000, &[head.as_bytes(), &[0; 64_000]].concat());
+    assert_unharmed(&cluster);
+}
+
+#[test]
+fn idle_connections_make_room_on_both_listeners() {
+    let cluster = small_node();
+    let node = &cluster.file.nodes[0];
+    let checks = [raw::opening(), streams(STREAMS, "/healthz", &[], raw::END_STREAM)].concat();
+    let _open =
+        [(&node.control, 50, &checks[..]), (&node.control, 4200, b""), (&node.calls, 2000, b"")]
+            .map(|(address, count, bytes)| flood(address, count, bytes));
+    assert_unharmed(&cluster);
+}

@@ -1,0 +1,189 @@
+//! Requests that lie unread in their sockets while a node is frozen.
+
+use std::io::{Read, Write};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::harness::process::{self, Signal};
+use crate::harness::{Cluster, PROBE, raw, wait_until};
+use crate::key_value::{CAPABLE, STORES, guest};
+use crate::tls::trusting;
+
+trait Stream: Read + Write {}
+impl<T: Read + Write> Stream for T {}
+
+/// One connection, over which requests are sent without waiting for answers.
+struct Client {
+    stream: Box<dyn Stream>,
+    /// For HTTP/2.
+    next_stream: Option<u32>,
+    unanswered: usize,
+}
+
+impl Client {
+    fn new(cluster: &Cluster, is_http2: bool, is_tls: bool) -> Client {
+        let socket = raw::connect(&cluster.file.nodes[0].calls);
+        let mut stream: Box<dyn Stream> = match is_tls {
+            true => Box::new(StreamOwned::new(tls(cluster), socket)),
+            false => Box::new(socket),
+        };
+        if is_http2 {
+            raw::send(&mut stream, &raw::opening());
+        }
+        Client { stream, next_stream: is_http2.then_some(1), unanswered: 0 }
+    }
+
+    fn send(&mut self, service: &str, timeout_ms: u32, body: &str) {
+        let (host, timeout) = (format!("{service}.default.localhost"), timeout_ms.to_string());
+        let bytes = match &mut self.next_stream {
+            Some(next) => {
+                let stream = std::mem::replace(next, *next + 2);
+                let head = raw::head(stream, &host, "/", &[("torpor-timeout-ms", &timeout)], 0);
+                [head, raw::frame(raw::DATA, raw::END_STREAM, stream, body.as_bytes())].concat()
+            }
+            None => {
+                let head =
+                    format!("POST / HTTP/1.1\r\nhost: {host}\r\ntorpor-timeout-ms: {timeout}");
+                format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into()
+            }
+        };
+        raw::send(&mut self.stream, &bytes);
+        self.unanswered += 1;
+    }
+
+    fn answers(&mut self) -> Vec<String> {
+        let count = std::mem::take(&mut self.unanswered);
+        match self.next_stream {
+            Some(_) => raw::bodies_of_http2(&mut self.stream, count),
+            None => (0..count).map(|_| raw::body_of_http1(&mut self.stream)).collect(),
+        }
+    }
+}
+
+fn tls(cluster: &Cluster) -> ClientConnection {
+    let config = trusting(CertificateDer::from_pem_file(cluster.path(".torpor/ca.pem")).unwrap());
+    ClientConnection::new(Arc::new(config), "torpor.internal".try_into().unwrap()).unwrap()
+}
+
+const WRITE: &str = "kv default set late\nyes";
+const READ: &str = "kv default exists late";
+
+fn is_late(answer: &str) -> bool {
+    answer.contains(r#""code":"deadline_exceeded""#) && answer.contains(r#""executed":"no""#)
+}
+
+/// Each kind of connection, which has been answered once.
+fn open_clients(cluster: &Cluster) -> Vec<Client> {
+    let open = |(is_http2, is_tls)| {
+        let mut client = Client::new(cluster, is_http2, is_tls);
+        client.send("app", 30_000, READ);
+        client.answers();
+        client
+    };
+    [(false, false), (false, true), (true, false), (true, true)].map(open).into()
+}
+
+fn start() -> Cluster {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, STORES);
+    cluster.deploy("brief", CAPABLE, &format!("{STORES}\nlimits.timeout = '500ms'"));
+    cluster
+}
+
+fn freeze(cluster: &Cluster) {
+    process::signal(cluster.pid(0), Signal::STOP);
+    wait_until("the node to freeze", || process::is_stopped(cluster.pid(0)));
+}
+
+#[test]
+fn calls_whose_deadlines_pass_unread_do_not_run_and_fresh_ones_behind_them_do() {
+    let cluster = start();
+    let (mut clients, mut mixed) = (open_clients(&cluster), open_clients(&cluster));
+    freeze(&cluster);
+    // These wait to be accepted.
+    clients.extend([false, true].map(|is_http2| Client::new(&cluster, is_http2, false)));
+    mixed.extend([false, true].map(|is_http2| Client::new(&cluster, is_http2, false)));
+    clients.iter_mut().for_each(|client| client.send("app", 200, WRITE));
+    for client in &mut mixed {
+        client.send("brief", 30_000, WRITE);
+        (0..5).for_each(|_| client.send("app", 200, WRITE));
+    }
+    sleep(Duration::from_secs(5));
+    mixed.iter_mut().for_each(|client| client.send("app", 4000, READ));
+    process::signal(cluster.pid(0), Signal::CONT);
+
+    for (index, client) in clients.iter_mut().chain(&mut mixed).enumerate() {
+        let mut answers = client.answers();
+        if answers.len() > 1 {
+            let fresh = answers.pop().unwrap();
+            assert!(!is_late(&fresh), "client {index}: {fresh}");
+        }
+        assert!(answers.iter().all(|answer| is_late(answer)), "client {index}: {answers:?}");
+    }
+    assert_eq!(["app", "brief"].map(|service| guest(&cluster, 0, service, READ)), ["false"; 2]);
+}
+
+#[test]
+fn a_connections_idle_time_counts_for_none_of_its_calls() {
+    let cluster = start();
+    let mut clients = open_clients(&cluster);
+    clients.extend([false, true].map(|is_http2| Client::new(&cluster, is_http2, false)));
+    sleep(Duration::from_secs(4));
+    for client in &mut clients {
+        (0..8).for_each(|_| client.send("app", 3000, READ));
+        assert!(!client.answers().iter().any(|answer| is_late(answer)));
+    }
+}
+
+#[test]
+fn a_pipelined_call_waits_on_its_own_deadline() {
+    let cluster = start();
+    cluster.deploy("probe", PROBE, "");
+    let mut client = Client::new(&cluster, false, false);
+    raw::send(
+        &mut client.stream,
+        b"GET /sleep/1000 HTTP/1.1\r\nhost: probe.default.localhost\r\n\r\n",
+    );
+    client.unanswered += 1;
+    for _ in 0..3 {
+        client.send("app", 200, WRITE);
+        sleep(Duration::from_millis(50));
+    }
+    let answers = client.answers();
+    assert!(answers[0] != "slept" || answers[1..].iter().all(|it| is_late(it)), "{answers:?}");
+}
+
+#[test]
+fn many_small_frames_during_a_stall_end_no_connection() {
+    const FRAMES: usize = 5000;
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "");
+    let node = &cluster.file.nodes[0];
+    let (mut calls, mut control) = (raw::connect(&node.calls), raw::connect(&node.control));
+    let in_pieces = |head: Vec<u8>, stream, last: &[u8]| {
+        let pieces = raw::frame(raw::DATA, 0, stream, b" ").repeat(FRAMES);
+        [head, pieces, raw::frame(raw::DATA, raw::END_STREAM, stream, last)].concat()
+    };
+    // A tenant's token is checked before its body is read.
+    let token = format!("Bearer {}", cluster.cli(&["tenant", "token"]).ok().trim());
+    let path = "/v1/tenants/default/services/probe/generations";
+    let change = raw::head(1, "node", path, &[("authorization", &token)], 0);
+    let call = raw::head(1, "probe.default.localhost", "/echo", &[], 0);
+    freeze(&cluster);
+    raw::send(&mut calls, &[raw::opening(), in_pieces(call, 1, b"end")].concat());
+    raw::send(
+        &mut control,
+        &[raw::opening(), in_pieces(change, 1, br#"{"rollback_to":1}"#)].concat(),
+    );
+    process::signal(cluster.pid(0), Signal::CONT);
+
+    let echo = raw::bodies_of_http2(&mut calls, 1).concat();
+    assert!(echo.ends_with(&(" ".repeat(FRAMES) + "end")) || echo.contains(r#""executed":"no""#));
+    let acknowledgment = raw::bodies_of_http2(&mut control, 1).concat();
+    assert!(acknowledgment.contains(r#""generation":2"#), "{acknowledgment}");
+}
