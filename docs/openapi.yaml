@@ -115,6 +115,7 @@ paths:
               properties:
                 confirm: {type: [string, "null"], description: "The `code` of a plan. Without it, nothing changes."}
                 without_survivor: {enum: [empty, backup, null]}
+                unix_ms: {type: [integer, "null"], description: "The operator's clock, as a second opinion on the survivors'"}
       responses:
         "200":
           description: The plan
@@ -225,7 +226,19 @@ paths:
       responses:
         "200":
           description: It is revoked
-          content: {application/json: {schema: {$ref: "#/components/schemas/Revoked"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenId"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/tokens/{id}/reinstate:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/id"
+    post:
+      operationId: reinstateToken
+      summary: Make a token good again that a recovery has suspended (operator only)
+      responses:
+        "200":
+          description: It is good
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenId"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/usage:
     parameters:
@@ -613,11 +626,12 @@ components:
         peer: {type: string}
     Holder:
       type: object
-      required: [cluster, name, number]
+      required: [cluster, name, number, token_serial]
       properties:
         cluster: {$ref: "#/components/schemas/Name"}
         name: {$ref: "#/components/schemas/Name"}
         number: {type: integer, minimum: 1}
+        token_serial: {type: integer, minimum: 0, description: Rises with each rotation of the operator's token}
     SignedUpdate:
       type: object
       additionalProperties: false
@@ -704,18 +718,19 @@ components:
       properties:
         token: {type: string}
         id: {type: string}
-    Revoked:
+    TokenId:
       type: object
       required: [id]
       properties:
         id: {type: string}
     Token:
       type: object
-      required: [id, label, created_unix_ms]
+      required: [id, label, created_unix_ms, suspended]
       properties:
         id: {type: string}
         label: {type: string}
         created_unix_ms: {type: [integer, "null"]}
+        suspended: {type: boolean, description: "By a recovery, until it is reinstated"}
     TokenPage:
       type: object
       required: [items, next]
@@ -730,7 +745,7 @@ components:
         token: {type: [string, "null"]}
         action:
           enum: [deploy, rollout, rollback, delete, set_secret, delete_secret,
-                 create_tenant, set_quotas, add_token, revoke_token]
+                 create_tenant, set_quotas, add_token, revoke_token, reinstate_token]
         service: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         generation: {type: [integer, "null"]}
         detail: {type: string}

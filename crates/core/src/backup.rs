@@ -1,13 +1,23 @@
 //! Reading all of a cluster's rows while it serves, and what a new cluster makes of them.
 //!
-//! A backup walks over the hashes from zero, one shard at a time. Each page is a query like any other,
-//! so the first comes from a confirmed leader and holds all that was acknowledged before it was asked
-//! for. That leader pins its state, and later pages count only if they are of the same state. After an
-//! election, a move or a split, the walk reads that shard again. Shards never merge, so the hash after
-//! one that was read is the start of another in every later map.
+//! A backup walks over the hashes from zero, one shard at a time, in three passes:
+//!
+//! 1. **Marks.** Each shard tells the time on its clock.
+//! 2. **Rows.** Each shard gives all its rows, as of one moment.
+//! 3. **Keys.** Each shard gives the keys that had no outcome at its mark.
+//!
+//! A key and the data that its guest writes lie in different shards, which are read at different
+//! moments. But a key that had ended at its mark has all its writes in the rows, and a key with any write
+//! there is known to the third pass. So those that the third pass finds are restored as `lease_lost`.
+//!
+//! Each page is a query like any other, so it comes from a confirmed leader and holds all that was
+//! acknowledged before it was asked for. For rows, that leader pins its state, and later pages count only
+//! if they are of the same state. After an election, a move or a split, the walk reads that shard again.
+//! Shards never merge, so the hash after one that was read is the start of another in every later map.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,7 +27,8 @@ use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, Read, Vote};
 use crate::event::Effect;
 use crate::io::Io;
 use crate::map::{GroupId, Hash, NodeId};
-use crate::state::{self, Command, Found, RescueCommand, Row};
+use crate::schedule::WallTime;
+use crate::state::{self, Command, Found, GroupTime, Query, RescueCommand, Row, Unsettled};
 
 /// The name of a backup's pin. No member has it.
 const READER: NodeId = NodeId(0);
@@ -25,22 +36,49 @@ const READER: NodeId = NodeId(0);
 const YIELD_TICKS: u32 = 30;
 /// And after this long, its pin is let go.
 const IDLE_TICKS_MAX: u32 = 300;
+/// After [`Step::Pause`] and [`Step::Again`]. No leader then stamps an entry with the time of a mark.
+pub const PAUSE: Duration = Duration::from_millis(200);
 
-/// Asks for a page of the shard that starts at `start`.
+/// Asks for a page of the shard that holds `start`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     /// Tells one backup from another.
     pub backup: u64,
     pub start: Hash,
     pub after: Option<Bytes>,
+    pub pass: Pass,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pass {
+    Marks,
+    Rows,
+    Keys { mark: GroupTime },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     group: GroupId,
     range: RangeInclusive<Hash>,
+    content: Content,
+}
+
+/// Each `unix_ms` is the time that the shard's replicas agree on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Content {
+    Mark(Mark),
     /// None if the leader has nothing pinned.
-    chunk: Option<Chunk>,
+    Rows(Option<Chunk>),
+    Keys {
+        keys: Unsettled,
+        unix_ms: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    time: GroupTime,
+    unix_ms: u64,
 }
 
 /// A shard that was read whole.
@@ -56,18 +94,26 @@ pub struct Walk {
     /// None once all is read.
     cursor: Option<Cursor>,
     pinned: Option<(GroupId, LogPosition)>,
+    /// By the starts of their shards.
+    marks: BTreeMap<Hash, Mark>,
+    parts: Vec<Part>,
 }
 
 pub enum Step {
+    Next,
+    Pause,
     /// The rows of this shard that were read so far are void.
     Again,
     /// The next rows of the shard, and with its last ones the shard itself.
     Rows(Vec<Row>, Option<Part>),
+    /// Rows that go after those of the part with this place. Places never go back.
+    Amend(usize, Vec<Row>),
 }
 
 impl Walk {
     pub fn new(backup: u64) -> Walk {
-        Walk { cursor: Some(Cursor { backup, start: Hash(0), after: None }), pinned: None }
+        let cursor = Some(Cursor { backup, start: Hash(0), after: None, pass: Pass::Marks });
+        Walk { cursor, pinned: None, marks: BTreeMap::new(), parts: Vec::new() }
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
@@ -75,23 +121,66 @@ impl Walk {
     }
 
     /// Takes the answer to [`Walk::cursor`].
-    pub fn take(&mut self, Page { group, range, chunk }: Page) -> Step {
+    pub fn take(&mut self, Page { group, range, content }: Page) -> Step {
         let cursor = self.cursor.as_mut().expect("a page was asked for");
-        let mut is_pinned =
-            |position| *self.pinned.get_or_insert((group, position)) == (group, position);
-        let chunk = chunk.filter(|it| *range.start() == cursor.start && is_pinned(it.position));
-        let Some(Chunk { position, rows, last }) = chunk else {
-            (cursor.after, self.pinned) = (None, None);
-            return Step::Again;
-        };
-        cursor.after = rows.last().map(|row| row.key.clone());
-        let part = last.then_some(Part { start: cursor.start, index: position.index });
-        if last {
-            let (backup, next) = (cursor.backup, range.end().0.checked_add(1));
-            self.cursor = next.map(|start| Cursor { backup, start: Hash(start), after: None });
-            self.pinned = None;
+        let start = cursor.start;
+        match content {
+            Content::Mark(mark) => {
+                self.marks.insert(start, mark);
+                if self.pass_over(&range) { Step::Pause } else { Step::Next }
+            }
+            Content::Rows(chunk) => {
+                let mut is_pinned =
+                    |position| *self.pinned.get_or_insert((group, position)) == (group, position);
+                let chunk = chunk.filter(|it| *range.start() == start && is_pinned(it.position));
+                let Some(Chunk { position, rows, last }) = chunk else {
+                    (cursor.after, self.pinned) = (None, None);
+                    return Step::Again;
+                };
+                cursor.after = rows.last().map(|row| row.key.clone());
+                let part = last.then_some(Part { start, index: position.index });
+                if last {
+                    self.parts.extend(part);
+                    self.pass_over(&range);
+                }
+                let began_ms = self.mark_at(start).unix_ms;
+                Step::Rows(rows.into_iter().map(|row| row.backed_up(began_ms)).collect(), part)
+            }
+            Content::Keys { keys, unix_ms } => {
+                match keys.next() {
+                    Some(next) => {
+                        (cursor.start, cursor.after) = (next, keys.after);
+                        if keys.rows.is_empty() {
+                            return Step::Next;
+                        }
+                    }
+                    None => _ = self.pass_over(&range),
+                }
+                let found = keys.rows.into_iter();
+                let place = Part::place_of(self.parts.iter().copied(), start);
+                Step::Amend(place, Row::amendments(found, unix_ms))
+            }
         }
-        Step::Rows(rows, part)
+    }
+
+    fn mark_at(&self, hash: Hash) -> Mark {
+        *self.marks.range(..=hash).next_back().expect("the first is at zero").1
+    }
+
+    /// Goes on to the shard after `range`. Returns whether that ended a pass.
+    fn pass_over(&mut self, range: &RangeInclusive<Hash>) -> bool {
+        let Cursor { backup, pass, .. } = self.cursor.take().expect("a page was asked for");
+        let next = range.end().0.checked_add(1).map(Hash);
+        let start = next.unwrap_or(Hash(0));
+        let pass = match (pass, next) {
+            (Pass::Marks, Some(_)) => Some(Pass::Marks),
+            (Pass::Marks, None) | (Pass::Rows, Some(_)) => Some(Pass::Rows),
+            (Pass::Keys { .. }, None) => None,
+            _ => Some(Pass::Keys { mark: self.mark_at(start).time }),
+        };
+        self.cursor = pass.map(|pass| Cursor { backup, start, after: None, pass });
+        self.pinned = None;
+        next.is_none()
     }
 }
 
@@ -108,11 +197,11 @@ impl Part {
     }
 
     /// The same for a group of a new cluster, whose first entry sets it apart from the old one.
-    pub fn restore(self, unix_ms: u64) -> GroupWrite {
+    pub fn restore(self, operator_ms: u64) -> GroupWrite {
         let position = LogPosition { term: 1, index: self.index + 1 };
-        let resume = Command::Rescue(RescueCommand::Resume { unix_ms });
+        let reopen = Command::Rescue(RescueCommand::Reopen { operator_ms, suspend_tokens: false });
         GroupWrite {
-            append: vec![LogEntry { position, data: state::encode(Default::default(), &resume) }],
+            append: vec![LogEntry { position, data: state::encode(Default::default(), &reopen) }],
             vote: Some(Vote { term: 1, candidate: None }),
             ..self.install()
         }
@@ -126,13 +215,21 @@ pub(crate) struct Exports(BTreeMap<GroupId, (u64, u32)>);
 impl Io {
     /// A pin holds on to memory and disk, so a shard has one at a time.
     pub fn begin_page(&mut self, group: GroupId, cursor: Cursor) -> Result<Read, Problem> {
-        let rival = |(backup, idle): &(u64, u32)| *backup != cursor.backup && *idle < YIELD_TICKS;
-        if self.exports.0.get(&group).is_some_and(rival) {
-            return Err(Code::Overloaded.because(format_args!("another backup is reading {group}")));
-        }
-        self.exports.0.insert(group, (cursor.backup, 0));
-        let bytes_max = self.config.bounds.chunk_bytes;
-        Ok(Read::Snapshot { group, reader: READER, after: cursor.after, bytes_max })
+        let (after, bytes_max) = (cursor.after, self.config.bounds.chunk_bytes);
+        let query = match cursor.pass {
+            Pass::Marks => Query::Time,
+            Pass::Keys { mark } => Query::Unsettled { after, mark, bytes_max },
+            Pass::Rows => {
+                let is_rival = |it: &(u64, u32)| it.0 != cursor.backup && it.1 < YIELD_TICKS;
+                if self.exports.0.get(&group).is_some_and(is_rival) {
+                    let detail = format_args!("another backup is reading {group}");
+                    return Err(Code::Overloaded.because(detail));
+                }
+                self.exports.0.insert(group, (cursor.backup, 0));
+                return Ok(Read::Snapshot { group, reader: READER, after, bytes_max });
+            }
+        };
+        Ok(Read::Query { group, query })
     }
 
     /// `group` is still led here.
@@ -141,7 +238,24 @@ impl Io {
             self.exports.0.remove(&group);
             self.effects.push(Effect::ReleaseSnapshot { group, reader: READER });
         }
-        Found::Page(Page { group, range: self.config.map.range(group), chunk })
+        self.page(group, Content::Rows(chunk))
+    }
+
+    /// Makes a page of what a query for a backup found. Any other result stays as it is.
+    pub fn end_query(&self, group: GroupId, found: Found) -> Found {
+        let unix_ms = || WallTime::of(group, self).map(WallTime::unix_ms);
+        let content = match found {
+            Found::Time(time) => unix_ms().map(|unix_ms| Content::Mark(Mark { time, unix_ms })),
+            Found::Unsettled(keys) => unix_ms().map(|unix_ms| Content::Keys { keys, unix_ms }),
+            other => return other,
+        };
+        let unheard =
+            || Code::ShardUnavailable.because(format_args!("{group} does not know the time"));
+        content.map_or_else(|| Found::Rejected(unheard()), |content| self.page(group, content))
+    }
+
+    fn page(&self, group: GroupId, content: Content) -> Found {
+        Found::Page(Page { group, range: self.config.map.range(group), content })
     }
 
     pub fn tick_exports(&mut self) {

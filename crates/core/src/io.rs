@@ -187,11 +187,6 @@ impl Io {
         }
     }
 
-    pub fn share_wall_clock(&mut self) {
-        let Some(unix) = self.wall_clocks.read(self.config.node, self.now) else { return };
-        self.peers.send_within_groups(&Message::WallClock(unix));
-    }
-
     /// Says that there is work for the replicas of `group`.
     pub fn want(&mut self, group: GroupId) {
         for &replica in self.config.map.replicas(group) {

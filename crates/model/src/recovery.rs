@@ -11,6 +11,8 @@ pub struct RecoverBody {
     pub confirm: Option<String>,
     /// Without it, a shard of which no replica has anything is left as it is.
     pub without_survivor: Option<Refill>,
+    /// The operator's clock, as a second opinion on those of the survivors.
+    pub unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -157,6 +157,8 @@ pub struct TokenSummary {
     pub label: String,
     /// None for a token from a version that did not record it.
     pub created_unix_ms: Option<u64>,
+    /// It opens nothing, because a recovery may have lost its revocation.
+    pub suspended: bool,
 }
 
 /// The body of `POST /v1/tenants/{tenant}/tokens`.
@@ -202,4 +204,5 @@ pub enum AuditAction {
     SetQuotas,
     AddToken,
     RevokeToken,
+    ReinstateToken,
 }

@@ -22,6 +22,10 @@ pub fn shortest(span: Duration) -> Duration {
     Duration::from_nanos(ratio_up(span, MILLION, MILLION + DRIFT_PPM_MAX) - 1)
 }
 
+pub fn true_unix_ms(now: Instant) -> u64 {
+    UNIX_MS_AT_START + now.0 / MILLION
+}
+
 fn ratio_up(span: Duration, numerator: u64, denominator: u64) -> u64 {
     let nanos = (span.as_nanos() * u128::from(numerator)).div_ceil(denominator.into());
     nanos.try_into().unwrap_or(u64::MAX)
@@ -62,7 +66,7 @@ impl Clock {
     }
 
     pub fn unix_ms(&self, now: Instant) -> u64 {
-        (UNIX_MS_AT_START + now.0 / MILLION).saturating_add_signed(self.wall_error_ms)
+        true_unix_ms(now).saturating_add_signed(self.wall_error_ms)
     }
 
     /// Sets the wall clock wrong by up to a year, in either direction.

@@ -58,6 +58,8 @@ rare! {
     RootMoved,
     /// An election or a handover came between two pages of a backup.
     BackupReadAgain,
+    /// A key was restored as lost, beside its guest's write.
+    KeyUnsettledInBackup,
     /// A guest was told that its write may or may not have happened.
     WriteUnknown,
     DataOverQuota,

@@ -15,6 +15,7 @@ use torpor_model::schedule::{Firing, ScheduleEvent, ScheduleStatus};
 use torpor_model::{Executed, Instant, Revision, Schedule, ServiceId, Span};
 
 use crate::audit::RECOVERY;
+use crate::clock::true_unix_ms;
 use crate::dice::{ms, secs};
 use crate::rare::Rare;
 use crate::world::{Script, World, failure};
@@ -135,12 +136,12 @@ impl World {
         let Some((service, since)) = kept else { return Ok(()) };
         let jumped = self.machines.0.iter().any(|machine| machine.clock.has_jumped());
         let (healed_ms, end) =
-            (self.true_unix_ms(), self.now + if jumped { CLOCK_RECOVERY } else { RECOVERY });
+            (true_unix_ms(self.now), self.now + if jumped { CLOCK_RECOVERY } else { RECOVERY });
         loop {
             let statuses = self.read_schedules(&service)?;
             let mut events =
                 statuses.iter().filter(|it| it.since == since).flat_map(|it| &it.recent);
-            if events.any(|event| ran_within(event, healed_ms..self.true_unix_ms() + 1000)) {
+            if events.any(|event| ran_within(event, healed_ms..true_unix_ms(self.now) + 1000)) {
                 return self.deploy(&service, None);
             }
             if self.now > end {
@@ -148,11 +149,6 @@ impl World {
             }
             self.run_for(READ_GAP);
         }
-    }
-
-    /// Once the clocks are right.
-    fn true_unix_ms(&self) -> u64 {
-        self.machines.0[0].clock.unix_ms(self.now)
     }
 }
 

@@ -31,7 +31,7 @@ impl Store {
             let page = rows.by_ref().take(PAGE_ROWS).collect::<Result<Vec<_>, E>>()?;
             database.change(|state| {
                 let mut staged = Writer(&mut state.live, staged);
-                page.iter().try_for_each(|row| state::inherit_row(row, &mut staged, range))
+                page.iter().try_for_each(|row| state::restore_row(row, &mut staged, range))
             })?;
             database.freeze_at(database.memory_bytes)?;
         }

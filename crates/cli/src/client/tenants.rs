@@ -11,13 +11,14 @@ use torpor_model::{Generation, Name, ServiceId};
 use super::{Ask, Client, escape, parse, service_path, tenant_path};
 
 const JSON: &str = "application/json";
+const HARMLESS: &str = "It may have been done. Run this again: that is harmless.";
 
 impl Client {
     /// Returns whether the tenant is new.
     pub async fn put_tenant(&self, tenant: &Name, quotas: &QuotaChanges) -> anyhow::Result<bool> {
         let ask = Ask::new(Method::PUT, tenant_path(tenant));
         let ask = ask.with_body(JSON, serde_json::to_vec(quotas)?);
-        let doubt = Some("It may have been done. Run this again: that is harmless.".into());
+        let doubt = Some(HARMLESS.into());
         Ok(self.send(Ask { doubt, ..ask }).await?.status() == StatusCode::CREATED)
     }
 
@@ -43,6 +44,12 @@ impl Client {
         let ask = ask.with_body(JSON, serde_json::to_vec(&PruneBody { keep: Some(keep) })?);
         let doubt = Some("It may have been done. Find out with `torpor history`.".into());
         self.send(Ask { doubt, ..ask }).await?;
+        Ok(())
+    }
+
+    pub async fn reinstate_token(&self, tenant: &Name, id: TokenId) -> anyhow::Result<()> {
+        let ask = Ask::new(Method::POST, format!("{}/tokens/{id}/reinstate", tenant_path(tenant)));
+        self.send(Ask { doubt: Some(HARMLESS.into()), ..ask }).await?;
         Ok(())
     }
 

@@ -48,6 +48,14 @@ pub enum Verb {
         /// As `torpor tenant tokens` shows it
         id: TokenId,
     },
+    /// Make a token good again that `cluster recover` has suspended, if it was never revoked
+    #[command(allow_missing_positional = true)]
+    Reinstate {
+        #[command(flatten)]
+        tenant: Tenant,
+        /// As `torpor tenant tokens` shows it
+        id: TokenId,
+    },
     /// Show the calls, CPU and memory-time of each of a tenant's services
     Usage(Tenant),
     /// Show who changed what, newest first
@@ -138,6 +146,10 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             client.revoke_token(&named(tenant), id).await?;
             output::result(settings, &serde_json::json!({"id": id}), format_args!("{id} revoked"))
         }
+        Verb::Reinstate { tenant, id } => {
+            client.reinstate_token(&named(tenant), id).await?;
+            output::result(settings, &serde_json::json!({"id": id}), format_args!("{id} is good"))
+        }
         Verb::Usage(tenant) => usage(&named(tenant), client, settings).await,
         Verb::Audit { tenant, limit } => audit(&named(tenant), limit, client, settings).await,
     }
@@ -186,10 +198,12 @@ fn figures(usage: &Usage) -> [String; 3] {
 
 async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
     let tokens: Vec<TokenSummary> = client.list(format!("{}/tokens", tenant_path(tenant))).await?;
-    let rows = tokens.iter().map(|TokenSummary { id, label, created_unix_ms }| {
-        [id.to_string(), created_unix_ms.map(output::time).unwrap_or_default(), label.clone()]
+    let rows = tokens.iter().map(|TokenSummary { id, label, created_unix_ms, suspended }| {
+        let created = created_unix_ms.map(output::time).unwrap_or_default();
+        let state = if *suspended { "suspended" } else { "good" };
+        [id.to_string(), created, state.into(), label.clone()]
     });
-    output::result(settings, &tokens, output::table(["ID", "CREATED", "LABEL"], rows))
+    output::result(settings, &tokens, output::table(["ID", "CREATED", "STATE", "LABEL"], rows))
 }
 
 async fn usage(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {

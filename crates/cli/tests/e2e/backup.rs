@@ -2,9 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use crate::harness::{Cluster, files_under, run, wait_until};
+use torpor_model::schedule::{ScheduleEvent, ScheduleStatus};
+
+use crate::harness::{Cluster, HELLO, files_under, run, wait_for, wait_until};
 use crate::key_value::{CAPABLE, STORES, guest};
+use crate::members::wrong_clock;
 
 pub fn deploy_with_secret(cluster: &Cluster) {
     cluster.manifest("app", CAPABLE, STORES);
@@ -17,10 +21,34 @@ fn retire(cluster: &mut Cluster) {
     fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
 }
 
+const RESTORE: [&str; 9] =
+    ["cluster", "restore", "saved", "--data", ".torpor", "--port", "0", "--cores", "1"];
+
 pub fn restore(cluster: &Cluster, flags: &[&str]) -> crate::harness::Ran {
-    let always =
-        ["cluster", "restore", "saved", "--data", ".torpor", "--port", "0", "--cores", "1"];
-    cluster.cli(&[&always, flags].concat())
+    cluster.cli(&[&RESTORE, flags].concat())
+}
+
+/// Its ticks come every second, and would be fired however late.
+pub fn deploy_ticking(cluster: &Cluster) {
+    cluster.deploy("tick", HELLO, "schedules = [{cron = '* * * * * *', path = '/', grace = '1h'}]");
+}
+
+/// Waits until the present tick has fired, by the right clock.
+pub fn wait_ticking(cluster: &Cluster, node: usize) -> ScheduleStatus {
+    let unix_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let since_ms = unix_ms();
+    wait_for("a tick to fire", || {
+        let mut page = cluster.control(node, "S/tick/schedules").send().json(200);
+        let status: ScheduleStatus = serde_json::from_value(page["items"][0].take()).unwrap();
+        let ScheduleEvent::Fired(last) = status.recent.first()? else { return None };
+        (since_ms..unix_ms()).contains(&last.tick_unix_ms).then_some(status)
+    })
+}
+
+/// `kept` was read after the state that was gone on from, and `lost` before the old replicas stopped.
+pub fn assert_none_fired_again(kept: &ScheduleStatus, lost: &ScheduleStatus, now: &ScheduleStatus) {
+    let new_ticks = (now.next_tick_unix_ms - lost.next_tick_unix_ms) / 1000;
+    assert!(lost.fired > kept.fired && now.fired <= kept.fired + new_ticks, "{lost:?}\n{now:?}");
 }
 
 #[test]
@@ -33,11 +61,7 @@ fn a_cluster_of_another_size_serves_all_that_was_acknowledged() {
         guest(&cluster, 1, "app", &format!("kv other set {key}\n{large}"));
     }
     cluster.deploy_hello("first");
-    cluster.deploy(
-        "tick",
-        crate::harness::HELLO,
-        "schedules = [{cron = '* * * * * *', path = '/'}]",
-    );
+    deploy_ticking(&cluster);
     cluster
         .control(0, "/v1/tenants/acme")
         .post(r#"{"services": 7}"#)
@@ -84,10 +108,7 @@ fn a_cluster_of_another_size_serves_all_that_was_acknowledged() {
     let tenant = cluster.anonymous(0, "/v1/tenants/acme").token(token).send().json(200);
     assert_eq!(tenant["quotas"]["services"], 7);
     assert_eq!(cluster.anonymous(0, "/v1/cluster").token(&old_token).send().status, 401);
-    let fired =
-        || cluster.control(0, "S/tick/schedules").send().json(200)["items"][0]["fired"].as_u64();
-    let before = fired();
-    wait_until("a firing", || fired() > before);
+    wait_ticking(&cluster, 0);
     for node in cluster.nodes() {
         let metrics = cluster.control(node, "/metrics").send().body;
         let mut repairs =
@@ -108,6 +129,92 @@ fn a_cluster_of_another_size_serves_all_that_was_acknowledged() {
     cluster.cli(&["node", "join", "token"]).ok();
     let key = |folder: &str| fs::read(cluster.path(folder).join("secrets.key")).unwrap();
     assert_eq!(key("new/credentials"), key("old/n1.credentials"));
+}
+
+#[test]
+fn a_backup_under_keyed_writes_has_each_key_with_its_write_or_with_no_promise() {
+    const WRITERS: usize = 8;
+    let mut cluster = Cluster::start(3);
+    // Their data lies in shards that are read early and late.
+    let services = ["a", "b", "c", "d"];
+    services.iter().for_each(|service| _ = cluster.deploy(service, CAPABLE, STORES));
+    let service_of = |key: usize| services[key % services.len()];
+    let write = |cluster: &Cluster, key: usize| {
+        let call = cluster.call(key % 3, service_of(key), "/").key(&key.to_string());
+        call.post(format!("kv default increment {key} 1")).send()
+    };
+    let before: Vec<_> = (0..WRITERS).filter(|key| write(&cluster, *key).status == 200).collect();
+    let done = AtomicBool::new(false);
+    let sent: Vec<usize> = std::thread::scope(|scope| {
+        let writers = (WRITERS..2 * WRITERS).map(|first| {
+            let keys = (first..).step_by(WRITERS).take_while(|_| !done.load(Relaxed));
+            scope.spawn(|| keys.inspect(|key| _ = write(&cluster, *key)).collect::<Vec<_>>())
+        });
+        let writers: Vec<_> = writers.collect();
+        let backup = cluster.cli(&["cluster", "backup", "saved"]);
+        done.store(true, Relaxed);
+        backup.ok();
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+    });
+    retire(&mut cluster);
+    restore(&cluster, &["--nodes", "3"]).ok();
+    cluster.up(&[]);
+
+    let check = |key: usize| {
+        let answer = write(&cluster, key);
+        let count = guest(&cluster, 0, service_of(key), &format!("kv default get {key}"));
+        match answer.status {
+            200 => assert_eq!((answer.text(), &*count), ("1", "1"), "key {key}"),
+            _ => assert!(["1", "absent"].contains(&&*count) && answer.outcome() != "undecided"),
+        }
+        answer
+    };
+    assert!(before.into_iter().map(check).all(|answer| answer.replayed() && answer.status == 200));
+    std::thread::scope(|scope| {
+        for keys in sent.chunks(sent.len() / WRITERS + 1) {
+            scope.spawn(|| keys.iter().for_each(|key| _ = check(*key)));
+        }
+    });
+}
+
+#[test]
+fn a_restore_by_a_wrong_clock_neither_repeats_ticks_nor_holds_them_back() {
+    let mut cluster = Cluster::start(1);
+    deploy_ticking(&cluster);
+    cluster.call(0, "tick", "/").key("once").send().text();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let kept = wait_ticking(&cluster, 0);
+    let [.., lost] = [(); 3].map(|()| wait_ticking(&cluster, 0));
+    for offset in ["-2m", "+1d"] {
+        cluster.down();
+        fs::remove_dir_all(cluster.path(".torpor")).unwrap();
+        run(cluster.command(&RESTORE).args(["--nodes", "1"]).envs(wrong_clock(offset))).ok();
+        cluster.up(&[]);
+        assert_none_fired_again(&kept, &lost, &wait_ticking(&cluster, 0));
+        assert!(cluster.call(0, "tick", "/").key("once").send().replayed());
+    }
+}
+
+#[test]
+fn no_restore_gives_a_generation_again_and_each_lists_the_tokens_that_it_brings_back() {
+    let mut cluster = Cluster::start(1);
+    let token = cluster.cli(&["tenant", "token", "acme", "--label", "ci", "--json"]).json();
+    let id = token["id"].as_str().unwrap();
+    let (mut highest, mut said) = (cluster.deploy_hello("first"), String::new());
+    for backs_up in [true, true, false, false] {
+        if backs_up {
+            let _of_the_last_cluster = fs::remove_dir_all(cluster.path("saved"));
+            cluster.cli(&["cluster", "backup", "saved"]).ok();
+        }
+        cluster.cli(&["tenant", "revoke", "acme", id]).ok();
+        cluster.down();
+        fs::remove_dir_all(cluster.path(".torpor")).unwrap();
+        said = restore(&cluster, &["--nodes", "1"]).ok();
+        cluster.up(&[]);
+        let earlier = std::mem::replace(&mut highest, cluster.deploy_hello("next"));
+        assert!(highest > earlier, "{highest} after {earlier}");
+    }
+    assert!(said.lines().any(|line| line.split_whitespace().eq(["acme", id, "ci"])), "{said}");
 }
 
 #[test]

@@ -143,6 +143,7 @@ impl Described {
         for read in ["T", "T/tokens", "T/audit", "/v1/tenants"] {
             self.ok(&format!("get {read}"), Value::Null);
         }
+        self.ok("post T/tokens/{id}/reinstate", Value::Null);
         self.ok("delete T/tokens/{id}", Value::Null);
     }
 
@@ -163,7 +164,7 @@ impl Described {
         }
         self.ok("post /v1/cluster/recover", json!({"without_survivor": "empty"}));
         // The first page of the first shard, and the code of the service.
-        self.send("post /v1/cluster/backup/rows", [1, 0, 0, 0]);
+        self.send("post /v1/cluster/backup/rows", [1, 0, 0, 0, 0]);
         let digest = Digest::of(&fs::read(repo(crate::key_value::CAPABLE)).unwrap());
         self.send("post /v1/cluster/backup/code", [&[1, 0, 1][..], &digest.0].concat());
         self.ok("post /v1/cluster/members/{member}/drain", Value::Null);

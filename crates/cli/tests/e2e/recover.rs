@@ -5,9 +5,10 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::backup::deploy_with_secret;
-use crate::harness::{Cluster, wait_for, wait_until};
+use crate::backup::{assert_none_fired_again, deploy_ticking, deploy_with_secret, wait_ticking};
+use crate::harness::{Cluster, Link, Network, PROBE, wait_for, wait_until};
 use crate::key_value::guest;
+use crate::members::wrong_clock;
 
 /// Looks at the plan, and carries it out.
 fn recover(cluster: &Cluster, flags: &[&str]) -> Value {
@@ -34,6 +35,17 @@ fn wait_replicas(cluster: &Cluster, count: usize) {
     });
 }
 
+fn wait_caught_up(cluster: &Cluster) {
+    wait_until("all nodes to have applied the same", || {
+        let applied = |node| {
+            let status = cluster.control(node, "/v1/node").send().json(200);
+            let replicas = status["replicas"].as_array().unwrap().iter();
+            replicas.map(|it| it["applied"].clone()).collect::<Vec<_>>()
+        };
+        applied(2) == applied(0) && applied(2) == applied(1)
+    });
+}
+
 fn start_again(cluster: &mut Cluster, node: usize) {
     cluster.restart(node);
     wait_for("a node to answer", || cluster.control(node, "/v1/node").once().ok());
@@ -46,14 +58,7 @@ fn one_survivor_goes_on_and_the_old_majority_comes_back_to_it() {
     guest(&cluster, 2, "app", "kv default set k\nkept");
     cluster.deploy_hello("first");
     assert!(!cluster.call(2, "hello", "/").key("once").send().replayed());
-    wait_until("the survivor to have it all", || {
-        let applied = |node| {
-            let status = cluster.control(node, "/v1/node").send().json(200);
-            let replicas = status["replicas"].as_array().unwrap().iter();
-            replicas.map(|it| it["applied"].clone()).collect::<Vec<_>>()
-        };
-        applied(2) == applied(0) && applied(2) == applied(1)
-    });
+    wait_caught_up(&cluster);
     cluster.kill(2);
     assert!(cluster.cli(&["cluster", "recover"]).ok().contains("nothing to recover"));
     cluster.cli(&["cluster", "recover", "--confirm", "0"]).fails(4, "every group has a quorum");
@@ -136,4 +141,89 @@ fn nothing_is_recovered_while_a_silent_member_is_only_cut_off() {
     config.save(&path).unwrap();
     start_again(&mut cluster, 1);
     cluster.cli(&["cluster", "recover"]).fails(4, "is running, but the others do not reach it");
+}
+
+/// The last node misses what `meanwhile` does, and is then the only one left. It is not started.
+fn leave_last_behind(cluster: &Cluster, meanwhile: impl FnOnce()) {
+    wait_caught_up(cluster);
+    cluster.kill(2);
+    meanwhile();
+    (0..2).for_each(|node| cluster.kill(node));
+}
+
+#[test]
+fn a_token_whose_revocation_may_be_lost_opens_nothing_until_it_is_reinstated() {
+    let mut cluster = Cluster::start(3);
+    let [revoked, kept] = [(); 2].map(|()| cluster.cli(&["tenant", "token", "--json"]).json());
+    let change = |cluster: &Cluster, verb, token: &Value| {
+        cluster.cli(&["tenant", verb, token["id"].as_str().unwrap()]).ok();
+    };
+    leave_last_behind(&cluster, || change(&cluster, "revoke", &revoked));
+    start_again(&mut cluster, 2);
+    recover(&cluster, &[]);
+    let status = |token: &Value| {
+        let ask = cluster.anonymous(2, "/v1/tenants/default/services");
+        ask.token(token["token"].as_str().unwrap()).send().status
+    };
+    assert_eq!([&revoked, &kept].map(status), [401, 401]);
+    assert_eq!(cluster.cli(&["tenant", "tokens"]).ok().matches("suspended").count(), 2);
+    change(&cluster, "reinstate", &kept);
+    assert_eq!([&revoked, &kept].map(status), [401, 200]);
+}
+
+#[test]
+fn a_survivor_with_a_wrong_clock_neither_repeats_ticks_nor_holds_them_back() {
+    for offset in ["-2m", "+1d"] {
+        let mut cluster = Cluster::start(3);
+        deploy_ticking(&cluster);
+        wait_ticking(&cluster, 2);
+        let mut statuses = Vec::new();
+        leave_last_behind(&cluster, || statuses.extend((0..4).map(|_| wait_ticking(&cluster, 0))));
+        let right = cluster.file.nodes[2].command.clone();
+        let settings = wrong_clock(offset).map(|(name, value)| format!("{name}={value}"));
+        cluster.file.nodes[2].command = [&["env".into()], &settings[..], &right].concat();
+        start_again(&mut cluster, 2);
+        recover(&cluster, &[]);
+        cluster.wait_ready(2);
+        cluster.kill(2);
+        cluster.file.nodes[2].command = right;
+        start_again(&mut cluster, 2);
+        let now = wait_ticking(&cluster, 2);
+        // A clock that is ahead fires ticks that are yet to come, and those count too.
+        if offset.starts_with('-') {
+            assert_none_fired_again(&statuses[0], &statuses[3], &now);
+        }
+    }
+}
+
+#[test]
+fn an_outcome_that_a_cut_off_leader_never_committed_is_not_replayed() {
+    let mut cluster = Cluster::start(3);
+    let network = Network::between(&mut cluster);
+    cluster.deploy("probe", PROBE, "");
+    let leads = |node: &usize| {
+        let status = cluster.control(*node, "/v1/node").send().json(200);
+        let mut replicas = status["replicas"].as_array().unwrap().iter();
+        replicas.any(|it| it["leads"] == true && it["group"] != 0)
+    };
+    let leader = wait_for("a leader", || cluster.nodes().find(leads));
+    let other = (leader + 1) % 3;
+    wait_caught_up(&cluster);
+
+    // It appends the claim of each key that is its own, and then that the guest never started.
+    network.set(&[leader], Link::Cut);
+    let keys: Vec<_> = (0..24).map(|key| key.to_string()).collect();
+    std::thread::scope(|scope| {
+        for key in &keys {
+            let call = cluster.call(leader, "probe", "/nonce").key(key);
+            scope.spawn(move || call.header("torpor-timeout-ms", "150").once());
+        }
+    });
+    let send = |node, key: &String| cluster.call(node, "probe", "/nonce").key(key).send();
+    keys.iter().for_each(|key| _ = send(other, key).text());
+    cluster.nodes().filter(|node| *node != leader).for_each(|node| cluster.kill(node));
+    recover(&cluster, &[]);
+    for answer in keys.iter().map(|key| send(leader, key)).filter(|it| it.replayed()) {
+        answer.problem(502, "lease_lost");
+    }
 }

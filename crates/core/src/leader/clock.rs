@@ -19,7 +19,9 @@ pub(super) struct LeaderClock {
 
 impl LeaderClock {
     pub fn new(applied: GroupClock, now: Instant) -> LeaderClock {
-        LeaderClock { inherited: applied.now, inherited_at: now, applied }
+        // So no entry of a later term has the time of a backup's mark. The election took as long.
+        let inherited = applied.now + Duration::from_millis(1);
+        LeaderClock { inherited, inherited_at: now, applied }
     }
 
     pub fn time(&self, now: Instant) -> GroupTime {

@@ -1,6 +1,6 @@
 //! A node's part in a recovery (see [`crate::recovery`]), and how it leaves an era behind.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use torpor_model::recovery::RecoverBody;
@@ -91,7 +91,11 @@ impl Node {
     }
 
     /// Why a fetch may have failed although a survivor has the code. To go on would give that code up.
-    fn hindrance(&self, groups: &[GroupId], participants: &BTreeSet<NodeId>) -> Option<Report> {
+    fn hindrance(
+        &self,
+        groups: &BTreeMap<GroupId, bool>,
+        participants: &BTreeSet<NodeId>,
+    ) -> Option<Report> {
         let (io, repair) = (&self.io, &self.repair);
         if repair.wanted_count == 0 {
             return None;
@@ -99,20 +103,20 @@ impl Node {
         if repair.failures.as_ref().is_some_and(|failures| failures.had_no_room) {
             return Some(Report::NoRoom);
         }
-        let replicas = groups.iter().flat_map(|group| io.config.map.replicas(*group));
+        let replicas = groups.keys().flat_map(|group| io.config.map.replicas(*group));
         let mut survivors = replicas.copied().filter(|node| participants.contains(node));
         survivors.find(|node| !io.peers.is_linked(*node, io.now)).map(Report::CutOff)
     }
 
     /// Takes one step for each time that it is ordered. Code that the groups lack must be fetched now,
     /// while the other survivors still count as their replicas.
-    fn salvage(&mut self, groups: &[GroupId], unix_ms: u64) -> Report {
+    fn salvage(&mut self, groups: &BTreeMap<GroupId, bool>, operator_ms: u64) -> Report {
         let io = &self.io;
-        if !groups.iter().all(|id| io.config.map.is_sealed(*id) && self.groups.contains_key(id)) {
+        if !groups.keys().all(|id| io.config.map.is_sealed(*id) && self.groups.contains_key(id)) {
             return Report::Refused;
         }
         let mut replicas: Vec<_> =
-            self.groups.iter_mut().filter(|(id, _)| groups.contains(id)).collect();
+            self.groups.iter_mut().filter(|(id, _)| groups.contains_key(id)).collect();
         if !replicas.iter().all(|(_, group)| group.replica.is_idle()) {
             return Report::Working;
         }
@@ -120,11 +124,11 @@ impl Node {
         let progress = (self.repair.wanted_count, failures.count);
         let Some(salvage) = &mut self.rescue.salvage else {
             for (id, group) in replicas {
-                let map = RescueCommand::Map(io.config.map.clone());
-                group.replica.salvage(
-                    if id.is_root() { map } else { RescueCommand::Resume { unix_ms } },
-                    io,
-                );
+                let command = match id.is_root() {
+                    true => RescueCommand::Map(io.config.map.clone()),
+                    false => RescueCommand::Reopen { operator_ms, suspend_tokens: groups[id] },
+                };
+                group.replica.salvage(command, groups[id], io);
             }
             self.rescue.salvage =
                 Some(Salvage { progress: (progress, io.now), components_lost: 0 });
@@ -138,7 +142,9 @@ impl Node {
         if !lost.is_empty() {
             salvage.components_lost += lost.len() as u64;
             let forget = RescueCommand::ForgetCode(lost);
-            replicas.into_iter().for_each(|(_, group)| group.replica.salvage(forget.clone(), io));
+            for (id, group) in replicas {
+                group.replica.salvage(forget.clone(), groups[id], io);
+            }
             return Report::Working;
         }
         if progress.0 > 0 && io.now - salvage.progress.1 < CODE_WAIT {

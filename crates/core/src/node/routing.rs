@@ -240,7 +240,7 @@ impl Node {
                 let leader = self.groups.get_mut(&group).and_then(|group| group.leader.as_mut());
                 if let Some(leader) = leader.filter(|leader| leader.term == term) {
                     let found = match result {
-                        ReadResult::Query(found) => found,
+                        ReadResult::Query(found) => io.end_query(group, found),
                         ReadResult::Snapshot(chunk) => io.end_page(group, chunk),
                         ReadResult::Wanted(_) => unreachable!("a leader does not read that"),
                     };

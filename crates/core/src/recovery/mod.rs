@@ -66,7 +66,8 @@ pub enum Order {
     },
     Store(Arc<ClusterMap>),
     Salvage {
-        groups: Vec<GroupId>,
+        /// Each with whether it may lose something.
+        groups: BTreeMap<GroupId, bool>,
         participants: BTreeSet<NodeId>,
         unix_ms: u64,
     },
@@ -217,7 +218,7 @@ impl Recovery {
         if plan.steps.iter().any(|step| map.group(step.group).is_none()) || map.era() > era {
             return Err(broken_off("a group was handed over meanwhile"));
         }
-        let mut salvages = BTreeMap::<NodeId, Vec<GroupId>>::new();
+        let mut salvages = BTreeMap::<NodeId, BTreeMap<GroupId, bool>>::new();
         let steps = plan.steps.iter_mut().zip(0..);
         let stage = match self.round.stage {
             Stage::Survey => {
@@ -232,7 +233,9 @@ impl Recovery {
             }
             Stage::Place => {
                 let salvaged = steps.filter(|(step, _)| step.source != Source::Backup);
-                salvaged.for_each(|(it, _)| salvages.entry(it.node).or_default().push(it.group));
+                for (step, _) in salvaged {
+                    salvages.entry(step.node).or_default().insert(step.group, step.may_lose);
+                }
                 Stage::Salvage
             }
             Stage::Salvage => {

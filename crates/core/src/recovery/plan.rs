@@ -23,6 +23,7 @@ pub(super) struct Step {
     pub group: GroupId,
     pub source: Source,
     pub node: NodeId,
+    pub may_lose: bool,
 }
 
 /// The replicas of one group that answered.
@@ -90,7 +91,7 @@ impl Plan {
                 let detail = format_args!("{} is just being handed over", shard.group);
                 return Err(Code::ShardUnavailable.because(detail));
             }
-            let step = Step::choose(shard.group, &answers, *host, refill);
+            let step = Step::choose(map, shard, &answers, *host, refill);
             groups.push(step.show(map, shard, &answers));
             steps.extend((step.source != Source::Nothing).then_some(step));
         }
@@ -118,7 +119,14 @@ impl Plan {
 
 impl Step {
     /// The best log by Raft's order has every committed entry that any of the others has.
-    fn choose(group: GroupId, answers: &Answers, host: NodeId, refill: Option<Refill>) -> Step {
+    fn choose(
+        map: &ClusterMap,
+        shard: &Shard,
+        answers: &Answers,
+        host: NodeId,
+        refill: Option<Refill>,
+    ) -> Step {
+        let group = shard.group;
         let best = answers.iter().max_by_key(|(_, remains)| (remains.log, remains.trust));
         let source = match (best, refill) {
             _ if group.is_root() => Source::Map,
@@ -127,7 +135,10 @@ impl Step {
             (_, Some(Refill::Backup)) => Source::Backup,
             (_, None) => Source::Nothing,
         };
-        Step { group, source, node: best.map_or(host, |(node, _)| *node) }
+        let unknown = shard.replicas.iter().filter(|it| disk(answers.get(it)) != Disk::Whole);
+        // A sealed group may have been salvaged from an old disk, which then counts as whole.
+        let may_lose = unknown.count() >= map.quorum(group) || map.is_sealed(group);
+        Step { group, source, node: best.map_or(host, |(node, _)| *node), may_lose }
     }
 
     fn show(&self, map: &ClusterMap, shard: &Shard, answers: &Answers) -> LostGroup {
@@ -137,7 +148,6 @@ impl Step {
             LostReplica { name, disk, term: log.term, index: log.index }
         };
         let replicas: Vec<_> = shard.replicas.iter().map(replica).collect();
-        let unknown = replicas.iter().filter(|it| it.disk != Disk::Whole).count();
         let range = map.range(shard.group);
         LostGroup {
             group: shard.group.0,
@@ -145,8 +155,7 @@ impl Step {
             permille: ((range.end().0 - range.start().0) / (u64::MAX / 1000)) as u16,
             source: self.source,
             node: name(map, self.node),
-            // A sealed group may have been salvaged from an old disk, which then counts as whole.
-            may_lose: unknown >= map.quorum(shard.group) || map.is_sealed(shard.group),
+            may_lose: self.may_lose,
             replicas,
         }
     }

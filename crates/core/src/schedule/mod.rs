@@ -167,6 +167,10 @@ impl Scheduler {
 
     fn advance(&mut self, io: &mut Io) -> Option<ScheduleCommand> {
         let time = WallTime::of(self.group, io).filter(|_| !self.paused)?;
+        if self.outlook.resume_from_ms.is_some_and(|from_ms| time.latest_ms >= from_ms) {
+            let (reached_ms, latest_ms) = (time.unix_ms(), time.latest_ms);
+            return Some(ScheduleCommand::Resume { reached_ms, latest_ms });
+        }
         if self.outlook.rewinding || self.behind_ticks >= SET_BACK_TICKS {
             if self.outlook.first_claim.is_some() {
                 return None;

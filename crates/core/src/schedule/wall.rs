@@ -3,7 +3,7 @@
 //! A wall clock may be wrong by any amount. No minority of them can move a group's time forward, or
 //! have it set back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -11,10 +11,12 @@ use torpor_model::cron::UNIX_SECONDS_MAX;
 
 use crate::config::LEASE;
 use crate::io::Io;
-use crate::map::{GroupId, NodeId};
+use crate::map::{Era, GroupId, NodeId};
+use crate::wire::Message;
 
 /// A peer's reading is late by its transit. So this node's own is preferred, if it is this close.
 const AGREEMENT: Duration = Duration::from_millis(250);
+const REPLICAS_TO_OUTVOTE: usize = 3;
 
 /// The latest reading of each member: its time since the Unix epoch, and when that arrived.
 #[derive(Default)]
@@ -40,14 +42,38 @@ impl WallClocks {
     }
 }
 
+impl Io {
+    pub fn share_wall_clock(&mut self) {
+        let Some(unix) = self.wall_clocks.read(self.config.node, self.now) else { return };
+        self.peers.send_within_groups(&Message::WallClock(unix));
+        if self.era == Era::default() {
+            return;
+        }
+        let few =
+            self.config.map.shards.iter().filter(|it| it.replicas.len() < REPLICAS_TO_OUTVOTE);
+        let nodes: BTreeSet<_> = few.flat_map(|shard| shard.replicas.iter().copied()).collect();
+        for node in nodes {
+            if node != self.config.node && self.peers.is_present(node, self.now) {
+                self.peers.send(node, Message::WallClock(unix));
+            }
+        }
+    }
+}
+
 impl WallTime {
     /// None until a quorum of the group's replicas has been heard.
     pub fn of(group: GroupId, io: &Io) -> Option<WallTime> {
         let (map, read) = (&io.config.map, |node| io.wall_clocks.read(node, io.now));
         let mut readings: Vec<_> = map.replicas(group).iter().copied().filter_map(read).collect();
+        let mut quorum = map.quorum(group);
+        // After a recovery there is one replica, whose clock others must be able to outvote.
+        if readings.len() >= quorum && map.replicas(group).len() < REPLICAS_TO_OUTVOTE {
+            readings = map.members.iter().filter_map(|member| read(member.id)).collect();
+            quorum = readings.len() / 2 + 1;
+        }
         readings.sort_unstable();
-        let latest = *readings.get(map.quorum(group) - 1)?;
-        let reached = readings[readings.len() - map.quorum(group)];
+        let latest = *readings.get(quorum - 1)?;
+        let reached = readings[readings.len() - quorum];
         let own = read(io.config.node).filter(|own| own.abs_diff(reached) < AGREEMENT);
         let latest_ms = latest.as_millis() as u64;
         Some(WallTime { unix: own.unwrap_or(reached), latest_ms, at: io.now })

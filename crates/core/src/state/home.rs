@@ -54,7 +54,12 @@ impl Query {
             Query::Upload(upload) => Hash::of_service(&upload.service),
             Query::Growth(change) => Hash::of_service(&change.service),
             Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),
-            Query::Map | Query::Survey(_) | Query::Services { .. } | Query::Due { .. } => {
+            Query::Time
+            | Query::Unsettled { .. }
+            | Query::Map
+            | Query::Survey(_)
+            | Query::Services { .. }
+            | Query::Due { .. } => {
                 return None;
             }
         })

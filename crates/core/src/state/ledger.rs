@@ -51,6 +51,11 @@ impl From<Problem> for Recorded {
 }
 
 impl CallRecord {
+    /// Whether the entry that closed the claim was stamped with `time` or earlier.
+    pub(super) fn had_ended_by(&self, time: GroupTime) -> bool {
+        self.recorded.is_some() && self.kept_until <= time + self.retention + RETENTION_EXTRA
+    }
+
     /// The recorded outcome, if the claim is closed.
     pub(crate) fn into_reply(self, standing: Standing) -> Option<Reply> {
         let Recorded { outcome, timing } = self.recorded?;
@@ -85,7 +90,7 @@ pub(super) fn call_key(service: &ServiceId, key: &CallKey) -> Key {
     Key::new(Space::Call).number(hash.0).service(service).name(key.as_str())
 }
 
-fn account(service: &ServiceId) -> Key {
+pub(super) fn account(service: &ServiceId) -> Key {
     Key::new(Space::Usage).service(service)
 }
 

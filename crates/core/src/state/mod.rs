@@ -25,6 +25,7 @@ mod survey;
 mod tenants;
 #[cfg(test)]
 mod tests;
+mod unsettled;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -49,7 +50,7 @@ use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
 use self::placement::{Learned, PlacementCommand};
 pub use self::prune::PruneCommand;
-pub use self::rescue::RescueCommand;
+pub use self::rescue::{RescueCommand, restore_row};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
@@ -59,6 +60,8 @@ use self::tenants::roster;
 pub use self::tenants::{
     Book, Census, Charge, LISTED_BOOKS_MAX, TenantAction, TenantCommand, TenantQuery,
 };
+pub use self::unsettled::Unsettled;
+pub(crate) use self::unsettled::without_outcome;
 use crate::accounts::Standing;
 use crate::backup::{Cursor, Page};
 use crate::disk::LogEntry;
@@ -148,8 +151,14 @@ pub enum Query {
         service: ServiceId,
         component: Digest,
     },
-    /// The leader reads this one from a snapshot.
+    /// The leader turns this one into a read of a snapshot, or into one of the next two.
     Page(Cursor),
+    Time,
+    Unsettled {
+        after: Option<Bytes>,
+        mark: GroupTime,
+        bytes_max: usize,
+    },
     Upload(UploadQuery),
 }
 
@@ -200,6 +209,8 @@ pub enum Found {
     },
     Code(ComponentFacts),
     Page(Page),
+    Time(GroupTime),
+    Unsettled(Unsettled),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -331,7 +342,11 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
             if bytes > *bytes_max { Found::Larger { bytes } } else { found }
         }
         Query::Tenant { tenant, query } => query.query(rows, tenant)?,
-        Query::Page(_) => unreachable!("a page comes from a snapshot"),
+        Query::Page(_) => unreachable!("the leader has turned it into another read"),
+        Query::Time => Found::Time(GroupClock::load(rows)?.now),
+        Query::Unsettled { after, mark, bytes_max } => {
+            Found::Unsettled(Unsettled::read(rows, after.clone(), *mark, *bytes_max)?)
+        }
         Query::Growth(change) => change.growth(rows)?,
         Query::Upload(upload) => upload.query(rows)?,
         Query::Survey(survey) => survey.query(rows)?,

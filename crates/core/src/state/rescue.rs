@@ -1,30 +1,37 @@
 //! What a group does first when it goes on from a state that may lack what clients were told.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{Digest, Generation, GenerationRecord, ServiceId};
+use torpor_model::tenant::TokenSummary;
+use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 
 use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
-use super::{home, placement};
+use super::{home, placement, schedules, tenants, unsettled};
 use crate::map::{ClusterMap, Hash};
 
 /// How far numbers skip at the least, even if the clock is wrong.
 const GENERATIONS_SKIPPED_MIN: u64 = 1_000_000;
-/// A leader claims a tick less than this before it is due.
+/// What `Resume` adds to its time.
 const CLAIMED_AHEAD_MS: u64 = 1000;
+/// In a backup, it comes before the key of a row that amends the ledger. No space has this byte.
+const UNSETTLED: u8 = u8::MAX;
 const SCAN_ROWS: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RescueCommand {
-    /// For a shard. Whatever was lost happened before this time.
+    /// As `Reopen`, by one clock. Only in logs of version 0.3.
     Resume { unix_ms: u64 },
     /// For a root, which has no other state.
     Map(Arc<ClusterMap>),
     /// No copy of these is left. A replica that wants them could never become whole.
     ForgetCode(BTreeSet<Digest>),
+    /// For a shard. Whatever was lost happened before `operator_ms`, if that clock is right. Any token
+    /// may have been revoked in what was lost.
+    Reopen { operator_ms: u64, suspend_tokens: bool },
 }
 
 /// The default is that of a shard which never lost anything.
@@ -33,7 +40,7 @@ pub(super) struct Resumed {
     /// Any number up to this may have been given to a generation that was lost. The time serves for
     /// it, because no state can: the same backup may be restored twice, and an empty shard knows nothing.
     pub generation: Generation,
-    /// Any tick up to this may have fired with no record of it.
+    /// Only after `Resume`: any tick up to this may have fired with no record of it.
     pub tick_ms: u64,
 }
 
@@ -41,9 +48,21 @@ fn resumed_key() -> Key {
     Key::new(Space::Clock).name("resumed")
 }
 
+/// Only in a backup: a time after all its rows were read.
+fn backed_up_key() -> Key {
+    Key::new(Space::Clock).name("backed up")
+}
+
 impl Resumed {
     pub fn load(rows: &impl Rows) -> Result<Resumed, DiskError> {
         Ok(resumed_key().get(rows)?.unwrap_or_default())
+    }
+
+    /// The replicas' clocks have reached `unix_ms`, which is later than the operator's reading.
+    pub fn skip_to(rows: &mut impl RowsMut, unix_ms: u64) -> Result<(), DiskError> {
+        let resumed = Resumed::load(rows)?;
+        let generation = resumed.generation.max(Generation(unix_ms));
+        resumed_key().put(rows, &Resumed { generation, ..resumed })
     }
 }
 
@@ -57,26 +76,82 @@ impl RescueCommand {
                     .put(rows, &Resumed { generation, tick_ms: unix_ms + CLAIMED_AHEAD_MS })
             }
             RescueCommand::Map(map) => placement::map_key().put(rows, &map),
-            RescueCommand::ForgetCode(lost) => {
-                let (mut start, end) = (Key::new(Space::Code), Key::new(Space::Code).end());
-                while let page = rows.scan(&start.0, &end.0, SCAN_ROWS)?
-                    && let Some(last) = page.last()
-                {
-                    start = Key(last.key.to_vec()).bytes(&[0]);
-                    let is_lost = |row: &&Row| row.code().is_some_and(|(_, it)| lost.contains(&it));
-                    page.iter().filter(is_lost).try_for_each(|row| rows.delete(&row.key))?;
+            RescueCommand::ForgetCode(lost) => for_each_row(rows, Space::Code, |rows, row| {
+                let is_lost = row.code().is_some_and(|(_, it)| lost.contains(&it));
+                if is_lost { rows.delete(&row.key) } else { Ok(()) }
+            }),
+            RescueCommand::Reopen { operator_ms, suspend_tokens } => {
+                let earlier = Resumed::load(rows)?.generation.0;
+                let generation = Generation(match operator_ms {
+                    now_ms if now_ms > earlier.max(GENERATIONS_SKIPPED_MIN) => now_ms,
+                    // A clock is wrong, or was. It still tells two restores of one backup apart.
+                    now_ms => earlier + GENERATIONS_SKIPPED_MIN + now_ms % GENERATIONS_SKIPPED_MIN,
+                });
+                resumed_key().put(rows, &Resumed { generation, tick_ms: 0 })?;
+                if suspend_tokens {
+                    for_each_row(rows, Space::Token, tenants::suspend_token)?;
                 }
-                Ok(())
+                let backed_up_ms = backed_up_key().get(rows)?.unwrap_or_default();
+                rows.delete(&backed_up_key().0)?;
+                schedules::interrupt(rows, backed_up_ms, operator_ms)
             }
         }
     }
 }
 
+fn for_each_row<R: RowsMut>(
+    rows: &mut R,
+    space: Space,
+    visit: impl Fn(&mut R, &Row) -> Result<(), DiskError>,
+) -> Result<(), DiskError> {
+    let (mut start, end) = (Key::new(space), Key::new(space).end());
+    while let page = rows.scan(&start.0, &end.0, SCAN_ROWS)?
+        && let Some(last) = page.last()
+    {
+        start = Key(last.key.to_vec()).bytes(&[0]);
+        page.iter().try_for_each(|row| visit(rows, row))?;
+    }
+    Ok(())
+}
+
+/// Gives a group a row of a backup, if that lies in its range.
+pub fn restore_row(
+    row: &Row,
+    group: &mut impl RowsMut,
+    range: &RangeInclusive<Hash>,
+) -> Result<(), DiskError> {
+    match row.key.strip_prefix(&[UNSETTLED]) {
+        Some(key) if unsettled::hash_in(key).is_some_and(|hash| !range.contains(&hash)) => Ok(()),
+        Some(key) => unsettled::restore(group, key, &row.value),
+        None => home::inherit_row(row, group, range),
+    }
+}
+
 impl Row {
+    /// What a backup keeps of a row, if its shard was marked at `began_ms`.
+    pub(crate) fn backed_up(self, began_ms: u64) -> Row {
+        schedules::doubt_firings(&self, began_ms)
+            .map_or(self.clone(), |value| Row { value, ..self })
+    }
+
+    /// What a backup keeps of a page of unsettled keys, which was read at `unix_ms`.
+    pub(crate) fn amendments(keys: impl Iterator<Item = Row>, unix_ms: u64) -> Vec<Row> {
+        let time = Row { key: backed_up_key().0.into(), value: rows::encode(&unix_ms).into() };
+        let amendment = |row: Row| Row { key: [&[UNSETTLED], &row.key[..]].concat().into(), ..row };
+        keys.map(amendment).chain([time]).collect()
+    }
+
+    /// The token that it is, if any, after its tenant.
+    pub fn token(&self) -> Option<(Name, TokenSummary)> {
+        let names = self.key.strip_prefix(&[Space::Token as u8])?.get(size_of::<Hash>()..)?;
+        let tenant = str::from_utf8(names.split(|byte| *byte == 0).next()?).ok()?.parse().ok()?;
+        Some((tenant, tenants::token_summary(self).ok()?))
+    }
+
     /// The component that it names, if any, after the hash that places it.
     pub fn code(&self) -> Option<(Hash, Digest)> {
         let component = rows::code_named_by(&self.key)?;
-        Some((Hash(u64::from_be_bytes(*self.key[1..].first_chunk()?)), component))
+        Some((unsettled::hash_in(&self.key)?, component))
     }
 
     /// The generation that it is, if any.

@@ -17,13 +17,13 @@ use serde::{Deserialize, Serialize};
 use torpor_core::backup::Part;
 use torpor_model::{Digest, Name};
 
-pub use self::plant::{KeyFit, Restoring};
+pub use self::plant::{Contents, KeyFit, Restoring, Revived};
 pub use self::take::back_up;
 pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
 use crate::durable::write_durably;
 
-/// Of the folder, and of the requests that fill it.
-const VERSION: u8 = 1;
+/// Of the folder. In version 1, no rows amend the ledger.
+const VERSION: u8 = 2;
 const MANIFEST_FILE: &str = "backup.json";
 const ROWS_PREFIX: &str = "rows-";
 const CODE_PREFIX: &str = "code-";
@@ -84,8 +84,8 @@ impl Manifest {
         let (bytes, damaged) = (fs::read(&path)?, || format!("{MANIFEST_FILE} is damaged"));
         let Versioned { version } = serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(
-            version == u64::from(VERSION),
-            "it has version {version}, and this build reads {VERSION}"
+            (1..=u64::from(VERSION)).contains(&version),
+            "it has version {version}, and this build reads 1 to {VERSION}"
         );
         let Sealed { checksum, backup, .. } =
             serde_json::from_slice(&bytes).with_context(damaged)?;

@@ -6,13 +6,15 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use serde::Serialize;
 use torpor_cell::artifact;
 use torpor_core::backup::Part;
 use torpor_core::disk::GroupWrite;
 use torpor_core::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_core::state::Row;
 use torpor_model::secret::SecretKey;
-use torpor_model::{Digest, ServiceId};
+use torpor_model::tenant::TokenSummary;
+use torpor_model::{Digest, Name, ServiceId};
 use torpor_packs::{Packs, Reader, Record};
 use torpor_store::Store;
 
@@ -34,6 +36,21 @@ pub struct Restoring {
     /// When it was opened. All replicas must be given the same time.
     unix_ms: u64,
     _lock: File,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    pub tally: Tally,
+    pub fit: KeyFit,
+    pub tokens: Vec<Revived>,
+}
+
+/// A token that is good in the restored cluster, even if it was revoked after the backup.
+#[derive(Serialize)]
+pub struct Revived {
+    pub tenant: Name,
+    #[serde(flatten)]
+    pub token: TokenSummary,
 }
 
 /// How a key fits a backup's secrets. After a restore with no key, they are sealed by more than one.
@@ -96,9 +113,9 @@ impl Restoring {
     }
 
     /// Reads all rows, and all code if `with_code`.
-    pub fn check(&self, with_code: bool) -> anyhow::Result<(Tally, KeyFit)> {
+    pub fn check(&self, with_code: bool) -> anyhow::Result<Contents> {
         let key: Option<SecretKey> = self.key_file.as_deref().map(secret_key::parse).transpose()?;
-        let (mut tally, mut fit) = (Tally::default(), KeyFit::default());
+        let Contents { mut tally, mut fit, mut tokens } = Contents::default();
         let mut shared = BTreeSet::new();
         for shard in 0..self.manifest.shards.len() {
             tally.shards += 1;
@@ -106,6 +123,8 @@ impl Restoring {
                 let row = row?;
                 tally.rows += 1;
                 fit.add(&row, key.as_ref());
+                let good = row.token().filter(|(_, token)| !token.suspended);
+                tokens.extend(good.map(|(tenant, token)| Revived { tenant, token }));
                 tally.components += u64::from(row.code().is_some());
                 if let Some((_, component)) = row.code().filter(|_| with_code) {
                     shared.extend(&self.record(component)?.header().needs);
@@ -113,7 +132,8 @@ impl Restoring {
             }
         }
         shared.into_iter().try_for_each(|name| self.record(name).map(drop))?;
-        Ok((tally, fit))
+        tokens.sort_by(|one, other| one.tenant.cmp(&other.tenant));
+        Ok(Contents { tally, fit, tokens })
     }
 
     /// Fills the store of a founder, whose `map` has a shard at each of [`Restoring::starts`].

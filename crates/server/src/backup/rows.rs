@@ -33,6 +33,12 @@ impl Writer {
         Ok(Writer { file: File::create(path)?, rows: 0, checksum: FIRST_LINK })
     }
 
+    /// Goes on at the end of a file that was finished as `shard`.
+    pub fn reopen(path: &Path, shard: &ShardFile) -> io::Result<Writer> {
+        let file = File::options().append(true).open(path)?;
+        Ok(Writer { file, rows: shard.rows, checksum: shard.checksum })
+    }
+
     pub fn append(&mut self, rows: &[Row]) -> io::Result<()> {
         let page = encode(&rows);
         (self.rows, self.checksum) = (self.rows + rows.len() as u64, link(self.checksum, &page));

@@ -3,18 +3,17 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use torpor_core::backup::{Page, Step, Walk};
+use torpor_core::backup::{PAUSE, Page, Pass, Step, Walk};
 use torpor_core::map::Hash;
 use torpor_model::{Digest, Name};
 use torpor_packs::{Options, Packs, PutError, Record};
 
-use super::{CODE_PREFIX, Manifest, ROWS_PREFIX, Tally, VERSION, lock, rows};
+use super::{CODE_PREFIX, Manifest, ROWS_PREFIX, ShardFile, Tally, lock, rows};
 use crate::durable::{create_folder, remove_folder, sync_folder};
 use crate::setup::token;
 
@@ -23,7 +22,8 @@ const CODE_PATH: &str = "/v1/cluster/backup/code";
 const BATCH_COMPONENTS: usize = 1024;
 /// For one shard. Each is caused by an election or a handover.
 const RESTARTS_MAX: u32 = 20;
-const RESTART_PAUSE: Duration = Duration::from_millis(200);
+/// Of a page of rows, and of the requests that fill a backup.
+const VERSION: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RowsAnswer {
@@ -70,29 +70,15 @@ pub async fn back_up(
         Manifest { cluster, domain, started_unix_ms, id, engine, shards: Vec::new() };
     let _lock = prepare(dir, &manifest)?;
     let packs = Packs::open(&manifest.code_dir(dir), Options::new(engine))?;
-    let (mut marks, mut tally, mut first) =
-        (packs.begin_collection()?, Tally::default(), Some(page));
-    let mut shared = BTreeSet::new();
-    while walk.cursor().is_some() {
+    let (mut marks, mut tally) = (packs.begin_collection()?, Tally::default());
+    let (mut step, mut shared) = (walk.take(page), BTreeSet::new());
+    while matches!(step, Step::Next) {
+        step = next_step(&mut walk, &post).await?;
+    }
+    tokio::time::sleep(PAUSE).await;
+    while walk.cursor().is_some_and(|cursor| cursor.pass == Pass::Rows) {
         let path = manifest.rows_path(dir, manifest.shards.len());
-        let (mut writer, mut restarts) = (rows::Writer::create(&path)?, 0);
-        let shard = loop {
-            let page = match first.take() {
-                Some(page) => page,
-                None => ask_rows(&walk, &post).await?.page,
-            };
-            let Step::Rows(rows, part) = walk.take(page) else {
-                restarts += 1;
-                ensure!(restarts <= RESTARTS_MAX, "a shard changes its leader again and again");
-                tokio::time::sleep(RESTART_PAUSE).await;
-                writer = rows::Writer::create(&path)?;
-                continue;
-            };
-            writer.append(&rows)?;
-            if let Some(part) = part {
-                break writer.finish(part)?;
-            }
-        };
+        let shard = copy_rows(&path, &mut walk, &post).await?;
         (tally.shards, tally.rows) = (tally.shards + 1, tally.rows + shard.rows);
         let mut lacking = Vec::new();
         for row in rows::read(path, &shard) {
@@ -110,6 +96,8 @@ pub async fn back_up(
         manifest.shards.push(shard);
         progress(tally);
     }
+    amend(dir, &mut manifest, &mut walk, &post).await?;
+    tally.rows = manifest.shards.iter().map(|shard| shard.rows).sum();
     packs.checkpoint()?;
     sync_folder(&manifest.rows_dir(dir))?;
     manifest.write(dir)?;
@@ -118,6 +106,42 @@ pub async fn back_up(
     packs.collect(marks)?;
     packs.checkpoint()?;
     Ok((manifest, tally))
+}
+
+async fn copy_rows(path: &Path, walk: &mut Walk, post: &impl Post) -> anyhow::Result<ShardFile> {
+    for _ in 0..=RESTARTS_MAX {
+        let mut writer = rows::Writer::create(path)?;
+        while let Step::Rows(rows, part) = next_step(walk, post).await? {
+            writer.append(&rows)?;
+            if let Some(part) = part {
+                return Ok(writer.finish(part)?);
+            }
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    bail!("a shard changes its leader again and again")
+}
+
+/// Adds the keys that were under way during the backup to the files of their shards.
+async fn amend(
+    dir: &Path,
+    manifest: &mut Manifest,
+    walk: &mut Walk,
+    post: &impl Post,
+) -> anyhow::Result<()> {
+    while walk.cursor().is_some() {
+        let Step::Amend(place, rows) = next_step(walk, post).await? else { continue };
+        let (path, shard) = (manifest.rows_path(dir, place), &mut manifest.shards[place]);
+        let mut writer = rows::Writer::reopen(&path, shard)?;
+        writer.append(&rows)?;
+        *shard = writer.finish(shard.part)?;
+    }
+    Ok(())
+}
+
+async fn next_step(walk: &mut Walk, post: &impl Post) -> anyhow::Result<Step> {
+    let page = ask_rows(walk, post).await?.page;
+    Ok(walk.take(page))
 }
 
 /// Reads an earlier backup's copy, and whatever it needs that is not among the `shared` read before.

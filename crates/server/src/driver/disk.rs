@@ -166,7 +166,7 @@ fn tenant_of(query: &Query) -> Option<&Name> {
         Query::Upload(upload) => Some(&upload.service.tenant),
         Query::Growth(change) => Some(&change.service.tenant),
         Query::Services { tenant, .. } | Query::Tenant { tenant, .. } => Some(tenant),
-        Query::Page(_) => None,
+        Query::Page(_) | Query::Time | Query::Unsettled { .. } => None,
         // Anybody can name a tenant in a token, and must not fill its line that way.
         Query::Token { .. } | Query::Map | Query::Due { .. } | Query::Survey(_) => None,
     }

@@ -11,7 +11,7 @@ use torpor_core::state;
 use torpor_model::activation::Activation;
 use torpor_model::host_call::{HostCall, HostCallId, HostFailure, HostReply, HostResult};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
-use torpor_model::{Code, Executed, Instant, ServiceId};
+use torpor_model::{CallKey, Code, Executed, Instant, ServiceId};
 
 use super::CallDraft;
 use crate::dice::{ms, secs, us};
@@ -25,6 +25,8 @@ pub const STORE: &str = "default";
 const PATH_END: &str = "/data";
 /// The same for one that only reads, and reads all of it.
 const READER_PATH: &str = "/sleep/300/all/data";
+/// Comes before the one key that a guest writes.
+const SIGNS: &str = "signs-";
 const TEXTS: [&str; 2] = ["a", "b"];
 const COUNTER: &str = "n";
 pub const KEYS: [&str; 3] = [TEXTS[0], TEXTS[1], COUNTER];
@@ -46,7 +48,8 @@ struct Guest {
     /// Both in true time.
     deadline: Instant,
     wakes: Instant,
-    only_reads: bool,
+    /// The only operation that it makes.
+    only: Option<KeyValueOp>,
     actor: Actor,
 }
 
@@ -56,6 +59,11 @@ struct Operation {
     start: Instant,
     /// Its call had been given up by then.
     is_late: bool,
+}
+
+/// The target of a call whose guest writes `key` into its service's data.
+pub fn signer(key: &CallKey, life: Duration) -> String {
+    format!("/sleep/{}/{SIGNS}{}{PATH_END}", life.as_millis(), key.as_str())
 }
 
 impl World {
@@ -122,14 +130,20 @@ impl World {
             let (deadline, actor) = (self.machines[node].clock.when(limit), actor.clone());
             let (service, wakes) =
                 (activation.service.clone(), self.now + sleep_of(&activation.request));
-            let only_reads = activation.request.target == READER_PATH;
-            self.plan_operation(Guest { node, id, service, deadline, wakes, only_reads, actor });
+            let signed = target.split('/').find_map(|part| part.strip_prefix(SIGNS));
+            let only = match signed {
+                Some(key) => Some(KeyValueOp::Set(vec![(key.into(), key.to_owned().into())])),
+                None => {
+                    (target == READER_PATH).then(|| KeyValueOp::Get(KEYS.map(Into::into).into()))
+                }
+            };
+            self.plan_operation(Guest { node, id, service, deadline, wakes, only, actor });
         }
     }
 
     fn plan_operation(&mut self, guest: Guest) {
         // A failure comes between two operations only if they lie far apart.
-        let pause = match !guest.only_reads && self.dice.percent(30) {
+        let pause = match guest.only.is_none() && self.dice.percent(30) {
             true => self.dice.between(Duration::ZERO, guest.deadline.min(guest.wakes) - self.now),
             false => self.dice.scale(us(100), ms(100)),
         };
@@ -142,10 +156,7 @@ impl World {
     }
 
     fn start_operation(&mut self, guest: Guest) {
-        let op = match guest.only_reads {
-            true => KeyValueOp::Get(KEYS.map(Into::into).into()),
-            false => self.draft_operation(&guest.service),
-        };
+        let op = guest.only.clone().unwrap_or_else(|| self.draft_operation(&guest.service));
         let place = self.next_id();
         let call = HostCall::KeyValue(KeyValueCall { store: STORE.into(), op: op.clone() });
         self.tell_as_guest(guest.node, guest.id, call);

@@ -22,7 +22,7 @@ use torpor_model::{CallKey, Digest, Generation, ServiceId};
 
 pub use self::calls::CallDraft;
 pub use self::control::ControlResult;
-pub use self::data::{KEYS, STORE};
+pub use self::data::{KEYS, STORE, signer};
 pub use self::noise::Stream;
 pub use self::tenants::SECRET_KEY;
 use crate::world::World;
@@ -42,7 +42,7 @@ pub struct Clients {
     pub host_calls: crate::host_calls::HostCalls,
     pub errands: errands::Errands,
     /// Somebody has asked to delete these, first at this time.
-    deleted: BTreeMap<ServiceId, torpor_model::Instant>,
+    pub deleted: BTreeMap<ServiceId, torpor_model::Instant>,
     /// The calls with keys, to be sent again.
     pub keyed: Vec<CallDraft>,
     tokens: Vec<tenants::Token>,
@@ -55,7 +55,7 @@ pub struct Clients {
 }
 
 impl Clients {
-    /// Where a recovery may have lost something, a key may run again, and a token may or may not work.
+    /// Where a recovery may have lost something, a key may run again, and a token that was not revoked may or may not work.
     pub fn forget(&mut self, may_lose: impl Fn(Hash) -> bool) {
         self.tokens.iter_mut().for_each(|token| token.doubt_if(&may_lose));
         self.keys.retain(|(service, key), _| !may_lose(Hash::of_call(service, key)));

@@ -30,13 +30,13 @@ enum Stage {
 
 impl Token {
     pub(super) fn doubt_if(&mut self, may_lose: impl Fn(Hash) -> bool) {
-        if may_lose(Hash::of_tenant(&self.tenant)) {
+        if self.stage != Stage::Revoked && may_lose(Hash::of_tenant(&self.tenant)) {
             self.stage = Stage::Revoking;
         }
     }
 }
 
-pub(super) fn act(tenant: Name, action: TenantAction) -> ControlRequest {
+pub fn act(tenant: Name, action: TenantAction) -> ControlRequest {
     ControlRequest::Tenant(TenantRequest::Act { tenant, action })
 }
 

@@ -9,19 +9,20 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use torpor_check::history::{self, Effect, Record};
-use torpor_core::backup::{Part, Step, Walk};
+use torpor_core::backup::{PAUSE, Part, Step, Walk};
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::disk::{GroupWrite, Read, ReadResult};
 use torpor_core::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_core::state::{Access, DiskError, Found, Query, Row};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
-use torpor_model::{CallKey, Generation, Instant, ServiceId};
+use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
 use torpor_store::Store;
 
 use super::{hot, measure};
 use crate::Scenario;
 use crate::churn::{self, Churn};
-use crate::clients::{KEYS, STORE};
+use crate::clients::{CallDraft, KEYS, STORE, signer};
+use crate::clock::true_unix_ms;
 use crate::dice::{Dice, ms, secs};
 use crate::machine::store_options;
 use crate::observer::Observer;
@@ -29,11 +30,16 @@ use crate::rare::Rare;
 use crate::setup::Setup;
 use crate::world::{Script, World, failure};
 
+/// Enough to last through the pages of most backups.
+const SIGNERS_MAX: usize = 60;
+
 pub struct Backup {
     walk: Walk,
     started: Instant,
     /// The keys whose outcomes had been reported by then.
     decided: Vec<(ServiceId, CallKey)>,
+    /// The keys sent meanwhile, whose guests write those keys into their services' data.
+    signers: Vec<(ServiceId, CallKey)>,
     reading: Vec<Row>,
     shards: Vec<(Part, Vec<Row>)>,
 }
@@ -54,11 +60,36 @@ pub fn plan(world: &mut World, span: std::time::Duration) -> Taking {
     world.after(delay, move |world| {
         let decided = world.clients.keys.iter().filter(|(_, decided)| **decided);
         let decided = decided.map(|(key, _)| key.clone()).collect();
-        let (walk, reading, shards) = (Walk::new(world.next_id()), Vec::new(), Vec::new());
-        *shared.borrow_mut() = Some(Backup { walk, started: world.now, decided, reading, shards });
+        let (walk, started) = (Walk::new(world.next_id()), world.now);
+        let (signers, reading, shards) = Default::default();
+        *shared.borrow_mut() = Some(Backup { walk, started, decided, signers, reading, shards });
+        sign(world, shared.clone());
         ask_page(world, shared);
     });
     taking
+}
+
+fn sign(world: &mut World, taking: Taking) {
+    let mut backup = taking.borrow_mut();
+    let Some(Backup { signers, .. }) = backup.as_mut().filter(|_| !world.winding_down) else {
+        return;
+    };
+    if let (Some(entry), Some(service)) =
+        (world.any_entry(), world.dice.choose(&world.clients.services))
+    {
+        let (key, life) = (world.new_key(), world.dice.scale(ms(5), ms(200)));
+        let draft = CallDraft {
+            target: signer(&key, life),
+            key: Some(key.clone()),
+            ..CallDraft::plain(&service)
+        };
+        world.call(entry, draft, Box::new(|_, _| {}));
+        signers.push((service, key));
+    }
+    if signers.len() < SIGNERS_MAX {
+        let (gap, taking) = (world.dice.scale(ms(1), ms(60)), taking.clone());
+        world.after(gap, |world| sign(world, taking));
+    }
 }
 
 fn ask_page(world: &mut World, taking: Taking) {
@@ -73,7 +104,11 @@ fn ask_page(world: &mut World, taking: Taking) {
             return world.after(ms(100), |world| ask_page(world, taking));
         };
         let mut backup = taking.borrow_mut().take().expect("it has begun");
-        match backup.walk.take(page) {
+        let step = backup.walk.take(page);
+        let pause = if matches!(step, Step::Pause) { PAUSE } else { ms(0) };
+        match step {
+            Step::Next | Step::Pause => {}
+            Step::Amend(place, rows) => backup.shards[place].1.extend(rows),
             Step::Again => {
                 world.reach(Rare::BackupReadAgain);
                 backup.reading.clear();
@@ -84,7 +119,7 @@ fn ask_page(world: &mut World, taking: Taking) {
             }
         }
         *taking.borrow_mut() = Some(backup);
-        ask_page(world, taking);
+        world.after(pause, |world| ask_page(world, taking));
     };
     world.control(entry, ControlRequest::Backup(cursor), Box::new(then));
 }
@@ -95,6 +130,21 @@ pub fn finish(world: &mut World, taking: &Taking) -> Script<Backup> {
 }
 
 impl Backup {
+    /// What `torpor cluster restore` does, on a machine whose clock reads `operator_ms`.
+    pub fn found(&self, new: &mut World, operator_ms: u64) {
+        for node in new.nodes() {
+            (new.machines[node].charter, new.machines[node].starts) = (new.map.clone(), 1);
+            let (disk, options) =
+                (new.machines[node].disk.clone(), store_options(node, new.dice.any()));
+            let store = Store::found(Arc::new(disk), &options, &new.map).expect("it is new").store;
+            for group in new.map.groups_of(node).filter(|group| !group.is_root()) {
+                self.plant(new, (node, &store), group, |part| part.restore(operator_ms));
+            }
+            drop(store);
+            new.cut_power(node, ms(10));
+        }
+    }
+
     /// What `torpor cluster restore` and `node seed` do to one group of a node that is down.
     pub fn plant(
         &self,
@@ -119,9 +169,22 @@ pub fn restore(old: &mut World, backup: &Backup) -> Script {
     let count = old.dice.pick(&[1, 3, 5, 11]);
     let is_hot = old.plan.scenario == Scenario::Backup && old.dice.percent(50);
     let setup = if is_hot { hot::always(Setup::calm(count)) } else { Setup::calm(count) };
+    with_restored(old, backup, setup, |new, old| {
+        backup.found(new, true_unix_ms(new.now));
+        examine(new, old, backup)
+    })
+}
+
+/// Gives `play` the machines of a cluster that is to be founded from `backup`, and the old world.
+pub fn with_restored(
+    old: &mut World,
+    backup: &Backup,
+    setup: Setup,
+    play: impl FnOnce(&mut World, &mut World) -> Script,
+) -> Script {
+    let members = (1..=setup.bounds.len()).map(churn::member).collect();
     let mut new = World::new(old.plan, setup, Dice::new(old.dice.any()), old.trace.take());
     let starts = backup.shards.iter().map(|(part, _)| part.start).collect();
-    let members = (1..=count.into()).map(churn::member).collect();
     (new.map, new.observer) =
         (Arc::new(ClusterMap::found_over(members, starts)), Observer::default());
     new.observer.lineage.add(&new.map);
@@ -129,19 +192,7 @@ pub fn restore(old: &mut World, backup: &Backup) -> Script {
     new.ids = old.ids;
     new.take_over_quotas(old);
     std::mem::swap(&mut new.components, &mut old.components);
-    let unix_ms = new.machines[NodeId(1)].clock.unix_ms(new.now);
-    for node in new.nodes() {
-        (new.machines[node].charter, new.machines[node].starts) = (new.map.clone(), 1);
-        let (disk, options) =
-            (new.machines[node].disk.clone(), store_options(node, new.dice.any()));
-        let store = Store::found(Arc::new(disk), &options, &new.map).expect("it is new").store;
-        for group in new.map.groups_of(node).filter(|group| !group.is_root()) {
-            backup.plant(&new, (node, &store), group, |part| part.restore(unix_ms));
-        }
-        drop(store);
-        new.cut_power(node, ms(10));
-    }
-    let result = examine(&mut new, old, backup);
+    let result = play(&mut new, old);
     old.trace = new.trace.take();
     std::mem::swap(&mut new.components, &mut old.components);
     new.report.failures.into_iter().for_each(|failure| old.add_failure(failure));
@@ -149,21 +200,25 @@ pub fn restore(old: &mut World, backup: &Backup) -> Script {
 }
 
 fn examine(new: &mut World, old: &mut World, backup: &Backup) -> Script {
-    new.wait_until_ready()?;
     let (start, end) = (backup.started, old.now);
-    let mut live = BTreeMap::new();
+    // Before any firing can write.
+    let all_up = |new: &mut World| (new.up_nodes().len() == new.nodes().count()).then_some(());
+    new.wait_for("the stores to open", secs(5), all_up)?;
     for service in old.clients.services.clone() {
-        let reply = new.ask(None, &ControlRequest::Service { service: service.clone() })?;
-        live.extend(
-            reply.is_ok().then(|| (service.clone(), old.clients.acknowledged.get(&service))),
-        );
-        for (key, value) in KEYS.into_iter().zip(values(new, &service)) {
+        for (key, value) in KEYS.into_iter().zip(values(new, &service, &KEYS)) {
             let (service, key, effect) = (service.clone(), key.into(), Effect::Get(value));
             let (holder, deadline, end) = (u32::MAX, end, Some(end));
             old.history.push(
                 history::Access { service, key, effect, holder, start, end, deadline }.into(),
             );
         }
+    }
+    new.wait_until_ready()?;
+    let mut live = BTreeMap::new();
+    for service in old.clients.services.clone() {
+        let reply = new.ask(None, &ControlRequest::Service { service: service.clone() })?;
+        let highest = old.clients.acknowledged.get(&service).copied();
+        live.extend(reply.is_ok().then_some((service, highest)));
     }
     let kept = end.0 < old.setup.workload.key_retention.as_nanos() as u64;
     for (service, key) in backup.decided.iter().filter(|_| kept).cloned() {
@@ -176,11 +231,14 @@ fn examine(new: &mut World, old: &mut World, backup: &Backup) -> Script {
         Record::Lookup(lookup) => Some(history::Lookup { start, end, ..lookup }.into()),
         _ => None,
     }));
+    if kept {
+        audit_signatures(new, old, backup)?;
+    }
     new.lift_quotas()?;
     for (service, highest) in live {
         new.nodes().try_for_each(|entry| new.call_until_success(entry, &service))?;
         new.deploy(&service, None)?;
-        if new.clients.acknowledged.get(&service) <= highest {
+        if new.clients.acknowledged.get(&service).copied() <= highest {
             return Err(failure("GenerationReused", format_args!("by the restored {service}")));
         }
     }
@@ -189,10 +247,36 @@ fn examine(new: &mut World, old: &mut World, backup: &Backup) -> Script {
     measure(new, "fetches of code", repairs, 0)
 }
 
-fn values(world: &mut World, service: &ServiceId) -> Vec<Option<String>> {
+/// A key that runs again must not have written, and one that replays a success must have.
+fn audit_signatures(new: &mut World, old: &mut World, backup: &Backup) -> Script {
+    for (service, key) in backup.signers.iter().cloned() {
+        let has_signed = values(new, &service, &[key.as_str()])[0].is_some();
+        let had_signed = old.history.iter().any(|record| {
+            matches!(record, Record::Access(it) if it.key == key.as_str() && it.end.is_some())
+        });
+        let is_due = had_signed && !old.clients.deleted.contains_key(&service);
+        let request = ControlRequest::Outcome { service, key };
+        match new.ask(None, &request)? {
+            Err(_) if has_signed => return Err(failure("WriteWithoutKey", format!("{request:?}"))),
+            Ok(ControlReply::Outcome(reply)) => match reply.outcome {
+                Outcome::Success(_) if is_due && !has_signed => {
+                    return Err(failure("SuccessWithoutWrite", format!("{request:?}")));
+                }
+                Outcome::Problem(_) if has_signed => old.reach(Rare::KeyUnsettledInBackup),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn values(world: &mut World, service: &ServiceId, keys: &[&str]) -> Vec<Option<String>> {
     let shard = world.map.shard_at(Hash::of_service(service)).clone();
-    let call =
-        KeyValueCall { store: STORE.into(), op: KeyValueOp::Get(KEYS.map(Into::into).into()) };
+    let call = KeyValueCall {
+        store: STORE.into(),
+        op: KeyValueOp::Get(keys.iter().map(|&it| it.into()).collect()),
+    };
     let access = Access { service: service.clone(), generation: Generation(u64::MAX), call };
     let query = Query::KeyValue { access, bytes_max: usize::MAX };
     let read =

@@ -140,7 +140,7 @@ pub fn cut_after_recovery(world: &mut World) -> Script {
     world.shunned.extend(&lost);
     world.run_for(LEASE * 2);
 
-    let mut body = RecoverBody { confirm: None, without_survivor: Some(Refill::Backup) };
+    let mut body = RecoverBody { without_survivor: Some(Refill::Backup), ..RecoverBody::default() };
     for _ in ["plan", "confirm"] {
         match recovery::ask(world, body.clone())? {
             Ok(ControlReply::Recovery(plan)) => body.confirm = Some(plan.code),

@@ -133,7 +133,7 @@ pub(super) fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
 
 pub(super) fn ask(world: &mut World, body: RecoverBody) -> Script<ControlResult> {
     let entry = world.wait_for("a node", RECOVERY_TIME_MAX, World::any_entry)?;
-    let unix_ms = world.machines[entry].clock.unix_ms(world.now);
+    let unix_ms = body.unix_ms.unwrap_or(world.machines[entry].clock.unix_ms(world.now));
     let request = ControlRequest::Recover { body, unix_ms };
     world.wait_on(RECOVERY_TIME_MAX, |world, then| world.control(entry, request, then))
 }
@@ -142,7 +142,7 @@ fn refuses_needlessly(world: &mut World) -> Script {
     let Ok(ControlReply::Recovery(plan)) = ask(world, RecoverBody::default())? else {
         return Ok(());
     };
-    let body = RecoverBody { confirm: Some(plan.code), without_survivor: None };
+    let body = RecoverBody { confirm: Some(plan.code), ..RecoverBody::default() };
     match ask(world, body)? {
         Err(problem) if plan.groups.is_empty() && problem.code != Code::OutcomeUnavailable => {
             Ok(())
@@ -158,7 +158,7 @@ pub(super) fn recover(
     backup: Option<&Backup>,
 ) -> Script<Vec<RecoveryPlan>> {
     let (mut plans, mut faults) = (Vec::new(), world.dice.pick(&[0, 1, 3]));
-    let mut body = RecoverBody { confirm: None, without_survivor: Some(refill) };
+    let mut body = RecoverBody { without_survivor: Some(refill), ..RecoverBody::default() };
     for _ in 0..ATTEMPTS_MAX {
         body.confirm = None;
         let Ok(ControlReply::Recovery(plan)) = ask(world, body.clone())? else { continue };

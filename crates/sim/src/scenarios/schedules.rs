@@ -90,7 +90,7 @@ pub fn crowded(world: &mut World) -> Script {
     modest.iter().try_for_each(|service| world.deploy(service, None))
 }
 
-fn deploy_ticking(
+pub(super) fn deploy_ticking(
     world: &mut World,
     service: &ServiceId,
     paths: &[String],

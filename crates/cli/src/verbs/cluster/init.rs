@@ -42,14 +42,15 @@ pub fn parse_domain(text: &str) -> anyhow::Result<String> {
 }
 
 pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    found(arguments, None, settings)
+    let (value, text) = found(arguments, None)?;
+    output::result(settings, &value, text)
 }
 
+/// Returns the result, as JSON and as text.
 pub fn found(
     arguments: Arguments,
     backup: Option<Arc<Restoring>>,
-    settings: &Settings,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<(serde_json::Value, String)> {
     let (founding, nodes) = arguments.plan()?;
     let founding = Founding { backup, ..founding };
     let out = &arguments.out;
@@ -70,7 +71,7 @@ pub fn found(
         founding.members[0].name,
         file.display(),
     );
-    output::result(settings, &serde_json::json!({"cluster": file, "nodes": folders}), text)
+    Ok((serde_json::json!({"cluster": file, "nodes": folders}), text))
 }
 
 impl Arguments {

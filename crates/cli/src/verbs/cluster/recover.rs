@@ -14,8 +14,9 @@ use crate::settings::Settings;
 
 const LOSSES: &str = "\
     A shard that may lose something loses what its source lacks:\n  \
-      - Deploys, deletes, secrets, key-value writes, and tokens that were made or revoked.\n  \
+      - Deploys, deletes, secrets, key-value writes, and tokens that were made.\n  \
       - Recorded outcomes. Such a key runs again if it is sent again.\n\
+    Its tenants' tokens are suspended, as any may have been revoked: see `torpor tenant reinstate`.\n\
     Its services' next generations skip far ahead, and its schedules miss the ticks until now.";
 
 #[derive(clap::Args)]
@@ -39,12 +40,13 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         _ => ("", None),
     };
     let client = settings.client()?;
-    let plan = client.recover(&RecoverBody { confirm: None, without_survivor }).await?;
+    let body = |confirm| RecoverBody { confirm, without_survivor, unix_ms: Some(super::unix_ms()) };
+    let plan = client.recover(&body(None)).await?;
     if !plan.groups.is_empty() {
         refuse_running(&plan.silent, &client, settings).await?;
     }
     if confirm.is_some() {
-        let body = RecoverBody { confirm, without_survivor };
+        let body = body(confirm);
         let plan = output::waiting(|| "recovering".into(), client.recover(&body)).await?;
         return output::result(
             settings,

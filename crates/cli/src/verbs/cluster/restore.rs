@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::bail;
-use torpor_server::backup::{KeyFit, Restoring};
+use torpor_server::backup::{Contents, KeyFit, Restoring, Revived};
 
 use super::backup::counts;
 use super::{Listening, Member, init};
@@ -52,7 +52,7 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { backup, members, out, data, nodes, check, key, listening, sizing, .. } =
         arguments;
     let restoring = Arc::new(Restoring::open(&backup, key.as_deref())?);
-    let (tally, KeyFit { opens_some, locked }) = restoring.check(check)?;
+    let Contents { tally, fit: KeyFit { opens_some, locked }, tokens } = restoring.check(check)?;
     match (locked, &key) {
         (Some(service), Some(key)) if opens_some => output::progress(format_args!(
             "Some generations of {service}, and maybe of others, have secrets that {} does not open. \
@@ -72,12 +72,12 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let started_unix_ms = restoring.manifest.started_unix_ms;
     let holds = format!("{}, as of {}", counts(tally), output::time(started_unix_ms));
     if check {
-        let value = serde_json::json!({"started_unix_ms": started_unix_ms, "read": tally});
+        let value = serde_json::json!({"started_unix_ms": started_unix_ms, "read": tally, "tokens": tokens});
         return output::result(settings, &value, format_args!("The backup is sound: {holds}."));
     }
     output::progress(format_args!(
         "Restoring {holds}.\n\
-         Whatever came later is lost: changes, key-value writes, revoked tokens and recorded outcomes."
+         Whatever came later is lost: changes, key-value writes and recorded outcomes."
     ));
     if !restoring.fits_engine() {
         output::progress(
@@ -86,12 +86,35 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
         );
     }
     let domain = arguments.domain.unwrap_or(restoring.manifest.domain.clone());
-    let Some(data) = data else {
-        let arguments = init::Arguments { members, out, listening, domain, sizing };
-        return init::found(arguments, Some(restoring), settings);
+    let (mut value, text) = match data {
+        None => {
+            let arguments = init::Arguments { members, out, listening, domain, sizing };
+            init::found(arguments, Some(restoring))?
+        }
+        Some(data) => {
+            let shape = Shape::restored(nodes, listening.port, sizing, (restoring, domain));
+            Folder::open(&data, &shape)?;
+            let start = format!("torpor up --data {}", data.display());
+            (
+                serde_json::json!({"data": data}),
+                format!("Restored a cluster. Start it with:\n  {start}"),
+            )
+        }
     };
-    let shape = Shape::restored(nodes, listening.port, sizing, (restoring, domain));
-    Folder::open(&data, &shape)?;
-    let text = format!("Restored a cluster. Start it with:\n  torpor up --data {}", data.display());
-    output::result(settings, &serde_json::json!({"data": data}), text)
+    value["tokens"] = serde_json::json!(tokens);
+    output::result(settings, &value, format_args!("{}{text}", describe(&tokens)))
+}
+
+fn describe(tokens: &[Revived]) -> String {
+    if tokens.is_empty() {
+        return String::new();
+    }
+    let rows = tokens.iter().map(|Revived { tenant, token }| {
+        [tenant.to_string(), token.id.to_string(), token.label.clone()]
+    });
+    format!(
+        "These tokens are good again, even if they were revoked after the backup. \
+         Revoke those with `torpor tenant revoke TENANT ID`.\n{}\n\n",
+        output::table(["TENANT", "ID", "LABEL"], rows)
+    )
 }

@@ -16,25 +16,23 @@ impl Replica {
     }
 
     /// Ends its log with `command`, takes all of it for committed, and counts as whole from then on. Any
-    /// entry of its tail may have been acknowledged, but for a release, which is never applied.
-    pub fn salvage(&mut self, command: RescueCommand, io: &Io) {
+    /// entry of its tail may have been acknowledged, but for a release, which is never applied. If the group
+    /// `may_lose`, others may also have committed other outcomes in the place of those in its tail.
+    pub fn salvage(&mut self, command: RescueCommand, may_lose: bool, io: &Io) {
         assert!(io.config.map.is_sealed(self.group) && self.is_idle(), "nothing else writes to it");
         let term = (self.term() + 1).max(io.era.first_term());
         self.raft.raft.become_follower(term, INVALID_ID);
         let log = &mut self.raft.raft.raft_log;
         let tail = log.entries(log.committed + 1, None, GetEntriesContext::empty(false));
-        let release =
-            tail.expect("it is kept").into_iter().find(|it| released_to(&it.data).is_some());
-        let index = release.map_or(log.last_index() + 1, |release| release.index);
-        let data = state::encode(Default::default(), &Command::Rescue(command));
-        let before = log.term(index - 1).expect("it is kept");
-        log.maybe_append(
-            index - 1,
-            before,
-            index,
-            &[Entry { term, index, data, ..Entry::default() }],
-        )
-        .expect("it follows that entry");
+        let tail = tail.expect("it is kept").into_iter().map(|entry| entry.data);
+        let kept = tail.take_while(|data| released_to(data).is_none());
+        let kept = kept.map(|data| if may_lose { state::without_outcome(&data) } else { data });
+        let last = state::encode(Default::default(), &Command::Rescue(command));
+        let entry = |(data, index)| Entry { term, index, data, ..Entry::default() };
+        let entries: Vec<_> = kept.chain([last]).zip(log.committed + 1..).map(entry).collect();
+        let (before, end) = (log.committed, log.committed + entries.len() as u64);
+        log.maybe_append(before, log.term(before).expect("it is kept"), end, &entries)
+            .expect("they follow that entry");
         (self.rejoin, self.code_wait, self.pull, self.writer.next.whole) = (None, None, None, true);
     }
 }

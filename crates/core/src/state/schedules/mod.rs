@@ -6,6 +6,7 @@
 //! accounted for exactly once.
 
 mod progress;
+mod resumption;
 mod timeline;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,9 @@ use torpor_model::{
 };
 
 use self::progress::Progress;
+pub(super) use self::progress::doubt_firings;
+use self::resumption::Resumption;
+pub(super) use self::resumption::interrupt;
 use self::timeline::Timeline;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
@@ -55,6 +59,11 @@ pub enum ScheduleCommand {
     Expire {
         up_to: Place,
         except: BTreeSet<Place>,
+    },
+    /// Gives a shard that was reopened the time that its replicas agree on, as in `WallTime`.
+    Resume {
+        reached_ms: u64,
+        latest_ms: u64,
     },
 }
 
@@ -110,6 +119,8 @@ pub(crate) struct Outlook {
     /// The latest time that the schedules have acted on.
     pub reached_ms: u64,
     pub rewinding: bool,
+    /// `Resume` is wanted, once the replicas' clocks have reached this.
+    pub resume_from_ms: Option<u64>,
 }
 
 impl ScheduleId {
@@ -243,6 +254,10 @@ impl ScheduleCommand {
                 }
                 claimed = claim(rows, batch, now_ms, &mut timeline)?;
             }
+            ScheduleCommand::Resume { reached_ms, latest_ms } => {
+                Resumed::skip_to(rows, reached_ms)?;
+                Resumption::close(rows, &mut timeline, (reached_ms, latest_ms))?;
+            }
             ScheduleCommand::Record(batch) => {
                 batch.into_iter().try_for_each(|ended| record(rows, ended, &timeline))?;
             }
@@ -285,11 +300,13 @@ fn claim(
     batch.last().into_iter().for_each(|last| timeline.move_cursor(last.place, now_ms));
     let mut claimed = Vec::with_capacity(batch.len());
     let resumed_ms = Resumed::load(rows)?.tick_ms;
+    let reopened_ms = Resumption::load(rows)?.until_ms;
     for due in batch {
         let set_back =
             timeline.barred_until_ms(due.tick_ms).map(|it| (it, MissCause::ClockSetBack));
-        let barred =
-            set_back.or((due.tick_ms <= resumed_ms).then_some((resumed_ms, MissCause::Restored)));
+        let restored =
+            |until_ms| (due.tick_ms <= until_ms).then_some((until_ms, MissCause::Restored));
+        let barred = restored(reopened_ms).or(set_back).or(restored(resumed_ms));
         if barred.is_none() && now_ms <= due.expires_ms {
             claimed.push(due);
             continue;
@@ -326,6 +343,7 @@ fn rewind(
         timeline.set_back(to_ms, planted);
         (to_ms, Key::new(Space::Schedule).0)
     });
+    Resumption::set_back(rows, to_ms)?;
     let batch = rows.scan(&start, &Key::new(Space::Schedule).end().0, BATCH_MAX + 1)?;
     timeline.rewind = batch.get(BATCH_MAX).map(|next| (to_ms, next.key.to_vec()));
     for row in batch.iter().take(BATCH_MAX) {

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::schedule::{Firing, MissCause, Missed, ScheduleEvent, ScheduleStatus};
-use torpor_model::{Digest, GenerationRecord, Revision, Schedule, ServiceId, Span};
+use torpor_model::{Digest, GenerationRecord, OutcomeKind, Revision, Schedule, ServiceId, Span};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::timeline::Timeline;
 use super::{Due, Place, ScheduleId};
-use crate::state::rows::{DiskError, Rows, RowsMut};
+use crate::state::rows::{self, DiskError, Row, Rows, RowsMut, Space};
+use crate::state::unsettled::lost_in_backup;
 
 const RECENT_EVENTS_MAX: usize = 16;
 
@@ -26,6 +28,24 @@ fn ms(span: Span) -> u64 {
 
 fn tick_after(schedule: &Schedule, unix_ms: u64) -> u64 {
     schedule.cron.first_from(unix_ms / 1000 + 1) * 1000
+}
+
+/// A firing that ended during a backup may have called services whose shards were read before it did.
+/// Returns what the backup keeps of a schedule's row, and None for any other.
+pub(in crate::state) fn doubt_firings(row: &Row, began_ms: u64) -> Option<Bytes> {
+    row.key.first().filter(|space| **space == Space::Schedule as u8)?;
+    let mut progress: Progress = rows::decode(&row.value).ok()?;
+    for event in &mut progress.status.recent {
+        if let ScheduleEvent::Fired(firing @ Firing { outcome: OutcomeKind::Success, .. }) = event
+            && let Some(timing) = firing.timing
+            && firing.due_unix_ms + (timing.overhead_us + timing.run_us) / 1000 > began_ms
+        {
+            let problem = lost_in_backup();
+            (firing.outcome, firing.status) = (problem.code.kind(), problem.code.status());
+            firing.problem = Some(problem);
+        }
+    }
+    Some(rows::encode(&progress).into())
 }
 
 impl Progress {

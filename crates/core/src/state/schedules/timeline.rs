@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use torpor_model::cron::UNIX_SECONDS_MAX;
 
+use super::resumption::Resumption;
 use super::{Due, Outlook, Place, index};
 use crate::planted::{Bug, Planted};
 use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
@@ -40,6 +41,7 @@ impl Timeline {
             next: index(rows, self.cursor.key_after(), u64::MAX, 1)?.pop().map(|due| due.place),
             reached_ms: self.reached_ms,
             rewinding: self.rewind.is_some(),
+            resume_from_ms: Resumption::load(rows)?.wanted_from_ms(),
             ..Outlook::default()
         })
     }
@@ -57,14 +59,30 @@ impl Timeline {
     /// may have fired up to the cursor.
     pub fn start_ms(&mut self, unix_ms: u64) -> u64 {
         let start_ms = unix_ms.min(UNIX_SECONDS_MAX * 1000).max(self.cursor.unix_ms);
-        self.reached_ms = self.reached_ms.max(start_ms);
+        self.reach(start_ms);
         start_ms
+    }
+
+    /// Returns the latest time that was reached.
+    pub fn reach(&mut self, unix_ms: u64) -> u64 {
+        self.reached_ms = self.reached_ms.max(unix_ms);
+        self.reached_ms
     }
 
     pub fn spend(&mut self, claimed: &[Due]) {
         let ticks = || claimed.iter().map(|due| due.tick_ms);
+        self.add_spent(ticks().min().zip(ticks().max()));
+    }
+
+    /// Any tick of `stretch` may have been claimed, in entries that are lost.
+    pub fn bar(&mut self, stretch: (u64, u64)) {
+        self.add_spent(Some(stretch));
+        self.barred = self.spent.clone();
+    }
+
+    fn add_spent(&mut self, stretch: Option<(u64, u64)>) {
         let spent = &mut self.spent;
-        spent.extend(ticks().min().zip(ticks().max()));
+        spent.extend(stretch);
         spent.sort_unstable();
         let gap =
             |spent: &Stretches, index: usize| spent[index].0.saturating_sub(spent[index - 1].1);

@@ -9,7 +9,9 @@ use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usa
 use torpor_model::{Digest, Name, Problem};
 
 pub use self::book::{Book, Census, Charge, LISTED_BOOKS_MAX};
-pub(super) use self::tokens::{is_valid, token_key};
+pub(super) use self::tokens::{
+    is_valid, summary as token_summary, suspend as suspend_token, token_key,
+};
 use super::expiry::{GroupClock, GroupTime};
 use super::once::once;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
@@ -44,6 +46,11 @@ pub enum TenantAction {
     Report {
         usage: Vec<(Name, Usage)>,
         grown_bytes: i64,
+    },
+    /// Makes a token good again that a recovery has suspended.
+    ReinstateToken {
+        id: TokenId,
+        unix_ms: u64,
     },
 }
 
@@ -115,7 +122,10 @@ impl TenantCommand {
                 tokens::add(rows, tenant, *token, label, *unix_ms)
             }
             TenantAction::RevokeToken { id, unix_ms } => {
-                tokens::revoke(rows, tenant, *id, *unix_ms)
+                tokens::change(rows, tenant, *id, AuditAction::RevokeToken, *unix_ms)
+            }
+            TenantAction::ReinstateToken { id, unix_ms } => {
+                tokens::change(rows, tenant, *id, AuditAction::ReinstateToken, *unix_ms)
             }
             TenantAction::Charge(charge) => {
                 Book::edit(rows, tenant, |book| book.charge(tenant, charge, now))

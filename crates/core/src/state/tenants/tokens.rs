@@ -8,13 +8,34 @@ use super::Verdict;
 use crate::state::audit;
 use crate::state::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 
-/// Its value is a label and a time, or empty from before those were recorded.
+/// Its value is a label and a time, or empty from before those were recorded. Once a recovery has
+/// suspended it, a third field says whether it still is.
 pub fn token_key(tenant: &Name, token: Digest) -> Key {
     Key::of_tenant(Space::Token, tenant).bytes(&token.0)
 }
 
 pub fn is_valid(rows: &impl Rows, tenant: &Name, token: Digest) -> Result<bool, DiskError> {
-    Ok(rows.get(&token_key(tenant, token).0)?.is_some())
+    let key = token_key(tenant, token).0;
+    let Some(value) = rows.get(&key)? else { return Ok(false) };
+    Ok(!summary(&Row { key: key.into(), value })?.suspended)
+}
+
+pub fn summary(row: &Row) -> Result<TokenSummary, DiskError> {
+    let (label, created_unix_ms, suspended) = match rows::decode(&row.value) {
+        Ok(all) => all,
+        Err(_) if row.value.is_empty() => Default::default(),
+        Err(_) => rows::decode(&row.value).map(|(label, created)| (label, created, false))?,
+    };
+    Ok(TokenSummary { id: id_of(row), label, created_unix_ms, suspended })
+}
+
+fn set_suspended(rows: &mut impl RowsMut, row: &Row, suspended: bool) -> Result<(), DiskError> {
+    let TokenSummary { label, created_unix_ms, .. } = summary(row)?;
+    rows.put(&row.key, &rows::encode(&(label, created_unix_ms, suspended)))
+}
+
+pub fn suspend(rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
+    set_suspended(rows, row, true)
 }
 
 pub(super) fn add(
@@ -30,18 +51,23 @@ pub(super) fn add(
     Ok(Verdict::Done { created: true })
 }
 
-pub(super) fn revoke(
+/// `action` revokes the token, or reinstates it.
+pub(super) fn change(
     rows: &mut impl RowsMut,
     tenant: &Name,
     id: TokenId,
+    action: AuditAction,
     unix_ms: u64,
 ) -> Result<Verdict, DiskError> {
     let Some(row) = scan(rows, tenant, id.0, 1)?.pop().filter(|row| id_of(row) == id) else {
         let detail = format_args!("{tenant} has no token with the ID {id}");
         return Ok(Verdict::Rejected(Code::NotFound.because(detail)));
     };
-    rows.delete(&row.key)?;
-    audit::record_tenant(rows, tenant, unix_ms, AuditAction::RevokeToken, id.to_string())?;
+    match action {
+        AuditAction::RevokeToken => rows.delete(&row.key)?,
+        _ => set_suspended(rows, &row, false)?,
+    }
+    audit::record_tenant(rows, tenant, unix_ms, action, id.to_string())?;
     Ok(Verdict::Done { created: false })
 }
 
@@ -51,11 +77,6 @@ pub(super) fn list(
     after: Option<TokenId>,
     limit: usize,
 ) -> Result<Vec<TokenSummary>, DiskError> {
-    let summary = |row: &Row| {
-        let (label, created_unix_ms) =
-            if row.value.is_empty() { Default::default() } else { rows::decode(&row.value)? };
-        Ok(TokenSummary { id: id_of(row), label, created_unix_ms })
-    };
     let from = after.map_or(0, |after| after.0.saturating_add(1));
     scan(rows, tenant, from, limit)?.iter().map(summary).collect()
 }

@@ -1,7 +1,10 @@
 use super::*;
 
 fn resume(group: &mut Group, unix_ms: u64) {
-    group.run(Command::Rescue(RescueCommand::Resume { unix_ms }));
+    group.run(Command::Rescue(RescueCommand::Reopen {
+        operator_ms: unix_ms,
+        suspend_tokens: false,
+    }));
 }
 
 #[test]

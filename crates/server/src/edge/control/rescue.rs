@@ -2,6 +2,8 @@
 
 use http::StatusCode;
 use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_model::cron::UNIX_SECONDS_MAX;
+use torpor_model::recovery::RecoverBody;
 use torpor_model::{Code, Problem};
 
 use super::{ControlEdge, parse, render, unix_ms};
@@ -30,8 +32,9 @@ impl ControlEdge {
             |error| invalid(format!("the body is not one that `torpor` sends: {error}"));
         match route {
             RescueRoute::Recover => {
-                let request =
-                    ControlRequest::Recover { body: parse::settings(&body)?, unix_ms: unix_ms() };
+                let body: RecoverBody = parse::settings(&body)?;
+                let unix_ms = body.unix_ms.unwrap_or_else(unix_ms).min(UNIX_SECONDS_MAX * 1000);
+                let request = ControlRequest::Recover { body, unix_ms };
                 Ok(render::reply(seat.ask(request, None).await?, None, &http::Method::POST))
             }
             RescueRoute::Rows => {

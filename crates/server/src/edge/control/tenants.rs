@@ -20,6 +20,7 @@ pub(super) enum TenantRoute {
     Tokens,
     AddToken,
     RevokeToken(TokenId),
+    ReinstateToken(TokenId),
     Usage,
     Audit,
 }
@@ -33,6 +34,7 @@ impl TenantRoute {
             ("GET", ["tokens"]) => TenantRoute::Tokens,
             ("POST", ["tokens"]) => TenantRoute::AddToken,
             ("DELETE", ["tokens", id]) => TenantRoute::RevokeToken(id.parse()?),
+            ("POST", ["tokens", id, "reinstate"]) => TenantRoute::ReinstateToken(id.parse()?),
             ("GET", ["usage"]) => TenantRoute::Usage,
             ("GET", ["audit"]) => TenantRoute::Audit,
             _ => return Ok(None),
@@ -66,9 +68,15 @@ impl ControlEdge {
         let request = match route {
             TenantRoute::Put => return self.put_tenant(tenant, seat, body).await,
             TenantRoute::AddToken => return self.add_token(tenant, seat, body).await,
-            TenantRoute::RevokeToken(id) => {
-                let revoke = act(tenant, TenantAction::RevokeToken { id, unix_ms: unix_ms() });
-                return Ok(render::stored(seat.ask(revoke, None).await?, &json!({ "id": id })));
+            TenantRoute::RevokeToken(id) | TenantRoute::ReinstateToken(id) => {
+                let action = match route {
+                    TenantRoute::RevokeToken(_) => {
+                        TenantAction::RevokeToken { id, unix_ms: unix_ms() }
+                    }
+                    _ => TenantAction::ReinstateToken { id, unix_ms: unix_ms() },
+                };
+                let reply = seat.ask(act(tenant, action), None).await?;
+                return Ok(render::stored(reply, &json!({ "id": id })));
             }
             TenantRoute::Status => TenantRequest::Status { tenant },
             TenantRoute::Tokens => {
