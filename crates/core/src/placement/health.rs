@@ -12,6 +12,7 @@ use torpor_model::api::Membership;
 use crate::io::Io;
 use crate::map::{ClusterMap, NodeId};
 use crate::note::Note;
+use crate::planted::Bug;
 
 const PROBES_PER_TICK: usize = 2;
 /// A probe is judged this many ticks later. Time spent frozen does not count as waiting.
@@ -89,7 +90,8 @@ impl Health {
         leaving.retain(|node| {
             io.peers.greet(*node, io.now);
             match io.peers.advert(*node, io.now) {
-                Some(advert) => advert.serves.is_empty() && !advert.lingers && !advert.ready,
+                Some(advert) if advert.ready && !io.planted(Bug::ReadyWhenRemoved) => false,
+                Some(advert) => advert.serves.is_empty() && !advert.lingers,
                 None => self.silent.contains_key(node),
             }
         });
