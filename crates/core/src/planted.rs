@@ -100,6 +100,8 @@ bugs! {
     HastyRaise,
     /// A node with no shard stays ready when it is removed.
     ReadyWhenRemoved,
+    /// A leader lets tenants store whatever the replicas' disks have left.
+    NoReserve,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

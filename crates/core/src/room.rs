@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 /// The reserve is one part in this many of a small disk.
 const RESERVE_PARTS: u64 = 8;
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
-const LOG_PARTS: u64 = 64;
+/// A log takes at most this part of what is free.
+const LOG_PARTS: u64 = 32;
 /// Alone, a tenant gets four fifths of the room for its code, or four ninths for its rows.
 const GREED: u64 = 4;
 /// A tenant that holds less than this part of what is free may also use the room for the copy, and half
@@ -74,7 +75,7 @@ impl DiskSpace {
 
     /// What one replica's log may take. Each is on the disk twice while a checkpoint is written.
     pub(crate) fn log_bytes_max(self) -> usize {
-        (self.total_bytes / LOG_PARTS) as usize
+        (self.free_bytes / LOG_PARTS) as usize
     }
 
     pub(crate) fn room(self, shards: usize) -> Room {
@@ -91,7 +92,7 @@ impl DiskSpace {
 /// What one tenant may hold in a shard whose replicas have these rooms, of which `promised_bytes` are
 /// spoken for. Tenants stop before the reserve, so a disk that is short was filled by something else. It
 /// holds nobody back while a quorum has room.
-pub fn allowance(
+pub(crate) fn allowance(
     rooms: impl Iterator<Item = Room> + Clone,
     quorum: usize,
     promised_bytes: u64,

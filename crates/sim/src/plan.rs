@@ -50,6 +50,7 @@ scenarios! {
     DrainFirings    "drain-firings"     4 "A shard's leader is drained during long firings and keyed calls, and none is lost",
     Collection      "collection"        1 "Random faults while code is collected, and then only named code is left",
     SlowCollector   "slow-collector"    3 "A replica collects code while its disk is seconds behind the log",
+    FullDisks       "full-disks"        3 "A tenant with no quota floods small disks, and then something else fills them",
     NoRoomForCode   "no-room-for-code"  3 "One disk takes no more code, and calls go to the other replicas",
     RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",

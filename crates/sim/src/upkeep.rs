@@ -9,11 +9,14 @@ use torpor_core::room::DiskSpace;
 use torpor_core::state::DiskError;
 use torpor_store::Options;
 
+use crate::Scenario;
 use crate::dice::{ms, us};
 use crate::rare::Rare;
 use crate::world::World;
 
 const STEP_GAP_MAX: Duration = ms(30);
+/// In proportion to the disk, as a server has it.
+const SMALL_DISK_MEMORY_BYTES: usize = 512 << 10;
 const SCRUB_STEP_BYTES: u64 = 4 << 10;
 
 impl World {
@@ -22,6 +25,9 @@ impl World {
         let large = self.clients.services.len() > 100;
         options.memory_bytes =
             self.dice.pick(&[8 << 10, 32 << 10, 256 << 10]) << (6 * u8::from(large));
+        if self.plan.scenario == Scenario::FullDisks {
+            options.memory_bytes = SMALL_DISK_MEMORY_BYTES;
+        }
         options.cache_bytes =
             self.dice.pick(&[1 << 10, options.cache_bytes]) << (6 * u8::from(large));
         options.verify_bytes = self.dice.pick(&[0, 0, 0, options.verify_bytes]);

@@ -46,7 +46,10 @@ impl Store {
         label.check(Part::Database, options)?;
         // Opening deals with damage.
         let Ok(database) = Database::open(file, options) else { return Ok(()) };
-        if !is_enough(database.volume.free_bytes()?) {
+        // The first checkpoint writes the logs again.
+        let logs =
+            database.recovered().groups.into_values().map(|group| size_of(&group.log) as u64);
+        if !is_enough(database.volume.free_bytes()?.saturating_sub(logs.sum())) {
             if_room(database.drop_applied_entries())?;
         }
         Ok(database.volume.discard_gaps(0)?)

@@ -68,7 +68,7 @@ impl Meter {
         }
     }
 
-    /// Key-value data of the tenant grew or shrank.
+    /// What the tenant stores grew or shrank.
     pub fn grow(&mut self, tenant: &Name, bytes: i64, now: Instant) {
         if bytes != 0 {
             self.tab(tenant, now).grown_bytes += bytes;
@@ -86,6 +86,11 @@ impl Meter {
         self.services -= tab.services.len();
         tab
     }
+}
+
+/// What a tenant stores in a shard that this node leads has changed, and nobody else will report it.
+pub(crate) fn record_growth(tenant: &Name, bytes: i64, io: &mut Io) {
+    io.accounts.meter.grow(tenant, bytes, io.now);
 }
 
 /// A call is billed if its guest had memory to run in, also when its client has left.

@@ -1,7 +1,7 @@
 //! What a node knows of a busy tenant's quotas, and when it asks the tenant's leader again.
 //!
 //! A node asks in the background, and only about tenants that it finds running at two ticks in a row,
-//! that have several calls here, or that write data. So a lone short call costs nothing.
+//! that have several calls here, or that store more. So a lone short call costs nothing.
 //!
 //! A standing refuses nothing for a quota unless it is *fresh*: asked for within [`FRESH_FOR`]. A change of
 //! quotas is acknowledged only that long after it commits, so nothing is refused by the old ones then.
@@ -25,7 +25,7 @@ use crate::state::{Found, Query, TenantQuery};
 use crate::timed::Table;
 use crate::wire::Op;
 
-/// How often a node asks while the tenant has a quota on calls, and how often while it has none.
+/// How often a node asks while the tenant has a quota on calls or storage, and how often otherwise.
 pub(crate) const SHARE_REFRESH: Duration = Duration::from_secs(1);
 const QUOTA_REFRESH: Duration = Duration::from_secs(5);
 /// A write waits for news rather than go by anything older.
@@ -35,6 +35,8 @@ const ASK_FOR: Duration = Duration::from_millis(500);
 /// Lasts until the next standing comes, so the calls of a flood are refused without a wait.
 pub(crate) const FRESH_FOR: Duration = SHARE_REFRESH.saturating_add(ASK_FOR);
 const KEPT_FOR: Duration = Duration::from_secs(60);
+/// Or a tenant whose storage is full could add a burst of outcomes every minute.
+const FULL_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// Beyond either, a node learns of no further tenant's calls. Writes have their own bound.
 const TENANTS_MAX: usize = 65_536;
 const ASKS_MAX: usize = 256;
@@ -46,14 +48,22 @@ pub struct Standing {
     pub share: Option<Share>,
     /// For each service. Zero while the tenant's storage is full.
     pub key_value_bytes: u64,
+    /// The quota on storage, and whether the tenant seems to have reached it.
+    pub storage_bytes: Option<u64>,
+    pub is_full: bool,
     /// The node is to count what the tenant stores.
     pub recount: bool,
 }
 
 impl Standing {
     /// Of a tenant with no quotas.
-    pub(crate) const USUAL: Standing =
-        Standing { share: None, key_value_bytes: KEY_VALUE_BYTES_DEFAULT, recount: false };
+    pub(crate) const USUAL: Standing = Standing {
+        share: None,
+        key_value_bytes: KEY_VALUE_BYTES_DEFAULT,
+        storage_bytes: None,
+        is_full: false,
+        recount: false,
+    };
 }
 
 #[derive(Default)]
@@ -84,7 +94,8 @@ struct Known {
 
 impl Known {
     fn needs_refresh(&self, now: Instant) -> bool {
-        let soon = self.standing.share.is_some() || !self.answered;
+        let Standing { share, storage_bytes, .. } = self.standing;
+        let soon = share.is_some() || storage_bytes.is_some() || !self.answered;
         let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
         self.asked.is_none_or(|(at, _)| now - at >= every)
     }
@@ -132,7 +143,8 @@ impl Standings {
     pub fn forget_idle(&mut self, now: Instant) {
         while let Some((_, tenant)) = self.oldest_first.pop_front_if(|(due, _)| *due <= now) {
             let known = &self.known[&tenant];
-            match known.asking.is_some() || known.is_younger(KEPT_FOR, now) {
+            let kept_for = if known.standing.is_full { FULL_KEPT_FOR } else { KEPT_FOR };
+            match known.asking.is_some() || known.is_younger(kept_for, now) {
                 true => self.oldest_first.push_back((now + KEPT_FOR, tenant)),
                 false => {
                     self.known.swap_remove(&tenant);
@@ -229,6 +241,23 @@ pub(super) fn send_under_quota(write: Write, refused: bool, io: &mut Io) {
     match known.asking.as_mut().filter(|_| waits) {
         Some(waiting) => waiting.push(write),
         None => write.send(known.standing.key_value_bytes, known.basis(io.now), io),
+    }
+}
+
+/// What a shard that this node leads goes by, and whether that is too old to refuse anything. None if the
+/// tenant is not known to have a quota on storage.
+pub(crate) fn of_storage(tenant: &Name, io: &mut Io) -> Option<(Standing, bool)> {
+    let known = io.accounts.standings.known.get(tenant)?;
+    known.standing.storage_bytes?;
+    let (standing, is_stale) = (known.standing, matches!(known.basis(io.now), Basis::Stale));
+    keep_current(tenant, io);
+    Some((standing, is_stale))
+}
+
+/// Asks if that is due.
+pub(crate) fn keep_current(tenant: &Name, io: &mut Io) {
+    if io.accounts.standings.has_room_for(tenant) {
+        refresh(tenant, sampled_demand(tenant, io), false, io);
     }
 }
 

@@ -98,7 +98,9 @@ impl Demands {
         let recount = full != Some(false) && !self.recounted.contains_key(tenant);
         self.recounted.extend(recount.then(|| (tenant.clone(), now)));
         let quota = book.quota(Quota::KeyValueBytes).unwrap_or(KEY_VALUE_BYTES_DEFAULT);
-        Standing { share, key_value_bytes: if full == Some(true) { 0 } else { quota }, recount }
+        let (storage_bytes, is_full) = (book.quota(Quota::StorageBytes), full == Some(true));
+        let key_value_bytes = if is_full { 0 } else { quota };
+        Standing { share, key_value_bytes, storage_bytes, is_full, recount }
     }
 
     pub fn tick(&mut self, now: Instant) {

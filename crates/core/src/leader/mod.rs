@@ -9,6 +9,7 @@ mod clock;
 mod demands;
 mod handover;
 mod requests;
+mod storage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +23,7 @@ use self::demands::Demands;
 use self::handover::Handover;
 pub(crate) use self::requests::Requester;
 use self::requests::Requests;
+use self::storage::Storage;
 use crate::config::{Boot, LEASE, stretch};
 use crate::consensus::Replica;
 use crate::disk::{LogPosition, Read};
@@ -33,7 +35,7 @@ use crate::placement::Planner;
 use crate::planted::Bug;
 use crate::schedule::{Scheduler, Step};
 use crate::state::placement::PlacementCommand;
-use crate::state::{self, Applied, Command, Query};
+use crate::state::{self, Applied, Command, Limit, Query};
 use crate::wire::{GroupMessage, LeaderMessage, Message};
 
 pub(crate) struct Leader {
@@ -47,6 +49,7 @@ pub(crate) struct Leader {
     claims: Claims,
     demands: Demands,
     requests: Requests,
+    storage: Storage,
     pub scheduler: Scheduler,
     /// Only the root's leader has one.
     planner: Option<Planner>,
@@ -123,6 +126,7 @@ impl Leader {
             claims: Claims::new(io.now),
             demands: Demands::new(first.limited),
             requests: Requests::default(),
+            storage: Storage::new(group),
             scheduler: Scheduler::new(group),
             planner: group.is_root().then(Planner::default),
             handover: None,
@@ -184,6 +188,7 @@ impl Leader {
         self.claims.tick(io.now);
         self.demands.tick(io.now);
         self.requests.tick(io.now);
+        self.storage.tick(io.now);
         self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {
             self.start_chore(Chore::Sweep, &Command::Sweep, io);
@@ -228,8 +233,23 @@ impl Leader {
     }
 
     fn propose(&mut self, command: &Command, purpose: Purpose, io: &Io) {
+        self.propose_within(command, None, purpose, io);
+    }
+
+    fn propose_within(
+        &mut self,
+        command: &Command,
+        limit: Option<Limit>,
+        purpose: Purpose,
+        io: &Io,
+    ) {
         self.concerns_followers |= !matches!(command, Command::Begin(_) | Command::Finish(_));
-        self.unproposed.push((state::encode(self.clock.time(io.now), command), purpose));
+        let time = self.clock.time(io.now);
+        let data = match limit {
+            Some(limit) => limit.entry(time, command),
+            None => state::encode(time, command),
+        };
+        self.unproposed.push((data, purpose));
     }
 
     fn confirm_first(&mut self, confirmable: Confirmable) {
@@ -345,6 +365,7 @@ impl Leader {
     pub fn applied(&mut self, position: LogPosition, applied: Applied, io: &mut Io) {
         assert_eq!(position.term, self.term, "an established leader applies only its own entries");
         self.clock.applied = applied.clock;
+        Storage::applied(&applied, io);
         if applied.route.is_some() {
             self.route_index = position.index;
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
 use super::barrier::{Answer, Scope};
+use super::storage::{Promise, Storage};
 use super::{Confirmable, Leader, Purpose};
 use crate::accounts::Demand;
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
@@ -29,7 +30,7 @@ pub(crate) struct Requester {
 #[derive(Default)]
 pub(super) struct Requests {
     /// A repeat of one of these is ignored.
-    open: BTreeMap<Requester, (Subject, Option<Scope>)>,
+    open: BTreeMap<Requester, (Subject, Option<Scope>, Option<Promise>)>,
     /// Those of them that are about calls, and those that are key-value operations.
     calls: Tally,
     accesses: Tally,
@@ -91,11 +92,11 @@ impl Requests {
             }
             _ => {}
         }
-        self.open.insert(requester, (subject, Scope::of(op)));
+        self.open.insert(requester, (subject, Scope::of(op), Promise::of(op)));
     }
 
     pub fn forget(&mut self, requester: Requester) {
-        match self.open.remove(&requester).map(|(subject, _)| subject) {
+        match self.open.remove(&requester).map(|(subject, ..)| subject) {
             Some(Subject::Call { service, .. }) => self.calls.remove(&service.tenant),
             Some(Subject::Access { tenant, fence }) => {
                 self.accesses.remove(&tenant);
@@ -176,6 +177,9 @@ impl Leader {
         if let Some(standing) = self.demands.foresee(&ask.op) {
             return self.send_answer(requester, Found::Standing(standing), io);
         }
+        if Storage::defers(&ask.op, io) {
+            return;
+        }
         if !self.has_room(&ask.op, io) {
             // An earlier attempt of any other command may have taken effect, so it cannot be refused.
             if matches!(ask.op, Op::Query(_) | Op::Command(Command::Begin(_), _)) {
@@ -188,6 +192,9 @@ impl Leader {
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut ask.op {
             *age = age.saturating_sub(ask.expires - io.now);
         }
+        if let Op::Query(Query::Upload(upload)) = &mut ask.op {
+            self.storage.admit_upload(upload, io);
+        }
         match ask.op {
             // The call of a write that is still in the log may have failed, and nothing may follow that.
             Op::Query(query @ Query::KeyValue { .. })
@@ -198,7 +205,10 @@ impl Leader {
             }
             Op::Query(query) => self.confirm_first(Confirmable::Query(requester, query)),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {
-                Ok(()) => self.propose(&command, Purpose::Request(requester), io),
+                Ok(()) => {
+                    let limit = self.storage.admit(&command, io);
+                    self.propose_within(&command, limit, Purpose::Request(requester), io);
+                }
                 Err(problem) => self.answer(requester, Found::Rejected(problem), io),
             },
         }
@@ -286,7 +296,8 @@ impl Leader {
 
     /// Takes a result that shows no entry after `index`.
     pub(super) fn found_at(&mut self, index: u64, requester: Requester, found: Found, io: &mut Io) {
-        let (subject, scope) = &self.requests.open[&requester];
+        let (subject, scope, promise) = &self.requests.open[&requester];
+        promise.iter().for_each(|promise| self.storage.answered(*promise, &found));
         let scope = scope.filter(|_| !skips_barrier(&found, io));
         match (subject, &found) {
             (Subject::Change { tenant }, Found::Rejected(problem)) => {

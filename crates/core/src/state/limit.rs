@@ -3,20 +3,21 @@
 //! The leader only says how much that is. Whether a command would add anything is decided when it is
 //! applied, so a replay, a repeated ask or a write that shrinks is never refused.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Change;
 use torpor_model::limits::CHANGE_BYTES_MAX;
 use torpor_model::tenant::Holdings;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
-use super::rows::{DiskError, Key, Rows, Space};
-use super::{ChangeCommand, CodeCommand, Command, Found, catalog, key_value, storage};
+use super::rows::{self, DiskError, Key, Rows, Space};
+use super::{ChangeCommand, CodeCommand, Command, Found, GroupTime, catalog, key_value, storage};
 
 /// With a canary, secrets and its receipt. While more is left, no change need be looked at.
 const GENERATION_BYTES_MAX: u64 = 8 * CHANGE_BYTES_MAX as u64;
-/// A tenant with no room can still roll back. Its histories then grow no longer than this.
-const SHORT_HISTORY_GENERATIONS: usize = 10;
-/// Nor may one of its services have more changes than this that are remembered by their keys.
+/// A tenant with no room can still roll back, roll out and change secrets, until the service's history
+/// is this large, or so many of its changes are remembered by their keys.
+const HISTORY_BYTES_MAX: usize = 1 << 20;
 const RECEIPTS_MAX: usize = 1000;
 
 /// What a tenant may hold in one shard. In a log entry it follows the command.
@@ -41,6 +42,11 @@ impl Limit {
     pub fn bytes(self) -> u64 {
         let (Limit::Quota(bytes) | Limit::Disks(bytes)) = self;
         bytes
+    }
+
+    /// The data of a log entry for a command that is held to this.
+    pub(crate) fn entry(self, time: GroupTime, command: &Command) -> Bytes {
+        Bytes::copy_from_slice(&rows::encode(&(time, command, self)))
     }
 
     fn left(self, rows: &impl Rows, tenant: &Name) -> Result<u64, DiskError> {
@@ -85,7 +91,7 @@ impl Limit {
             Command::Change(change) if left < GENERATION_BYTES_MAX => match change.change {
                 Change::Deploy { .. } => refuse_beyond(change.growth(rows)?),
                 _ if left > 0 => Held::Free,
-                _ => match keep_from_growing(change, rows)? {
+                _ => match is_tolerated(change, rows)? {
                     true => Held::Free,
                     false => Held::Refused(self.refusal(&tenant)),
                 },
@@ -95,19 +101,19 @@ impl Limit {
     }
 }
 
-/// For a change that is no deploy, of a tenant with no room. Returns whether it may be made.
-fn keep_from_growing(change: &mut ChangeCommand, rows: &impl Rows) -> Result<bool, DiskError> {
-    let count = |space, most| {
+/// Whether a tenant with no room may make this change, which is no deploy.
+fn is_tolerated(change: &ChangeCommand, rows: &impl Rows) -> Result<bool, DiskError> {
+    if matches!(change.change, Change::Delete | Change::Purge)
+        || rows.get(&change.receipt_key().0)?.is_some()
+    {
+        return Ok(true);
+    }
+    let of_service = |space| {
         let all = Key::of_service(space, &change.service);
-        rows.scan(&all.0, &all.end().0, most).map(|found| found.len())
+        rows.scan(&all.0, &all.end().0, RECEIPTS_MAX)
     };
-    let kept = change.history_generations as usize;
-    let length = count(Space::Generation, kept)?.max(SHORT_HISTORY_GENERATIONS).min(kept);
-    let may = matches!(change.change, Change::Delete | Change::Purge)
-        || count(Space::Receipt, RECEIPTS_MAX)? < RECEIPTS_MAX
-        || rows.get(&change.receipt_key().0)?.is_some();
-    change.history_generations = length as u32;
-    Ok(may)
+    let history_bytes: usize = of_service(Space::Generation)?.iter().map(|it| it.value.len()).sum();
+    Ok(history_bytes < HISTORY_BYTES_MAX && of_service(Space::Receipt)?.len() < RECEIPTS_MAX)
 }
 
 pub(super) const ROOM_ADVICE: &str =

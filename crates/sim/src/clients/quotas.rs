@@ -65,6 +65,7 @@ impl World {
             (Quota::ConcurrentCalls, 2),
             (Quota::KeyValueBytes, 150),
             (Quota::StorageBytes, 200),
+            (Quota::StorageBytes, 10_000),
             (Quota::DeploysPerMinute, 3),
         ]);
         self.clients.limited.tenants.insert(tenant.clone());

@@ -5,6 +5,7 @@ mod backup;
 mod catalog;
 pub mod code;
 mod fleet;
+mod full_disks;
 mod given_up;
 mod hindered;
 mod hot;
@@ -14,8 +15,8 @@ mod nested;
 mod outages;
 mod paused_holder;
 mod placement;
-mod reboots;
 mod quotas;
+mod reboots;
 mod recovery;
 mod rolling;
 mod schedules;
@@ -54,6 +55,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::HinderedRecovery => calm(&[5]),
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
+        Scenario::FullDisks => full_disks::setup(calm(&[3, 3, 5])),
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
         Scenario::FrozenTimeout | Scenario::DeletedKey => calm(&[10]),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
@@ -126,6 +128,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Spill => load::spill(world)?,
         Scenario::Collection => code::collection(world)?,
         Scenario::SlowCollector => code::slow_collector(world)?,
+        Scenario::FullDisks => full_disks::play(world)?,
         Scenario::NoRoomForCode => code::no_room(world)?,
         Scenario::HotService => hot::play(world)?,
         Scenario::FrozenTimeout => paused_holder::timeout(world)?,

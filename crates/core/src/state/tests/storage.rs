@@ -11,7 +11,7 @@ impl Group {
 
     fn run_within(&mut self, command: Command, bytes: u64) -> Found {
         self.index += 1;
-        let data = rows::encode(&(self.time, command, Limit::Disks(bytes))).into();
+        let data = Limit::Disks(bytes).entry(self.time, &command);
         let entry = LogEntry { position: LogPosition { term: 1, index: self.index }, data };
         apply(self, &entry, Default::default()).unwrap().found
     }
@@ -122,5 +122,4 @@ fn a_limit_refuses_only_what_adds() {
     assert!(refused > Some(100), "many rollbacks go through, but not without end");
     assert!(matches!(group.run_within(rollback(99), 0), Found::Changed { replayed: true, .. }));
     assert!(matches!(group.run_within(change(Change::Delete, 0), 0), Found::Changed { .. }));
-    assert!(group.history().len() < 15, "rollbacks do not lengthen the history");
 }

@@ -1,0 +1,171 @@
+//! The leader's part in bounding what tenants store: it says how much each may hold in its shard.
+//!
+//! That is the less of the tenant's quota and of its allowance on the replicas' disks. A call that runs
+//! under a key, and an upload that is on its way, will be stored whatever the disks have by then. So
+//! each has a *promise* of room, which counts as if it were stored already.
+
+use std::collections::BTreeMap;
+
+use torpor_model::limits::KEYED_BODY_BYTES_MAX;
+use torpor_model::{Digest, Instant, Name, ServiceId};
+
+use crate::accounts::{meter, standing};
+use crate::config::{LEASE, UPLOAD_TIMEOUT};
+use crate::io::Io;
+use crate::map::{GroupId, Hash};
+use crate::planted::Bug;
+use crate::room;
+use crate::state::{Applied, CodeCommand, Command, Found, Limit, Query, Token, UploadQuery};
+use crate::timed::Timed;
+use crate::wire::Op;
+
+/// With its native code, a component takes about this many times its size.
+const CODE_FACTOR: u64 = 4;
+
+/// Names a promise by what it is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Promise {
+    Claim(u64, u64),
+    Upload(u64, u64),
+}
+
+impl Promise {
+    /// The one that the answer to this ask may end.
+    pub fn of(op: &Op) -> Option<Promise> {
+        Some(match op {
+            Op::Command(Command::Begin(begin), _) => Promise::of_claim(begin.token),
+            Op::Command(Command::Finish(finish), _) => Promise::of_claim(finish.token),
+            Op::Command(Command::Code(CodeCommand::Record { service, component, .. }), _)
+            | Op::Query(Query::Upload(UploadQuery {
+                service, component, limit: Some(_), ..
+            })) => Promise::of_upload(service, *component),
+            _ => return None,
+        })
+    }
+
+    fn of_claim(token: Token) -> Promise {
+        Promise::Claim(token.boot.0, token.number)
+    }
+
+    fn of_upload(service: &ServiceId, component: Digest) -> Promise {
+        Promise::Upload(Hash::of_service(service).0, component.prefix())
+    }
+}
+
+/// The bounds on calls and on control requests bound it, and so do the allowances.
+pub(super) struct Storage {
+    group: GroupId,
+    promises: Timed<Promise, (Name, u64)>,
+    promised: BTreeMap<Name, u64>,
+    promised_bytes: u64,
+}
+
+impl Storage {
+    pub fn new(group: GroupId) -> Storage {
+        Storage { group, promises: Timed::default(), promised: BTreeMap::new(), promised_bytes: 0 }
+    }
+
+    /// Whether a claim must be sent again later, because its tenant's storage was full some time ago.
+    pub fn defers(op: &Op, io: &mut Io) -> bool {
+        let Op::Command(Command::Begin(begin), _) = op else { return false };
+        let standing = standing::of_storage(&begin.service.tenant, io);
+        standing.is_some_and(|(standing, is_stale)| standing.is_full && is_stale)
+    }
+
+    /// Tells the tenants' books what an entry changed, and learns the quotas of those that grow.
+    pub fn applied(applied: &Applied, io: &mut Io) {
+        for (tenant, bytes) in &applied.growth {
+            if !applied.is_booked {
+                meter::record_growth(tenant, *bytes, io);
+            }
+            if *bytes > 0 {
+                standing::keep_current(tenant, io);
+            }
+        }
+    }
+
+    /// The limit for a command that is about to be proposed.
+    pub fn admit(&mut self, command: &Command, io: &mut Io) -> Option<Limit> {
+        let tenant = command.growing_tenant()?;
+        let fresh = standing::of_storage(tenant, io).filter(|(_, is_stale)| !is_stale);
+        let quota = fresh.and_then(|(standing, _)| match command {
+            // All else has been held to the tenant's book by its sender.
+            Command::Begin(_) if standing.is_full => Some(Limit::Quota(0)),
+            _ => standing.storage_bytes.map(Limit::Quota),
+        });
+        // Its code is on the disks by now.
+        if let Command::Code(_) = command {
+            return quota;
+        }
+        let disks = self.allowance(tenant, io);
+        if let Command::Begin(begin) = command {
+            let (promise, until) = (Promise::of_claim(begin.token), io.now + begin.timeout + LEASE);
+            self.promise(promise, tenant, KEYED_BODY_BYTES_MAX as u64, until);
+        }
+        Some(quota.filter(|quota| quota.bytes() <= disks.bytes()).unwrap_or(disks))
+    }
+
+    /// The tenant's book has held the upload to its quota.
+    pub fn admit_upload(&mut self, upload: &mut UploadQuery, io: &Io) {
+        let UploadQuery { service, component, size_bytes, limit: Some(limit) } = upload else {
+            return;
+        };
+        let (promise, until) = (Promise::of_upload(service, *component), io.now + UPLOAD_TIMEOUT);
+        self.promise(promise, &service.tenant, CODE_FACTOR * *size_bytes, until);
+        *limit = self.allowance(&service.tenant, io);
+    }
+
+    fn allowance(&self, tenant: &Name, io: &Io) -> Limit {
+        if io.planted(Bug::NoReserve) {
+            return Limit::Disks(u64::MAX);
+        }
+        let map = &io.config.map;
+        let replicas = map.replicas(self.group).iter();
+        let rooms = replicas.filter_map(|node| io.peers.advert(*node, io.now)?.room);
+        let allowed = room::allowance(rooms, map.quorum(self.group), self.promised_bytes);
+        Limit::Disks(allowed.saturating_sub(self.promised.get(tenant).map_or(0, |it| *it)))
+    }
+
+    fn promise(&mut self, promise: Promise, tenant: &Name, bytes: u64, until: Instant) {
+        self.end(promise);
+        self.promises.insert(promise, until, (tenant.clone(), bytes));
+        *self.promised.entry(tenant.clone()).or_default() += bytes;
+        self.promised_bytes += bytes;
+    }
+
+    /// Ends a promise, unless the answer lets its call run or its upload go on.
+    pub fn answered(&mut self, promise: Promise, found: &Found) {
+        let lasts = match found {
+            Found::Call(record) => {
+                record.recorded.is_none() && Promise::of_claim(record.token) == promise
+            }
+            Found::Growth { growth, .. } => growth.storage_bytes > 0,
+            _ => false,
+        };
+        if !lasts {
+            self.end(promise);
+        }
+    }
+
+    fn end(&mut self, promise: Promise) {
+        if let Some(held) = self.promises.remove(promise) {
+            self.refund(held);
+        }
+    }
+
+    fn refund(&mut self, (tenant, bytes): (Name, u64)) {
+        self.promised_bytes -= bytes;
+        if let Some(promised) = self.promised.get_mut(&tenant) {
+            *promised -= bytes;
+            if *promised == 0 {
+                self.promised.remove(&tenant);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        while let Some((_, held)) = self.promises.pop_due(now) {
+            self.refund(held);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Small disks: a tenant with no quota tries to fill them, and then something else does.
+
+use torpor_check::history::Call;
+use torpor_core::control::ControlRequest;
+use torpor_core::map::NodeId;
+use torpor_model::api::Change;
+use torpor_model::{Code, Digest, ServiceId};
+
+use super::{calls, forbid, measure, prepare, succeeded};
+use crate::clients::CallDraft;
+use crate::dice::{ms, secs};
+use crate::setup::Setup;
+use crate::world::{Script, World, failure};
+
+const DISK_BYTES: u64 = 48 << 20;
+const OUTCOME_WORDS: usize = 32 << 10;
+const OUTCOME_BYTES: u64 = (OUTCOME_WORDS * size_of::<u64>()) as u64;
+const BURST_CALLS: usize = 8;
+const RETENTION_SECONDS: u64 = 20;
+
+pub fn setup(mut setup: Setup) -> Setup {
+    setup.workload.key_retention = secs(RETENTION_SECONDS);
+    for bounds in &mut setup.bounds {
+        bounds.ledger_bytes = u64::MAX;
+    }
+    setup
+}
+
+pub fn play(world: &mut World) -> Script {
+    for node in world.nodes() {
+        world.machines[node].disk.contents().small_bytes = Some(DISK_BYTES);
+    }
+    let light = prepare(world)?.remove(0);
+    let name = |text: &str| text.parse().expect("it is a name");
+    let greedy = ServiceId { tenant: name("greedy"), service: name("echo") };
+    world.clients.services.push(greedy.clone());
+    world.deploy(&greedy, None)?;
+
+    flood(world, &greedy, &light)?;
+    let taken = taken_bytes(world, &greedy);
+    measure(
+        world,
+        "times that the disk is larger than the outcomes",
+        DISK_BYTES / taken.max(1),
+        5,
+    )?;
+    let upload = ControlRequest::Room {
+        service: greedy.clone(),
+        component: Digest::of(b"large"),
+        size_bytes: DISK_BYTES / 8,
+    };
+    let entry = world.any_entry().expect("the nodes are up");
+    let answer = world.wait_on(secs(1), |world, then| world.control(entry, upload, then))?;
+    if !answer.as_ref().is_err_and(|it| it.code == Code::QuotaExceeded) {
+        return Err(failure("ReserveSpent", format_args!("an upload got {answer:?}")));
+    }
+
+    // Once the outcomes have expired, their room serves as many again.
+    world.run_for(secs(RETENTION_SECONDS + 10));
+    flood(world, &greedy, &light)?;
+    let again = taken_bytes(world, &greedy) - taken;
+    measure(world, "times that the first flood was larger", taken / again.max(1), 1)?;
+    forbid(world, "a light tenant's call failed", |it| it.service == light && !succeeded(it))?;
+    fill_and_restart(world, greedy)
+}
+
+fn taken_bytes(world: &World, service: &ServiceId) -> u64 {
+    let is_taken = |call: &&Call| call.service == *service && succeeded(call);
+    calls(world).filter(is_taken).count() as u64 * OUTCOME_BYTES
+}
+
+/// Offers the disks more than they hold, while the light tenant calls with keys.
+fn flood(world: &mut World, greedy: &ServiceId, light: &ServiceId) -> Script {
+    let body: Vec<u8> = (0..OUTCOME_WORDS).flat_map(|_| world.dice.any().to_le_bytes()).collect();
+    let large = CallDraft { body: body.into(), ..CallDraft::plain(greedy) };
+    for _ in 0..DISK_BYTES / OUTCOME_BYTES / BURST_CALLS as u64 * 3 / 2 {
+        for draft in
+            std::iter::repeat_n(large.clone(), BURST_CALLS).chain([CallDraft::plain(light)])
+        {
+            let (entry, key) = (world.any_entry().expect("the nodes are up"), world.new_key());
+            world.call(entry, CallDraft { key: Some(key), ..draft }, Box::new(|_, _| {}));
+        }
+        world.run_for(ms(200));
+        world.nodes().try_for_each(|node| check_reserve(world, node))?;
+    }
+    world.wait_for_answers()
+}
+
+fn check_reserve(world: &mut World, node: NodeId) -> Script {
+    let space = world.process(node).store.space().expect("the disk is sound");
+    match space.free_bytes >= DISK_BYTES / 16 && world.is_ready(node) {
+        true => Ok(()),
+        false => Err(failure("ReserveSpent", format_args!("n{} has {space:?}", node.0))),
+    }
+}
+
+/// With no block left on any disk, nodes start, elect leaders and take a delete.
+fn fill_and_restart(world: &mut World, greedy: ServiceId) -> Script {
+    for node in world.nodes() {
+        world.machines[node].disk.contents().fill();
+        world.cut_power(node, ms(100));
+    }
+    world.wait_until_ready()?;
+    let delete = world.keyed_change(greedy.clone(), Change::Delete);
+    world.ask(None, &delete)?.map_err(|problem| failure("NoProgress", problem))?;
+    for node in world.nodes() {
+        world.machines[node].disk.contents().filled_bytes = 0;
+    }
+    world.run_for(secs(RETENTION_SECONDS + 10));
+    world.deploy(&greedy, None)
+}
