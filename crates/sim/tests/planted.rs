@@ -13,6 +13,7 @@ fn assert_caught(bug: Bug) {
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
         Bug::ActWithoutClaim | Bug::ActWithoutPatience | Bug::FireWithoutClaim => Scenario::GivenUp,
+        Bug::Impatient | Bug::HastyVerdict => Scenario::GivenUp,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::CollectWhileBehind => Scenario::SlowCollector,
@@ -32,7 +33,6 @@ fn assert_caught(bug: Bug) {
         // Only there do healthy shards lie beside a lost one.
         let nodes = match scenario {
             Scenario::Recover | Scenario::GivenUp => Some(10),
-            Scenario::Random if bug == Bug::Impatient => Some(10),
             _ => (!larger.contains(&scenario)).then_some(3),
         };
         let plan = Plan { seed, scenario, nodes, planted: Planted::with(bug) };

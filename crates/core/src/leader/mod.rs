@@ -327,7 +327,7 @@ impl Leader {
                     if io.peers.boot(holder) == Some(boot) =>
                 {
                     if holder == io.config.node {
-                        self.scheduler.firings.leads_until = Some(asked + LEASE);
+                        self.scheduler.firings.confirmed(asked);
                     }
                     self.grantor.grant(holder, self.route_index, io.now);
                     io.send(holder, Message::Grant { group, asked, index: self.route_index });
@@ -372,7 +372,9 @@ impl Leader {
         for answer in self.barrier.applied(position.index, applied.route.is_some()) {
             self.answer(answer.requester, answer.found, io);
         }
-        let (_, purpose) = self.proposed.remove(&position.index).expect("this leader proposed it");
+        let (proposed_at, purpose) =
+            self.proposed.remove(&position.index).expect("this leader proposed it");
+        self.scheduler.firings.confirmed(proposed_at);
         if let Some(outlook) = applied.schedules {
             let step = if let Purpose::Chore(Chore::Schedules(step)) = purpose {
                 Some(step)

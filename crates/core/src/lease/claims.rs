@@ -48,6 +48,12 @@ impl HeldClaims {
         self.ends.get(&claim).map(|(_, ends)| *ends).filter(|ends| now < *ends)
     }
 
+    /// Ends the claims in shards that a recovery has taken back, whose leaders know nothing of them.
+    pub fn revoke(&mut self, is_recovered: impl Fn(Hash) -> bool) {
+        let revoked = self.ends.values_mut().filter(|(home, _)| is_recovered(*home));
+        revoked.for_each(|(_, ends)| *ends = Instant(0));
+    }
+
     pub fn renewed(&mut self, claims: &[Claim], asked: Instant, now: Instant) {
         for claim in claims {
             if let Some((_, ends)) = self.ends.get_mut(claim).filter(|(_, ends)| now < *ends) {

@@ -200,6 +200,7 @@ impl Node {
         let earlier = std::mem::replace(&mut self.io.config.map, map.clone());
         self.io.effects.push(Effect::Map(map.clone()));
         self.io.peers.follow(&map).into_iter().for_each(|removed| self.part_with(removed));
+        self.io.claims.revoke(|hash| map.shard_at(hash).era() > self.io.era);
         self.follow_era(&earlier);
         self.io.asks.redirect(&earlier, &map);
         while let Some((ask, asker)) = self.io.asks.take_stranded(&map) {

@@ -47,6 +47,10 @@ pub(crate) fn with_bequests(io: &mut Io, act: impl FnOnce(&mut Firings, &mut Io)
     // One ask for each, so that it follows its own service through a split.
     for ended in firings.take_ended() {
         let (place, expires) = (ended.place, io.now + CONTROL_TIMEOUT);
+        if io.claims.ends(Claim::Tick(place), io.now).is_none() {
+            io.claims.release(Claim::Tick(place));
+            continue;
+        }
         let shard = io.shard_of(&ended.service);
         let op = Op::Command(Command::Schedules(ScheduleCommand::Record(vec![ended])), Guard::None);
         let ask = io.ask(shard, op, Asker::Firing(place), expires);

@@ -14,6 +14,7 @@ use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, ServiceI
 
 use super::WallTime;
 use crate::call::{Client, home};
+use crate::config::{LEASE, TICK};
 use crate::event::{FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::Claim;
@@ -56,7 +57,7 @@ pub(crate) struct Firings {
     tally: Tally,
     /// Until when no later leader takes these claims for lost. None once they are bequeathed: each is
     /// then renewed by itself.
-    pub leads_until: Option<Instant>,
+    leads_until: Option<Instant>,
 }
 
 struct Claimed {
@@ -71,6 +72,11 @@ struct Claimed {
 impl Firings {
     pub(super) fn of_leader() -> Firings {
         Firings { leads_until: Some(Instant(0)), ..Firings::default() }
+    }
+
+    /// A quorum has taken this node for its leader at some time after `asked`.
+    pub fn confirmed(&mut self, asked: Instant) {
+        self.leads_until = self.leads_until.max(Some(asked + LEASE));
     }
 
     pub fn len(&self) -> usize {
@@ -119,10 +125,16 @@ impl Firings {
             && let Some((id, mut claimed)) = self.next_in_turn()
         {
             let claimed_until = self.claim_ends(claimed.due.place, io);
-            if io.now > claimed.expires_at
-                || (self.leads_until.is_none() && io.now >= claimed_until)
-            {
+            if io.now > claimed.expires_at {
                 self.end(*claimed);
+                continue;
+            }
+            if io.now >= claimed_until {
+                // A leader may yet hear from its quorum. A bequeathed claim has ended for good.
+                match self.leads_until {
+                    Some(_) => self.wait(claimed, io.now + TICK, io),
+                    None => self.end(*claimed),
+                }
                 continue;
             }
             claimed.called_at = io.now;
