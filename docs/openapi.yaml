@@ -796,6 +796,7 @@ components:
         schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
         secrets: {$ref: "#/components/schemas/Strings"}
         sticky_header: {type: string}
+        credential_headers: {type: array, items: {type: string}, maxItems: 16}
         canary: {type: integer, minimum: 1, maximum: 100}
       oneOf: [{required: [component]}, {required: [routes]}]
     Prune:
@@ -888,7 +889,7 @@ components:
         revision: {$ref: "#/components/schemas/Revision"}
     Revision:
       type: object
-      required: [routes, limits, variables, capabilities, schedules, secrets, sticky_header]
+      required: [routes, limits, variables, capabilities, schedules, secrets, sticky_header, credential_headers]
       properties:
         routes: {type: array, items: {$ref: "#/components/schemas/Route"}}
         limits: {$ref: "#/components/schemas/Limits"}
@@ -897,6 +898,7 @@ components:
         schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
         secrets: {type: array, items: {type: string}, description: Their names alone}
         sticky_header: {type: [string, "null"]}
+        credential_headers: {type: [array, "null"], items: {type: string}, description: Null for the default}
     Outcome:
       type: object
       required: [outcome, generation, status, code, detail, headers, body_base64]

@@ -45,7 +45,7 @@ pub struct Call {
     pub service: ServiceId,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<CallKey>,
-    /// A hash that differs whenever method, path, query or body do, and that the guest repeats.
+    /// A hash that differs whenever method, path, query, body or credentials do, and that the guest repeats.
     pub request: u64,
     pub entry: Node,
     /// What the client asked for, capped by the service's timeout.

@@ -5,7 +5,7 @@
 
 use anyhow::ensure;
 use torpor_model::api::{Acknowledgment, ChangeBody};
-use torpor_model::{Code, Digest, Generation, Release, Route, ServiceId};
+use torpor_model::{Code, Digest, Generation, Release, Revision, Route, ServiceId};
 
 use crate::client::Client;
 use crate::{exit, output};
@@ -47,19 +47,30 @@ fn with_settings_of(
         (Some(canary), Some(..100)) => canary.revision,
         _ => release.stable,
     };
+    // Taken apart in full, so that a new setting cannot be forgotten here.
+    let Revision {
+        routes,
+        limits,
+        variables,
+        capabilities,
+        schedules,
+        secrets: _,
+        sticky_header,
+        credential_headers,
+    } = replaced;
     ensure!(
-        replaced.routes.iter().all(|route| route.component == replaced.routes[0].component),
+        routes.iter().all(|route| route.component == routes[0].component),
         "the service has several components, and one cannot replace them: deploy its manifest"
     );
-    let routes = replaced.routes.into_iter().map(|route| Route { component, ..route });
     Ok(ChangeBody {
         component: None,
-        routes: Some(routes.collect()),
-        limits: Some(replaced.limits),
-        variables: Some(replaced.variables),
-        capabilities: Some(replaced.capabilities),
-        schedules: Some(replaced.schedules),
-        sticky_header: replaced.sticky_header,
+        routes: Some(routes.into_iter().map(|route| Route { component, ..route }).collect()),
+        limits: Some(limits),
+        variables: Some(variables),
+        capabilities: Some(capabilities),
+        schedules: Some(schedules),
+        sticky_header,
+        credential_headers,
         ..change
     })
 }

@@ -28,6 +28,7 @@ pub struct Manifest {
     pub capabilities: Capabilities,
     pub schedules: Vec<Schedule>,
     pub sticky_header: Option<String>,
+    pub credential_headers: Option<Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -47,6 +48,7 @@ struct Written {
     #[serde(default)]
     schedules: Vec<Schedule>,
     sticky_header: Option<String>,
+    credential_headers: Option<Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -100,6 +102,7 @@ impl Manifest {
             capabilities,
             schedules,
             sticky_header,
+            credential_headers,
         } = written;
         let builds = build.into_iter().chain(routes.iter_mut().filter_map(|it| it.build.take()));
         let builds = builds.map(|build| build.within(folder)).collect();
@@ -120,6 +123,7 @@ impl Manifest {
             capabilities,
             schedules,
             sticky_header,
+            credential_headers,
         })
     }
 }

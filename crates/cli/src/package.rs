@@ -62,6 +62,7 @@ impl Package {
             capabilities: Some(manifest.capabilities),
             schedules: Some(manifest.schedules),
             sticky_header: manifest.sticky_header,
+            credential_headers: manifest.credential_headers,
             ..ChangeBody::default()
         };
         package.validate().with_context(|| path.display().to_string())?;

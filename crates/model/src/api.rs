@@ -38,6 +38,8 @@ pub struct ChangeBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sticky_header: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub credential_headers: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollout: Option<u8>,
@@ -52,6 +54,7 @@ pub struct ChangeBody {
 
 /// A valid request for a new generation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a change is kept only while it is in flight")]
 pub enum Change {
     /// Gives `percent` of the calls to a new revision: 100 replaces whatever was there.
     Deploy {
@@ -115,6 +118,7 @@ impl Change {
             || body.schedules.is_some()
             || body.secrets.is_some()
             || body.sticky_header.is_some()
+            || body.credential_headers.is_some()
             || body.canary.is_some();
         let one_kind = "give exactly one of \"component\", \"routes\", \"rollout\", \"rollback\" \
                         and \"rollback_to\"";
@@ -150,6 +154,9 @@ impl Change {
             schedules: body.schedules.unwrap_or_default(),
             secrets: SealedSecrets(secrets.collect::<Result<_, _>>()?),
             sticky_header: body.sticky_header.map(|name| name.to_ascii_lowercase()),
+            credential_headers: body
+                .credential_headers
+                .map(|names| names.iter().map(|name| name.to_ascii_lowercase()).collect()),
         };
         revision.validate()?;
         Ok(Change::Deploy { revision, percent })

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::call::Request;
-use crate::limits::{ROUTES_MAX, VARIABLES_MAX};
+use crate::limits::{CREDENTIAL_HEADERS_MAX, ROUTES_MAX, VARIABLES_MAX};
 use crate::secret::SealedSecrets;
 use crate::text::{Invalid, quote};
 use crate::{Digest, Limits, Name, Schedule};
@@ -111,6 +111,9 @@ pub struct Revision {
     pub secrets: SealedSecrets,
     /// In lower case. While this is the canary, its value chooses between the revisions.
     pub sticky_header: Option<String>,
+    /// In lower case: the headers in which a repeated call must agree with its key's first request.
+    /// None stands for the default of [`crate::fingerprint`].
+    pub credential_headers: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +143,7 @@ impl Revision {
             schedules: Vec::new(),
             secrets: SealedSecrets::default(),
             sticky_header: None,
+            credential_headers: None,
         }
     }
 
@@ -157,7 +161,7 @@ impl Revision {
         self.limits.validate()?;
         self.validate_routes()?;
         self.secrets.validate()?;
-        self.sticky_header.as_deref().map_or(Ok(()), validate_sticky_header)?;
+        self.validate_headers()?;
         let count = self.variables.len();
         if count > VARIABLES_MAX {
             return Err(Invalid(format!(
@@ -174,6 +178,17 @@ impl Revision {
         }
         self.capabilities.validate()?;
         crate::schedule::validate(self)
+    }
+
+    fn validate_headers(&self) -> Result<(), Invalid> {
+        let credentials = self.credential_headers.as_deref().unwrap_or_default();
+        if credentials.len() > CREDENTIAL_HEADERS_MAX {
+            return Err(Invalid(format!(
+                "credential_headers names up to {CREDENTIAL_HEADERS_MAX}"
+            )));
+        }
+        credentials.iter().try_for_each(|name| validate_header("credential_headers has", name))?;
+        self.sticky_header.iter().try_for_each(|name| validate_header("sticky_header is", name))
     }
 
     fn validate_routes(&self) -> Result<(), Invalid> {
@@ -198,7 +213,7 @@ impl Revision {
     }
 }
 
-fn validate_sticky_header(name: &str) -> Result<(), Invalid> {
+fn validate_header(setting: &str, name: &str) -> Result<(), Invalid> {
     const BYTES_MAX: usize = 128;
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
     let reaches_guest = name != "host" && !name.starts_with(crate::call::header::PREFIX);
@@ -206,7 +221,7 @@ fn validate_sticky_header(name: &str) -> Result<(), Invalid> {
         return Ok(());
     }
     let name = quote(name);
-    Err(Invalid(format!("sticky_header is {name}, but must name a header that a guest is given")))
+    Err(Invalid(format!("{setting} {name}, but must name a header that a guest is given")))
 }
 
 #[cfg(test)]

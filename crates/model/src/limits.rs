@@ -22,6 +22,7 @@ pub const CALL_DEPTH_MAX: u32 = 8;
 pub const ROUTES_MAX: usize = 32;
 pub const SCHEDULES_MAX: usize = 16;
 pub const SCHEDULE_PATH_BYTES_MAX: usize = KIB;
+pub const CREDENTIAL_HEADERS_MAX: usize = 16;
 pub const VARIABLES_MAX: usize = 256;
 pub const PAGE_ITEMS_MAX: usize = 1000;
 pub const MEMBERS_MAX: usize = 1000;

@@ -1,8 +1,9 @@
-//! The positional encoding of a revision, which has two layouts.
+//! The positional encoding of a revision, which has three layouts.
 //!
 //! The first is the five fields that every revision has. It starts with the routes, of which there
-//! is at least one. So an empty list can announce the second, which adds the later fields. A
-//! revision that needs none of those keeps the bytes, and so the digest, that it always had.
+//! is at least one. So an empty list can announce the second, which adds the secrets and the sticky
+//! header, and two the third, which adds the credential headers. A revision takes the first layout
+//! that holds it, and so keeps the bytes, and the digest, that it always had.
 
 use std::fmt;
 
@@ -11,20 +12,31 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Revision, Route};
 
-/// Of the longest layout, its announcement included.
-const FIELDS_MAX: usize = 8;
+/// Of the longest layout, its announcements included.
+const FIELDS_MAX: usize = 10;
 
 impl Serialize for Revision {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             return Revision::serialize(self, to);
         }
-        let Revision { routes, limits, variables, capabilities, schedules, secrets, sticky_header } =
-            self;
+        let Revision {
+            routes,
+            limits,
+            variables,
+            capabilities,
+            schedules,
+            secrets,
+            sticky_header,
+            credential_headers,
+        } = self;
         let first = (routes, limits, variables, capabilities, schedules);
-        match secrets.0.is_empty() && sticky_header.is_none() {
-            true => first.serialize(to),
-            false => (Vec::<Route>::new(), first, secrets, sticky_header).serialize(to),
+        let announcement: &[Route] = &[];
+        let second = (announcement, first, secrets, sticky_header);
+        match credential_headers {
+            Some(headers) => (announcement, second, headers).serialize(to),
+            None if secrets.0.is_empty() && sticky_header.is_none() => first.serialize(to),
+            None => second.serialize(to),
         }
     }
 }
@@ -48,21 +60,34 @@ impl<'de> Visitor<'de> for Layouts {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Revision, A::Error> {
-        let first: Vec<Route> = next(&mut fields)?;
-        let extended = first.is_empty();
-        let routes = if extended { next(&mut fields)? } else { first };
+        let (mut layout, mut routes): (_, Vec<Route>) = (1, next(&mut fields)?);
+        while routes.is_empty() && layout < 3 {
+            (layout, routes) = (layout + 1, next(&mut fields)?);
+        }
         if routes.is_empty() {
             return Err(Error::custom("a revision has no route"));
         }
         let (limits, variables, capabilities, schedules) = next(&mut fields)?;
         let (secrets, sticky_header) =
-            if extended { next(&mut fields)? } else { Default::default() };
-        Ok(Revision { routes, limits, variables, capabilities, schedules, secrets, sticky_header })
+            if layout >= 2 { next(&mut fields)? } else { Default::default() };
+        let credential_headers = (layout >= 3).then(|| next(&mut fields)).transpose()?;
+        Ok(Revision {
+            routes,
+            limits,
+            variables,
+            capabilities,
+            schedules,
+            secrets,
+            sticky_header,
+            credential_headers,
+        })
     }
 }
 
-fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| Error::custom("a revision ends early"))
+pub(crate) fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| Error::custom("a field is missing"))
 }
 
 #[cfg(test)]
@@ -80,14 +105,15 @@ mod tests {
     }
 
     #[test]
-    fn both_layouts_survive_and_the_first_is_its_five_fields() {
+    fn all_layouts_survive_and_the_first_is_its_five_fields() {
         let plain = Revision::of(Digest::of(b"x"));
         let Revision { routes, limits, variables, capabilities, schedules, .. } = &plain;
         let five = postcard::to_stdvec(&(routes, limits, variables, capabilities, schedules));
         assert_eq!(postcard::to_stdvec(&plain), five);
 
         let sticky = Revision { sticky_header: Some("x-user".into()), ..plain.clone() };
-        let both = (sticky, plain, 7_u8);
-        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&both).unwrap()), Ok(both));
+        let named = Revision { credential_headers: Some(Vec::new()), ..sticky.clone() };
+        let all = (named, sticky, plain, 7_u8);
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()), Ok(all));
     }
 }

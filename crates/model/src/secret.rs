@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::activation::Secrets;
 use crate::text::{Invalid, quote};
-use crate::{Code, Problem, ServiceId, Size};
+use crate::{CallKey, Code, Digest, Problem, ServiceId, Size};
 
 pub const SECRETS_MAX: usize = 64;
 /// The names and the sealed values of one revision together.
@@ -44,6 +44,15 @@ impl SecretKey {
 
     fn open(&self, service: &ServiceId, name: &str, sealed: &Sealed) -> Option<String> {
         String::from_utf8(self.cipher().decrypt(binding(service, name), &sealed.0).ok()?).ok()
+    }
+
+    /// A keyed hash of a call's credentials. It differs between calls, so it links none of them.
+    pub(crate) fn hash(&self, service: &ServiceId, key: &CallKey, digest: Digest) -> [u8; 16] {
+        // With a fourth header, it is never the tag of a sealed secret.
+        let headers = binding(service, key.as_str()).into_iter().chain(["credentials"]);
+        let sealed =
+            self.cipher().encrypt(headers, &digest.0).expect("four headers are few enough");
+        *sealed.first_chunk().expect("it starts with the tag")
     }
 
     fn cipher(&self) -> Aes128Siv {

@@ -24,6 +24,8 @@ use crate::world::World;
 
 /// The request header with the client's number for the request.
 pub const CALL_HEADER: &str = "x-call";
+/// The request header with its credentials.
+pub const USER_HEADER: &str = "authorization";
 const RUN_HEADER: &str = "x-run";
 
 /// The variable in which a revision repeats the version of its component.
@@ -71,7 +73,8 @@ impl Components {
 
 pub fn hash_of(request: &Request) -> u64 {
     let Request { method, target, body, .. } = request;
-    xxh3_64(&[method.as_bytes(), b" ", target.as_bytes(), b" ", body].concat())
+    let user = request.header(USER_HEADER).unwrap_or_default();
+    xxh3_64(&[method.as_bytes(), target.as_bytes(), user, body].join(&b' '))
 }
 
 fn header<T: serde::de::DeserializeOwned>(headers: &Headers, name: &str) -> Option<T> {

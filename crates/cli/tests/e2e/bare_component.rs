@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use crate::harness::{Cluster, HELLO, HELLO_P3, repo};
 
 const SETTINGS: &str = "sticky_header = 'x-user'\nvariables.greeting = 'kept'\n\
+    credential_headers = ['x-user']\n\
     limits = { memory = '20000001', timeout = '1m 5ms' }\n\
     capabilities = { key_value_stores = ['default'], allowed_services = ['other'] }\n\
     schedules = [{ cron = '0 0 1 1 *', path = '/tick', jitter = '3s' }]";

@@ -1,5 +1,7 @@
 //! Calls with a key: one run and one outcome. The probe's nonce differs on every run.
 
+mod credentials;
+
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 

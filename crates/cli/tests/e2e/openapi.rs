@@ -105,6 +105,7 @@ impl Described {
             "component": digest, "limits": {"cpu": "10s"}, "variables": {"a": "b"},
             "capabilities": {"key_value_stores": ["default"]}, "secrets": {"B": "c"},
             "schedules": [{"cron": "* * * * * *", "path": "/"}], "sticky_header": "x-user",
+            "credential_headers": ["x-user"],
         });
         self.ok("post S/generations", deploy);
         let routes = json!([{"prefix": "/", "component": digest}]);

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
-use torpor_model::{CallKey, Code, Digest, Instant, Name, OutcomeKind, Problem, ServiceId};
+use torpor_model::fingerprint::KeyedRequest;
+use torpor_model::{Code, Instant, Name, OutcomeKind, Problem};
 
 use super::backlog::{Backlog, Place};
 use super::{CallId, CallLease, Cells, Conclusion, Deadline, Held, Job, never_started, rejection};
@@ -38,9 +39,7 @@ pub(crate) struct Keyed {
 
 struct KeyedCall {
     id: CallId,
-    service: ServiceId,
-    key: CallKey,
-    request: Digest,
+    request: KeyedRequest,
     token: Token,
     ledger: Hash,
     deadline: Deadline,
@@ -85,15 +84,9 @@ impl Keyed {
             return None;
         }
         let (service, key) = (&held.call.service, held.call.key.as_ref().expect("it is keyed"));
-        let request = &held.call.request;
-        let mut parts = vec![request.method.as_bytes(), request.target.as_bytes(), &request.body];
-        // Or a client who guessed the key could have the answer that was meant for a service.
-        parts.extend(request.header(torpor_model::call::header::CALLER));
         Some(KeyedCall {
             id: held.id,
-            service: service.clone(),
-            key: key.clone(),
-            request: Digest::of_parts(&parts),
+            request: KeyedRequest::new(service.clone(), key.clone(), &held.call.request),
             token: Token { boot: io.config.boot, number: io.number() },
             ledger: Hash::of_call(service, key),
             deadline: held.deadline,
@@ -116,10 +109,11 @@ impl Keyed {
             let reply = Reply::unrecorded(problem, true);
             return call.reply(Reply { standing: Standing::Recorded, ..reply }, io);
         }
+        let credentials = job.revision().credential_headers.as_deref();
         let begin = Begin {
-            service: call.service.clone(),
-            key: call.key.clone(),
-            request: call.request,
+            service: call.request.service.clone(),
+            key: call.request.key.clone(),
+            request: call.request.fingerprint(credentials, io.config.secret_key.as_ref()),
             token: call.token,
             generation: job.record.generation,
             timeout: call.deadline.timeout,
@@ -173,7 +167,8 @@ impl Keyed {
     }
 
     fn finish(&mut self, mut call: KeyedCall, recorded: Recorded, guard: Guard, io: &mut Io) {
-        let (service, key, token) = (call.service.clone(), call.key.clone(), call.token);
+        let (service, key, token) =
+            (call.request.service.clone(), call.request.key.clone(), call.token);
         let until = io.now + RECORD_FOR;
         let goes_on = matches!(guard, Guard::FenceWhileActing(_));
         call.stage = Stage::Recording { until, goes_on };
@@ -228,11 +223,13 @@ impl Keyed {
         asked: Instant,
         io: &mut Io,
     ) {
-        if record.request != call.request {
-            let detail = "this key was used with another method, path, query or body";
-            return call.give_up(Code::KeyReused.because(detail), io);
-        }
         let own = record.token == call.token;
+        let (outcome, secret) =
+            (record.recorded.as_ref().map(|it| &it.outcome), &io.config.secret_key);
+        if !own && let Err(problem) = call.request.check(&record.request, outcome, secret.as_ref())
+        {
+            return call.give_up(problem, io);
+        }
         match (record.into_reply(if own { Standing::Recorded } else { Standing::Replayed }), stage)
         {
             (Some(reply), stage) => {
@@ -305,7 +302,7 @@ impl Keyed {
 
 impl OfTenant for KeyedCall {
     fn tenant(&self) -> &Name {
-        &self.service.tenant
+        &self.request.service.tenant
     }
 }
 
@@ -321,7 +318,8 @@ impl KeyedCall {
     }
 
     fn look(&mut self, io: &mut Io) {
-        let query = Query::Call { service: self.service.clone(), key: self.key.clone() };
+        let query =
+            Query::Call { service: self.request.service.clone(), key: self.request.key.clone() };
         self.ask(Op::Query(query), self.deadline.at(), io);
     }
 

@@ -134,11 +134,10 @@ pub enum ControlRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "a reply is moved once, and never kept")]
 pub enum ControlReply {
     Stored { created: bool },
     Acknowledged(Acknowledgment),
-    Generation(GenerationRecord),
+    Generation(Box<GenerationRecord>),
     History(Page<GenerationRecord>),
     Services(Page<ServiceSummary>),
     Outcome(Reply),

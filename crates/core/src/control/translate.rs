@@ -159,11 +159,14 @@ fn generations(
     match request {
         ControlRequest::Service { service } => {
             let live = records.pop().filter(|record| record.release.is_some());
-            live.map(ControlReply::Generation).ok_or_else(|| state::not_found(service))
+            live.map(Box::new)
+                .map(ControlReply::Generation)
+                .ok_or_else(|| state::not_found(service))
         }
         ControlRequest::Generation { service, generation } => {
             let exact = records.pop().filter(|record| record.generation == *generation);
             exact
+                .map(Box::new)
                 .map(ControlReply::Generation)
                 .ok_or_else(|| state::no_generation(service, *generation))
         }

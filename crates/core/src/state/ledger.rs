@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::call::{Reply, Standing, Timing};
-use torpor_model::{CallKey, Code, Digest, Generation, Outcome, Problem, ServiceId};
+use torpor_model::fingerprint::Fingerprint;
+use torpor_model::{CallKey, Code, Generation, Outcome, Problem, ServiceId};
 
 use super::Found;
 use super::expiry::{self, GroupClock, GroupTime};
@@ -28,8 +29,7 @@ pub struct Token {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallRecord {
-    /// The digest of the method, target and body.
-    pub request: Digest,
+    pub request: Fingerprint,
     pub token: Token,
     pub generation: Generation,
     pub retention: Duration,
@@ -67,7 +67,7 @@ impl CallRecord {
 pub struct Begin {
     pub service: ServiceId,
     pub key: CallKey,
-    pub request: Digest,
+    pub request: Fingerprint,
     pub token: Token,
     pub generation: Generation,
     pub timeout: Duration,

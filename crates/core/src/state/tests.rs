@@ -119,7 +119,7 @@ impl Group {
         self.run(Command::Begin(Begin {
             service: service("s"),
             key: key.parse().unwrap(),
-            request: Digest::of(b"request"),
+            request: Digest::of(b"request").into(),
             token: Token { boot: Boot(1), number },
             generation: Generation(1),
             timeout: Duration::from_secs(30),

@@ -18,6 +18,7 @@ function ofRevision({
   capabilities,
   schedules,
   sticky_header,
+  credential_headers,
 }) {
   const all = [
     ...routes.map((it) => [`Route ${it.prefix}`, it.component]),
@@ -35,6 +36,7 @@ function ofRevision({
       `${it.cron} → ${it.path}, jitter ${it.jitter}, grace ${it.grace}`,
     ]),
     ["Sticky header", sticky_header ?? ""],
+    ["Credential headers", credential_headers ? credential_headers.join(", ") || "(none)" : ""],
   ];
   return new Map(all.filter(([, it]) => it).map(([name, it]) => [visible(name), visible(it)]));
 }

@@ -76,6 +76,7 @@ interface Revision {
   schedules: { cron: string; path: string; jitter: string; grace: string }[];
   secrets: string[];
   sticky_header: string | null;
+  credential_headers: string[] | null;
 }
 interface Acknowledgment {
   generation: number;

@@ -24,12 +24,21 @@ pub struct CallDraft {
     pub timeout: Option<Duration>,
     pub target: String,
     pub body: Bytes,
+    /// Whose credentials it bears.
+    pub user: Option<&'static str>,
 }
 
 impl CallDraft {
     pub fn plain(service: &ServiceId) -> CallDraft {
         let service = service.clone();
-        CallDraft { service, key: None, timeout: None, target: "/echo".into(), body: Bytes::new() }
+        CallDraft {
+            service,
+            key: None,
+            timeout: None,
+            target: "/echo".into(),
+            body: Bytes::new(),
+            user: None,
+        }
     }
 }
 
@@ -80,14 +89,18 @@ impl World {
         draft: CallDraft,
         then: Then<Option<Answer>>,
     ) -> (RequestId, Call) {
-        let CallDraft { service, key, timeout, target, body } = draft;
+        let CallDraft { service, key, timeout, target, body, user } = draft;
+        let credentials = user.map(|user| (guests::USER_HEADER.into(), user.into()));
         let id = RequestId(self.next_id());
         let request = Request {
             method: "POST".into(),
             scheme: Scheme::Http,
             authority: format!("{}.{}.localhost", service.service, service.tenant),
             target,
-            headers: vec![(guests::CALL_HEADER.into(), id.0.to_string().into())],
+            headers: [(guests::CALL_HEADER.into(), id.0.to_string().into())]
+                .into_iter()
+                .chain(credentials)
+                .collect(),
             body,
         };
         let asked = timeout.unwrap_or(limits::TIMEOUT_MAX.0);

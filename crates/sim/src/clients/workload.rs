@@ -11,7 +11,7 @@ use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, Service
 use super::{CallDraft, SECRET_KEY};
 use crate::Scenario;
 use crate::dice::{ms, secs, us};
-use crate::guests::{SECRET, VERSION_VARIABLE};
+use crate::guests::{SECRET, USER_HEADER, VERSION_VARIABLE};
 use crate::rare::Rare;
 use crate::world::World;
 
@@ -82,16 +82,18 @@ impl World {
         let is_large = !keyed && number.is_multiple_of(LARGE_BODY_EVERY);
         let padding = " ".repeat(if is_large { SMALL_BODY_BYTES_MAX } else { 0 });
         let body = format!("{number}{padding}").into();
+        let user = self.dice.pick(&[None, Some("ann"), Some("bob")]);
         if keyed
             && self.dice.percent(25)
             && let Some(earlier) = self.keyed_call()
         {
             let body = if self.dice.percent(25) { body } else { earlier.body };
-            return CallDraft { timeout, body, ..earlier };
+            let user = if self.dice.percent(40) { user } else { earlier.user };
+            return CallDraft { timeout, body, user, ..earlier };
         }
         let key = keyed.then(|| self.new_key());
         let target = self.draft_target(&service);
-        let draft = CallDraft { service, key, timeout, target, body };
+        let draft = CallDraft { service, key, timeout, target, body, user };
         self.clients.keyed.extend(keyed.then(|| draft.clone()));
         draft
     }
@@ -155,6 +157,7 @@ impl World {
         revision.variables.insert(VERSION_VARIABLE.into(), version.to_string());
         // No two deploys are alike, so the checkers can tell where a bare rollback must go.
         revision.variables.insert("draft".into(), self.next_id().to_string());
+        revision.credential_headers = self.dice.percent(30).then(|| vec![USER_HEADER.into()]);
         revision.capabilities.key_value_stores.push(super::data::STORE.into());
         self.draft_schedules(&mut revision);
         self.draft_grants(service, &mut revision);

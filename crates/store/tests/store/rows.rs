@@ -26,7 +26,7 @@ pub fn begin(number: u64, retention: Duration) -> Command {
     Command::Begin(Begin {
         service,
         key,
-        request: component(number),
+        request: component(number).into(),
         token,
         generation: Generation(1),
         timeout: Duration::ZERO,

@@ -39,6 +39,13 @@ impl Ask {
         self
     }
 
+    /// Adds a field, even if there is one of that name. The name may be in any case.
+    pub fn another_header(mut self, name: &str, value: &str) -> Ask {
+        let name: http::HeaderName = name.parse().unwrap();
+        self.request.headers_mut().append(name, value.parse().unwrap());
+        self
+    }
+
     pub fn key(self, key: &str) -> Ask {
         self.header("idempotency-key", key)
     }

@@ -97,7 +97,7 @@ fn a_limit_refuses_only_what_adds() {
         Command::Begin(Begin {
             service: service("s"),
             key: key.parse().unwrap(),
-            request: Digest::of(b"request"),
+            request: Digest::of(b"request").into(),
             token: Token { boot: Boot(2), number: 1 },
             generation: Generation(1),
             timeout: Duration::ZERO,

@@ -51,7 +51,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
             json(status, &acknowledgment)
         }
         ControlReply::Generation(record) => {
-            tagged(record.generation, json(OK, &GenerationView::new(service, record)))
+            tagged(record.generation, json(OK, &GenerationView::new(service, *record)))
         }
         ControlReply::History(Page { items, next }) => {
             let items = items.into_iter().map(|record| GenerationView::new(service, record));

@@ -1,0 +1,252 @@
+//! What the ledger keeps of a key's first request, so that only that request gets its outcome.
+//!
+//! The same request has the same method, target and body, and the same credentials. Of those only a
+//! keyed hash is kept, so that a disk or a backup is of no help in guessing a password.
+//!
+//! A fingerprint names the headers that it took for credentials. So a duplicate is judged as the
+//! revision that ran would have judged it, whatever has become of the service since.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::call::{Headers, Request, Response, header};
+use crate::revision_format::next;
+use crate::secret::SecretKey;
+use crate::{CallKey, Code, Digest, Outcome, Problem, ServiceId};
+
+/// Unless a revision names its own, the credentials are `Cookie` and the headers whose names hold one
+/// of these.
+const CREDENTIAL_WORDS: [&str; 4] = ["auth", "token", "key", "session"];
+
+/// For a node without a key, as in a cluster that version 0.1.0 founded.
+const NO_KEY: SecretKey = SecretKey([0; 32]);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fingerprint {
+    request: Digest,
+    /// None in what versions up to 0.3 stored.
+    credentials: Option<Credentials>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Credentials {
+    /// The revision's `credential_headers`.
+    headers: Option<Vec<String>>,
+    hash: [u8; 16],
+}
+
+/// As much of a request with a key as it takes to make a fingerprint, or to match one.
+pub struct KeyedRequest {
+    pub service: ServiceId,
+    pub key: CallKey,
+    request: Digest,
+    headers: Headers,
+}
+
+impl KeyedRequest {
+    pub fn new(service: ServiceId, key: CallKey, request: &Request) -> KeyedRequest {
+        let mut parts = vec![request.method.as_bytes(), request.target.as_bytes(), &request.body];
+        // Or a client who guessed the key could have the answer that was meant for a service.
+        parts.extend(request.header(header::CALLER));
+        let (request, headers) = (Digest::of_parts(&parts), request.headers.clone());
+        KeyedRequest { service, key, request, headers }
+    }
+
+    pub fn fingerprint(&self, named: Option<&[String]>, secret: Option<&SecretKey>) -> Fingerprint {
+        let hash = self.hash(named, secret.unwrap_or(&NO_KEY));
+        let credentials = Some(Credentials { headers: named.map(<[_]>::to_vec), hash });
+        Fingerprint { request: self.request, credentials }
+    }
+
+    /// Whether this may wait for, and be given, the `outcome` of the request that left `first`.
+    pub fn check(
+        &self,
+        first: &Fingerprint,
+        outcome: Option<&Outcome>,
+        secret: Option<&SecretKey>,
+    ) -> Result<(), Problem> {
+        let is_same = |Credentials { headers, hash }: &Credentials| {
+            secret.into_iter().chain([&NO_KEY]).any(|it| self.hash(headers.as_deref(), it) == *hash)
+        };
+        // Credentials come first, so that no stranger learns whether they guessed the body.
+        let detail = match (&first.credentials, outcome) {
+            (Some(credentials), _) if !is_same(credentials) => {
+                "this key already ran under other credentials: if that call was yours, \
+                 a new key would run it a second time"
+            }
+            _ if first.request != self.request => {
+                "this key was used with another method, path, query or body"
+            }
+            (None, Some(Outcome::Success(response))) if is_personal(response) => {
+                "this key already ran, perhaps under other credentials, and its answer was \
+                 personal: if that call was yours, a new key would run it a second time"
+            }
+            _ => return Ok(()),
+        };
+        Err(Code::KeyReused.because(detail))
+    }
+
+    /// The order of headers does not count, nor how their values are split into fields.
+    fn hash(&self, named: Option<&[String]>, secret: &SecretKey) -> [u8; 16] {
+        let mut credentials = BTreeMap::<(&str, &[u8]), Vec<&[u8]>>::new();
+        for (name, value) in self.headers.iter().filter(|(name, _)| is_credential(name, named)) {
+            if name != "cookie" {
+                credentials.entry((name, b"")).or_default().push(value);
+                continue;
+            }
+            let cookies = value.split(|byte| *byte == b';').map(<[u8]>::trim_ascii);
+            for cookie in cookies.filter(|cookie| !cookie.is_empty()) {
+                let cookie_name = cookie.split(|byte| *byte == b'=').next().unwrap_or(cookie);
+                credentials.entry((name, cookie_name)).or_default().push(cookie);
+            }
+        }
+        if credentials.is_empty() {
+            return [0; 16];
+        }
+        let joined = credentials.iter().map(|((name, _), it)| (name, it.join(&b", "[..])));
+        let joined: Vec<_> = joined.collect();
+        let parts = joined.iter().flat_map(|(name, value)| [name.as_bytes(), value]);
+        secret.hash(&self.service, &self.key, Digest::of_parts(&Vec::from_iter(parts)))
+    }
+}
+
+fn is_credential(name: &str, named: Option<&[String]>) -> bool {
+    match (name, named) {
+        (header::IDEMPOTENCY_KEY, _) => false,
+        (header::CALLER, _) => true,
+        (_, Some(named)) => named.iter().any(|it| it == name),
+        (_, None) => name == "cookie" || CREDENTIAL_WORDS.iter().any(|word| name.contains(word)),
+    }
+}
+
+/// Whether a response hands out credentials, or says that it is for one user alone.
+fn is_personal(response: &Response) -> bool {
+    response.headers.iter().any(|(name, value)| {
+        let value = String::from_utf8_lossy(value).to_ascii_lowercase();
+        match name.as_str() {
+            "set-cookie" => true,
+            "cache-control" => value.contains("private"),
+            "vary" => value.split(',').any(|name| is_credential(name.trim(), None)),
+            name => is_credential(name, None),
+        }
+    })
+}
+
+/// The stored form was once the request's digest alone. No digest starts with 16 zero bytes, so
+/// those announce the longer form.
+const ANNOUNCEMENT: [u8; 16] = [0; 16];
+/// Of the longer form, its announcement included.
+const FIELDS_MAX: usize = 3;
+
+impl From<Digest> for Fingerprint {
+    fn from(request: Digest) -> Fingerprint {
+        Fingerprint { request, credentials: None }
+    }
+}
+
+impl Serialize for Fingerprint {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match &self.credentials {
+            Some(credentials) => (ANNOUNCEMENT, self.request, credentials).serialize(to),
+            None => self.request.serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Fingerprint {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Fingerprint, D::Error> {
+        from.deserialize_tuple(FIELDS_MAX, Forms)
+    }
+}
+
+struct Forms;
+
+impl<'de> Visitor<'de> for Forms {
+    type Value = Fingerprint;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a fingerprint")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Fingerprint, A::Error> {
+        let start: [u8; 16] = next(&mut fields)?;
+        if start == ANNOUNCEMENT {
+            let (request, credentials) = (next(&mut fields)?, Some(next(&mut fields)?));
+            return Ok(Fingerprint { request, credentials });
+        }
+        let halves = [start, next(&mut fields)?];
+        Ok(Digest(halves.as_flattened().try_into().expect("two halves are one digest")).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::call::Scheme;
+
+    const KEY: SecretKey = SecretKey([7; 32]);
+
+    /// From lines of `name: value`.
+    fn headers(text: &str) -> Headers {
+        let pairs = text.lines().map(|line| line.split_once(": ").unwrap());
+        pairs.map(|(name, value)| (name.into(), value.to_owned().into())).collect()
+    }
+
+    fn request(text: &str) -> KeyedRequest {
+        let (method, authority, target, body) = Default::default();
+        let (scheme, headers) = (Scheme::Http, headers(text));
+        let service = ServiceId::from_host("s.t.d", "d").unwrap();
+        let request = Request { method, scheme, authority, target, headers, body };
+        KeyedRequest::new(service, "k".parse().unwrap(), &request)
+    }
+
+    fn is_same(first: &str, second: &str) -> bool {
+        let first = request(first).fingerprint(None, Some(&KEY));
+        request(second).check(&first, None, Some(&KEY)).is_ok()
+    }
+
+    #[test]
+    fn credentials_are_the_same_however_they_are_written() {
+        assert!(is_same("cookie: a=1; b=2\nx-token: t", "x-token: t\ncookie: b=2\ncookie: a=1;"));
+        assert!(is_same("x-api-key: a, b", "x-api-key: a\naccept: */*\nx-api-key: b"));
+        assert!(is_same("idempotency-key: k", "idempotency-key: \"k\""));
+        for other in ["", "cookie: a=1", "cookie: a=2; a=1", "cookie: a=1, a=2", "x-key: a=1; a=2"]
+        {
+            assert!(!is_same("cookie: a=1; a=2", other), "{other}");
+        }
+    }
+
+    #[test]
+    fn the_hash_takes_the_clusters_key_and_outlasts_getting_one() {
+        let alice = request("authorization: alice");
+        let (keyed, unkeyed) = (alice.fingerprint(None, Some(&KEY)), alice.fingerprint(None, None));
+        assert!(alice.check(&keyed, None, None).is_err());
+        assert!(alice.check(&unkeyed, None, Some(&KEY)).is_ok());
+        assert!(request("authorization: bob").check(&unkeyed, None, Some(&KEY)).is_err());
+    }
+
+    #[test]
+    fn an_outcome_stored_without_credentials_is_replayed_unless_it_is_personal() {
+        let alice = request("authorization: alice");
+        let replays = |text| {
+            let response = Response { status: 200, headers: headers(text), body: "".into() };
+            alice.check(&alice.request.into(), Some(&Outcome::Success(response)), None).is_ok()
+        };
+        assert!(replays("content-type: text/plain\nvary: accept\ncache-control: max-age=1"));
+        for text in ["set-cookie: a", "x-token: a", "cache-control: Private", "vary: a, Cookie"] {
+            assert!(!replays(text), "{text}");
+        }
+    }
+
+    #[test]
+    fn both_forms_survive_and_the_first_is_a_digest() {
+        let alice = request("x-user: alice");
+        let old = Fingerprint::from(alice.request);
+        assert_eq!(postcard::to_stdvec(&old), postcard::to_stdvec(&alice.request));
+        let all = (alice.fingerprint(Some(&["x-user".into()]), Some(&KEY)), old, 7_u8);
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()), Ok(all));
+    }
+}
