@@ -12,7 +12,7 @@ use torpor_model::{Code, Instant, Name, Problem};
 use crate::config::TICK;
 
 /// So many calls of one tenant at once are not left for a tick to find, nor to a stale share.
-pub(super) const BURST_CALLS: u64 = 4;
+pub(crate) const BURST_CALLS: u64 = 4;
 /// Short calls come and go, so a node counts as wanting the most that it has wanted in this time.
 const PEAK_LASTS: Duration = TICK.saturating_mul(2);
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use torpor_model::tenant::{KEY_VALUE_BYTES_DEFAULT, Quota};
 use torpor_model::{Instant, Name};
 
+use crate::accounts::share::BURST_CALLS;
 use crate::accounts::standing::SHARE_REFRESH;
 use crate::accounts::{Demand, Share, Standing};
 use crate::map::{Hash, NodeId};
@@ -35,6 +36,8 @@ struct Holding {
     wanted: u64,
     /// What the node runs, or was given and wants. No other node is given these.
     held: u64,
+    /// Its share, with the slack.
+    given: u64,
     at: Instant,
 }
 
@@ -51,8 +54,9 @@ fn share(quota: u64, wanted: u64, others: &BTreeMap<NodeId, Holding>) -> Share {
     }
     let free = quota.saturating_sub(others.values().map(|other| other.held).sum());
     let most = left.div_ceil(rivals).min(free).max(1);
-    // Slack spares a node most waits. It is kept from no other, so it must be small.
-    let slack = most.saturating_sub(wanted) / (2 * nodes);
+    // Slack spares a node most waits. It is kept from no other that wants it, so it must be small.
+    let given = others.values().map(|other| other.given.max(other.held)).sum::<u64>();
+    let slack = (quota.saturating_sub(given + wanted) / (2 * nodes)).min(wanted.max(BURST_CALLS));
     Share { quota, calls: (wanted + slack).clamp(1, most), is_capped: wanted > most }
 }
 
@@ -90,7 +94,8 @@ impl Demands {
             let holdings = self.calls.entry(tenant.clone()).or_default();
             holdings.remove(&node);
             let share = share(quota, wanted, holdings);
-            let holding = Holding { wanted, held: running.max(wanted.min(share.calls)), at: now };
+            let held = running.max(wanted.min(share.calls));
+            let holding = Holding { wanted, held, given: share.calls, at: now };
             holdings.extend((wanted > 0).then_some((node, holding)));
             share
         });
@@ -136,7 +141,7 @@ mod tests {
     #[test]
     fn no_node_is_capped_while_the_quota_has_room() {
         let mut ask = leader();
-        assert_eq!(ask(1, [1, 2], 0), (51, false));
+        assert_eq!(ask(1, [1, 2], 0), (6, false));
         assert_eq!([ask(2, [1, 98], 0), ask(2, [98, 99], 0)], [(98, false), (98, true)]);
         ask(2, [0, 0], 0);
         assert_eq!(ask(1, [2, 100], 0), (100, false));

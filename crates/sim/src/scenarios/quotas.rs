@@ -3,19 +3,24 @@
 use std::time::Duration;
 
 use torpor_core::map::NodeId;
+use torpor_core::note::Note;
 use torpor_model::tenant::Quota;
 use torpor_model::{Code, Instant, ServiceId};
 
-use super::calls;
 use super::load::add_tenant;
+use super::{calls, measure, succeeded};
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
+use crate::rare::State;
 use crate::world::{Script, World, failure};
 
 const QUOTA: u64 = 50;
 const CALL: Duration = secs(2);
 /// By then a node has given back what its calls held.
 const GIVING_BACK: Duration = ms(350);
+/// What each node may start before it has heard of the flood at the others.
+const UNASKED_CALLS: u64 = 5;
+const FLOOD: Duration = secs(6);
 
 pub fn play(world: &mut World) -> Script {
     world.wait_until_ready()?;
@@ -35,6 +40,13 @@ pub fn play(world: &mut World) -> Script {
         world.run_for(CALL + GIVING_BACK);
     }
     forbid_refusals(world, start, "below the quota")?;
+
+    // The thinner flood takes many asks to reach the quota, each of which admits calls.
+    for (each, asks_per_second) in [(1, 4), (20, 2)] {
+        let asks = flood(world, &service, &nodes, each)?;
+        let most = asks_per_second * FLOOD.as_secs() * nodes.len() as u64;
+        measure(world, &format!("asks, of {each} a time"), asks, most)?;
+    }
 
     burst(world, &service, nodes[0], QUOTA + 10);
     world.run_for(ms(100));
@@ -63,5 +75,26 @@ fn forbid_refusals(world: &World, since: Instant, when: &str) -> Script {
     match later.find(|call| call.answer().is_some_and(|answer| is_refused(answer.code))) {
         Some(call) => Err(failure("WrongQuota", format_args!("refused {when}: {call:?}"))),
         None => Ok(()),
+    }
+}
+
+/// Sends each node `each` calls every 20 ms, and returns how often nodes asked for shares.
+fn flood(world: &mut World, service: &ServiceId, nodes: &[NodeId], each: u64) -> Script<u64> {
+    let asks = |world: &World| world.reached.get(&State::Note(Note::StandingAsked)).copied();
+    let (start, asked) = (world.now, asks(world));
+    while world.now < start + FLOOD {
+        nodes.iter().for_each(|node| burst(world, service, *node, each));
+        world.run_for(ms(20));
+    }
+    let asked = asks(world).unwrap_or(0) - asked.unwrap_or(0);
+    world.run_for(CALL + secs(2));
+
+    let ran: Vec<_> = calls(world).filter(|call| call.start >= start && succeeded(call)).collect();
+    let beside = |at: Instant| ran.iter().filter(|it| it.start <= at && at < it.end).count() as u64;
+    let peak = ran.iter().map(|call| beside(call.start + CALL / 2)).max().unwrap_or(0);
+    world.report.figures.insert(format!("most calls at once, of {each} a time"), peak);
+    match (QUOTA * 9 / 10..=QUOTA + UNASKED_CALLS * nodes.len() as u64).contains(&peak) {
+        true => Ok(asked),
+        false => Err(failure("WrongQuota", format_args!("{peak} calls ran under {QUOTA}"))),
     }
 }
