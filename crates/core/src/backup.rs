@@ -27,6 +27,7 @@ use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, Read, Vote};
 use crate::event::Effect;
 use crate::io::Io;
 use crate::map::{GroupId, Hash, NodeId};
+use crate::planted::{Bug, Planted};
 use crate::schedule::WallTime;
 use crate::state::{self, Command, Found, GroupTime, Query, RescueCommand, Row, Unsettled};
 
@@ -97,6 +98,7 @@ pub struct Walk {
     /// By the starts of their shards.
     marks: BTreeMap<Hash, Mark>,
     parts: Vec<Part>,
+    planted: Planted,
 }
 
 pub enum Step {
@@ -111,9 +113,9 @@ pub enum Step {
 }
 
 impl Walk {
-    pub fn new(backup: u64) -> Walk {
+    pub fn new(backup: u64, planted: Planted) -> Walk {
         let cursor = Some(Cursor { backup, start: Hash(0), after: None, pass: Pass::Marks });
-        Walk { cursor, pinned: None, marks: BTreeMap::new(), parts: Vec::new() }
+        Walk { cursor, pinned: None, marks: BTreeMap::new(), parts: Vec::new(), planted }
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
@@ -156,7 +158,8 @@ impl Walk {
                     }
                     None => _ = self.pass_over(&range),
                 }
-                let found = keys.rows.into_iter();
+                let found =
+                    keys.rows.into_iter().filter(|_| !self.planted.has(Bug::KeysOfOneMoment));
                 let place = Part::place_of(self.parts.iter().copied(), start);
                 Step::Amend(place, Row::amendments(found, unix_ms))
             }

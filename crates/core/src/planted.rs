@@ -102,6 +102,16 @@ bugs! {
     ReadyWhenRemoved,
     /// A leader lets tenants store whatever the replicas' disks have left.
     NoReserve,
+    /// A backup keeps each key as it was when its own shard was read.
+    KeysOfOneMoment,
+    /// A shard that is restored or recovered believes the operator's clock alone.
+    ResumeByOneClock,
+    /// Generation numbers skip by a fixed count, if they have skipped before.
+    FixedGenerationSkip,
+    /// A recovery leaves good the tokens whose revocation it may have lost.
+    RecoveryRevivesTokens,
+    /// A recovery keeps the outcomes that its survivor cannot know to be committed.
+    UncommittedOutcomes,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -82,6 +82,8 @@ scenarios! {
     RootDown        "root-down"         15 "The root is lost in the middle of a move, and calls and deploys go on",
     Backup          "backup"            1 "Random faults and handovers during a backup, from which a cluster of another size is restored",
     Recover         "recover"           1 "A shard loses its quorum and is recovered amid faults, and then its old replicas come back together",
+    Restores        "restores"          1 "Clusters are restored one from another with one wrong clock, and no tick or generation comes twice",
+    StaleSurvivor   "stale-survivor"    3 "A recovery with one wrong clock goes on from a cut-off leader, which missed outcomes, ticks and a revocation",
     HinderedRecovery "hindered-recovery" 5 "The survivor that a recovery goes on from lacks code, and has no room or loses the other survivor",
     CutAfterRecovery "cut-after-recovery" 15 "A recovered shard waits for its backup while a zone is cut off, and only the members that were given up are dead",
     Fleet           "fleet"             10 "10 services per node squared; idle costs are counted, and then nodes join and drain",

@@ -287,7 +287,7 @@ pub fn apply(
         Command::Change(command) => change(command, Rules::Current)?,
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant(command) => command.apply(rows, &mut clock)?,
-        Command::Rescue(command) => command.apply(rows).map(|()| Found::Nothing)?,
+        Command::Rescue(command) => command.apply(rows, planted).map(|()| Found::Nothing)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, planted)?,
         Command::PutTenant { tenant } => Found::Stored { created: roster::create(rows, &tenant)? },

@@ -12,6 +12,7 @@ use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 use super::{home, placement, schedules, tenants, unsettled};
 use crate::map::{ClusterMap, Hash};
+use crate::planted::{Bug, Planted};
 
 /// How far numbers skip at the least, even if the clock is wrong.
 const GENERATIONS_SKIPPED_MIN: u64 = 1_000_000;
@@ -67,7 +68,7 @@ impl Resumed {
 }
 
 impl RescueCommand {
-    pub(super) fn apply(self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
+    pub(super) fn apply(self, rows: &mut impl RowsMut, planted: Planted) -> Result<(), DiskError> {
         match self {
             RescueCommand::Resume { unix_ms } => {
                 let least = Resumed::load(rows)?.generation.0 + GENERATIONS_SKIPPED_MIN;
@@ -83,12 +84,15 @@ impl RescueCommand {
             RescueCommand::Reopen { operator_ms, suspend_tokens } => {
                 let earlier = Resumed::load(rows)?.generation.0;
                 let generation = Generation(match operator_ms {
+                    _ if planted.has(Bug::FixedGenerationSkip) && earlier > 0 => {
+                        earlier + GENERATIONS_SKIPPED_MIN
+                    }
                     now_ms if now_ms > earlier.max(GENERATIONS_SKIPPED_MIN) => now_ms,
                     // A clock is wrong, or was. It still tells two restores of one backup apart.
                     now_ms => earlier + GENERATIONS_SKIPPED_MIN + now_ms % GENERATIONS_SKIPPED_MIN,
                 });
                 resumed_key().put(rows, &Resumed { generation, tick_ms: 0 })?;
-                if suspend_tokens {
+                if suspend_tokens && !planted.has(Bug::RecoveryRevivesTokens) {
                     for_each_row(rows, Space::Token, tenants::suspend_token)?;
                 }
                 let backed_up_ms = backed_up_key().get(rows)?.unwrap_or_default();

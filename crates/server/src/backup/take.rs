@@ -62,7 +62,7 @@ pub async fn back_up(
     post: impl Post,
     progress: impl Fn(Tally),
 ) -> anyhow::Result<(Manifest, Tally)> {
-    let mut walk = Walk::new(u64::from_le_bytes(token::random()));
+    let mut walk = Walk::new(u64::from_le_bytes(token::random()), Default::default());
     let id = walk.cursor().expect("it has not begun").backup;
     // Before the folder is touched, so that a wrong token or address leaves nothing behind.
     let RowsAnswer { cluster, domain, engine, page } = ask_rows(&walk, &post).await?;

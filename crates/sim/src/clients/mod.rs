@@ -24,7 +24,7 @@ pub use self::calls::CallDraft;
 pub use self::control::ControlResult;
 pub use self::data::{KEYS, STORE, signer};
 pub use self::noise::Stream;
-pub use self::tenants::SECRET_KEY;
+pub use self::tenants::{SECRET_KEY, act};
 use crate::world::World;
 
 /// From an answer to whatever its client does next, which so comes strictly after it.

@@ -60,7 +60,7 @@ pub fn plan(world: &mut World, span: std::time::Duration) -> Taking {
     world.after(delay, move |world| {
         let decided = world.clients.keys.iter().filter(|(_, decided)| **decided);
         let decided = decided.map(|(key, _)| key.clone()).collect();
-        let (walk, started) = (Walk::new(world.next_id()), world.now);
+        let (walk, started) = (Walk::new(world.next_id(), world.plan.planted), world.now);
         let (signers, reading, shards) = Default::default();
         *shared.borrow_mut() = Some(Backup { walk, started, decided, signers, reading, shards });
         sign(world, shared.clone());

@@ -25,6 +25,8 @@ pub struct Break {
     pub gaps: BTreeMap<ServiceId, (Generation, Generation)>,
     /// The calls that old replicas took, by number.
     pub stranded: BTreeMap<u64, (ServiceId, CallKey)>,
+    /// From when each service that was not spared has data that is known again.
+    emptied: BTreeMap<ServiceId, Instant>,
     /// The services, and the keys used before, whose shards may lose nothing.
     spared: BTreeSet<ServiceId>,
     spared_keys: BTreeSet<(ServiceId, CallKey)>,
@@ -45,6 +47,7 @@ pub fn take_stock(
         at: world.now,
         gaps: BTreeMap::new(),
         stranded: BTreeMap::new(),
+        emptied: BTreeMap::new(),
         spared: spared.cloned().collect(),
         spared_keys: world.clients.keys.keys().cloned().collect(),
     };
@@ -76,6 +79,7 @@ pub fn take_stock(
         if !is_spared || world.plan.scenario != Scenario::Recover {
             let delete = world.keyed_change(service.clone(), Change::Delete);
             world.ask(None, &delete)?.map_err(|problem| failure("NoProgress", problem))?;
+            gap.emptied.insert(service.clone(), world.now);
             world.deploy(&service, None)?;
         }
     }
@@ -159,7 +163,9 @@ impl Break {
             Record::Run(it) => it.start > self.at && !self.stranded.contains_key(&it.call),
             Record::Read(it) => counts(&it.service, it.start),
             Record::ScheduleRead(it) => counts(&it.service, it.start),
-            Record::Access(it) => counts(&it.service, it.start),
+            Record::Access(it) => {
+                self.spared.contains(&it.service) || it.start > self.emptied[&it.service]
+            }
         });
         world.history = counted.cloned().collect();
     }

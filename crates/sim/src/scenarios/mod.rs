@@ -18,6 +18,7 @@ mod placement;
 mod quotas;
 mod reboots;
 mod recovery;
+mod rescues;
 mod rolling;
 mod schedules;
 mod slowness;
@@ -52,6 +53,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
         Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::Recover => recovery::setup(calm(&[1, 2, 3, 3, 3, 4, 5, 5, 10, 12]), dice),
+        Scenario::Restores => calm(&[1, 3]),
+        Scenario::StaleSurvivor => calm(&[3, 5]),
         Scenario::HinderedRecovery => calm(&[5]),
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
@@ -101,6 +104,8 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Backup => random(world),
         Scenario::Recover => return recovery::play(world),
+        Scenario::Restores => return rescues::restores(world),
+        Scenario::StaleSurvivor => return rescues::stale_survivor(world),
         Scenario::HinderedRecovery => return hindered::play(world),
         Scenario::CutAfterRecovery => return placement::cut_after_recovery(world),
         Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),

@@ -7,6 +7,7 @@ use super::Replica;
 use crate::consensus::rejoin::Rejoin;
 use crate::disk::Trust;
 use crate::io::Io;
+use crate::planted::Bug;
 use crate::state::placement::released_to;
 use crate::state::{self, Command, RescueCommand};
 
@@ -25,8 +26,9 @@ impl Replica {
         let log = &mut self.raft.raft.raft_log;
         let tail = log.entries(log.committed + 1, None, GetEntriesContext::empty(false));
         let tail = tail.expect("it is kept").into_iter().map(|entry| entry.data);
+        let doubts = may_lose && !io.planted(Bug::UncommittedOutcomes);
         let kept = tail.take_while(|data| released_to(data).is_none());
-        let kept = kept.map(|data| if may_lose { state::without_outcome(&data) } else { data });
+        let kept = kept.map(|data| if doubts { state::without_outcome(&data) } else { data });
         let last = state::encode(Default::default(), &Command::Rescue(command));
         let entry = |(data, index)| Entry { term, index, data, ..Entry::default() };
         let entries: Vec<_> = kept.chain([last]).zip(log.committed + 1..).map(entry).collect();

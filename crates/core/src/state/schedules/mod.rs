@@ -256,7 +256,7 @@ impl ScheduleCommand {
             }
             ScheduleCommand::Resume { reached_ms, latest_ms } => {
                 Resumed::skip_to(rows, reached_ms)?;
-                Resumption::close(rows, &mut timeline, (reached_ms, latest_ms))?;
+                Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), planted)?;
             }
             ScheduleCommand::Record(batch) => {
                 batch.into_iter().try_for_each(|ended| record(rows, ended, &timeline))?;

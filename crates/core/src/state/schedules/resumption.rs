@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::limits::SCHEDULE_DELAY_MAX;
 
 use super::timeline::Timeline;
+use crate::planted::{Bug, Planted};
 use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
 
 /// The old replicas' clocks may have been this far ahead of those that are asked.
@@ -53,10 +54,13 @@ impl Resumption {
         rows: &mut impl RowsMut,
         timeline: &mut Timeline,
         (reached_ms, latest_ms): (u64, u64),
+        planted: Planted,
     ) -> Result<(), DiskError> {
         let Some(Open { earliest_ms, operator_ms }) = Resumption::load(rows)?.open else {
             return Ok(());
         };
+        let [reached_ms, latest_ms] = [reached_ms, latest_ms]
+            .map(|it| if planted.has(Bug::ResumeByOneClock) { operator_ms } else { it });
         let credible = [operator_ms, latest_ms].into_iter().filter(|it| *it >= earliest_ms);
         let certain_ms = credible.min().unwrap_or(earliest_ms);
         timeline.bar((earliest_ms, certain_ms + SKEW_MS));

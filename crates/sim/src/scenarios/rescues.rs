@@ -1,0 +1,207 @@
+//! Restores and recoveries that go on from a state which is known to be old, with one wrong clock.
+
+use std::collections::BTreeSet;
+
+use torpor_check::history::{FiringRun, Record};
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::map::NodeId;
+use torpor_core::state::TenantAction;
+use torpor_model::recovery::{RecoverBody, RecoveryPlan};
+use torpor_model::tenant::TokenId;
+use torpor_model::{Code, Digest, Generation, Outcome, ServiceId};
+
+use super::backup::{self, Backup};
+use super::losses::take_stock;
+use super::recovery::{self, FOR_GOOD, tally};
+use super::schedules::deploy_ticking;
+use super::{calls, prepare};
+use crate::clients::{CallDraft, act};
+use crate::clock::true_unix_ms;
+use crate::dice::{ms, secs};
+use crate::network::Barrier;
+use crate::setup::Setup;
+use crate::world::{Script, World, failure};
+
+const RESTORES: u32 = 4;
+const DAY_MS: i64 = 24 * 3600 * 1000;
+const ERRORS_MS: [i64; 4] = [-DAY_MS, -120_000, 120_000, DAY_MS];
+
+/// What all the clusters that come from one have done.
+struct Lineage {
+    ticking: ServiceId,
+    changing: ServiceId,
+    fired: BTreeSet<u64>,
+    highest: Generation,
+    clocks_were_right: bool,
+}
+
+fn firings(world: &World) -> impl Iterator<Item = &FiringRun> {
+    world
+        .history
+        .iter()
+        .filter_map(|it| if let Record::FiringRun(it) = it { Some(it) } else { None })
+}
+
+fn start_ticking(world: &mut World) -> Script<ServiceId> {
+    let service = world.name_services(1).remove(0);
+    deploy_ticking(world, &service, &["/echo".into()], secs(3600))?;
+    world.run_for(secs(2));
+    Ok(service)
+}
+
+/// Sets the operator's clock wrong, or that of one of `nodes`, or none. Returns the operator's reading.
+fn set_one_clock_wrong(world: &mut World, nodes: &[NodeId]) -> u64 {
+    let (unix_ms, error_ms) = (true_unix_ms(world.now), world.dice.pick(&ERRORS_MS));
+    match world.dice.number(0..=2) {
+        0 => return unix_ms.saturating_add_signed(error_ms),
+        1 => world.machines[world.dice.pick(nodes)].clock.set_wall_error(error_ms),
+        _ => {}
+    }
+    unix_ms
+}
+
+/// Lets the wrong clock do its worst, and puts it right. The present tick must then fire.
+fn await_ticks(world: &mut World) -> Script {
+    let wrong_for = world.dice.pick(&[secs(1), secs(5), secs(5), secs(130)]);
+    world.run_for(wrong_for);
+    world.machines.0.iter_mut().for_each(|machine| machine.clock.put_right());
+    let since_ms = true_unix_ms(world.now);
+    // A clock that was ahead has fired the ticks of some later stretch already.
+    let spent = firings(world).any(|it| (since_ms..since_ms + 10_000).contains(&it.tick_unix_ms));
+    world.run_for(secs(10));
+    let present = since_ms + 1000..true_unix_ms(world.now);
+    match spent || firings(world).any(|it| present.contains(&it.tick_unix_ms)) {
+        true => Ok(()),
+        false => Err(failure("TicksHeldBack", format_args!("none of {present:?} fired"))),
+    }
+}
+
+/// Each restored cluster is lost in turn. Some are backed up first, so some backups are restored twice.
+pub fn restores(world: &mut World) -> Script {
+    let changing = prepare(world)?.remove(0);
+    let ticking = start_ticking(world)?;
+    world.call_until_success(NodeId(1), &ticking)?;
+    let (fired, highest) = Default::default();
+    let mut lineage = Lineage { ticking, changing, fired, highest, clocks_were_right: true };
+    live_and_restore(world, None, RESTORES, &mut lineage)
+}
+
+fn live_and_restore(
+    world: &mut World,
+    earlier: Option<&Backup>,
+    restores_left: u32,
+    lineage: &mut Lineage,
+) -> Script {
+    let mut own = None;
+    if earlier.is_none() || world.dice.percent(40) {
+        let taking = backup::plan(world, ms(100));
+        own = Some(backup::finish(world, &taking)?);
+    }
+    world.deploy(&lineage.changing, None)?;
+    let generation = world.clients.acknowledged[&lineage.changing];
+    let highest = std::mem::replace(&mut lineage.highest, generation);
+    if generation == highest || (generation < highest && lineage.clocks_were_right) {
+        return Err(failure("GenerationReused", format_args!("{generation} after {highest}")));
+    }
+    world.run_for(secs(4));
+    let of_ticking = |run: &&FiringRun| run.service == lineage.ticking;
+    // What a clock that was ahead fired early is known only to the backups that came after it.
+    let now_ms = true_unix_ms(world.now);
+    for run in firings(world).filter(of_ticking).filter(|run| run.tick_unix_ms <= now_ms) {
+        if !lineage.fired.insert(run.tick_unix_ms) {
+            return Err(failure("FiredTwice", format_args!("{run:?}, before and after a restore")));
+        }
+    }
+    let Some(restores_left) = restores_left.checked_sub(1) else { return Ok(()) };
+    let backup = own.as_ref().or(earlier).expect("the first cluster was backed up");
+    let count = world.dice.pick(&[1, 3, 5]);
+    backup::with_restored(world, backup, Setup::calm(count), |new, _| {
+        let operator_ms = set_one_clock_wrong(new, &new.nodes().collect::<Vec<_>>());
+        let has_jumped = new.machines.0.iter().any(|machine| machine.clock.has_jumped());
+        lineage.clocks_were_right &= !has_jumped && operator_ms == true_unix_ms(new.now);
+        backup.found(new, operator_ms);
+        new.wait_until_ready()?;
+        await_ticks(new)?;
+        live_and_restore(new, Some(backup), restores_left, lineage)
+    })
+}
+
+/// A minority with a shard's leader is cut off, the others go on without it, and then only it is left.
+pub fn stale_survivor(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    let ticking = start_ticking(world)?;
+    let (tenant, token) = (service.tenant.clone(), Digest::of(b"revoked"));
+    let add = TenantAction::AddToken { token, label: String::new(), unix_ms: 0 };
+    world.ask(None, &act(tenant.clone(), add))?.map_err(|it| failure("NoProgress", it))?;
+    world.run_for(secs(1));
+
+    let shard = world.shard_of(&ticking);
+    let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
+    let mut lost: Vec<_> = world.nodes().filter(|node| *node != leader).collect();
+    world.dice.shuffle(&mut lost);
+    let mut survivors = lost.split_off(world.map.quorum(shard));
+    survivors.push(leader);
+    let (from, to) = (survivors.iter().copied().collect(), lost.iter().copied().collect());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, FOR_GOOD);
+
+    let keyed =
+        |world: &mut World| CallDraft { key: Some(world.new_key()), ..CallDraft::plain(&service) };
+    let drafts: Vec<_> = (0..12).map(|_| keyed(world)).collect();
+    for draft in &drafts {
+        world.call(
+            leader,
+            CallDraft { timeout: Some(ms(100)), ..draft.clone() },
+            Box::new(|_, _| {}),
+        );
+    }
+    world.run_for(secs(5));
+    drafts.iter().for_each(|draft| _ = world.call(lost[0], draft.clone(), Box::new(|_, _| {})));
+    let revoke = TenantAction::RevokeToken { id: TokenId::of(token), unix_ms: 0 };
+    world
+        .ask(Some(lost[0]), &act(tenant.clone(), revoke))?
+        .map_err(|it| failure("NoProgress", it))?;
+    world.wait_for_answers()?;
+
+    let before = recovery::begin(world);
+    lost.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
+    world.shunned.extend(&lost);
+    world.run_for(secs(3));
+    let operator_ms = set_one_clock_wrong(world, &survivors);
+    let plans = recover(world, operator_ms)?;
+    await_ticks(world)?;
+    if world.ask(None, &ControlRequest::CheckToken { tenant, token })?.is_ok() {
+        return Err(failure("WrongToken", "a recovery revived one that was revoked"));
+    }
+    drafts.into_iter().try_for_each(|draft| audit_replay(world, draft))?;
+    take_stock(world, before, &plans)?.cut_out(world);
+    Ok(())
+}
+
+fn recover(world: &mut World, operator_ms: u64) -> Script<Vec<RecoveryPlan>> {
+    let mut body = RecoverBody { unix_ms: Some(operator_ms), ..RecoverBody::default() };
+    let mut plans = Vec::new();
+    for _ in ["shown", "confirmed"] {
+        let reply = recovery::ask(world, body.clone())?;
+        let Ok(ControlReply::Recovery(plan)) = reply else {
+            return Err(failure("NoProgress", format_args!("the recovery got {reply:?}")));
+        };
+        body.confirm = Some(plan.code.clone());
+        plans.push(plan);
+    }
+    Ok(plans)
+}
+
+/// A key may be forgotten, or lost. But it never replays an outcome that its client did not get.
+fn audit_replay(world: &mut World, CallDraft { service, key, .. }: CallDraft) -> Script {
+    let request = ControlRequest::Outcome { service, key: key.clone().expect("it has one") };
+    let Ok(ControlReply::Outcome(reply)) = world.ask(None, &request)? else { return Ok(()) };
+    let code =
+        if let Outcome::Problem(problem) = &reply.outcome { Some(problem.code) } else { None };
+    let mut told = calls(world).filter(|call| call.key == key).filter_map(|call| call.answer());
+    if code != Some(Code::LeaseLost) && !told.any(|answer| answer.code == code) {
+        return Err(failure("TwoOutcomes", format_args!("{request:?} got {reply:?}")));
+    }
+    drop(told);
+    tally(world, "outcomes that a stale survivor had");
+    Ok(())
+}
