@@ -35,6 +35,10 @@ second keeps a build from starting the next.
 **The client pulls from registries**, not the nodes, which then need no outbound access and no credentials. It has been
 tested only against a mock.
 
+**A login names its hosts.** One password for all registries went to whichever was pulled from. Container tools send a registry's password to any token service
+that it names. We send it only to hosts on its own line, which costs Docker Hub's users one more host, and the error names it. Looking the login up by the token
+service's host would be worse: any registry could name that service, and be handed the token.
+
 **Guessed wrong: CRLF.** A test said that line endings change nothing, but its manifest had no string of several lines.
 The TOML parser keeps the CR in those, so a variable differed by where the manifest was saved, and a build command
 broke. The manifest is now read with LF throughout.

@@ -85,6 +85,12 @@ The home is the replica with the highest rendezvous hash among those that advert
 have answered within 250 ms. A failed home's services thus spread evenly over the other four, with
 nothing to agree on.
 
+## A removed node
+
+Peers shut a removed node out, so it never gets the map that says so, and with no shard it had no lease to lose: it stayed ready for good. Telling it in the
+refused handshake would miss one that only accepts connections, or that is cut off. Instead a node with no shard is ready only while it is not leaving and
+hears a node that serves, and the root removes one that answers only once it says that it is not ready.
+
 ## The root
 
 The root group holds the members and plans the moves; [handover.md](handover.md) has the protocol. Each node caches the map

@@ -32,6 +32,33 @@ tenants, but a storm over 40,000 would pay it thousands of times a second. Now a
 row, or have several calls at once, and a new leader lists the tenants that have quotas, and answers for all others from
 memory.
 
+### Refusing only on fresh word
+
+A node first refused by whatever share it had, and only then asked again. With a quota of 50, 48 calls on one node left another a share of 1, and 30 s
+later that one refused 5 of 6 calls. A raised quota was ignored in the same way. No simulated check judged a refusal of a call for its quota.
+
+| A call that is past an old share | Verdict |
+|---|---|
+| Is admitted while the node asks | Any burst after a quiet second passes the quota whole. |
+| Waits for an ask that began after it came | Exact, but a flood then asks once per round trip. |
+| Is refused until the leader recalls the share | A new message, and a wait for silent nodes at each raise |
+| Waits, unless the leader has *capped* the share within 1.5 s (chosen) | A cap is a lease. A change of quotas is acknowledged once it has run out, which needs no message. |
+
+Key-value writes follow the same rule: one that an old quota refuses is sent again under a fresh one.
+
+Shares in proportion to demand could not stay. A capped node sees only one call more than its share, so a small share never grew, and a new one was given
+while others still ran their calls. Now those that want most get equal shares, out of what no other node holds.
+
+In the `quotas` scenario, with a quota of 50 on five nodes and calls of 2 s:
+
+| Slack that a node gets beyond what it wants | Most calls at once |
+|---|---|
+| Half of the free room, divided by the nodes | 98, as each node got the same room |
+| The same of what no other was given, and at most its own demand | 57 |
+
+A flood of 250 calls a second caused 47 asks in 6 s, and one of 5,000 caused 36. We first let a node give its share back early only once a second, to bound
+asks. Calls that ended over two ticks then kept other nodes capped, in 4 seeds of 40. It now does so whenever its calls have halved, which no flood causes.
+
 ## Audit
 
 An entry in the tenant's shard would be a second commit, which can be lost. So it lies in the service's shard, is written

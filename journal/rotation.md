@@ -17,6 +17,14 @@ expiry or a list of revocations, it voids nothing.
 Each update has a signature by the old authority and by the new, so the command keeps no record of how far it got. It starts
 from the first step again, which is harmless. The key of secrets is derived from `ca.key`, so that file stays and only stops signing.
 
+## Dates, and whose names count
+
+Certificates that never expire still carry two dates, 1975 and 4096, and a machine without a clock battery starts in 1970, so it could link to nobody. Earlier
+dates would mend only new certificates. Members' certificates are checked as of a fixed time instead.
+
+A member's certificate is good at any address. Clients first granted that to any name under `torpor.internal`, which a company's authority can sign too. Granting
+it only with a cluster file would have broken tenants, who have just `ca.pem`. So it is checked against those authorities of the user's file that a cluster made.
+
 ## Old credentials that come back
 
 Each node had the token's digest only from its own files. On real processes, a node that was made again from its join token took the
