@@ -42,6 +42,7 @@ mod secrets;
 mod sharing;
 mod simulator;
 mod stickiness;
+mod storage;
 mod tenants;
 mod tls;
 mod unread;

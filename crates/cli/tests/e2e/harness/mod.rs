@@ -7,6 +7,7 @@ mod network;
 mod origin;
 pub mod process;
 pub mod raw;
+mod small_disks;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ pub use self::command::{Ran, admitted, run, torpor};
 pub use self::http::{Answer, Ask};
 pub use self::network::{Link, Network};
 pub use self::origin::{OPEN_LOOPBACK, Origin};
+pub use self::small_disks::SmallDisks;
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
