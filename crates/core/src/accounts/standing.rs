@@ -250,14 +250,14 @@ pub(crate) fn of_storage(tenant: &Name, io: &mut Io) -> Option<(Standing, bool)>
     let known = io.accounts.standings.known.get(tenant)?;
     known.standing.storage_bytes?;
     let (standing, is_stale) = (known.standing, matches!(known.basis(io.now), Basis::Stale));
-    keep_current(tenant, io);
+    refresh(tenant, sampled_demand(tenant, io), false, io);
     Some((standing, is_stale))
 }
 
-/// Asks if that is due.
-pub(crate) fn keep_current(tenant: &Name, io: &mut Io) {
+/// The tenant stores much more than it did, so even a quota that was set just now must bind it.
+pub(crate) fn grew(tenant: &Name, io: &mut Io) {
     if io.accounts.standings.has_room_for(tenant) {
-        refresh(tenant, sampled_demand(tenant, io), false, io);
+        refresh(tenant, sampled_demand(tenant, io), true, io);
     }
 }
 

@@ -79,7 +79,7 @@ impl Storage {
                 meter::record_growth(tenant, *bytes, io);
             }
             if *bytes > 0 {
-                standing::keep_current(tenant, io);
+                standing::grew(tenant, io);
             }
         }
     }
