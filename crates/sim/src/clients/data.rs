@@ -50,6 +50,8 @@ struct Guest {
     wakes: Instant,
     /// The only operation that it makes.
     only: Option<KeyValueOp>,
+    /// It runs among old replicas. If a write of it shows after the recovery, nothing explains that.
+    is_stranded: bool,
     actor: Actor,
 }
 
@@ -130,6 +132,8 @@ impl World {
             let (deadline, actor) = (self.machines[node].clock.when(limit), actor.clone());
             let (service, wakes) =
                 (activation.service.clone(), self.now + sleep_of(&activation.request));
+            let is_stranded = self.observer.stranded_since.is_some()
+                && self.clients.resumed_at.get(&service) > Some(&activation.lease.generation);
             let signed = target.split('/').find_map(|part| part.strip_prefix(SIGNS));
             let only = match signed {
                 Some(key) => Some(KeyValueOp::Set(vec![(key.into(), key.to_owned().into())])),
@@ -137,7 +141,16 @@ impl World {
                     (target == READER_PATH).then(|| KeyValueOp::Get(KEYS.map(Into::into).into()))
                 }
             };
-            self.plan_operation(Guest { node, id, service, deadline, wakes, only, actor });
+            self.plan_operation(Guest {
+                node,
+                id,
+                service,
+                deadline,
+                wakes,
+                only,
+                is_stranded,
+                actor,
+            });
         }
     }
 
@@ -235,6 +248,9 @@ impl World {
     }
 
     fn record_operation(&mut self, operation: Operation, reply: Option<KeyValueReply>) {
+        if operation.guest.is_stranded {
+            return;
+        }
         let Operation { guest: Guest { node, service, deadline, actor, .. }, op, start, is_late } =
             operation;
         let (holder, end) = (node_index(node), reply.is_some().then_some(self.now));
