@@ -45,6 +45,8 @@ pub(super) struct Activity {
     /// The requests at each stage.
     stages: [usize; 5],
     idle_since: Instant,
+    /// When its client last helped an upload or an answer along.
+    moved_at: Instant,
     /// When each large answer was ready, oldest first. Its `Exchange` keeps the other half alive.
     untaken: Vec<(Instant, Weak<()>)>,
 
@@ -63,8 +65,9 @@ pub(super) struct Activity {
     /// The heads of answers since hyper last wrote all that it had.
     unsent_bytes: usize,
     exchange_bytes: usize,
-    /// HTTP/1 keeps the buffer that its widest answers needed.
-    widest_bytes: usize,
+    /// What HTTP/1's two buffers have grown by.
+    input_growth: usize,
+    output_growth: usize,
     backlog_since: Option<Instant>,
     /// What its listener has counted for it.
     pub charged_bytes: usize,
@@ -119,6 +122,7 @@ impl Shared {
         Shared(Arc::new(Mutex::new(Activity {
             stages: Default::default(),
             idle_since: Instant::now(),
+            moved_at: Instant::now(),
             untaken: Vec::new(),
             is_http2: false,
             is_quiet: true,
@@ -130,7 +134,8 @@ impl Shared {
             unsent_bytes: 0,
             exchange_bytes: 0,
             backlog_since: None,
-            widest_bytes: 0,
+            input_growth: 0,
+            output_growth: 0,
             charged_bytes: 0,
             polls: 0,
             waker: None,
@@ -186,7 +191,7 @@ impl Activity {
         self.count(Stage::Unattended) + self.count(Stage::Running) > 0
     }
 
-    pub fn has_unanswered(&self) -> bool {
+    fn has_unanswered(&self) -> bool {
         self.is_working() || self.count(Stage::Uploading) > 0
     }
 
@@ -202,7 +207,22 @@ impl Activity {
 
     pub fn bytes(&self) -> usize {
         let blocked = if self.output == Output::Blocked { BLOCKED_BYTES } else { 0 };
-        self.fixed_bytes + self.widest_bytes + self.backlog_bytes() + blocked
+        self.fixed_bytes + self.input_growth + self.output_growth + self.backlog_bytes() + blocked
+    }
+
+    /// Hyper has been given `bytes` more of HTTP/1.
+    pub fn read_http1(&mut self, bytes: usize) {
+        if !self.has_unanswered() {
+            self.unfinished_bytes += bytes;
+        }
+        // The buffer is up to twice what it holds, and a head keeps an earlier one alive.
+        let needed = 3 * bytes.max(self.unfinished_bytes);
+        self.input_growth = self.input_growth.max(needed.saturating_sub(BUFFER_BYTES));
+    }
+
+    /// Only closing it frees these.
+    pub fn has_large_buffers(&self) -> bool {
+        self.input_growth + self.output_growth > BACKLOG_BYTES / 2
     }
 
     /// Call it when the bytes may have changed.
@@ -211,10 +231,18 @@ impl Activity {
         self.backlog_since = (self.backlog_bytes() > BACKLOG_BYTES).then(since);
     }
 
+    /// How much of its wait it has done nothing. A transfer that moves is only slow.
+    pub fn stalled_for(&self, now: Instant) -> Duration {
+        now - self.backlog_since.unwrap_or(self.idle_since.max(self.moved_at))
+    }
+
     /// The connection's task must be the same every time.
     pub fn begin_poll(&mut self, waker: &Waker) {
         if self.waker.is_none() {
             (self.waker, self.idle_since) = (Some(waker.clone()), Instant::now());
+        }
+        if self.count(Stage::Uploading) + self.count(Stage::Answered) > 0 {
+            self.moved_at = Instant::now();
         }
         (self.polls, self.is_corked) = (self.polls + 1, false);
     }
@@ -222,7 +250,7 @@ impl Activity {
     /// Says whether the connection is to close.
     pub fn end_poll(&mut self) -> bool {
         if !self.is_http2 && self.unsent_bytes > BUFFER_BYTES {
-            self.widest_bytes = self.widest_bytes.max(2 * self.unsent_bytes);
+            self.output_growth = self.output_growth.max(2 * self.unsent_bytes);
         }
         if self.output == Output::Flushed {
             if self.unsent_bytes > BACKLOG_BYTES {

@@ -53,8 +53,6 @@ pub(super) struct Inlet {
     allowance: Allowance,
     source: Source,
     unattended_bytes: usize,
-    /// The most that hyper has had to hold of HTTP/1.
-    buffer_bytes: usize,
     pause: Option<Pin<Box<Sleep>>>,
 }
 
@@ -76,7 +74,6 @@ impl Inlet {
             allowance: Allowance::default(),
             source: Source::Neither,
             unattended_bytes: 0,
-            buffer_bytes: BUFFER_BYTES,
             pause: None,
         }
     }
@@ -97,9 +94,9 @@ impl Inlet {
             self.arrivals.pause();
             return Poll::Pending;
         }
-        let most = match (self.frames.is_http2(), is_full) {
-            (_, true) => BUFFER_BYTES / 2,
-            (true, false) => KEPT_BYTES_MAX,
+        let most = match (self.frames.is_http2(), occupant.is_memory_short()) {
+            (true, _) => KEPT_BYTES_MAX,
+            (false, true) => BUFFER_BYTES - 1,
             (false, false) => HTTP1_READ_BYTES_MAX,
         };
         let (start, frames) = (buf.filled().len(), self.allowance.frames);
@@ -208,20 +205,14 @@ impl Inlet {
 
     /// Counts what hyper holds, now that it has been given `bytes` more, in which `frames` begin.
     fn weigh(&mut self, activity: &mut Activity, bytes: usize, frames: usize) {
-        if self.frames.is_http2() {
-            if !std::mem::replace(&mut activity.is_http2, true) {
-                activity.fixed_bytes += HTTP2_BYTES;
-            }
-            let expanded = FIELD_BYTES * self.frames.unfinished_bytes;
-            activity.unfinished_bytes = expanded.min(4 * HEAD_BYTES_PARSED_MAX);
-            self.unattended_bytes += bytes + FRAME_BYTES * frames;
-            return;
+        if !self.frames.is_http2() {
+            return activity.read_http1(bytes);
         }
-        if !activity.has_unanswered() {
-            activity.unfinished_bytes += bytes;
+        if !std::mem::replace(&mut activity.is_http2, true) {
+            activity.fixed_bytes += HTTP2_BYTES;
         }
-        // The buffer is up to twice what it holds, and a head keeps an earlier one alive.
-        let needed = (3 * bytes.max(activity.unfinished_bytes)).max(self.buffer_bytes);
-        activity.fixed_bytes += needed - std::mem::replace(&mut self.buffer_bytes, needed);
+        let expanded = FIELD_BYTES * self.frames.unfinished_bytes;
+        activity.unfinished_bytes = expanded.min(4 * HEAD_BYTES_PARSED_MAX);
+        self.unattended_bytes += bytes + FRAME_BYTES * frames;
     }
 }

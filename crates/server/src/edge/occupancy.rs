@@ -181,15 +181,15 @@ impl Occupancy {
                 _ if activity.is_evicted() => {}
                 None => staying = staying.with(activity.charged_bytes),
                 Some((loss, waited)) => {
-                    candidates.push((loss, activity.charged_bytes, waited, shared));
+                    let bytes = activity.charged_bytes;
+                    let waste = bytes as u128 * activity.stalled_for(now).as_micros();
+                    candidates.push(((Reverse(loss), waste), bytes, waited, shared));
                 }
             }
         }
         let has_room = !staying.reaches(self.crowded);
         // Those with the best claim to stay come first.
-        candidates.sort_unstable_by_key(|(loss, bytes, waited, _)| {
-            (Reverse(*loss), *bytes as u128 * waited.as_micros())
-        });
+        candidates.sort_unstable_by_key(|(rank, ..)| *rank);
         for (_, bytes, waited, shared) in candidates {
             if !staying.with(bytes).reaches(self.bound.sixteenths(13)) {
                 staying = staying.with(bytes);
@@ -242,6 +242,12 @@ impl Occupant {
         self.unwelcome
             || self.occupancy.closing.has_begun()
             || matches!(*self.charge(), Charge::OverShare)
+            || (self.is_memory_short() && self.activity.lock().has_large_buffers())
+    }
+
+    /// Buffers may then not grow. A connection that is at work is not evicted for them.
+    pub(super) fn is_memory_short(&self) -> bool {
+        self.occupancy.bytes.load(Relaxed) >= self.occupancy.bound.bytes / 2
     }
 
     pub(super) fn is_memory_full(&self) -> bool {

@@ -129,9 +129,9 @@ async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
 }
 
 #[tokio::test]
-async fn connections_that_keep_the_node_waiting_make_room_and_idle_ones_go_first() {
-    let address = start(16, &Shares::new(MIB)).await;
-    let unfinished = b"POST /acme HTTP/1.1\r\nconnection: close\r\ncontent-length: 2\r\n\r\n1";
+async fn connections_that_keep_the_node_waiting_make_room_and_an_upload_that_moves_stays() {
+    let address = start(32, &Shares::new(MIB)).await;
+    let unfinished = b"POST /acme HTTP/1.1\r\nconnection: close\r\ncontent-length: 49\r\n\r\n";
     let mut uploading = TcpStream::connect(address).await.unwrap();
     uploading.write_all(unfinished).await.unwrap();
     let mut flood = Vec::new();
@@ -140,15 +140,34 @@ async fn connections_that_keep_the_node_waiting_make_room_and_idle_ones_go_first
         flood.last_mut().unwrap().write_all(start).await.unwrap();
     }
     assert!(post(address, "", 1).await.ends_with("got 1"));
-    let mut answer = String::new();
-    uploading.write_all(b"2").await.unwrap();
-    uploading.read_to_string(&mut answer).await.unwrap();
-    assert!(answer.ends_with("got 2"), "{answer}");
 
     for tenant in 0..48 {
         let head = format!("POST /t{tenant} HTTP/1.1\r\ncontent-length: 2\r\n\r\n1");
         flood.push(TcpStream::connect(address).await.unwrap());
         flood.last_mut().unwrap().write_all(head.as_bytes()).await.unwrap();
+        assert!(post(address, "", 1).await.ends_with("got 1"));
+        uploading.write_all(b"x").await.unwrap();
+    }
+    let mut answer = String::new();
+    uploading.write_all(b"x").await.unwrap();
+    uploading.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.ends_with("got 49"), "{answer}");
+}
+
+#[tokio::test]
+async fn connections_that_are_at_work_cannot_fill_the_memory_with_buffers_that_once_grew() {
+    let address = start(1024, &Shares::new(MIB)).await;
+    let head = format!("GET /flood HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(7 * HEADER_BYTES_MAX));
+    let mut flood = Vec::new();
+    for _ in 0..64 {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream
+            .write_all(format!("{head}GET /flood?forever HTTP/1.1\r\n\r\n").as_bytes())
+            .await
+            .unwrap();
+        let _answered_or_evicted =
+            tokio::time::timeout(WAIT_MAX, stream.read(&mut [0])).await.unwrap();
+        flood.push(stream);
     }
     assert!(post(address, "", 1).await.ends_with("got 1"));
 }
