@@ -103,6 +103,25 @@ paths:
       responses:
         "200": *backupBody
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/trust-disks:
+    post:
+      operationId: trustDisks
+      summary: Let groups go on that wait for silent members after a reboot (operator only)
+      responses:
+        "200":
+          description: What changed
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [trusted, silent]
+                properties:
+                  trusted:
+                    description: For each member that stopped waiting, the groups in which it did
+                    type: object
+                    additionalProperties: {type: array, items: {type: integer, minimum: 0}}
+                  silent: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/recover:
     post:
       operationId: recover
@@ -559,6 +578,7 @@ components:
         leads: {type: boolean}
         votes: {type: boolean}
         holds_route_lease: {type: boolean}
+        waits_for: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Silent replicas without which no disk is proven current"}
         term: {type: integer, minimum: 0}
         applied: {type: integer, minimum: 0}
     Recovery:
@@ -616,6 +636,7 @@ components:
         root: {type: boolean}
         leader: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         replicas: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        waits_for: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Silent replicas without which no disk is proven current"}
     Join:
       type: object
       additionalProperties: false

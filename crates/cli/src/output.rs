@@ -50,6 +50,10 @@ pub fn result(
     write(format!("{text}\n").as_bytes())
 }
 
+pub fn names<'a>(names: impl IntoIterator<Item = &'a torpor_model::Name>) -> String {
+    names.into_iter().map(|name| name.as_str()).collect::<Vec<_>>().join(" ")
+}
+
 /// Prints a guest's body: exactly into a file or a pipe, and as harmless text on a terminal.
 pub fn body(bytes: &[u8]) -> anyhow::Result<()> {
     if !io::stdout().is_terminal() {

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use torpor_model::Instant;
 use torpor_model::host_call::FromGuest;
 
+use self::awaited::Overruling;
 use self::bearings::Bearings;
 use self::rescue::Rescue;
 use self::reshape::Reshape;
@@ -58,6 +59,7 @@ pub struct Node {
     repair: Repair,
     reshape: Reshape,
     rescue: Rescue,
+    overruling: Option<Overruling>,
     bearings: Bearings,
 }
 
@@ -84,6 +86,7 @@ impl Node {
             repair: Repair::new(recovered.wanted_count, &io),
             reshape: Reshape::default(),
             rescue: Rescue::default(),
+            overruling: None,
             bearings: Bearings::new(
                 recovered.groups.remove(&GroupId::MAP).unwrap_or_default().trust,
             ),
@@ -122,6 +125,7 @@ impl Node {
             Event::Control { id, request: ControlRequest::Recover { body, unix_ms } } => {
                 self.recover(id, body, unix_ms);
             }
+            Event::Control { id, request: ControlRequest::TrustDisks } => self.start_overruling(id),
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
             Event::LinkBroke { peer } => {
@@ -240,6 +244,7 @@ impl Node {
         let stalled = self.writes.tick();
         self.tick_map();
         self.tick_rescue();
+        self.tick_overruling();
         self.tick_sync_times();
         let io = &mut self.io;
         self.entry.tick(io);

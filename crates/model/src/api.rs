@@ -232,6 +232,9 @@ pub struct ReplicaStatus {
     pub leads: bool,
     pub votes: bool,
     pub holds_route_lease: bool,
+    /// The replicas that it must hear from before it votes, as nothing else proves its disk current.
+    #[serde(default)]
+    pub waits_for: Vec<Name>,
     pub term: u64,
     pub applied: u64,
 }
@@ -306,6 +309,18 @@ pub struct GroupStatus {
     pub root: bool,
     pub leader: Option<Name>,
     pub replicas: Vec<Name>,
+    /// The silent replicas without which the others cannot prove their disks current.
+    #[serde(default)]
+    pub waits_for: Vec<Name>,
+}
+
+/// The answer to `POST /v1/cluster/trust-disks`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DisksTrusted {
+    /// For each member that stopped waiting, the groups in which it did.
+    pub trusted: std::collections::BTreeMap<Name, Vec<u32>>,
+    /// The members that did not answer.
+    pub silent: Vec<Name>,
 }
 
 /// The current generation, and one to roll back to.

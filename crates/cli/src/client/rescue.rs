@@ -7,6 +7,7 @@ use http::Method;
 
 use tokio::task::JoinSet;
 use torpor_model::Name;
+use torpor_model::api::DisksTrusted;
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 
 use super::{Address, Ask, Client, parse, probe};
@@ -23,6 +24,12 @@ impl Client {
         let wait = if doubt.is_some() { RECOVERY_WAIT } else { super::REQUEST_TIMEOUT };
         let ask = Ask { wait, doubt, ..Ask::new(Method::POST, "/v1/cluster/recover".into()) };
         parse(&self.send(ask.with_body("application/json", serde_json::to_vec(body)?)).await?)
+    }
+
+    pub async fn trust_disks(&self) -> anyhow::Result<DisksTrusted> {
+        let doubt = "Some groups may have stopped waiting. `torpor cluster status` shows the rest.";
+        let ask = Ask::new(Method::POST, "/v1/cluster/trust-disks".into());
+        parse(&self.send(Ask { doubt: Some(doubt.into()), ..ask }).await?)
     }
 
     /// The names of the nodes that answer at `addresses`. They are not shown the token.

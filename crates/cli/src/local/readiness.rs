@@ -1,5 +1,6 @@
 //! Waits for every node of a local cluster, and meanwhile says what each is waiting for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +17,10 @@ use crate::output;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+pub const WAITING_ADVICE: &str = "After a reboot, a node cannot tell by itself whether its disk was \
+    put back in time. Start the members that are waited for. If they cannot come back, and no disk \
+    was put back, run `torpor cluster trust-disks`.";
 
 /// Returns once all nodes are ready in the same round.
 pub async fn wait(file: &ClusterFile, limit: Span) -> anyhow::Result<()> {
@@ -69,7 +74,10 @@ fn explain(status: &NodeStatus) -> String {
     };
     let silent = groups(|replica| !replica.votes);
     let leaseless = groups(|replica| replica.group != 0 && !replica.holds_route_lease);
-    if status.wanted_components > 0 {
+    let awaited: BTreeSet<_> = status.replicas.iter().flat_map(|it| &it.waits_for).collect();
+    if !awaited.is_empty() {
+        format!("it waits for {}. {WAITING_ADVICE}", output::names(awaited))
+    } else if status.wanted_components > 0 {
         format!("it is fetching {} components from its peers", status.wanted_components)
     } else if !silent.is_empty() {
         format!("it needs its peers to confirm or refill its disk before it votes in {silent}")

@@ -2,15 +2,137 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::harness::process::{self, Signal};
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, PROBE, wait_for, wait_until};
+
+/// Releases up to 0.3 trusted a disk after 10 s.
+const LONG_ABSENCE: Duration = Duration::from_secs(13);
+
+/// All that a reboot does to a stopped node's store.
+fn reboot(cluster: &Cluster, node: usize) {
+    torpor_server::forget_witnesses(cluster.data(node));
+}
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+/// The files that a snapshot of a node's volume holds, each with the place of its copy.
+fn volume(cluster: &Cluster, node: usize) -> [(PathBuf, PathBuf); 2] {
+    let data = cluster.data(node).to_owned();
+    [(data.with_extension("witness"), cluster.path("old.witness")), (data, cluster.path("old"))]
+}
+
+/// Waits until a call through `node` is refused with the name of `awaited`. A peer's lease may outlast its quorum.
+fn wait_until_named(cluster: &Cluster, node: usize, awaited: &str) {
+    wait_until("a refusal to name the node", || {
+        let refusal = cluster.call(node, "hello", "/").once().ok().filter(|it| it.status == 503);
+        let detail = refusal.map(|it| it.problem(503, "route_unavailable"));
+        detail.is_some_and(|detail| detail.contains(&format!("waits for {awaited} ")))
+    });
+}
+
+fn an_old_volume_loses_nothing(reboots: bool) {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("old");
+    cluster.deploy("probe", PROBE, "");
+    cluster.kill(1);
+    volume(&cluster, 1).iter().for_each(|(live, old)| copy(live, old));
+    cluster.restart(1);
+    cluster.wait_ready(1);
+    cluster.kill(2);
+    assert_eq!(cluster.deploy_hello("new"), 2);
+    let keyed = |cluster: &Cluster, node| cluster.call(node, "probe", "/nonce").key("once");
+    let nonce = keyed(&cluster, 1).send().text().to_owned();
+
+    cluster.kill(0);
+    cluster.kill(1);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    volume(&cluster, 1).iter().for_each(|(live, old)| copy(old, live));
+    if reboots {
+        reboot(&cluster, 1);
+    }
+    cluster.restart(1);
+    cluster.restart(2);
+    let since = Instant::now();
+    wait_until("a long absence", || {
+        for ask in [cluster.call(2, "hello", "/"), keyed(&cluster, 1)] {
+            let answer = ask.once();
+            assert!(!answer.as_ref().is_ok_and(|it| it.status == 200), "{answer:?}");
+        }
+        since.elapsed() > LONG_ABSENCE
+    });
+    wait_until_named(&cluster, 2, "n1");
+
+    cluster.restart(0);
+    cluster.nodes().for_each(|node| cluster.wait_ready(node));
+    cluster.assert_hello(0..3, 2, "new");
+    let replay = keyed(&cluster, 1).send();
+    assert_eq!((replay.text(), replay.replayed()), (&*nonce, true));
+}
+
+#[test]
+fn an_old_volume_is_never_trusted_while_the_only_informed_node_is_away() {
+    an_old_volume_loses_nothing(false);
+}
+
+#[test]
+fn nor_is_it_after_a_reboot() {
+    an_old_volume_loses_nothing(true);
+}
+
+#[test]
+fn beside_a_dead_node_a_restart_needs_nobody_and_a_reboot_needs_the_operator() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("one");
+    let needless = cluster.cli(&["cluster", "trust-disks"]).ok();
+    assert!(needless.starts_with("Nothing was changed"), "{needless}");
+    cluster.kill(2);
+    cluster.kill(1);
+    cluster.restart(1);
+    cluster.wait_ready(1);
+    assert_eq!(cluster.deploy_hello("two"), 2);
+
+    cluster.kill(1);
+    reboot(&cluster, 1);
+    cluster.restart(1);
+    wait_until_named(&cluster, 1, "n3");
+    // A restart does not make a disk that was never cleared any more believable.
+    cluster.kill(1);
+    cluster.restart(1);
+    wait_until_named(&cluster, 1, "n3");
+    let status = cluster.cli(&["cluster", "status"]).ok();
+    assert!(status.contains("waits for n3") && status.contains("trust-disks"), "{status}");
+
+    let report = wait_for("the order to reach n2", || {
+        Some(cluster.cli(&["cluster", "trust-disks", "--json"]).json())
+            .filter(|report| report["trusted"]["n2"].is_array())
+    });
+    assert!(report["silent"].as_array().unwrap().contains(&"n3".into()), "{report}");
+    cluster.wait_ready(1);
+    cluster.assert_hello(0..2, 2, "two");
+    assert_eq!(cluster.deploy_hello("three"), 3);
+    cluster.restart(2);
+    cluster.wait_ready(2);
+    cluster.assert_hello(0..3, 3, "three");
+}
+
+#[test]
+fn four_of_five_go_on_after_a_power_cut() {
+    let mut cluster = Cluster::start(5);
+    cluster.deploy_hello("one");
+    for node in cluster.nodes() {
+        cluster.kill(node);
+        reboot(&cluster, node);
+    }
+    (0..4).for_each(|node| cluster.restart(node));
+    (0..4).for_each(|node| cluster.wait_ready(node));
+    cluster.assert_hello(0..4, 1, "one");
+    assert_eq!(cluster.deploy_hello("two"), 2);
 }
 
 #[test]

@@ -127,6 +127,8 @@ pub enum ControlRequest {
         body: RecoverBody,
         unix_ms: u64,
     },
+    /// `DisksTrusted`.
+    TrustDisks,
     /// `Page`.
     Backup(backup::Cursor),
     /// `Replicas`: of the shard with this hash, as far as this node knows.
@@ -152,5 +154,6 @@ pub enum ControlReply {
     Tenant(TenantReply),
     Page(backup::Page),
     Recovery(RecoveryPlan),
+    DisksTrusted(torpor_model::api::DisksTrusted),
     Replicas(Vec<crate::map::NodeId>),
 }

@@ -224,7 +224,7 @@ impl Control {
         while let Some((id, asking)) = self.asking.pop_due(io.now) {
             let result = match (cancel(&asking.asks, io) && asking.changes, asking.request) {
                 (_, ControlRequest::Cluster) => Ok(own_view(io)),
-                (may_change, _) => Err(unanswered(may_change)),
+                (may_change, _) => Err(io.name_awaited(unanswered(may_change), &asking.groups)),
             };
             reply(id, result, io);
         }

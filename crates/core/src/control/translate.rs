@@ -87,6 +87,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         | ControlRequest::Tenant(_)
         | ControlRequest::Replicas(_)
         | ControlRequest::Recover { .. }
+        | ControlRequest::TrustDisks
         | ControlRequest::Node
         | ControlRequest::Activity { .. }
         | ControlRequest::Logs { .. } => {
@@ -207,6 +208,7 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
         root: group.is_root(),
         leader: io.leader(group).and_then(|(leader, _)| name(leader)),
         replicas: map.replicas(group).iter().copied().filter_map(name).collect(),
+        waits_for: io.awaited(&[group]),
     };
     ClusterStatus {
         map_epoch: map.epoch,

@@ -4,14 +4,29 @@
 //! The order goes straight to every member, so it needs no quorum. It ends only the waits that it finds,
 //! and changes no log, no map and no later roll call.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use torpor_model::{Name, Problem};
+use torpor_model::api::DisksTrusted;
+use torpor_model::{Code, Name, Problem};
 
 use super::Node;
+use crate::control::ControlReply;
+use crate::event::{Effect, RequestId};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::wire::Message;
+
+/// The order is repeated for this long, which lets a member that has just started begin its wait.
+const ORDER_TICKS: u32 = 30;
+const RESEND_TICKS: u32 = 3;
+
+/// An order that this node is passing on.
+pub(super) struct Overruling {
+    id: RequestId,
+    ticks: u32,
+    /// Each member that has answered, with the groups in which it stopped waiting.
+    answers: BTreeMap<NodeId, BTreeSet<GroupId>>,
+}
 
 impl Io {
     pub fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Name> {
@@ -50,10 +65,50 @@ impl Node {
         awaits.collect()
     }
 
+    pub(super) fn start_overruling(&mut self, id: RequestId) {
+        if self.overruling.is_some() {
+            let reply = Err(Code::Overloaded.because("this node is passing that order on already"));
+            return self.io.effects.push(Effect::ControlReply { id, reply });
+        }
+        self.overruling = Some(Overruling { id, ticks: 0, answers: BTreeMap::new() });
+    }
+
+    pub(super) fn tick_overruling(&mut self) {
+        let (Some(overruling), io) = (&mut self.overruling, &mut self.io) else { return };
+        let map = io.config.map.clone();
+        if overruling.ticks < ORDER_TICKS {
+            if overruling.ticks.is_multiple_of(RESEND_TICKS) {
+                map.members.iter().for_each(|member| io.send(member.id, Message::TrustDisks));
+            }
+            overruling.ticks += 1;
+            return;
+        }
+        let mut report = DisksTrusted { trusted: BTreeMap::new(), silent: Vec::new() };
+        for member in &map.members {
+            match overruling.answers.get(&member.id) {
+                None => report.silent.push(member.name.clone()),
+                Some(groups) if groups.is_empty() => {}
+                Some(groups) => {
+                    let groups = groups.iter().map(|group| group.0).collect();
+                    report.trusted.insert(member.name.clone(), groups);
+                }
+            }
+        }
+        let (id, reply) = (overruling.id, Ok(ControlReply::DisksTrusted(report)));
+        io.effects.push(Effect::ControlReply { id, reply });
+        self.overruling = None;
+    }
+
     pub(super) fn trust_disks(&mut self, from: NodeId) {
         let groups = self.groups.iter_mut();
         let ended = groups.filter_map(|(id, it)| it.replica.overrule(&mut self.io).then_some(*id));
         let answer = Message::DisksTrusted(ended.collect());
         self.io.send(from, answer);
+    }
+
+    pub(super) fn hear_trusted(&mut self, from: NodeId, groups: Vec<GroupId>) {
+        if let Some(overruling) = &mut self.overruling {
+            overruling.answers.entry(from).or_default().extend(groups);
+        }
     }
 }

@@ -4,8 +4,8 @@
 //! Nor does it collect code, as it could not fence that group's uploads. Afterwards no group can come
 //! to count on it unawares, because each future replica first reports to the parent's leader.
 //!
-//! A whole disk has stored each map under which it reported. Any other asks the root, which has planned
-//! every group. Its peers' word would not do: they may be as stale as it is.
+//! A whole disk has stored each map under which it reported. Any other, as after a reboot, asks the
+//! root, which has planned every group. Its peers' word would not do: they may be as stale as it is.
 
 use std::sync::Arc;
 
@@ -104,7 +104,6 @@ impl Node {
             Source::Root => none_released(),
             Source::Disk => true,
         };
-        // The rest also catches most machines that were put back in time together with their witness.
         (vouched || io.planted(Bug::TrustStalePeers))
             && Arc::ptr_eq(map, io.gossip.known())
             && map.seats.get(&io.config.node).is_some_and(|it| it.membership != Membership::Joining)

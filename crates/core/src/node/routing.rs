@@ -109,7 +109,7 @@ impl Node {
                 }
             }
             Message::TrustDisks => self.trust_disks(from),
-            Message::DisksTrusted(_) => {}
+            Message::DisksTrusted(groups) => self.hear_trusted(from, groups),
             Message::Order(round, order) => self.obey(from, round, order),
             Message::Report(round, report) => self.hear_report(from, round, report),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),

@@ -52,6 +52,7 @@ impl Node {
             leads: group.leader.is_some(),
             votes: group.replica.votes(),
             holds_route_lease: self.leases.current(*id, now).is_some(),
+            waits_for: self.io.names(group.replica.awaited(&self.io)),
             term: group.replica.term(),
             applied: group.replica.applied(),
         };

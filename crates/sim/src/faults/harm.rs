@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use torpor_core::control::ControlRequest;
 use torpor_core::event::Event;
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::repair::CodeEvent;
@@ -59,7 +60,8 @@ impl World {
         }
         let may_go_unnoticed = fault != Fault::Wipe;
         let another = self.faults.unaware.is_some_and(|unaware| unaware != node);
-        if !self.may_harm(node) || (may_go_unnoticed && another) {
+        let must_be_noticed = another || self.faults.overrulings > 0;
+        if !self.may_harm(node) || (may_go_unnoticed && must_be_noticed) {
             return false;
         }
         if may_go_unnoticed {
@@ -76,6 +78,16 @@ impl World {
             Fault::DamageStore => self.damage_store(node, span),
             _ => self.put_back(node, span, fault),
         }
+        true
+    }
+
+    pub(super) fn overrule(&mut self, entry: NodeId) -> bool {
+        if self.faults.unaware.is_some() || !self.up_nodes().contains(&entry) {
+            return false;
+        }
+        self.faults.overrulings += 1;
+        let done = Box::new(|world: &mut World, _| world.faults.overrulings -= 1);
+        self.control(entry, ControlRequest::TrustDisks, done);
         true
     }
 

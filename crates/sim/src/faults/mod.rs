@@ -86,6 +86,8 @@ faults! {
     /// The same in a reboot, so that nothing shows it.
     OldMachine 4,
     LoseWitness 1,
+    /// The operator ends the roll calls that wait, and is right that no disk is old.
+    Overrule 3,
     DamageCode 2,
     /// The node is asked to stop, and is killed if that takes too long.
     Stop 5,
@@ -100,6 +102,8 @@ pub struct Faults {
     victims: BTreeMap<NodeId, u64>,
     /// The victim whose store may have forgotten something and does not know. A roll call allows for one.
     pub unaware: Option<NodeId>,
+    /// The operator's orders to trust all disks that are under way.
+    overrulings: u32,
     copies: BTreeMap<NodeId, Contents>,
 }
 
@@ -205,6 +209,7 @@ impl World {
             | Fault::OldMachine => {
                 return self.harm_disk(fault, node, span);
             }
+            Fault::Overrule => return self.overrule(node),
             Fault::LoseWitness => self.lose_witness(node, span),
             Fault::DamageCode => return self.harm_code(node),
         }
@@ -258,6 +263,7 @@ impl World {
         self.hasten_stops();
         for node in self.nodes() {
             self.machines[node].disk.contents().trouble = None;
+            self.machines[node].disk.contents().filled_bytes = 0;
             self.machines[node].disk_lag = Lag::default();
             self.start(node);
             self.thaw(node);

@@ -7,6 +7,7 @@ mod recover;
 mod restore;
 mod rotate;
 mod status;
+mod trust_disks;
 
 use std::path::PathBuf;
 
@@ -49,6 +50,8 @@ pub enum Verb {
     Backup(backup::Arguments),
     /// Found a new cluster, of any size, from a backup
     Restore(restore::Arguments),
+    /// Let groups go on that wait for silent members after a reboot. Only if no disk was put back in time
+    TrustDisks,
     /// Bring back the groups that have lost their quorum for good. It first only shows its plan
     Recover(recover::Arguments),
 }
@@ -62,6 +65,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Init(arguments) => init::run(arguments, settings),
         Verb::Rotate(arguments) => rotate::run(arguments, settings).await,
         Verb::Status => status::run(settings).await,
+        Verb::TrustDisks => trust_disks::run(settings).await,
         Verb::Backup(arguments) => backup::run(arguments, settings).await,
         Verb::Recover(arguments) => recover::run(arguments, settings).await,
         Verb::Restore(arguments) => restore::run(arguments, settings),

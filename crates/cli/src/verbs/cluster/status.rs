@@ -1,8 +1,8 @@
 //! `torpor cluster status`.
 
-use torpor_model::Name;
 use torpor_model::api::{ClusterStatus, GroupStatus, MemberStatus};
 
+use crate::local::readiness::WAITING_ADVICE;
 use crate::output;
 use crate::settings::Settings;
 
@@ -15,7 +15,9 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
         0 => String::new(),
         moves => format!("\nGroups that are moving: {moves}"),
     };
-    output::result(settings, &status, format_args!("{members}\n{groups}{moves}"))
+    let waits = status.groups.iter().any(|group| !group.waits_for.is_empty());
+    let advice = if waits { format!("\n{WAITING_ADVICE}") } else { String::new() };
+    output::result(settings, &status, format_args!("{members}\n{groups}{moves}{advice}"))
 }
 
 fn member(member: &MemberStatus) -> [String; 6] {
@@ -29,10 +31,14 @@ fn member(member: &MemberStatus) -> [String; 6] {
     [name.to_string(), zone.clone(), peer.clone(), membership, groups.to_string(), state.into()]
 }
 
-fn group(GroupStatus { group, root, leader, replicas }: &GroupStatus) -> [String; 3] {
+fn group(GroupStatus { group, root, leader, replicas, waits_for }: &GroupStatus) -> [String; 3] {
     [
         crate::local::readiness::group_name(if *root { 0 } else { *group }),
-        leader.as_ref().map_or("unknown", Name::as_str).into(),
-        replicas.iter().map(Name::as_str).collect::<Vec<_>>().join(" "),
+        match leader {
+            Some(leader) => leader.to_string(),
+            None if waits_for.is_empty() => "unknown".into(),
+            None => format!("waits for {}", output::names(waits_for)),
+        },
+        output::names(replicas),
     ]
 }

@@ -18,6 +18,7 @@ pub(super) enum RescueRoute {
     Rows,
     Code,
     Recover,
+    TrustDisks,
 }
 
 impl ControlEdge {
@@ -36,6 +37,10 @@ impl ControlEdge {
                 let unix_ms = body.unix_ms.unwrap_or_else(unix_ms).min(UNIX_SECONDS_MAX * 1000);
                 let request = ControlRequest::Recover { body, unix_ms };
                 Ok(render::reply(seat.ask(request, None).await?, None, &http::Method::POST))
+            }
+            RescueRoute::TrustDisks => {
+                let reply = seat.ask(ControlRequest::TrustDisks, None).await?;
+                Ok(render::reply(reply, None, &http::Method::POST))
             }
             RescueRoute::Rows => {
                 let request = ControlRequest::Backup(decode(&body).map_err(malformed)?);

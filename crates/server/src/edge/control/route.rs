@@ -125,6 +125,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         }
         ("POST", ["v1", "cluster", "backup", "rows"]) => Route::Rescue(RescueRoute::Rows),
         ("POST", ["v1", "cluster", "backup", "code"]) => Route::Rescue(RescueRoute::Code),
+        ("POST", ["v1", "cluster", "trust-disks"]) => Route::Rescue(RescueRoute::TrustDisks),
         ("POST", ["v1", "cluster", "recover"]) => Route::Rescue(RescueRoute::Recover),
         ("GET", ["v1", "tenants"]) => Route::Tenants,
         ("GET", ["v1", "tenants", tenant, "services"]) => Route::List(tenant.parse()?),

@@ -1,0 +1,23 @@
+//! `torpor cluster trust-disks`.
+
+use crate::local::readiness::group_name;
+use crate::output;
+use crate::settings::Settings;
+
+pub async fn run(settings: &Settings) -> anyhow::Result<()> {
+    let report = settings.client()?.trust_disks().await?;
+    let rows = report.trusted.iter().map(|(node, groups)| {
+        let groups: Vec<_> = groups.iter().map(|group| group_name(*group)).collect();
+        [node.to_string(), groups.join(", ")]
+    });
+    let mut text = match report.trusted.is_empty() {
+        true => "Nothing was changed: no group that has a quorum was waiting. \
+            For one that has none, see `torpor cluster recover`."
+            .into(),
+        false => output::table(["NODE", "NO LONGER WAITS IN"], rows),
+    };
+    if !report.silent.is_empty() {
+        text += &format!("\nSilent members: {}", output::names(&report.silent));
+    }
+    output::result(settings, &report, text)
+}
