@@ -54,6 +54,8 @@ bugs! {
     ReplyBeforeFinish,
     /// An overloaded holder calls its refusal of a keyed call final, without recording it.
     LocalFinalRefusal,
+    /// A key's outcome goes to any request with the same method, target and body.
+    KeyIgnoresCredentials,
     /// A second outcome overwrites the first.
     FinishOverwrites,
     /// A retried change makes a second generation.

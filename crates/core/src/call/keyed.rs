@@ -109,7 +109,10 @@ impl Keyed {
             let reply = Reply::unrecorded(problem, true);
             return call.reply(Reply { standing: Standing::Recorded, ..reply }, io);
         }
-        let credentials = job.revision().credential_headers.as_deref();
+        let credentials = match io.planted(Bug::KeyIgnoresCredentials) {
+            false => job.revision().credential_headers.as_deref(),
+            true => Some(&[][..]),
+        };
         let begin = Begin {
             service: call.request.service.clone(),
             key: call.request.key.clone(),
