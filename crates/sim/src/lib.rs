@@ -5,6 +5,7 @@
 
 mod agenda;
 mod audit;
+mod capacity;
 mod churn;
 mod clients;
 mod clock;

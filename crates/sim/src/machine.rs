@@ -33,6 +33,8 @@ pub struct Machine {
     /// What each read takes of a disk that does one at a time, and when that has done them all.
     pub read_cost: Duration,
     pub reads_done_at: Instant,
+    /// When it has paid for all the packets and events so far.
+    pub busy_until: Instant,
     pub process: Option<Process>,
     /// How many processes have started here.
     pub starts: u64,
@@ -84,6 +86,7 @@ impl Machine {
             disk_idle_at: Instant(0),
             read_cost: Duration::ZERO,
             reads_done_at: Instant(0),
+            busy_until: Instant(0),
             process: None,
             starts: 0,
             upkeep_of: None,

@@ -73,9 +73,10 @@ impl World {
         let sent = self.observer.sent.entry(from).or_default();
         *sent = [sent[0] + 1, sent[1] + bytes.len() as u64];
         let (packet, weather) = (Packet { from, to, lane, bytes, heard }, self.setup.weather);
-        if self.dice.percent(weather.loss_percent) {
+        let wait = self.pay_for_packet(from, lane, packet.bytes.len());
+        let Some(wait) = wait.filter(|_| !self.dice.percent(weather.loss_percent)) else {
             return self.lose(&packet);
-        }
+        };
         if self.dice.percent(weather.duplicate_percent) {
             self.straggle(packet.clone());
         }
@@ -83,7 +84,8 @@ impl World {
             return self.straggle(packet);
         }
         let lag = |node| self.network.lags.get(&(node, lane)).map(|lag| lag.at(self.now));
-        let arrival = self.now + lag(from).max(lag(to)).unwrap_or_default() + self.link_delay();
+        let lag = lag(from).max(lag(to)).unwrap_or_default();
+        let arrival = self.now + wait + lag + self.link_delay();
         let last = self.network.last_arrivals.entry((from, to, lane)).or_default();
         *last = arrival.max(*last);
         let arrival = *last;
@@ -105,14 +107,23 @@ impl World {
         let mut barriers = self.network.barriers.values_mut();
         match barriers.find(|(barrier, _)| barrier.stops(from, to, lane)) {
             Some((Barrier { holds: true, .. }, held)) => held.push(packet),
-            None if self.machines[to].process.is_some() => {
-                let envelope = wire::decode(&packet.bytes).expect("a node's envelope decodes");
-                envelope.messages.iter().for_each(|message| self.observer.arrived(from, message));
-                let event = Event::Envelope { from, envelope };
-                self.give(to, Input { event, heard: Some(packet.heard) });
-            }
-            _ => self.lose(&packet),
+            Some(_) => self.lose(&packet),
+            None => match self.pay_for_packet(to, lane, packet.bytes.len()) {
+                Some(Duration::ZERO) => self.deliver(packet),
+                Some(wait) => self.after(wait, |world| world.deliver(packet)),
+                None => self.lose(&packet),
+            },
         }
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        if self.machines[packet.to].process.is_none() {
+            return self.lose(&packet);
+        }
+        let Packet { from, to, bytes, heard, .. } = packet;
+        let envelope = wire::decode(&bytes).expect("a node's envelope decodes");
+        envelope.messages.iter().for_each(|message| self.observer.arrived(from, message));
+        self.give(to, Input { event: Event::Envelope { from, envelope }, heard: Some(heard) });
     }
 
     fn lose(&mut self, Packet { from, to, lane, .. }: &Packet) {

@@ -87,6 +87,7 @@ scenarios! {
     HinderedRecovery "hindered-recovery" 5 "The survivor that a recovery goes on from lacks code, and has no room or loses the other survivor",
     CutAfterRecovery "cut-after-recovery" 15 "A recovered shard waits for its backup while a zone is cut off, and only the members that were given up are dead",
     Fleet           "fleet"             10 "10 services per node squared; idle costs are counted, and then nodes join and drain",
+    Traffic         "traffic"           15 "Machines pay for each packet, and forward calls within their means, beyond them, and far apart",
     Activity        "activity"          3 "One node sums up the recent calls of all, and names a frozen one as silent",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",
 }

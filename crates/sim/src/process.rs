@@ -155,6 +155,7 @@ impl World {
         }
         self.observe_hearing(node, heard.as_deref());
         self.observe_event(node, &event);
+        self.pay_for_event(node);
         let now = self.clock(node);
         let process = self.process(node);
         if let Event::HostUp(host) = event {

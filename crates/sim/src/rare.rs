@@ -24,6 +24,8 @@ rare! {
     AcknowledgedPastFrozen,
     /// A change whose result was unknown was acknowledged when it was repeated.
     UnknownChangeResolved,
+    /// A machine was so far behind with its packets that it lost one.
+    BacklogOverflowed,
     OutcomeReplayed,
     RefusalRecorded,
     KeyReused,

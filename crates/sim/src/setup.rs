@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use torpor_core::config::Bounds;
 
+use crate::capacity::Capacity;
 use crate::churn::Churn;
 use crate::dice::{Dice, ms, secs, us};
 use crate::faults::{Fault, SPAN_MAX};
@@ -21,6 +22,7 @@ pub struct Setup {
     pub bounds: Vec<Bounds>,
     pub drifts: bool,
     pub weather: Weather,
+    pub capacity: Capacity,
     /// The usual time of a synced commit.
     pub sync_time: Duration,
     /// What its size adds to each transfer of a component.
@@ -131,6 +133,7 @@ impl Setup {
             bounds: vec![Bounds::new(2, 64); nodes.into()],
             drifts: true,
             weather: Weather::FAIR,
+            capacity: Capacity::UNLIMITED,
             sync_time: ms(1),
             code_time: Duration::ZERO,
             real_guests: false,
@@ -161,6 +164,7 @@ impl Setup {
             bounds: (0..nodes).map(|_| if alike { shared } else { draw_bounds(dice) }).collect(),
             drifts: dice.percent(70),
             weather: Weather::draw(dice),
+            capacity: Capacity::draw(dice),
             sync_time: dice.pick(&[us(200), ms(2), ms(10), ms(30)]),
             code_time: dice.pick(&[ms(0), ms(0), ms(30), ms(400)]),
             real_guests: false,

@@ -13,7 +13,7 @@ use torpor_core::event::{Effect, RequestId};
 use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::note::Note;
 use torpor_core::repair::CodeEffect;
-use torpor_core::wire::{Message, SubleaseMessage};
+use torpor_core::wire::{Lane, Message, SubleaseMessage};
 use torpor_model::activation::Activation;
 use torpor_model::{Digest, Instant, ServiceId};
 
@@ -27,6 +27,8 @@ use crate::world::World;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
     pub envelopes: u64,
+    /// Those of them on the lanes of calls.
+    pub call_envelopes: u64,
     pub messages: u64,
     pub writes: u64,
     pub reads: u64,
@@ -165,8 +167,9 @@ impl World {
     pub fn observe_effect(&mut self, node: NodeId, effect: &Effect) {
         let work = &mut self.observer.work;
         match effect {
-            Effect::Send { to, envelope, .. } => {
+            Effect::Send { to, lane, envelope } => {
                 work.envelopes += 1;
+                work.call_envelopes += u64::from(matches!(lane, Lane::Calls | Lane::Bodies));
                 work.messages += envelope.messages.len() as u64;
                 envelope.messages.iter().for_each(|it| self.observe_message(node, *to, it));
             }

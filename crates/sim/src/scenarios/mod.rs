@@ -22,6 +22,7 @@ mod rescues;
 mod rolling;
 mod schedules;
 mod slowness;
+mod traffic;
 mod unaware;
 
 use std::time::Duration;
@@ -78,6 +79,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::DrainFirings => placement::setup(calm(&[4, 5])),
         Scenario::LatePeers => hot::without(calm(&[20, 30])),
         Scenario::Activity => calm(&[25]),
+        Scenario::Traffic => traffic::setup(calm(&[20])),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
         Scenario::RollingRestart | Scenario::RollingUpgrade => rolling::setup(calm(&[3, 5, 10])),
@@ -92,7 +94,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
 }
 
 pub fn play(world: &mut World) -> Script {
-    if world.plan.scenario == Scenario::Fleet {
+    if [Scenario::Fleet, Scenario::Traffic].contains(&world.plan.scenario) {
         fleet::found(world);
     }
     world.nodes().for_each(|node| world.start(node));
@@ -112,6 +114,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Churn => random(world),
         // The audit would read every row of every replica, and call through every node in turn.
         Scenario::Fleet => return fleet::play(world),
+        Scenario::Traffic => return traffic::play(world),
         Scenario::Activity => activity::play(world)?,
         Scenario::GivenUp => given_up::play(world)?,
         Scenario::DrainFirings => given_up::drain(world)?,
