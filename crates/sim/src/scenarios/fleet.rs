@@ -26,6 +26,7 @@ use crate::churn;
 use crate::clients::{CallDraft, SECRET_KEY};
 use crate::dice::{ms, secs};
 use crate::disk::Disk;
+use crate::guests::VERSION_VARIABLE;
 use crate::machine::store_options;
 use crate::world::{Script, World};
 
@@ -102,11 +103,12 @@ fn snapshot(numbers: &[u64], (upload, change): &(ControlRequest, Change)) -> Gro
     }
 }
 
-/// A sealed secret opens only in its own service. Each here repeats a variable.
+/// A sealed secret opens only in its own service. Each here repeats the version.
 fn resealed(mut change: Change, service: &ServiceId) -> Change {
     let Change::Deploy { revision, .. } = &mut change else { unreachable!("it is one") };
     for (name, sealed) in &mut revision.secrets.0 {
-        *sealed = SECRET_KEY.seal(service, name, &revision.variables[name]).expect("it is plain");
+        let version = &revision.variables[VERSION_VARIABLE];
+        *sealed = SECRET_KEY.seal(service, name, version).expect("it is plain");
     }
     change
 }
