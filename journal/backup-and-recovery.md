@@ -14,7 +14,7 @@ The options below were compared by argument. The chosen ones were then tested in
 |---|---|
 | Copy data folders | Five times the bytes, needs every machine's file system, and a move between two copies can leave a shard in none |
 | Scan rows with ordinary queries | No state on the server. But rows of different moments do not fit: a total that is lower than its rows underflows. |
-| One cut through all shards | Nothing spans two shards but quotas, which are estimates anyway |
+| One cut through all shards | It would pin every shard for the whole backup, and any election would void it. Only [keys](#keys) need it. |
 | **The leader pins a snapshot, and the client walks the hashes** | Built. A page is a query, so it gets a confirmed leader, redirects and retries for nothing. |
 
 An election or a handover voids the pin, and the walk reads that one shard again. Reading from a follower would spare the
@@ -79,12 +79,47 @@ Adding a million to each service's number fails when one backup is restored twic
 clock knows something that the lost state does not, so numbers go on from the time in milliseconds. They are ugly, and the
 history can no longer be trimmed by subtracting.
 
+We first took the time or a million more than the last skip, whichever was higher, to guard against a wrong clock. For 1,000 s after a restore
+the second is higher, so two restores of such a cluster's backup gave the same numbers. The million now counts only if the clock is behind the last skip.
+
 ## Keys
 
-A key whose record was lost runs again. The only way to keep "at most once" would be to refuse every unknown key for the longest
-`key_retention`, in a cluster that has just come back. We chose to say so instead.
+We guessed that nothing but quotas spans two shards. A key does: its record lies in one, and its guest's writes in others. A backup under keyed
+increments, on real processes, restored 25 keys that then ran twice and 22 that replayed a success without its write.
 
-A salvaged tail can also hold outcomes that a cut-off leader appended and never committed. On real processes, a key that had got
-`success` from the majority replayed `deadline_exceeded` with `executed: no` after the recovery. Turning the tail's outcomes into
-`lease_lost` would hide that. But a survivor cannot tell those entries from acknowledged ones whose commit it never heard of, so it
-would also change right answers, even in a shard that the plan says loses nothing. The docs name this case too.
+| Option | Verdict |
+|---|---|
+| Read all ledgers before the data and again after it, and compare | Exact, but it moves every outcome twice, and must join 100 million keys at the target's load |
+| Commit a mark in each shard first | A backup would then need a write, and is wanted most when disks are full |
+| **Read each shard's clock first, and ask afterwards for the keys that had not ended by then** | Built. A record's expiry already tells when it ended, so no format changes. The ledger is read twice, but only those keys travel. |
+
+An outcome that is stamped in the very millisecond of the mark counts as before it. That is safe because the walk pauses after the marks, and a new
+leader starts its clock a millisecond on. In the simulator's `backup`, 60 seeds of 300 restore a key as `lease_lost` beside its write.
+
+A salvaged tail can hold outcomes that a cut-off leader appended and never committed. On real processes, a key that had got
+`success` from the majority replayed `deadline_exceeded` with `executed: no` after the recovery. A survivor cannot tell those entries from
+acknowledged ones whose commit it never heard of, so all the tail's outcomes become `lease_lost`. That blurs some right answers, but is never
+false. A shard that loses nothing keeps its tail, as after any election.
+
+A key whose record a recovery lost runs again, even if its write was kept. The only ways to keep "at most once" would be to refuse every unknown key
+for the longest `key_retention`, or to keep a second record of each key beside its service's data, at a row for every keyed call. Neither is built.
+
+## Ticks and clocks
+
+The bar on past ticks came from one machine's clock. Two minutes behind, it let ticks fire twice. A day ahead, it stopped them for a day.
+
+| Option | Verdict |
+|---|---|
+| The replicas' agreed time alone | Enough for a restore of three nodes. After a recovery the quorum is one survivor. |
+| The latest of all clocks | No tick repeats, but any clock that is ahead still stops them |
+| Refuse while two clocks differ | Never wrong, but it holds up a rescue for the sake of schedules |
+| **The state's own time, the operator's clock and the replicas' clocks** | Built. A clock behind the state is ignored. The earlier of the rest bars for good, and the replicas' only until they are set back. |
+
+One case cannot be decided: a lone survivor whose clock is after its state but behind the operator's looks just like an operator's clock that is ahead. We believe
+the survivor, since schedules follow it anyway.
+
+## Tokens
+
+A survivor cannot know of a revocation that it missed, and a revocation must not wait for every replica. So a recovery that may lose something suspends every token
+of the shard. Deleting them would have been simpler, but each tenant would then need a new token handed to it. A restore is a choice of a known
+moment, so it only lists the tokens.
