@@ -20,7 +20,7 @@ debug build. The peak is `VmHWM` of the node's own process. The wait is the long
 | 200 connections with 2,000 `/readyz` each | over 9,700 | 202 | | |
 | 4,200 idle control connections | 70, and 57 of 58 health checks failed | 87, and none | | |
 
-The counts are estimates, since hyper does not say what it holds. What was resident came to 0.6 to 1.3 times what was counted, at the call listener.
+The counts are estimates, since hyper does not say what it holds. What was resident came to at most 1.3 times what was counted, at the call listener.
 At the control listener, whose budget is small, it came to 1.6 times that budget. An idle HTTP/1 connection takes 24 KiB, and one of HTTP/2 31 KiB.
 Counting, pacing and [dating](unread-time.md) take 1.5 to 2% of the node's CPU in a debug build, for small warm calls.
 

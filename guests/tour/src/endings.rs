@@ -27,6 +27,20 @@ pub fn then(work: &str, out: ResponseOutparam) {
     }
 }
 
+/// Answers with that many MiB, and is still there a second later.
+pub fn outlive(mib: &str, out: ResponseOutparam) {
+    let response = OutgoingResponse::new(Fields::new());
+    let body = response.body().unwrap();
+    ResponseOutparam::set(out, Ok(response));
+    let stream = body.write().unwrap();
+    for _ in 0..mib.parse::<usize>().unwrap() * 256 {
+        stream.blocking_write_and_flush(&[b'x'; 4096]).unwrap();
+    }
+    drop(stream);
+    OutgoingBody::finish(body, None).unwrap();
+    wasip2::clocks::monotonic_clock::subscribe_duration(1_000_000_000).block();
+}
+
 fn ask(authority: &str) -> FutureIncomingResponse {
     let request = OutgoingRequest::new(Fields::new());
     request.set_scheme(Some(&Scheme::Http)).unwrap();

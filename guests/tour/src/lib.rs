@@ -39,6 +39,7 @@ impl wasip2::exports::http::incoming_handler::Guest for Tour {
         match path[1..].split_once('/').unwrap_or((&path[1..], "")) {
             ("error", index) => ResponseOutparam::set(out, Err(error(index))),
             ("frame", parts) => endings::frame(parts, out),
+            ("outlive", mib) => endings::outlive(mib, out),
             ("then", work) => endings::then(work, out),
             ("hoard", orders) => hoard::hoard(orders, out),
             ("misuse", what) => misuse(what, &request),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::harness::{Cluster, PATIENCE, PROBE, process, raw};
+use crate::harness::{Cluster, PATIENCE, PROBE, process, raw, wait_until};
 
 const MEMORY_MIB: u64 = 512;
 const FLOODED: &str = "probe.flood.localhost";
@@ -87,6 +87,22 @@ fn answers_that_nobody_takes_count() {
         let _open = flood(&cluster.file.nodes[0].calls, 200, &[&opening[..], &requests].concat());
         assert_unharmed(&cluster);
     }
+}
+
+#[test]
+fn a_lost_response_is_no_failure_while_its_guest_goes_on() {
+    let cluster = small_node();
+    cluster.deploy("tour", "guests/tour.wasm", "");
+    let mut readers = Vec::new();
+    wait_until("a response to be lost", || {
+        let mut reader = raw::connect(&cluster.file.nodes[0].calls);
+        raw::send(&mut reader, b"GET /outlive/15 HTTP/1.1\r\nhost: tour.default.localhost\r\n\r\n");
+        let mut start = [0; 12];
+        let is_broken = reader.peek(&mut start).unwrap() == 0;
+        assert_ne!(&start, b"HTTP/1.1 502");
+        readers.push(reader);
+        is_broken
+    });
 }
 
 #[test]

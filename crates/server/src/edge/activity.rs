@@ -56,6 +56,7 @@ pub(super) struct Activity {
     /// This poll of the connection has taken an HTTP/2 request, and may take many more.
     pub is_corked: bool,
     pub output: Output,
+    was_clogged: bool,
     pub arrival: Arrival,
 
     /// For its protocols. It does not depend on what the client does next.
@@ -128,6 +129,7 @@ impl Shared {
             is_quiet: true,
             is_corked: false,
             output: Output::Flushed,
+            was_clogged: false,
             arrival: Arrival::default(),
             fixed_bytes: CONNECTION_BYTES,
             unfinished_bytes: 0,
@@ -201,8 +203,21 @@ impl Activity {
     }
 
     /// More requests would only add to the answers that the client does not read.
-    pub fn is_clogged(&self) -> bool {
-        self.output == Output::Blocked && self.unsent_bytes > BACKLOG_BYTES
+    fn is_clogged(&self) -> bool {
+        self.is_http2 && self.output == Output::Blocked && self.unsent_bytes > BACKLOG_BYTES
+    }
+
+    /// If so, the connection is woken once it may read again.
+    pub fn waits_for_output(&mut self) -> bool {
+        self.was_clogged = self.is_clogged();
+        self.was_clogged
+    }
+
+    /// HTTP/2 streams take turns, so heads leave even while a long download keeps the socket full.
+    pub fn wrote(&mut self, bytes: usize) {
+        if self.is_http2 {
+            self.unsent_bytes = self.unsent_bytes.saturating_sub(bytes);
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -253,11 +268,11 @@ impl Activity {
             self.output_growth = self.output_growth.max(2 * self.unsent_bytes);
         }
         if self.output == Output::Flushed {
-            if self.unsent_bytes > BACKLOG_BYTES {
-                // It may have been clogged, and must read again.
-                self.wake();
-            }
             self.unsent_bytes = 0;
+        }
+        if self.was_clogged && !self.is_clogged() {
+            self.was_clogged = false;
+            self.wake();
         }
         self.is_evicted
     }

@@ -116,12 +116,11 @@ impl Inlet {
 
     fn poll_may_read(
         &mut self,
-        activity: &Activity,
+        activity: &mut Activity,
         is_full: bool,
         context: &mut Context,
     ) -> Poll<()> {
-        if activity.is_http2 && activity.is_clogged() {
-            // The connection is woken when its client reads.
+        if activity.waits_for_output() {
             return Poll::Pending;
         }
         if activity.count(Stage::Unattended) == 0 {

@@ -99,7 +99,11 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
             let problem = bufs.first().and_then(|bare| cause(bare));
             *replacement = problem.map(|problem| encode(&answering.refuse(problem), &bufs[0]));
         }
-        let Some(ours) = replacement else { return Pin::new(stream).poll_write_vectored(cx, bufs) };
+        let Some(ours) = replacement else {
+            let written = ready!(Pin::new(stream).poll_write_vectored(cx, bufs))?;
+            activity.wrote(written);
+            return Poll::Ready(Ok(written));
+        };
         while !ours.is_empty() {
             match ready!(Pin::new(&mut *stream).poll_write(cx, ours))? {
                 0 => return Poll::Ready(Ok(0)),
