@@ -4,7 +4,8 @@
 
 A key was scoped to the service, and a repeat had to match only the method, target and body. On real processes, `order-17` with a second
 user's cookie, or with none, got the first user's body and `Set-Cookie`. The guest never saw those requests, so it could not refuse them.
-The simulator's clients had no credentials. These choices were made by argument.
+The simulator's clients had no credentials. Now they have, and with the check taken out 55 of 200 seeds on three nodes fail.
+The choices below were made by argument.
 
 ## Refuse, or scope
 

@@ -18,7 +18,7 @@ secret to go back with its code. These choices were made by argument.
 
 A generation is one step, and several steps make one release. So the target is a *revision*: the stable one if there is a canary,
 and otherwise the newest stable one that differs in more than its secrets. With none, the rollback fails, since exit 0 would say that
-something had been undone.
+something had been undone. Only a deploy of the same revision again can still be undone, because a script cannot tell that it was the same.
 
 | Option | |
 |---|---|
@@ -46,6 +46,14 @@ again, because the account row is enough.
 A replica may apply an entry of the last version after the upgrade, and must then do what its peers did before. New variants of
 `Change` would have altered the digests in stored receipts. So the log's command has a new variant instead, and the old one
 is applied under the old rules.
+
+## What the simulator shows
+
+A checker now works out each generation's revisions and secret from the acknowledged changes. Of 200 seeds on three nodes, it catches
+revived secrets in 45, and a rollback by one generation in 17. A delete that erases data is caught in 5.
+
+It also found a fault in the first version, in 2 of 400 seeds. When the bound on the history was lowered, each change dropped the two
+newest generations beyond it. That left a hole, and a bare rollback went past it to an older revision. Now all beyond the bound go at once.
 
 ## A bare component
 

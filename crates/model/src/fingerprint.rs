@@ -91,26 +91,29 @@ impl KeyedRequest {
 
     /// The order of headers does not count, nor how their values are split into fields.
     fn hash(&self, named: Option<&[String]>, secret: &SecretKey) -> [u8; 16] {
-        let mut credentials = BTreeMap::<(&str, &[u8]), Vec<&[u8]>>::new();
+        let mut fields = BTreeMap::<&str, Vec<&[u8]>>::new();
         for (name, value) in self.headers.iter().filter(|(name, _)| is_credential(name, named)) {
-            if name != "cookie" {
-                credentials.entry((name, b"")).or_default().push(value);
-                continue;
-            }
-            let cookies = value.split(|byte| *byte == b';').map(<[u8]>::trim_ascii);
-            for cookie in cookies.filter(|cookie| !cookie.is_empty()) {
-                let cookie_name = cookie.split(|byte| *byte == b'=').next().unwrap_or(cookie);
-                credentials.entry((name, cookie_name)).or_default().push(cookie);
-            }
+            fields.entry(name).or_default().push(value);
         }
-        if credentials.is_empty() {
+        if fields.is_empty() {
             return [0; 16];
         }
-        let joined = credentials.iter().map(|((name, _), it)| (name, it.join(&b", "[..])));
-        let joined: Vec<_> = joined.collect();
-        let parts = joined.iter().flat_map(|(name, value)| [name.as_bytes(), value]);
-        secret.hash(&self.service, &self.key, Digest::of_parts(&Vec::from_iter(parts)))
+        let join = |(name, fields): (&str, Vec<&[u8]>)| match name {
+            "cookie" => [name.into(), sorted_cookies(&fields)],
+            _ => [name.into(), fields.join(&b", "[..])],
+        };
+        let parts: Vec<Vec<u8>> = fields.into_iter().flat_map(join).collect();
+        let parts: Vec<&[u8]> = parts.iter().map(Vec::as_slice).collect();
+        secret.hash(&self.service, &self.key, Digest::of_parts(&parts))
     }
+}
+
+/// Cookies of one name keep their order, because a guest takes the first or the last.
+fn sorted_cookies(fields: &[&[u8]]) -> Vec<u8> {
+    let cookies = fields.iter().flat_map(|field| field.split(|byte| *byte == b';'));
+    let mut cookies: Vec<_> = cookies.map(<[u8]>::trim_ascii).filter(|it| !it.is_empty()).collect();
+    cookies.sort_by_key(|cookie| cookie.split(|byte| *byte == b'=').next());
+    cookies.join(&b';')
 }
 
 fn is_credential(name: &str, named: Option<&[String]>) -> bool {

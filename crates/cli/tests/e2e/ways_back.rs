@@ -1,8 +1,10 @@
 //! Rollbacks, dropped canaries and undone deletes: what comes back, and what stays as it is.
 
+use std::fs;
+
 use serde_json::json;
 
-use crate::harness::{Cluster, run};
+use crate::harness::{Cluster, run, wait_until};
 use crate::key_value::{CAPABLE, STORES, guest};
 use crate::secrets::set_secret;
 
@@ -26,6 +28,11 @@ fn assert_all(cluster: &Cluster, variable: &str, value: &str) {
 
 fn kv(cluster: &Cluster, command: &str) -> String {
     guest(cluster, 0, "app", &format!("kv default {command}"))
+}
+
+fn storage(cluster: &Cluster) -> u64 {
+    let tenant = cluster.control(0, "/v1/tenants/default").send().json(200);
+    tenant["holdings"]["storage_bytes"].as_u64().unwrap()
 }
 
 #[test]
@@ -133,4 +140,30 @@ fn a_deleted_services_data_comes_back_until_a_deploy_or_a_purge_erases_it() {
     delete("prge=true").problem(400, "invalid_request");
     delete("purge=true").json(200);
     delete("purge=true").problem(404, "service_not_found");
+}
+
+#[test]
+fn a_deleted_services_data_counts_as_storage_until_its_history_ends() {
+    let mut cluster = Cluster::start(1);
+    deploy(&cluster, "one", None, &[]);
+    let fill = |cluster: &Cluster| {
+        assert_eq!(kv(cluster, &format!("set k\n{}", "x".repeat(400_000))), "done");
+        cluster.change(&["delete"]);
+    };
+    let without_data = storage(&cluster);
+    fill(&cluster);
+    assert!(storage(&cluster) > without_data + 400_000);
+    cluster.cli(&["tenant", "quota", "--storage", &(without_data + 300_000).to_string()]).ok();
+    cluster.cli(&["deploy", "--name", "other"]).fails(3, "quota_exceeded");
+    // This deploy frees the room that it needs.
+    cluster.change(&["deploy"]);
+
+    cluster.cli(&["tenant", "quota", "--storage", "none"]).ok();
+    let file = cluster.file.nodes[0].command.last().unwrap();
+    let hasty = "[collection]\npause = '1s'\nwait = '1s'\nkeep_unused = '1s'\nkeep_deleted = '1s'";
+    fs::write(file, format!("{}\n{hasty}", fs::read_to_string(file).unwrap())).unwrap();
+    cluster.power_cut();
+    fill(&cluster);
+    wait_until("the data to go", || storage(&cluster) < 400_000);
+    cluster.cli(&["rollback"]).fails(1, "no earlier generation");
 }

@@ -81,7 +81,8 @@ export function confirmRollback(path, signal, current, target, closed) {
           h("code", {}, was && h("del", {}, was), is && h("ins", {}, is)),
         ]),
       ),
-    canary && notice("warn", `Its canary comes back too, and takes ${canary.percent}% of the calls.`),
+    canary &&
+      notice("warn", `Its canary comes back too, and takes ${canary.percent}% of the calls.`),
     secrets.length > 0 &&
       h(
         "label",
