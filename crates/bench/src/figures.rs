@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Serialize, Serializer};
-use torpor_check::Verdict;
 use torpor_check::history::{Call, Ending, Fault, FaultKind, Record};
+use torpor_check::{Delays, Verdict};
 use torpor_model::{Code, Instant, OutcomeKind};
 
 use crate::changes::Acknowledged;
@@ -19,6 +19,7 @@ pub struct Observed {
     /// The trace's calls come first, each at the index of its sample.
     pub records: Vec<Record>,
     pub samples: Vec<Sample>,
+    pub delays: Delays,
     pub acknowledged: Vec<Acknowledged>,
     /// What kept the run from finishing as it should: a crash, or a change or recovery overdue.
     pub problems: Vec<anyhow::Error>,
@@ -28,13 +29,6 @@ pub struct Observed {
     /// Of all Torpor's processes, while the trace played.
     pub cpu: Option<Duration>,
     pub restarted: bool,
-}
-
-impl Observed {
-    /// A sender that was held up was as slow to read answers as it was to send calls.
-    pub fn stall(&self) -> Duration {
-        self.samples.iter().map(|sample| sample.lateness).max().unwrap_or_default()
-    }
 }
 
 /// Milliseconds. JSON has no infinity, so there it is `"inf"`.
@@ -178,7 +172,10 @@ pub fn fault_costs(observed: &Observed, graded: &[Graded]) -> Vec<FaultCost> {
             node: fault.node,
             kind: fault.kind,
             at_ms: (fault.start - observed.start).into(),
-            lasted_ms: (fault.end - fault.start).into(),
+            lasted_ms: match fault.end {
+                Instant::NEVER => Ms(f64::INFINITY),
+                end => (end - fault.start).into(),
+            },
             failed: during.len(),
             failed_keyed: during.iter().filter(|call| call.key.is_some()).count(),
             failing_ms: (last_sent.unwrap_or_default() - fault.start).into(),
@@ -244,16 +241,7 @@ mod tests {
             )
         };
         let (records, samples) = (0..).zip(calls).map(seen).unzip();
-        let observed = Observed {
-            records,
-            samples,
-            acknowledged: Vec::new(),
-            problems: Vec::new(),
-            start: at(0),
-            set_up: Duration::ZERO,
-            cpu: None,
-            restarted: true,
-        };
+        let observed = Observed { records, samples, ..Observed::default() };
         (plan, observed)
     }
 

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::fs::File;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use torpor_check::history::{Call, Ending, Record};
+use torpor_check::{Delay, Delays};
 use torpor_model::{Instant, Limits, ServiceId};
 
 use crate::call::{Dialect, Order, ServerTiming};
@@ -22,6 +23,7 @@ use crate::clock::{self, PreciseTimer};
 use crate::cluster::Entries;
 use crate::plan::Plan;
 use crate::pool::Pool;
+use crate::stalls::Stalls;
 use crate::trace::{self, Line};
 
 const BATCH_CALLS: usize = 256;
@@ -56,8 +58,12 @@ pub struct Load {
     pub start: Instant,
 }
 
-/// In the trace's order.
-pub type Calls = (Vec<Record>, Vec<Sample>);
+pub struct Calls {
+    /// In the trace's order, as the samples are.
+    pub records: Vec<Record>,
+    pub samples: Vec<Sample>,
+    pub delays: Delays,
+}
 
 type Batch = Vec<(Order, Sample)>;
 
@@ -80,11 +86,13 @@ impl Load {
         let (queues, senders): (Vec<_>, Vec<_>) = (0..load.senders).map(start_sender).unzip();
         let dealt = load.deal(queues);
         let join = |sender: thread::JoinHandle<_>| sender.join().expect("a sender does not panic");
-        let mut hands = senders.into_iter().map(join).collect::<Result<Vec<_>>>()?;
+        let (mut hands, delays): (Vec<_>, Vec<_>) =
+            senders.into_iter().map(join).collect::<Result<_>>()?;
         dealt?;
         hands.iter_mut().for_each(|hand| hand.sort_unstable_by_key(|(call, _)| Reverse(call.id)));
         let calls = (0..).map_while(|id| hands[id % load.senders].pop());
-        Ok(calls.map(|(call, sample)| (Record::Call(call), sample)).unzip())
+        let (records, samples) = calls.map(|(call, sample)| (Record::Call(call), sample)).unzip();
+        Ok(Calls { records, samples, delays: delays.into_iter().flatten().collect() })
     }
 
     fn deal(&self, queues: Vec<mpsc::Sender<Batch>>) -> Result<()> {
@@ -132,7 +140,7 @@ impl Load {
     async fn send_all(
         self: Arc<Self>,
         mut batches: mpsc::Receiver<Batch>,
-    ) -> Result<Vec<(Call, Sample)>> {
+    ) -> Result<(Vec<(Call, Sample)>, Delays)> {
         let timer = PreciseTimer::new()?;
         let caller =
             Arc::new(Caller::new(self.entries.clone(), self.dialect.clone(), self.senders));
@@ -144,6 +152,7 @@ impl Load {
                 let caller = caller.clone();
                 in_flight.spawn(async move {
                     let lateness = clock::now() - sample.scheduled;
+                    caller.stalls.behind_since(sample.scheduled);
                     let (call, server_timing_ms) = caller.call(order).await;
                     (call, Sample { server_timing_ms, lateness, ..sample })
                 });
@@ -154,7 +163,7 @@ impl Load {
             }
         }
         ended.extend(in_flight.join_all().await);
-        Ok(ended)
+        Ok((ended, caller.take_delays()))
     }
 }
 
@@ -164,6 +173,8 @@ pub struct Caller {
     dialect: Dialect,
     /// Each node has its own bound, so that a frozen one cannot take the others' descriptors.
     nodes: Vec<(Arc<Pool>, Semaphore)>,
+    stalls: Arc<Stalls>,
+    delays: Mutex<Delays>,
 }
 
 impl Caller {
@@ -178,7 +189,13 @@ impl Caller {
                 Semaphore::new(slots),
             )
         });
-        Caller { nodes: nodes.collect(), entries, dialect }
+        let (stalls, delays) = (Stalls::watch(), Mutex::default());
+        Caller { nodes: nodes.collect(), entries, dialect, stalls, delays }
+    }
+
+    /// How long this thread held up each call that has ended.
+    pub fn take_delays(&self) -> Delays {
+        std::mem::take(&mut self.delays.lock().expect("no holder panics"))
     }
 
     /// A call that finds every connection in use is not sent, and ends as `HungUp`.
@@ -212,6 +229,89 @@ impl Caller {
             end: clock::now(),
             ending: ending.ok().flatten().unwrap_or(Ending::Unanswered),
         };
+        let delay = self.stalls.delay(call.start, call.end);
+        if delay != Delay::default() {
+            self.delays.lock().expect("no holder panics").insert(call.id, delay);
+        }
         (call, timing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+    use torpor_check::{Rule, Rules, Verdict};
+
+    use super::*;
+    use crate::cluster::Description;
+    use crate::mock;
+    use crate::pool::Protocol;
+
+    const HOLD: Duration = Duration::from_millis(300);
+
+    /// A caller, and the one node that it calls.
+    fn caller() -> (Caller, mock::Listener) {
+        let listener = mock::Listener::bind();
+        let address = listener.address();
+        let node = serde_json::json!({"name": "n", "calls": address, "control": address});
+        let cluster = serde_json::json!({"token": "", "nodes": [node]});
+        let entries = serde_json::from_value::<Description>(cluster).unwrap().entries().unwrap();
+        (Caller::new(entries, Dialect::local(Protocol::Http1), 1), listener)
+    }
+
+    /// Makes a call, and `answer` ends it once the node has the request. The deadline is set to
+    /// that moment, so how quick this machine is does not matter.
+    async fn judge(
+        (caller, listener): (Caller, mock::Listener),
+        answer: impl AsyncFnOnce(mock::Client),
+    ) -> Verdict {
+        let service = ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
+        let (kind, key) = (None, None);
+        let order =
+            Order { id: 0, service, kind, key, body_bytes: 0, work_us: 0, deadline_ms: 30_000 };
+        let (tell, asked) = oneshot::channel();
+        thread::spawn(move || {
+            let mut client = listener.accept();
+            client.read_request();
+            tell.send(client).ok()
+        });
+        let node = async {
+            let (client, deadline) = (asked.await.unwrap(), clock::now());
+            answer(client).await;
+            deadline
+        };
+        let ((call, _), deadline) = tokio::join!(caller.call(order), node);
+        let call = Call { timeout_ms: (deadline - call.start).as_millis() as u32, ..call };
+        let rules = Rules { allowance: Duration::from_millis(10), ..Rules::default() };
+        torpor_check::check_delayed(&[call.into()], &caller.take_delays(), &rules)
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_a_stalled_sender_left_unread_is_not_late() {
+        let verdict = judge(caller(), async |mut client| {
+            client.refuse();
+            thread::sleep(HOLD);
+        });
+        let verdict = verdict.await;
+        assert!(verdict.held(), "{verdict}");
+        assert_eq!(verdict.excused.observer, 1);
+    }
+
+    #[tokio::test]
+    async fn a_late_answer_is_caught_in_spite_of_a_longer_stall_before_it() {
+        let give_up = clock::now() + Duration::from_secs(120);
+        // A busy machine may really stall the sender for the whole of a call.
+        loop {
+            let stalled = caller();
+            thread::sleep(2 * HOLD);
+            let verdict = judge(stalled, async |mut client| {
+                tokio::time::sleep(HOLD).await;
+                client.refuse();
+            });
+            let verdict = verdict.await;
+            if verdict.excused.observer == 0 || clock::now() > give_up {
+                return assert_eq!(verdict.counts, [(Rule::LateAnswer, 1)].into());
+            }
+        }
     }
 }

@@ -16,9 +16,13 @@ mod load;
 mod marked;
 #[path = "../guest/src/marks.rs"]
 mod marks;
+#[cfg(test)]
+mod mock;
 mod node;
+mod outages;
 mod plan;
 mod pool;
+mod precision;
 mod process;
 mod relay;
 mod replay;
@@ -27,6 +31,7 @@ mod resize;
 mod runtime;
 mod scale;
 mod scenario;
+mod stalls;
 mod tenancy;
 mod timeline;
 mod trace;

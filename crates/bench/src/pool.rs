@@ -46,7 +46,7 @@ enum Sender {
 }
 
 pub struct Pool {
-    address: SocketAddr,
+    pub address: SocketAddr,
     protocol: Protocol,
     /// None for plain HTTP.
     tls: Option<Result<Dialer>>,
@@ -59,6 +59,8 @@ pub struct Pool {
 pub struct Connection {
     pool: Arc<Pool>,
     sender: Sender,
+    /// Whether no idle one was left.
+    pub is_new: bool,
 }
 
 pub async fn dial(address: SocketAddr) -> Result<TcpStream> {
@@ -92,7 +94,9 @@ impl Pool {
     }
 
     pub async fn connect(self: &Arc<Self>) -> Result<Connection> {
-        let sender = match (self.reuse().await, self.protocol) {
+        let idle = self.reuse().await;
+        let is_new = idle.is_none();
+        let sender = match (idle, self.protocol) {
             (Some(sender), _) => sender,
             (None, Protocol::Http1) => {
                 let (sender, driver) = http1::handshake(self.open().await?).await?;
@@ -101,7 +105,7 @@ impl Pool {
             }
             (None, Protocol::Http2) => self.open_streams().await?,
         };
-        Ok(Connection { pool: self.clone(), sender })
+        Ok(Connection { pool: self.clone(), sender, is_new })
     }
 
     async fn reuse(&self) -> Option<Sender> {

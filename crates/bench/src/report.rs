@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use torpor_check::{Rules, Verdict};
+use torpor_check::{Excused, Rules, Verdict};
 
 use crate::call::ServerTiming;
 use crate::figures::{self, FaultCost, Grade, Graded, Ms, Observed, Percentiles};
@@ -37,8 +37,7 @@ pub struct Report {
     server_run_ms: Option<Percentiles>,
     acknowledgment_ms: Option<Percentiles>,
     generator_lateness_ms: Option<Percentiles>,
-    /// None if deadlines were not judged.
-    allowance_ms: Option<Ms>,
+    allowance_ms: Ms,
     cpu_ms: Option<Ms>,
     /// Good calls per second of CPU time.
     calls_per_core: Option<f64>,
@@ -50,7 +49,7 @@ pub struct Report {
 
 impl Report {
     pub fn new(plan: &Plan, observed: &Observed, rules: &Rules) -> Report {
-        let violations = torpor_check::check(&observed.records, rules);
+        let violations = torpor_check::check_delayed(&observed.records, &observed.delays, rules);
         let graded = figures::grade(plan, observed, &violations);
         let count = |grade| graded.iter().filter(|it| it.grade == grade).count();
         let (good_calls, doomed_calls) = (count(Grade::Good), count(Grade::Doomed));
@@ -88,7 +87,7 @@ impl Report {
             server_run_ms: server(|timing| timing.run),
             acknowledgment_ms: Percentiles::of(waits),
             generator_lateness_ms: Percentiles::of(lateness),
-            allowance_ms: rules.faults_recorded.then_some(rules.allowance.into()),
+            allowance_ms: rules.allowance.into(),
             cpu_ms: observed.cpu.map(Ms::from),
             calls_per_core: observed.cpu.and_then(|cpu| ratio(cpu.as_secs_f64())).map(f64::round),
             faults: figures::fault_costs(observed, &graded),
@@ -161,10 +160,10 @@ impl fmt::Display for Report {
         if !self.faults.is_empty() {
             self.write_faults(f)?;
         }
-        match self.allowance_ms {
-            Some(Ms(ms)) => write!(f, "\ndeadlines were judged with an allowance of {ms:.0} ms")?,
-            None => write!(f, "\ndeadlines were not judged")?,
-        }
+        let (Excused { allowance, observer, entry }, Ms(ms)) =
+            (self.violations.excused, self.allowance_ms);
+        write!(f, "\nlate or missing, but excused: {allowance} by the allowance of {ms:.0} ms, ")?;
+        write!(f, "{observer} by the load tool's stalls, {entry} by an unwell entry")?;
         self.problems.iter().try_for_each(|problem| write!(f, "\nproblem: {problem}"))?;
         if self.held || !self.violations.held() {
             write!(f, "\n{}", self.violations)?;

@@ -67,7 +67,7 @@ pub fn check(
 fn stale_at(access: &Access, faults: &Faults, rules: &Rules) -> Instant {
     let outages = faults.of(access.holder).filter(|fault| fault.kind != FaultKind::Slow);
     let lapses = outages.filter_map(|fault| {
-        let lapse = fault.start.max(access.start) + rules.lease + rules.allowance;
+        let lapse = fault.start.max(access.start) + rules.lease + rules.fault_margin;
         (lapse < fault.end).then_some(lapse)
     });
     lapses.fold(access.deadline, Instant::min)

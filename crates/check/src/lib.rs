@@ -8,6 +8,7 @@ mod answers;
 mod catalog;
 mod changes;
 mod deadlines;
+mod delays;
 mod faults;
 #[cfg(test)]
 mod fixtures;
@@ -25,9 +26,10 @@ mod verdict;
 use std::time::Duration;
 
 use catalog::Catalog;
+pub use delays::{Delay, Delays};
 use faults::Faults;
 use history::Record;
-pub use verdict::{Rule, Verdict, Violation};
+pub use verdict::{Excused, Rule, Verdict, Violation};
 
 /// What the observer knows about the cluster, and about its own precision.
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +40,8 @@ pub struct Rules {
     pub key_retention: Duration,
     /// The most that the way to a healthy entry and back can add to what the observer measures.
     pub allowance: Duration,
-    /// Whether the history names every kill and freeze. If not, lateness proves nothing.
-    pub faults_recorded: bool,
+    /// The most by which a fault's effect on a node can differ from its recorded start and end.
+    pub fault_margin: Duration,
     /// How long after its caller's answer a guest may still start.
     pub abandoned_after: Duration,
 }
@@ -51,7 +53,7 @@ impl Default for Rules {
             lease: Duration::from_millis(2100),
             key_retention: Duration::from_secs(3500),
             allowance: Duration::ZERO,
-            faults_recorded: true,
+            fault_margin: Duration::ZERO,
             abandoned_after: Duration::from_millis(2100),
         }
     }
@@ -59,6 +61,11 @@ impl Default for Rules {
 
 /// Runs every checker. The records may come in any order.
 pub fn check(history: &[Record], rules: &Rules) -> Verdict {
+    check_delayed(history, &Delays::new(), rules)
+}
+
+/// The same for an observer that held some calls up itself.
+pub fn check_delayed(history: &[Record], delays: &Delays, rules: &Rules) -> Verdict {
     let mut verdict = Verdict::default();
     let faults = Faults::new(history);
     let runs_recorded =
@@ -70,16 +77,14 @@ pub fn check(history: &[Record], rules: &Rules) -> Verdict {
         changes::check(&service, &catalog, findings);
         freshness::check(&service, &catalog, findings);
         outcomes::check(&service, rules, findings);
-        stale_results::check(&service, &faults, rules, findings);
+        stale_results::check(&service, &faults, delays, rules, findings);
         schedules::check(&service, &catalog, rules, runs_recorded, findings);
         key_value::check(&service, &catalog, &faults, rules, findings);
         if runs_recorded {
             releases::check(&service, &catalog.releases, findings);
             runs::check(&service, &catalog, rules, findings);
         }
-        if rules.faults_recorded {
-            deadlines::check(&service, &faults, rules, findings);
-        }
+        deadlines::check(&service, &faults, delays, rules, findings);
     }
     verdict
 }

@@ -12,15 +12,21 @@ use std::collections::BTreeMap;
 
 use torpor_model::{Code, Instant};
 
-use crate::Rules;
 use crate::faults::Faults;
 use crate::history::{Call, Fault, FaultKind, GuestClock, Run};
 use crate::service::{Seen, Service};
 use crate::verdict::{At, Findings, Rule};
+use crate::{Delays, Rules};
 
-pub fn check(service: &Service, faults: &Faults, rules: &Rules, findings: &mut Findings) {
+pub fn check(
+    service: &Service,
+    faults: &Faults,
+    delays: &Delays,
+    rules: &Rules,
+    findings: &mut Findings,
+) {
     let runs: BTreeMap<u64, &Run> = service.runs.iter().map(|run| (run.nonce, *run)).collect();
-    let judge = Judge { faults, rules };
+    let judge = Judge { faults, delays, rules };
     for seen in service.answers() {
         let guest = seen.answer.guest.as_ref();
         let known = guest.and_then(|guest| runs.get(&guest.nonce));
@@ -43,6 +49,7 @@ pub fn check(service: &Service, faults: &Faults, rules: &Rules, findings: &mut F
 
 struct Judge<'a> {
     faults: &'a Faults,
+    delays: &'a Delays,
     rules: &'a Rules,
 }
 
@@ -70,7 +77,7 @@ impl<'a> Judge<'a> {
         let ready = clock.map_or(call.start, |clock| clock.finished);
         self.faults.of(call.entry).find(|fault| {
             fault.kind == FaultKind::Cut
-                && fault.start + self.rules.lease + self.rules.allowance < ready
+                && fault.start + self.rules.lease + self.rules.fault_margin < ready
                 && call.end < fault.end
         })
     }
@@ -81,7 +88,7 @@ impl<'a> Judge<'a> {
         since: Instant,
         until: impl Fn() -> Instant,
     ) -> Option<&'a Fault> {
-        let limit = self.rules.lease + self.rules.allowance;
+        let limit = self.rules.lease + self.rules.fault_margin;
         let mut candidates = faults.filter(|fault| fault.overlap(since, Instant::NEVER) > limit);
         let first = candidates.next()?;
         let until = until();
@@ -94,11 +101,12 @@ impl<'a> Judge<'a> {
             Some(call @ Call { key: None, .. }) => {
                 let stalls = self.faults.of(call.entry).filter(|fault| match fault.kind {
                     // A freeze that began before the result was made also came before its fence.
-                    FaultKind::Frozen => ready <= fault.start + self.rules.allowance,
+                    FaultKind::Frozen => ready <= fault.start + self.rules.fault_margin,
                     FaultKind::Slow => ready <= fault.end,
                     FaultKind::Down | FaultKind::Cut => false,
                 });
-                stalls.map(|fault| fault.start).fold(call.end, Instant::min)
+                let reading = self.delays.get(&call.id).copied().unwrap_or_default().reading;
+                stalls.map(|fault| fault.start).fold(call.end - reading, Instant::min)
             }
             _ => ready,
         }
@@ -162,6 +170,17 @@ mod tests {
         assert_eq!(seen(HOLDER, 15_001, 15_001), [], "a long sleep on a healthy node");
         assert_eq!(seen(ENTRY, 50, 50), [], "delayed on the last hop");
         assert_eq!(seen(ENTRY, 500, 500), STALE);
+    }
+
+    #[test]
+    fn a_result_that_the_observer_left_unread_was_not_held_up_by_the_fault() {
+        let history = [deployed(), frozen(HOLDER, 100), answered(15_002).clock(50, 50).into()];
+        let held = |call| {
+            let delay = crate::Delay { reading: ms(14_900) - ms(0), ..Default::default() };
+            crate::check_delayed(&history, &[(call, delay)].into(), &Rules::default()).held()
+        };
+        assert!(held(1));
+        assert!(!held(2));
     }
 
     #[test]

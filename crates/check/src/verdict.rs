@@ -89,9 +89,21 @@ pub struct Verdict {
     pub examples: Vec<Violation>,
     /// Keys with so many writes of unknown fate that the search for an order was given up.
     pub unjudged_keys: u64,
+    pub excused: Excused,
     /// The `id` of each call that broke a rule.
     #[serde(skip)]
     pub wrong_calls: BTreeSet<u64>,
+}
+
+/// The late and missing answers that broke no promise, by their excuse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Excused {
+    /// Late by no more than the allowance.
+    pub allowance: u64,
+    /// The observer held that very call up.
+    pub observer: u64,
+    /// The call's entry was unwell.
+    pub entry: u64,
 }
 
 impl Verdict {
@@ -121,6 +133,10 @@ pub(crate) struct Findings<'a> {
 }
 
 impl Findings<'_> {
+    pub fn excused(&mut self) -> &mut Excused {
+        &mut self.verdict.excused
+    }
+
     pub fn leave_unjudged(&mut self) {
         self.verdict.unjudged_keys += 1;
     }

@@ -94,7 +94,7 @@ impl World {
             lease: longest(LEASE),
             key_retention: shortest(self.setup.workload.key_retention),
             allowance: STEP_DELAY_MAX * 2,
-            faults_recorded: true,
+            fault_margin: STEP_DELAY_MAX * 2,
             abandoned_after: longest(LEASE),
         }
     }

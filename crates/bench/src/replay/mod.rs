@@ -14,6 +14,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, block_in_place};
+use torpor_check::Delay;
 use torpor_check::history::Record;
 use torpor_model::Limits;
 
@@ -26,6 +27,7 @@ use crate::control::Control;
 use crate::figures::Observed;
 use crate::load::{Caller, Calls, Load, Sample};
 use crate::node::{Node, Surroundings};
+use crate::outages::Outages;
 use crate::plan::Plan;
 use crate::relay::Network;
 use crate::report::Report;
@@ -52,9 +54,7 @@ pub fn run(options: &Options) -> Result<bool> {
     if let Some(file) = history {
         write_history(file, &observed).context("writing the history")?;
     }
-    let mut rules = options.rules();
-    rules.allowance += observed.stall();
-    let report = Report::new(&plan, &observed, &rules);
+    let report = Report::new(&plan, &observed, &options.rules());
     if let Some(file) = timeline {
         report.timeline.write(file).context("writing the timeline")?;
     }
@@ -124,6 +124,7 @@ async fn observe(
     }
 
     eprintln!("replaying {} calls over {:.1?}", plan.calls, plan.duration);
+    let outages = options.outside_faults.then(|| Outages::watch(&entries));
     let cpu_before = cluster.cpu()?;
     let start = clock::now() + LEAD_TIME;
     control.expect_faults_until(start + plan.duration);
@@ -150,7 +151,7 @@ async fn observe(
     let (calls, mut problems) = played?;
     problems.extend(resized.and_then(Result::err));
     let cpu = cluster.cpu()?.zip(cpu_before).map(|(after, before)| after.saturating_sub(before));
-    let (mut records, samples) = calls;
+    let Calls { mut records, samples, mut delays } = calls;
 
     eprintln!("auditing");
     problems.extend(settle().await.context("after the trace").err());
@@ -160,6 +161,10 @@ async fn observe(
     let audit = Audit { plan, log: &log, control: &control, dialect, rules, caller, next_call_id };
     let mut audited = Vec::new();
     problems.extend(audit.run(&records, &mut audited).await.context("the audit").err());
+    delays.append(&mut audit.caller.take_delays());
+    if let Some(outages) = outages {
+        records.extend(outages.finish().await.into_iter().map(Record::Fault));
+    }
     records.append(&mut log.records);
     records.append(&mut audited);
     for node in &mut cluster.nodes {
@@ -170,7 +175,7 @@ async fn observe(
         problems.append(&mut node.crashes);
     }
     let acknowledged = log.acknowledged;
-    Ok(Observed { records, samples, acknowledged, problems, start, set_up, cpu, restarted })
+    Ok(Observed { records, samples, delays, acknowledged, problems, start, set_up, cpu, restarted })
 }
 
 /// Each node's faults get a thread, so that a slow one delays neither another nor a change.
@@ -211,12 +216,15 @@ fn write_history(file: File, observed: &Observed) -> Result<()> {
         record: &'a Record,
         #[serde(flatten)]
         sample: Option<&'a Sample>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        delay: Option<&'a Delay>,
     }
     let mut out = BufWriter::new(file);
     for (index, record) in observed.records.iter().enumerate() {
         let sample = observed.samples.get(index);
         if sample.is_some() || !matches!(record, Record::Call(_)) {
-            serde_json::to_writer(&mut out, &Line { record, sample })?;
+            let delay = sample.and_then(|_| observed.delays.get(&(index as u64)));
+            serde_json::to_writer(&mut out, &Line { record, sample, delay })?;
             out.write_all(b"\n")?;
         }
     }

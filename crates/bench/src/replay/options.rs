@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::task::JoinHandle;
@@ -14,6 +13,7 @@ use crate::cluster::{Cluster, Description, Entries};
 use crate::languages::Language;
 use crate::plan::Plan;
 use crate::pool::Protocol;
+use crate::precision::Precision;
 use crate::resize::Resizer;
 
 /// A fifth of a core, where each call must wake a thread. A sender that falls behind opens
@@ -64,7 +64,7 @@ pub struct Options {
     /// Leave the nodes' processes alone: no cold restart, no faults, no CPU figure
     #[arg(long, conflicts_with = "nodes")]
     no_restart: bool,
-    /// Somebody else injects faults, so late and missing answers prove nothing. Implies --no-restart
+    /// Somebody else injects faults, so probe the nodes to learn when each is unwell. Implies --no-restart
     #[arg(long, conflicts_with = "nodes")]
     pub(super) outside_faults: bool,
     /// After the set-up, wait for SIGUSR1, so that several replays can begin together
@@ -79,9 +79,8 @@ pub struct Options {
     /// The cluster's domain
     #[arg(long, default_value = "localhost", value_parser = domain, conflicts_with = "nodes")]
     pub(super) domain: String,
-    /// What the network and a busy machine may add to an answer before it is judged late
-    #[arg(long, value_name = "MS", default_value_t = 100)]
-    allowance_ms: u32,
+    #[command(flatten)]
+    precision: Precision,
     /// Give only about one service in this many code of its own, which makes a large set-up quick
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) own_code_every: u32,
@@ -113,10 +112,8 @@ pub fn up_command(torpor: Option<&Path>, nodes: usize) -> Result<Vec<String>> {
 
 impl Options {
     pub(super) fn rules(&self) -> Rules {
-        let usual = Rules::default();
+        let usual = self.precision.rules();
         Rules {
-            allowance: Duration::from_millis(self.allowance_ms.into()),
-            faults_recorded: !self.outside_faults,
             key_retention: self
                 .retention
                 .map_or(usual.key_retention, |it| it.0 - it.0 / DRIFT_PARTS),

@@ -25,6 +25,7 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 use crate::pool::Protocol;
+use crate::precision::Precision;
 use crate::runtime;
 
 #[derive(clap::Args)]
@@ -67,9 +68,8 @@ pub struct Options {
     /// How calls are sent. HTTP/1.1 takes a descriptor for each call in flight
     #[arg(long, default_value = "http2")]
     protocol: Protocol,
-    /// What a busy machine may add to an answer before it breaks a promise. Targets get none
-    #[arg(long, value_name = "MS", default_value_t = 100)]
-    allowance_ms: u32,
+    #[command(flatten)]
+    precision: Precision,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

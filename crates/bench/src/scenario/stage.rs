@@ -8,7 +8,6 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::Method;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use torpor_check::Rules;
 use torpor_check::history::Record;
 use torpor_model::api::NodeStatus;
 use torpor_model::{Instant, Schedule};
@@ -21,7 +20,7 @@ use crate::changes::{Changer, PARALLEL_MAX};
 use crate::cluster::{Cluster, Entries};
 use crate::control::{Ask, Control};
 use crate::figures::{self, Observed};
-use crate::load::Load;
+use crate::load::{Calls, Load};
 use crate::plan::Plan;
 use crate::process::split_cores;
 use crate::relay::Network;
@@ -163,15 +162,15 @@ impl<'a> Stage<'a> {
         let upload = async { (self.changer.play(&plan, start).await, clock::now() - start) };
         let (calls, (problems, uploading)) =
             tokio::join!(tokio::task::spawn_blocking(send), upload);
-        let (mut records, samples) = calls???;
+        let Calls { mut records, samples, delays } = calls???;
         let (elections, cpu) = (self.terms().await? - terms, self.cpu()?.saturating_sub(cpu));
 
         let concerns = |record: &&Record| matches!(record, Record::Change(it) if plan.services.contains_key(&it.service));
         records.extend(self.changer.log().records.iter().filter(concerns).cloned());
-        let observed = Observed { records, samples, problems, start, ..Observed::default() };
-        let allowance = Duration::from_millis(self.options.allowance_ms.into()) + observed.stall();
-        let verdict =
-            torpor_check::check(&observed.records, &Rules { allowance, ..Rules::default() });
+        let observed =
+            Observed { records, samples, delays, problems, start, ..Observed::default() };
+        let rules = self.options.precision.rules();
+        let verdict = torpor_check::check_delayed(&observed.records, &observed.delays, &rules);
         let graded = figures::grade(&plan, &observed, &verdict);
         let seen = graded.iter().zip(streams).map(|(it, stream)| Seen::new(stream, it, start));
         let played = Played { seen: seen.collect(), start, elections, cpu, uploading };

@@ -11,8 +11,6 @@ use torpor_model::{Code, Instant, OutcomeKind};
 use crate::call::ServerTiming;
 use crate::figures::{Grade, Graded, Ms, Percentiles};
 
-/// How long after its deadline anything but a refusal may come.
-const GRACE: Duration = Duration::from_millis(50);
 /// The share of calls that must succeed wherever a target asks for success.
 const SUCCESS_PER_MILLE: usize = 999;
 
@@ -39,15 +37,13 @@ impl Seen {
         let Graded { call, sample, grade } = graded;
         let answer = call.answer();
         let refusal = answer.is_some_and(|it| it.outcome == OutcomeKind::Refusal);
-        let grace = if refusal { Duration::ZERO } else { GRACE };
-        let overdue = call.end - call.start > Duration::from_millis(call.timeout_ms.into()) + grace;
         Seen {
             stream,
             at: sample.scheduled - start,
             end: call.end - start,
             good: *grade == Grade::Good,
             refused: refusal || answer.is_some_and(|it| it.code == Some(Code::Overloaded)),
-            late: overdue || call.ending == Ending::Unanswered,
+            late: !call.overdue().is_zero() || call.ending == Ending::Unanswered,
             outcome: graded.outcome(),
             overhead: graded.overhead().unwrap_or(Ms(f64::INFINITY)),
             lateness: sample.lateness,
