@@ -14,12 +14,13 @@ use bytes::Bytes;
 use torpor_model::Instant;
 
 use crate::asks::Asker;
-use crate::config::{CONTROL_TIMEOUT, shrink};
+use crate::config::{CONTROL_TIMEOUT, Collection, shrink};
 use crate::event::Effect;
 use crate::io::Io;
 use crate::map::GroupId;
 use crate::planted::Bug;
 use crate::repair::CodeEffect;
+use crate::room;
 use crate::state::{CodeCommand, Command, Found};
 use crate::wire::{AskId, Guard, Op};
 
@@ -27,8 +28,10 @@ use crate::wire::{AskId, Guard, Op};
 /// the catalog. It is no more than `PAUSE_FACTOR_MAX` times the usual pause.
 const PAUSE_PER_SWEEP: u32 = 1000;
 const PAUSE_FACTOR_MAX: u32 = 36;
-/// How long a disk that is short keeps code that nothing names. A deploy follows its upload at once.
-const SHORT_RETENTION: Duration = Duration::from_secs(60);
+/// How long a disk that is short keeps code that nothing names. A deploy soon follows its uploads.
+const SHORT_RETENTION: Duration = Duration::from_secs(600);
+/// That, and the wait, where its shards have no quorum with room and so take no uploads anyway.
+const URGENT_SPAN: Duration = Duration::from_secs(15);
 
 pub(crate) enum Collector {
     Pausing { until: Instant },
@@ -70,9 +73,7 @@ impl Collector {
                 io.effects.push(Effect::Code(CodeEffect::BeginCollection));
                 *self = Collector::Beginning;
             }
-            Collector::Fencing { began, groups }
-                if io.now - *began >= io.config.bounds.collection.wait =>
-            {
+            Collector::Fencing { began, groups } if io.now - *began >= settings(io).wait => {
                 let (mut earlier, mut fenced) = (std::mem::take(groups), true);
                 for (group, applied) in applied {
                     let fence = earlier.remove(&group).unwrap_or(Fence::Due(Bytes::new()));
@@ -117,6 +118,19 @@ impl Collector {
     }
 }
 
+fn settings(io: &Io) -> Collection {
+    let (mut settings, map) = (io.config.bounds.collection, &io.config.map);
+    if io.disk.is_short() {
+        settings.retention.unused = settings.retention.unused.min(SHORT_RETENTION);
+        let has_room = |group| room::has_quorum(room::rooms(group, io), map.quorum(group));
+        if !map.groups_of(io.config.node).any(has_room) {
+            settings.retention.unused = settings.retention.unused.min(URGENT_SPAN);
+            settings.wait = settings.wait.min(URGENT_SPAN);
+        }
+    }
+    settings
+}
+
 /// A sweep that freed room was no idle work. Its time grows with the garbage, so a longer pause
 /// after it would make the next one longer still.
 fn pause_after(took: Duration, freed: bool, usual: Duration) -> Duration {
@@ -127,10 +141,7 @@ impl Fence {
     fn advance(self, group: GroupId, began: Instant, io: &mut Io) -> Fence {
         match self {
             Fence::Due(from) => {
-                let mut retention = io.config.bounds.collection.retention;
-                if io.disk.is_short() {
-                    retention.unused = retention.unused.min(SHORT_RETENTION);
-                }
+                let retention = settings(io).retention;
                 let collect =
                     CodeCommand::Collect { from, waited: shrink(io.now - began), retention };
                 let (op, expires) =

@@ -7,6 +7,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::io::Io;
+use crate::map::GroupId;
+
 /// The reserve is one part in this many of a small disk.
 const RESERVE_PARTS: u64 = 8;
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
@@ -89,6 +92,17 @@ impl DiskSpace {
     }
 }
 
+/// Of the replicas of a group that are present.
+pub(crate) fn rooms(group: GroupId, io: &Io) -> impl Iterator<Item = Room> + Clone {
+    let replicas = io.config.map.replicas(group).iter();
+    replicas.filter_map(|node| io.peers.advert(*node, io.now)?.room)
+}
+
+/// Whether a quorum of the disks have their reserves whole.
+pub(crate) fn has_quorum(rooms: impl Iterator<Item = Room>, quorum: usize) -> bool {
+    rooms.filter(|room| !room.is_short).count() >= quorum
+}
+
 /// What one tenant may hold in a shard whose replicas have these rooms, of which `promised_bytes` are
 /// spoken for. Tenants stop before the reserve, so a disk that is short was filled by something else. It
 /// holds nobody back while a quorum has room.
@@ -97,7 +111,7 @@ pub(crate) fn allowance(
     quorum: usize,
     promised_bytes: u64,
 ) -> u64 {
-    let are_spared = rooms.clone().filter(|room| !room.is_short).count() >= quorum;
+    let are_spared = has_quorum(rooms.clone(), quorum);
     let allowance = |room: Room| {
         (GREED * room.unneeded_bytes.saturating_sub(promised_bytes)).max(room.light_bytes)
     };

@@ -119,10 +119,8 @@ impl Storage {
         if io.planted(Bug::NoReserve) {
             return Limit::Disks(u64::MAX);
         }
-        let map = &io.config.map;
-        let replicas = map.replicas(self.group).iter();
-        let rooms = replicas.filter_map(|node| io.peers.advert(*node, io.now)?.room);
-        let allowed = room::allowance(rooms, map.quorum(self.group), self.promised_bytes);
+        let (rooms, quorum) = (room::rooms(self.group, io), io.config.map.quorum(self.group));
+        let allowed = room::allowance(rooms, quorum, self.promised_bytes);
         Limit::Disks(allowed.saturating_sub(self.promised.get(tenant).map_or(0, |it| *it)))
     }
 
