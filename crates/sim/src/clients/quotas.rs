@@ -118,9 +118,10 @@ impl World {
             request,
             Box::new(move |world, result| {
                 let Limited { live, doubtful, .. } = &mut world.clients.limited;
-                let refused = result.as_ref().is_err_and(|it| it.code == Code::QuotaExceeded);
+                let over = result.as_ref().err().filter(|it| it.code == Code::QuotaExceeded);
+                let refused = over.is_some_and(|it| !it.detail.contains("the disks are too full"));
                 live.extend((creates && result.is_ok()).then_some(service));
-                *doubtful += usize::from(result.is_err() && !refused);
+                *doubtful += usize::from(result.is_err() && over.is_none());
                 let (least, most) = (live.len(), live.len() + *doubtful);
                 if least > SERVICES_MAX || (refused && most < SERVICES_MAX) {
                     world.fail(
