@@ -18,8 +18,8 @@ no counter has seen.
 Measured one after another on three nodes (`torpor-bench tenancy`, first run, medians): a change that skips the quotas
 1.8 ms, a deploy with no quota 2.2 ms, under quotas 3.9 ms, and refused after a census of 200 services 4.0 ms.
 
-Storage counts the code of current generations only. Counting every upload would be nearer to the disk's truth, but a
-tenant cannot free its history, so each redeploy would eat its quota for the next hundred generations.
+Storage first counted only the code of current generations, because a tenant could not free its history. That let uploads fill a disk under
+any quota. Now everything counts, and `torpor prune` frees it: see [disk space](disk-space.md).
 
 ## Concurrent calls
 

@@ -106,7 +106,7 @@ deletions. The store's own tests caught all ten.
 one, so the merge could take the commit's error, and the commit be reported though it was lost. Each kind of sync now has an
 open file of its own, which it uses in turns and never after a failure.
 
-The test suite has failed syncs and a full disk on the in-memory disk only, because real ones need root. Once, by hand, a
+The test suite has failed syncs on the in-memory disk only, because real ones need root. A full disk has [its own entry](disk-space.md). Once, by hand, a
 single node ran on ext4 on a loop device, under deploys and keyed calls. Each round ended with the file system's shutdown
 `ioctl`, which drops all that is unsynced, and a new mount. Then every acknowledged service was called, and the 300 latest
 outcomes and 200 older ones were replayed.

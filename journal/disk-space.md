@@ -1,0 +1,52 @@
+# Disk space: charging tenants, keeping a reserve, and starting on a full disk
+
+## The problem
+
+On three nodes with disks of 1.5 GB, version 0.3 died of calls with keys and answers of 1 MB in 38 s, and of key-value writes in 8 s. Such calls need no
+token, and a quota of 10 MB did not count them. No node that had died could start again: its store was a sparse file, so any write could find the disk full,
+and each start planned the same merge. Uploads that were never deployed took 1,433 MB under a quota of 10 MiB.
+
+## Charging
+
+| Option | |
+|---|---|
+| Each command adds to its tenant's total | Every later command must remember to, and old rows need other code. Not built. |
+| Sum over services when asked | Cannot see uploads to a service that was never deployed without reading all code rows. Not built. |
+| **A wrapper around the rows charges each change** | Built. The total is a function of the rows, so one cost function also serves splits, restores and the count of old data. |
+
+Outcomes and key-value data already had sums for each service, so the wrapper charges those small rows and never reads a large value. Old data is
+counted in a leader's first entry. Counting by pages would have needed a command, a cursor, and totals that are wrong meanwhile.
+
+## Refusing
+
+A leader cannot tell whether a command adds anything: it may be a replay, a repeated ask or a smaller value. So it only appends a limit to the entry, and
+the state decides. The price is that refused key-value writes still pass through the log. That is bounded, and took 270 MiB in a flood.
+
+The limit is a dynamic threshold, as for shared switch buffers and like `shares.rs`: a multiple of what is free. It needs no ranking of tenants, and
+no messages but a field in each beat. Rows count twice, because a snapshot or a split copies them. With that term alone, an overshoot would refuse
+everybody, so light tenants have a floor. At an eighth of what is free, a second flood ate the room for the copy, so it is a sixteenth.
+
+An outcome is written long after its call was admitted. Failing it then would lose an answer, so each running call is promised its largest outcome.
+
+The fullest replica decides, or the smallest disk would be lost first. But then one disk that a log file has filled would stop its shards, so a disk that is
+inside its reserve is ignored while a quorum is not.
+
+## The store
+
+- **Blocks are reserved when an extent is allocated**, so a full disk fails a step before it has changed anything, and the step is tried again.
+- **The spare lies inside the file.** A separate file must be given back to the file system first, where whatever filled the disk can take it.
+- **A merge can pause**, by making its output the start of its oldest input. That needs no new format. Without it, a store with a fifth of its size free
+  freed 0.4% of its rows after a third had expired, and with it over 25%.
+- **A start discards the gaps.** On the disks that 0.3 had filled with rows, that left 107 to 222 MiB free, and the cluster was ready in a second. All 1,069
+  recorded outcomes were replayed. Once the data had expired or was purged, over 1,100 MiB were free within 20 s.
+
+## What we got wrong
+
+- *The spare need only cover a checkpoint.* The first checkpoint after a start writes every log again, and the simulator's nodes stuck there. Logs now
+  shrink with the free room, and a start counts them.
+- *A quota that is five seconds old will do.* A flood stored 472 MB under a new quota of 10 MB in that time. A leader now asks whenever a tenant has grown
+  by 64 KiB, and the same flood stores 37 MB: the quota once for each of three shards, and the calls in flight.
+- *A tenant with no room may roll back if its history grows no longer.* The checker of lost generations objected, rightly. Such changes are now refused
+  once a service's history is large, and nothing is dropped unasked.
+
+[docs/storage.md](../docs/storage.md#measured) has the figures.
