@@ -68,6 +68,10 @@ bugs! {
     DeleteErasesData,
     /// A replica with an empty or old disk votes as if it had forgotten nothing.
     VoteWithLostDisk,
+    /// A disk that nothing vouches for is trusted after 10 s.
+    TrustAfterWait,
+    /// A replica answers a roll call's fence without leaving its term.
+    NoRollCallFence,
     /// Entries count as stored before they are synced.
     AckBeforeSync,
     /// Code is recorded once one replica has it.

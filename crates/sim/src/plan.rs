@@ -54,6 +54,8 @@ scenarios! {
     NoRoomForCode   "no-room-for-code"  3 "One disk takes no more code, and calls go to the other replicas",
     RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",
+    OldVolume       "old-volume"        3 "A node's data and witness are put back, while all that know better stay away",
+    PowerCut        "power-cut"         3 "Every machine reboots and some never return, so shards go on or name whom they wait for",
     ForgottenAck    "forgotten-ack"     5 "A rebooted node forgets an entry that its leader still counts, and cannot reach that leader",
     SlowLeader      "slow-leader"       3 "One leader's syncs are slow and it hands over; then all are slow and nobody does",
     KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",

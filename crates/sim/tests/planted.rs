@@ -24,6 +24,8 @@ fn assert_caught(bug: Bug) {
         Bug::KeysOfOneMoment => Scenario::Backup,
         Bug::ResumeByOneClock | Bug::FixedGenerationSkip => Scenario::Restores,
         Bug::RecoveryRevivesTokens | Bug::UncommittedOutcomes => Scenario::StaleSurvivor,
+        Bug::TrustAfterWait => Scenario::OldVolume,
+        Bug::NoRollCallFence => Scenario::ForgottenAck,
         Bug::NoEraFence => Scenario::Recover,
         Bug::NoParentWait => Scenario::LeftBehind,
         Bug::TrustStalePeers => Scenario::StalePeer,
@@ -36,6 +38,7 @@ fn assert_caught(bug: Bug) {
         // Only there do healthy shards lie beside a lost one.
         let nodes = match scenario {
             Scenario::Recover | Scenario::GivenUp => Some(10),
+            Scenario::ForgottenAck => None,
             _ => (!larger.contains(&scenario)).then_some(3),
         };
         let plan = Plan { seed, scenario, nodes, planted: Planted::with(bug) };

@@ -92,6 +92,10 @@ impl Rejoin {
         self.fence
     }
 
+    pub fn ticks(&self) -> u32 {
+        self.ticks
+    }
+
     fn quorum(&self) -> usize {
         self.replicas / 2 + 1
     }

@@ -1,14 +1,17 @@
 //! Machines that reboot while a peer is away, some of them with a volume that was put back in time.
 
 use torpor_core::config::LEASE;
+use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
 use torpor_core::wire::Lane;
-use torpor_model::ServiceId;
+use torpor_model::{Instant, ServiceId};
 
-use super::prepare;
 use super::recovery::FOR_GOOD;
+use super::{forbid, measure_ms, prepare, succeeded};
 use crate::audit::RECOVERY;
+use crate::churn::member;
+use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
 use crate::faults::Fault;
 use crate::network::Barrier;
@@ -24,6 +27,90 @@ fn cast(world: &mut World) -> Script<(ServiceId, Vec<NodeId>)> {
     world.dice.shuffle(&mut replicas);
     replicas.sort_by_key(|node| *node != leader);
     Ok((service, replicas))
+}
+
+/// A bare quorum acknowledges a deploy and records a key. Then one of them gets its old volume back, and
+/// the rest of them stay away for long.
+pub fn old_volume(world: &mut World) -> Script {
+    let (service, mut informed) = cast(world)?;
+    world.dice.shuffle(&mut informed);
+    let uninformed = informed.split_off(informed.len() / 2 + 1);
+    let restored = informed.pop().expect("a quorum has several");
+    world.copy_disk(restored);
+    uninformed.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+    world.deploy(&service, Some(restored))?;
+    let keyed = CallDraft { key: Some(world.new_key()), ..CallDraft::plain(&service) };
+    world.wait_on(RECOVERY, |world, then| _ = world.call(restored, keyed.clone(), then))?;
+
+    informed.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+    let fault = world.dice.pick(&[Fault::OldVolume, Fault::OldMachine]);
+    world.strike(fault, restored, ms(10));
+    uninformed.iter().for_each(|node| world.start(*node));
+    let since = world.now;
+    world.run_for(secs(18));
+    for draft in [keyed, CallDraft::plain(&service)] {
+        world.wait_on(RECOVERY * 4, |world, then| _ = world.call(uninformed[0], draft, then))?;
+    }
+    forbid_successes(world, &service, since)?;
+    expect_named(world, restored, &service, &informed)
+}
+
+fn forbid_successes(world: &World, service: &ServiceId, since: Instant) -> Script {
+    forbid(world, "a shard answered on the word of an unproven disk", |call| {
+        call.service == *service && call.start > since && succeeded(call)
+    })
+}
+
+/// A change through `entry` is refused, and the refusal names `awaited`.
+fn expect_named(
+    world: &mut World,
+    entry: NodeId,
+    service: &ServiceId,
+    awaited: &[NodeId],
+) -> Script {
+    let mut awaited = awaited.to_vec();
+    awaited.sort();
+    let names: Vec<_> = awaited.iter().map(|it| member(it.0.into()).name.to_string()).collect();
+    let request = ControlRequest::Service { service: service.clone() };
+    match world.wait_on(RECOVERY * 2, |world, then| world.control(entry, request, then))? {
+        Err(problem) if problem.detail.contains(&format!("waits for {} ", names.join(", "))) => {
+            Ok(())
+        }
+        other => Err(failure("Scenario", format_args!("{names:?} are not named in {other:?}"))),
+    }
+}
+
+/// The power fails everywhere, and some machines never return. A shard goes on by itself where one old
+/// disk could hide nothing. Otherwise it waits until the operator overrules it.
+pub fn power_cut(world: &mut World) -> Script {
+    let (service, mut back) = cast(world)?;
+    world.dice.shuffle(&mut back);
+    let (replicas, spare) = (back.len(), (back.len() - 1) / 2);
+    let gone = back.split_off(replicas - world.dice.number(1..=spare as u64) as usize);
+    for node in world.nodes() {
+        let downtime = if gone.contains(&node) { FOR_GOOD } else { ms(100) };
+        world.cut_power(node, downtime);
+    }
+    let since = world.now;
+    if gone.len() >= replicas / 2 {
+        world.run_for(secs(15));
+        let draft = CallDraft::plain(&service);
+        world.wait_on(RECOVERY, |world, then| _ = world.call(back[0], draft, then))?;
+        forbid_successes(world, &service, since)?;
+        expect_named(world, back[0], &service, &gone)?;
+        let entry = world.dice.pick(&back);
+        match world.ask(Some(entry), &ControlRequest::TrustDisks)? {
+            Ok(ControlReply::DisksTrusted(report)) if report.silent.len() == gone.len() => {}
+            other => return Err(failure("Scenario", format_args!("the operator got {other:?}"))),
+        }
+    }
+    let start = world.now;
+    world.wait_for("the machines that are back", RECOVERY, |world| {
+        back.iter().all(|node| world.is_ready(*node)).then_some(())
+    })?;
+    measure_ms(world, "until the machines that are back are ready", world.now - start, RECOVERY)?;
+    world.call_until_success(back[0], &service)?;
+    world.deploy(&service, Some(back[0]))
 }
 
 /// Only one follower acknowledges an entry, forgets it, and rejoins out of the leader's reach. The leader

@@ -67,6 +67,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     }
     bail!(Exit::Refused.because(format_args!(
         "nothing was changed. If a silent member can be started with its disk, do that instead. \
+         If groups only wait for one after a reboot, see `torpor cluster trust-disks`. \
          Otherwise make sure that no client reaches one, and run:\n  \
          torpor cluster recover{flag} --confirm {}",
         plan.code

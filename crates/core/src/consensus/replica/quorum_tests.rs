@@ -1,4 +1,4 @@
-//! Which followers get an entry when. Envelopes and writes take no time.
+//! Which followers get an entry when, and when one grants a pre-vote. Envelopes and writes take no time.
 
 use std::time::Duration;
 
@@ -132,4 +132,27 @@ fn little_is_kept_back() {
         });
         assert_eq!(lacking.max(), Some(most), "{bytes}");
     }
+}
+
+#[test]
+fn a_pre_vote_is_granted_only_once_the_term_before_it_is_durable() {
+    let mut five = Five::new();
+    let from = five.replicas[2].1.config.node.0.into();
+    let (voter, io) = &mut five.replicas[1];
+    let (term, LogPosition { term: log_term, index }) = (voter.term() + 10, voter.last());
+    let (msg_type, to) = (MessageType::MsgRequestPreVote, io.config.node.0.into());
+    voter.step(
+        eraftpb::Message { msg_type, from, to, term, log_term, index, ..Default::default() },
+        io,
+    );
+    let grants = |voter: &mut Replica, io: &mut Io| {
+        let mut effects = Vec::new();
+        voter.poll(0, io);
+        io.peers.flush(io.now, &mut effects);
+        format!("{effects:?}").contains(&format!("MsgRequestPreVoteResponse term {term} "))
+    };
+    assert!(!grants(voter, io));
+    assert_eq!(voter.start_write(Track::Log, io).unwrap().vote.unwrap().term, term - 1);
+    voter.written(&mut Written::default(), io);
+    assert!(grants(voter, io));
 }

@@ -8,10 +8,12 @@ use crate::disk::{LogPosition, Trust};
 use crate::io::Io;
 use crate::map::NodeId;
 use crate::note::Note;
+use crate::planted::Bug;
 use crate::wire::{GroupMessage, Message, Present};
 
 /// Code may be gone for good, so a replica stops waiting once none has come for this long.
 const CODE_WAIT_TICKS: u32 = 100;
+const PLANTED_WAIT_TICKS: u32 = 100;
 
 /// A disk that was cleared may have been old, and lack code that it helped make durable.
 #[derive(Clone, Copy)]
@@ -69,12 +71,18 @@ impl Replica {
         if std::mem::replace(&mut self.obstacle, obstacle) != obstacle {
             obstacle.into_iter().for_each(|note| io.note(note, self.group));
         }
+        if io.planted(Bug::TrustAfterWait) && rejoin.ticks() == PLANTED_WAIT_TICKS {
+            self.overrule(io);
+        }
     }
 
     pub(super) fn answer_roll_call(&mut self, from: NodeId, fence: u64, io: &mut Io) {
         let lost = self.rejoin.as_ref().is_some_and(Rejoin::is_lost);
-        let present = Present { term: self.durable_term, log: self.last(), lost };
-        self.enter_term(fence);
+        let mut present = Present { term: self.durable_term, log: self.last(), lost };
+        match io.planted(Bug::NoRollCallFence) {
+            false => self.enter_term(fence),
+            true => present.term = present.term.max(fence),
+        }
         io.send(from, Message::Group(self.group, GroupMessage::Present(present)));
     }
 
