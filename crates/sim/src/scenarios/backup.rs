@@ -204,19 +204,21 @@ fn examine(new: &mut World, old: &mut World, backup: &Backup) -> Script {
     // Before any firing can write.
     let all_up = |new: &mut World| (new.up_nodes().len() == new.nodes().count()).then_some(());
     new.wait_for("the stores to open", secs(5), all_up)?;
-    for service in old.clients.services.clone() {
-        for (key, value) in KEYS.into_iter().zip(values(new, &service, &KEYS)) {
+    let services = old.clients.services.clone();
+    let data: Vec<_> = services.iter().map(|service| values(new, service, &KEYS)).collect();
+    new.wait_until_ready()?;
+    let mut live = BTreeMap::new();
+    for (service, values) in services.into_iter().zip(data) {
+        let reply = new.ask(None, &ControlRequest::Service { service: service.clone() })?;
+        // The data of a deleted service goes with its history, which no client sees happen.
+        let is_due = reply.is_ok() || !old.may_have_expired(&service);
+        for (key, value) in KEYS.into_iter().zip(values).filter(|_| is_due) {
             let (service, key, effect) = (service.clone(), key.into(), Effect::Get(value));
             let (holder, deadline, end) = (u32::MAX, end, Some(end));
             old.history.push(
                 history::Access { service, key, effect, holder, start, end, deadline }.into(),
             );
         }
-    }
-    new.wait_until_ready()?;
-    let mut live = BTreeMap::new();
-    for service in old.clients.services.clone() {
-        let reply = new.ask(None, &ControlRequest::Service { service: service.clone() })?;
         let highest = old.clients.acknowledged.get(&service).copied();
         live.extend(reply.is_ok().then_some((service, highest)));
     }
