@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
-use torpor_model::{Code, Digest, Generation, GenerationRecord, ServiceId};
+use torpor_model::{Code, Digest, GenerationRecord, ServiceId};
 
 use super::catalog::{self, code_key};
 use super::expiry::{GroupClock, GroupTime};
@@ -236,8 +236,7 @@ fn review_page(
 }
 
 fn is_deleted(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
-    let newest = catalog::generations(rows, service, Generation(u64::MAX), 1)?;
-    Ok(newest.first().is_some_and(|stored| stored.record.release.is_none()))
+    Ok(catalog::current(rows, service)?.is_some_and(|current| current.release.is_none()))
 }
 
 /// Every generation that is kept, newest first.

@@ -6,6 +6,7 @@
 
 mod audit;
 mod catalog;
+mod change;
 mod code;
 mod expiry;
 mod home;
@@ -38,9 +39,10 @@ use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
-use self::catalog::Rules;
+pub use self::catalog::StoredGeneration;
 pub(crate) use self::catalog::count_within;
-pub use self::catalog::{AnonymousChange, ChangeCommand, Receipt, StoredGeneration};
+use self::change::Rules;
+pub use self::change::{AnonymousChange, ChangeCommand, Receipt};
 pub use self::code::CodeCommand;
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::{inherit_change, inherit_row};

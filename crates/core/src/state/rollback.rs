@@ -64,9 +64,9 @@ fn before_redeploy(
     rows: &impl Rows,
     service: &ServiceId,
 ) -> Result<Option<(Generation, Release)>, DiskError> {
-    match catalog::generations(rows, service, Generation(u64::MAX), 1)?.pop() {
-        Some(it) if it.record.cause == Cause::Deploy => {
-            newest(rows, service, Generation(it.record.generation.0 - 1), |_| true)
+    match catalog::current(rows, service)? {
+        Some(it) if it.cause == Cause::Deploy => {
+            newest(rows, service, Generation(it.generation.0 - 1), |_| true)
         }
         _ => Ok(None),
     }

@@ -14,9 +14,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::schedule::{Firing, MissCause, ScheduleStatus};
-use torpor_model::{
-    Code, Digest, Generation, GenerationRecord, Name, Problem, Schedule, ServiceId,
-};
+use torpor_model::{Code, Digest, GenerationRecord, Name, Problem, Schedule, ServiceId};
 
 use self::progress::Progress;
 pub(super) use self::progress::doubt_firings;
@@ -177,12 +175,12 @@ pub(super) fn due(
 }
 
 pub(super) fn statuses(rows: &impl Rows, service: &ServiceId) -> Result<Found, DiskError> {
-    let current = catalog::generations(rows, service, Generation(u64::MAX), 1)?.pop();
+    let current = catalog::current(rows, service)?;
     let Some(current) = current else { return Ok(Found::Schedules(None)) };
     let status = |schedule| -> Result<ScheduleStatus, DiskError> {
         Ok(Progress::load(rows, service, ScheduleId::of(service, schedule))?.into_status())
     };
-    let release = current.record.release.as_ref();
+    let release = current.release.as_ref();
     let items = release.map(|it| it.stable.schedules.iter().map(status).collect()).transpose()?;
     Ok(Found::Schedules(items))
 }
