@@ -127,6 +127,11 @@ impl Place {
         }
     }
 
+    /// The process has done its work, so the next starts at once.
+    pub fn forget_failures(&mut self) {
+        self.started = None;
+    }
+
     fn pause(&mut self) -> Duration {
         self.backoff = match self.started {
             Some(started) if started.elapsed() < BACKOFF_MAX => {

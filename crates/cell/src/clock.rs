@@ -15,6 +15,17 @@ pub(crate) fn read(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }
 
+/// Of all the threads of another process. None under a kernel that does not tell.
+pub(crate) fn cpu_time_of(pid: u32) -> Option<Duration> {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: each call writes only to the value that it is given.
+    let known = unsafe {
+        libc::clock_getcpuclockid(pid as i32, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    known.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
 /// Times a step of one thread in CPU time, so that a busy or paused machine costs them nothing.
 ///
 /// The CPU clock takes a system call, so short steps are timed by the wall. Both clocks can only

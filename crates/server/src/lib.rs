@@ -16,6 +16,7 @@ mod net;
 mod outbound;
 mod pool;
 mod process;
+mod resident;
 mod responses;
 mod setup;
 mod shares;

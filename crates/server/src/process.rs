@@ -10,7 +10,6 @@ use tokio::runtime::{Builder, Runtime};
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Hosts, HostsConfig};
 use torpor_core::config::{Boot, Config};
 use torpor_core::planted::Planted;
-use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::secret::SecretKey;
 use torpor_store::{Condition, Opened};
 
@@ -43,7 +42,10 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     config.cpu_baseline.unwrap_or_default().choose().context("cpu_baseline")?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;
     let files = Arc::new(CodeFiles::new(&config.data));
-    let opened = disk::open_store(&config, &credentials.charter, credentials.node, files.clone())?;
+    let machine = Machine::measure()?;
+    let memory = machine.memory(config.cores, config.memory)?;
+    let opened =
+        disk::open_store(&config, &credentials.charter, credentials.node, files.clone(), memory)?;
     // Not earlier: the store survives panics that come from opening a damaged file.
     abort_on_panic();
     match &opened.condition {
@@ -61,8 +63,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         tracing::warn!(event = "PeerUnknown", peer = %name, "[peers] names no known member");
     }
     let peer_sockets = links::sockets_max(map.members.len());
-    let sizing =
-        Machine::measure()?.size(config.cores, config.memory, config.cells, peer_sockets)?;
+    let sizing = machine.size(memory, config.cells, peer_sockets)?;
     serve(config, credentials, sizing, opened, files)
 }
 
@@ -90,11 +91,19 @@ fn serve(
     let keyring = credentials.keyring.clone();
     let metrics = Arc::new(Metrics::new());
     let (compiles, room) = (start_compilers(sizing)?, Room::new(sizing.body_bytes, sizing.seats));
-    let (inputs, inbox) = driver::inputs(&core_config.bounds, sizing.call_threads, &room);
+    let (inputs, inbox) =
+        driver::inputs(&core_config.bounds, sizing.call_threads, &room, sizing.memory.from_peers);
     let (host_events, host_lives) = tokio::sync::mpsc::channel(sizing.hosts.into());
     let hosts = Hosts::start(hosts_config(sizing, &files), host_events)?;
     let read_ahead = ReadAhead::start(files.dir())?;
-    let code = Arc::new(CodeService::new(credentials.node, files, compiles, control.handle())?);
+    let transfer_bytes = sizing.memory.code_in_passing / 4;
+    let code = Arc::new(CodeService::new(
+        credentials.node,
+        files,
+        compiles,
+        transfer_bytes,
+        control.handle(),
+    )?);
     control.spawn(code.clone().watch(inputs.clone()));
     let links = inside(&peers, || {
         let (inputs, code, heartbeats) =
@@ -105,8 +114,8 @@ fn serve(
             peer_listener,
             inputs,
             code,
-            heartbeats,
-            workers.clone(),
+            (heartbeats, workers.clone()),
+            sizing.memory.to_peers,
         )
     })?;
     let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
@@ -151,7 +160,7 @@ fn serve(
         data: config.data.clone(),
         certificates: certificates.folder.clone(),
     };
-    let uploads = Shares::new(sizing.upload_bytes);
+    let uploads = Shares::new(sizing.memory.uploads);
     let control_edge = ControlEdge {
         keyring,
         files: Pool::start("control-files", 1)?,
@@ -207,11 +216,8 @@ fn child(role: &str) -> ChildCommand {
 }
 
 fn start_compilers(sizing: Sizing) -> anyhow::Result<Compiles> {
-    let config = CompilerConfig::new(child("compiler"), sizing.compilers);
-    // Jobs wait in `Compiles`, which lets through one for each process.
-    let queue_bytes_max = sizing.compilers * COMPONENT_BYTES_MAX;
-    let compiler = Compiler::start(CompilerConfig { queue_bytes_max, ..config })?;
-    Ok(Compiles::new(compiler, sizing.compilers))
+    let config = CompilerConfig::new(child("compiler"), sizing.compiles.processes);
+    Ok(Compiles::new(Compiler::start(config)?, sizing.compiles, sizing.memory.code_in_passing / 2))
 }
 
 fn hosts_config(sizing: Sizing, files: &CodeFiles) -> HostsConfig {
@@ -238,16 +244,18 @@ fn announce(config: &NodeConfig, sizing: Sizing) {
     );
     tracing::info!(
         event = "Sized",
+        memory_mib = sizing.memory.total >> 20,
         cell_hosts = sizing.hosts,
         cells_per_host = sizing.cells_per_host(),
         code_cache_mib_per_host = sizing.code_cache_bytes_per_host >> 20,
         guest_mib_per_host = sizing.guest_bytes_per_host >> 20,
-        compilers = sizing.compilers,
+        compilers = sizing.compiles.processes,
+        compile_mib = sizing.compiles.common_bytes >> 20,
         call_threads = sizing.call_threads,
         call_connections = sizing.call_connections.connections,
-        client_mib = sizing.client_bytes >> 20,
+        client_mib = sizing.memory.clients >> 20,
         body_mib = sizing.body_bytes >> 20,
-        upload_mib = sizing.upload_bytes >> 20,
+        upload_mib = sizing.memory.uploads >> 20,
         "sized itself"
     );
 }

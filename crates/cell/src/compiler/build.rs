@@ -3,6 +3,7 @@
 //! The cheap checks come first, and each refusal names its cause.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use torpor_model::activation::ComponentFacts;
 use torpor_model::limits::{COMPONENT_BYTES_MAX, MEMORY_MAX};
@@ -70,7 +71,11 @@ pub(super) fn build_engine(linker: &Linker, skeleton: &[u8]) -> Result<Built, Pr
     build().map_err(invalid)
 }
 
+/// What the system refused is no fault of the component, so it ends the process as a failed
+/// allocation does.
 pub(super) fn invalid(error: wasmtime::Error) -> Problem {
+    let refused = error.chain().any(|it| it.is::<io::Error>() || it.is::<rustix::io::Errno>());
+    assert!(!refused && !error.is::<wasmtime::OutOfMemory>(), "ran out of memory: {error:#}");
     Code::InvalidComponent.because(plain(&error))
 }
 

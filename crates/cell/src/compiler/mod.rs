@@ -1,6 +1,8 @@
-//! The node's handle on its compilers: a fixed set of low-priority processes behind a bounded queue.
+//! The node's handle on its compilers: a fixed number of low-priority processes.
 //!
-//! A compiler takes one job at a time, so when one dies, the job that killed it is known.
+//! A process takes one job and is then replaced, so each job has a memory cap of its own, and none
+//! inherits anything from another. A component is invalid only if a compiler says so, or has really
+//! worked on it for the time limit. When a compiler is killed or stands still, its job starts again.
 
 pub(crate) mod build;
 mod direct;
@@ -8,53 +10,55 @@ mod process;
 
 use std::io;
 use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use torpor_model::activation::ComponentFacts;
-use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::{Code, Problem, Size, Span};
 
-use self::process::Settings;
 pub use self::process::compiler_main;
 use crate::child::{Child, ChildCommand, Place, Supervisor};
+use crate::{clock, now};
 
 /// More threads take more memory, and the serial part of a compile soon dominates.
 const THREADS_MAX: usize = 8;
+/// How long each attempt at a job may stand still. One that has worked for longer gets that long.
+const PATIENCE: [Duration; 3] =
+    [Duration::from_secs(1), Duration::from_secs(4), Duration::from_secs(16)];
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// On a machine too busy to let it work, a job is given up after this many times its time limit.
+const SLOWDOWN_MAX: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub struct CompilerConfig {
     pub command: ChildCommand,
     pub processes: usize,
-    /// How many threads one process uses on a large component, or on the only one.
-    pub threads: usize,
-    /// Jobs that wait for a process.
-    pub queue_jobs_max: usize,
-    /// The components of all jobs, waiting or running.
-    pub queue_bytes_max: usize,
-    /// For one process.
-    pub memory_bytes_max: u64,
-    /// For one job, from when a process takes it.
+    /// For one job. Time counts only while its compiler runs.
     pub time_max: Duration,
 }
 
 impl CompilerConfig {
     pub fn new(command: ChildCommand, processes: usize) -> CompilerConfig {
+        CompilerConfig { command, processes, time_max: Duration::from_secs(300) }
+    }
+}
+
+/// What one compile may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    pub memory_bytes: usize,
+    pub threads: usize,
+}
+
+impl Allowance {
+    /// The most that any compile gets on this machine.
+    pub fn most() -> Allowance {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        CompilerConfig {
-            command,
-            processes,
-            threads: cores.min(THREADS_MAX),
-            queue_jobs_max: 256,
-            queue_bytes_max: 4 * COMPONENT_BYTES_MAX,
-            memory_bytes_max: 4 << 30,
-            time_max: Duration::from_secs(300),
-        }
+        Allowance { memory_bytes: 4 << 30, threads: cores.min(THREADS_MAX) }
     }
 }
 
@@ -73,9 +77,14 @@ pub enum Source {
 }
 
 impl Source {
-    pub fn bytes(&mut self) -> &mut Bytes {
+    pub fn bytes(&self) -> &Bytes {
         let (Source::Component(bytes) | Source::Skeleton(bytes)) = self;
         bytes
+    }
+
+    /// The checks that need no compiler.
+    pub fn check(&self) -> Result<(), Problem> {
+        build::check_envelope(self.bytes())
     }
 }
 
@@ -83,97 +92,134 @@ type Verdict = Result<Compiled, Problem>;
 
 struct Job {
     source: Source,
-    /// No other job waited or ran when it came, so its client need not wait for one thread.
-    is_alone: bool,
+    allowance: Allowance,
     verdict: oneshot::Sender<Verdict>,
-    _bytes: OwnedSemaphorePermit,
+    /// The attempts that ended through no fault of the source.
+    failures: usize,
 }
 
 /// Dropping it kills and reaps the processes.
 pub struct Compiler {
     jobs: mpsc::Sender<Job>,
-    queue_bytes: Arc<Semaphore>,
-    queue_bytes_max: usize,
+    wait_max: Duration,
     _supervisor: Supervisor,
 }
 
 impl Compiler {
     pub fn start(config: CompilerConfig) -> io::Result<Compiler> {
-        assert!(config.processes > 0 && config.threads > 0);
-        let (jobs, queue) = mpsc::channel(config.queue_jobs_max);
+        let CompilerConfig { command, processes, time_max } = config;
+        let (jobs, queue) = mpsc::channel(processes);
         let queue = Arc::new(Mutex::new(queue));
-        let keep = |_, place| keep(place, config.clone(), queue.clone());
-        let command = ChildCommand { plain_heap: true, ..config.command.clone() };
-        let _supervisor = Supervisor::start("compilers", &command, config.processes, keep)?;
-        let queue_bytes_max = config.queue_bytes_max;
-        let queue_bytes = Arc::new(Semaphore::new(queue_bytes_max));
-        Ok(Compiler { jobs, queue_bytes, queue_bytes_max, _supervisor })
+        let keep = |_, place| keep(place, time_max, queue.clone());
+        let command = ChildCommand { plain_heap: true, ..command };
+        let _supervisor = Supervisor::start("compilers", &command, processes, keep)?;
+        Ok(Compiler { jobs, wait_max: SLOWDOWN_MAX * time_max, _supervisor })
     }
 
-    /// Fails with `invalid_component` if it can never work, and with `overloaded` if it may later.
-    /// Dropping the future withdraws a job that has not started.
     pub async fn compile(&self, component: Bytes) -> Result<Compiled, Problem> {
-        self.compile_source(Source::Component(component)).await
+        self.compile_source(Source::Component(component), Allowance::most()).await
     }
 
-    pub async fn compile_source(&self, mut source: Source) -> Result<Compiled, Problem> {
-        build::check_envelope(source.bytes())?;
-        let full = || Code::Overloaded.because("too many components are waiting to be compiled");
-        let is_alone = self.queue_bytes.available_permits() == self.queue_bytes_max;
-        let bytes = self.queue_bytes.clone().try_acquire_many_owned(source.bytes().len() as u32);
+    /// Fails with `invalid_component` if it can never work, with `body_too_large` if it may with more
+    /// memory, and with `overloaded` if it may later. Dropping the future stops the job.
+    pub async fn compile_source(&self, source: Source, allowance: Allowance) -> Verdict {
+        source.check()?;
         let (verdict, answer) = oneshot::channel();
-        let job = Job { source, is_alone, verdict, _bytes: bytes.map_err(|_| full())? };
-        self.jobs.try_send(job).map_err(|_| full())?;
-        answer.await.expect("the supervisor answers every job while the handle lives")
+        let answered = async {
+            self.jobs.send(Job { source, allowance, verdict, failures: 0 }).await.ok()?;
+            answer.await.ok()
+        };
+        let late = |_| Code::Overloaded.because("this node is too busy to finish compiling");
+        let verdict = tokio::time::timeout(self.wait_max, answered).await.map_err(late)?;
+        verdict.expect("the supervisor answers every job while the handle lives")
     }
 }
 
-async fn keep(mut place: Place, config: CompilerConfig, queue: Arc<Mutex<mpsc::Receiver<Job>>>) {
-    let settings = Settings { threads: config.threads, memory_bytes_max: config.memory_bytes_max };
-    while let Some(mut child) = place.fill(&settings, &[]).await {
-        place.unless_closed(feed(&mut child, &config, &queue)).await;
+async fn keep(mut place: Place, time_max: Duration, queue: Arc<Mutex<mpsc::Receiver<Job>>>) {
+    // A job starts again in its own place, since a new process is the likeliest to be well.
+    let mut unfinished = None;
+    while let Some(mut child) = place.fill(&(), &[]).await {
+        let work = async {
+            let job = match unfinished.take() {
+                Some(job) => job,
+                None => tokio::select! {
+                    biased;
+                    _ = child.process.wait() => return false,
+                    Some(job) = async { queue.lock().await.recv().await } => job,
+                },
+            };
+            unfinished = attempt(&mut child, job, time_max).await;
+            true
+        };
+        match place.unless_closed(work).await {
+            Some(true) => place.forget_failures(),
+            Some(false) => tracing::warn!(event = "CompilerDied", "an idle compiler died"),
+            None => {}
+        }
         child.end().await;
     }
 }
 
-/// Returns when the process is of no more use.
-async fn feed(child: &mut Child, config: &CompilerConfig, queue: &Mutex<mpsc::Receiver<Job>>) {
-    loop {
-        let job = tokio::select! {
-            biased;
-            _ = child.process.wait() => return tracing::warn!(event = "CompilerDied", "an idle compiler died"),
-            Some(job) = async { queue.lock().await.recv().await } => job,
-        };
-        if job.verdict.is_closed() {
-            continue;
+/// Returns the job if another process should try it.
+async fn attempt(child: &mut Child, mut job: Job, time_max: Duration) -> Option<Job> {
+    let pid = child.process.id().expect("it has not been reaped");
+    child.wire.queue(&job.allowance);
+    child.wire.queue(&job.source);
+    let ended = tokio::select! {
+        biased;
+        () = job.verdict.closed() => return None,
+        verdict = child.wire.next() => match verdict {
+            Ok(verdict) => Ok(verdict),
+            Err(_) => died(child, job.allowance).await,
+        },
+        ended = watch(pid, PATIENCE[job.failures], time_max) => ended,
+    };
+    let verdict = match ended {
+        Ok(verdict) => verdict,
+        Err(cause) => {
+            tracing::warn!(event = "CompilerDied", cause, "a compiler failed");
+            job.failures += 1;
+            if job.failures < PATIENCE.len() {
+                return Some(job);
+            }
+            Err(Code::Overloaded.because(format!("this node's compilers keep failing: {cause}")))
         }
-        child.wire.queue(&(&job.source, job.is_alone));
-        let (verdict, usable) = match tokio::time::timeout(config.time_max, child.wire.next()).await
-        {
-            Ok(Ok(verdict)) => (verdict, true),
-            Ok(Err(_)) => (Err(died(child.end().await, config)), false),
-            Err(_) => (Err(took_too_long(config)), false),
-        };
-        drop(job._bytes);
-        let _caller_left = job.verdict.send(verdict);
-        if !usable {
-            return;
+    };
+    let _caller_left = job.verdict.send(verdict);
+    None
+}
+
+/// The job's verdict, or else what was wrong with its compiler.
+type Ended = Result<Verdict, String>;
+
+/// Returns once the process has worked for `time_max`, or has stood still for too long.
+async fn watch(pid: u32, patience: Duration, time_max: Duration) -> Ended {
+    let (mut worked, mut still) = (Duration::ZERO, Duration::ZERO);
+    let mut before = (now(), clock::cpu_time_of(pid));
+    while worked < time_max {
+        tokio::time::sleep(WATCH_INTERVAL).await;
+        let (at, cpu) = std::mem::replace(&mut before, (now(), clock::cpu_time_of(pid)));
+        // Where the kernel does not tell, all time counts.
+        let ran = before.1.zip(cpu).map_or(Duration::MAX, |(new, old)| new.saturating_sub(old));
+        worked += ran.min(before.0 - at);
+        still = if ran.is_zero() { still + WATCH_INTERVAL } else { Duration::ZERO };
+        if still >= patience.max(worked) {
+            return Err(format!("it stood still for {}", Span(still)));
         }
     }
+    let detail = format!("compiling took longer than the limit of {}", Span(time_max));
+    Ok(Err(Code::InvalidComponent.because(detail)))
 }
 
-fn took_too_long(config: &CompilerConfig) -> Problem {
-    let limit = Span(config.time_max);
-    Code::InvalidComponent.because(format!("compiling took longer than the limit of {limit}"))
-}
-
-fn died(status: ExitStatus, config: &CompilerConfig) -> Problem {
-    tracing::warn!(event = "CompilerDied", %status, "a compiler died");
+async fn died(child: &mut Child, allowance: Allowance) -> Ended {
+    let status = child.end().await;
     // A failed allocation aborts, and so does a panic. Other signals come from outside.
     if status.signal() != Some(Signal::ABORT.as_raw()) {
-        return Code::Overloaded.because(format!("the compiler was stopped ({status})"));
+        return Err(format!("it ended with {status}"));
     }
-    let limit = Size(config.memory_bytes_max);
-    Code::InvalidComponent
-        .because(format!("compiling needed more than the memory limit of {limit}, or crashed"))
+    let limit = Size(allowance.memory_bytes as u64 >> 20 << 20);
+    Ok(Err(Code::BodyTooLarge.because(format!(
+        "compiling this component needs more than the {limit} of memory that this node has for \
+         it, or crashes the compiler"
+    ))))
 }

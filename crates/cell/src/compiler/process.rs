@@ -1,12 +1,9 @@
-//! A compiler process: it caps itself, then turns components into artifacts one at a time.
-
-use std::time::Duration;
+//! A compiler process: it caps itself, and turns one component into an artifact.
 
 use rustix::process::{Resource, Rlimit};
-use serde::{Deserialize, Serialize};
 use torpor_model::{Code, Digest, Size};
 
-use super::{Compiled, Source, Verdict, build, direct};
+use super::{Allowance, Compiled, Source, Verdict, build, direct};
 use crate::engine::{Executable, Profile};
 use crate::guest::Linker;
 use crate::wall;
@@ -15,16 +12,8 @@ use crate::{Role, artifact, ask_for_slices, child, engine, parts};
 
 /// Far below the cell hosts, which get about nine tenths of a core that both want.
 const NICENESS: i32 = 15;
-/// Several uploads that are smaller than this fill the processes better than they would the threads.
-const PARALLEL_BYTES_MIN: usize = 512 << 10;
-/// Until then, a compiler keeps the memory of a small compile for the next.
-const IDLE_AFTER: Duration = Duration::from_secs(1);
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Settings {
-    pub threads: usize,
-    pub memory_bytes_max: u64,
-}
+/// The kernel counts the tables and stacks of the pool of one cell, though nothing touches them.
+const UNTOUCHED_BYTES: usize = 28 << 20;
 
 /// Serves the node that started this process, until it hangs up. Call it from `main`.
 pub fn compiler_main() -> anyhow::Result<()> {
@@ -36,36 +25,23 @@ pub fn compiler_main() -> anyhow::Result<()> {
     child::run(serve)
 }
 
-async fn serve(mut wire: Wire, settings: Settings) -> anyhow::Result<()> {
+async fn serve(mut wire: Wire, (): ()) -> anyhow::Result<()> {
     // Threads inherit the priority, so it is lowered before they start.
     rustix::process::nice(NICENESS)?;
-    let memory = Some(settings.memory_bytes_max);
-    rustix::process::setrlimit(Resource::Data, Rlimit { current: memory, maximum: memory })?;
+    // When the machine runs out of memory, the kernel should take a compile, which can start again.
+    let _not_everywhere = std::fs::write("/proc/self/oom_score_adj", "1000");
     wall::confine_files(None)?;
-    rayon::ThreadPoolBuilder::new().num_threads(settings.threads).build_global()?;
     wall::confine_system_calls()?;
     wire.queue(&());
-    loop {
-        let (mut source, is_alone): (Source, bool) =
-            match tokio::time::timeout(IDLE_AFTER, wire.next()).await {
-                Ok(source) => source?,
-                Err(_) => {
-                    return_freed_memory();
-                    wire.next().await?
-                }
-            };
-        let is_large = source.bytes().len() >= PARALLEL_BYTES_MIN;
-        wire.queue(&compile(&source, is_large || is_alone));
-        if is_large {
-            return_freed_memory();
-        }
-    }
-}
-
-/// Otherwise glibc keeps all that a compile took, which for a large one is hundreds of megabytes.
-fn return_freed_memory() {
-    // SAFETY: `malloc_trim` has no preconditions, and touches only memory that is free.
-    unsafe { libc::malloc_trim(0) };
+    let Allowance { memory_bytes, threads } = wire.next().await?;
+    let inherited = rustix::process::getrlimit(Resource::Data).current.unwrap_or(u64::MAX);
+    let memory = Some(inherited.min((memory_bytes + UNTOUCHED_BYTES) as u64));
+    rustix::process::setrlimit(Resource::Data, Rlimit { current: memory, maximum: memory })?;
+    let source = wire.next().await?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).use_current_thread();
+    pool.build_global().expect("there is memory for the threads");
+    wire.queue(&compile(&source, threads > 1));
+    Ok(wire.next().await?)
 }
 
 /// The pool of one cell makes Wasmtime apply the same checks as a host's pool will.

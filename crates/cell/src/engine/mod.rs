@@ -9,6 +9,7 @@ mod memories;
 mod profile;
 mod stacks;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use torpor_model::limits::MEMORY_MAX;
@@ -25,8 +26,13 @@ const MIB: usize = 1 << 20;
 
 /// At this many, a host reserves 16 TiB of addresses and, at worst, about 30,000 mappings.
 pub const CELLS_MAX: u32 = 1024;
-/// For instances that have ended, and are still being freed.
-pub(crate) const SPARE_CELLS: u32 = 16;
+const SPARE_CELLS_MAX: u32 = 16;
+/// A cell's memories lie in Wasmtime's pool or outside it, and a host keeps addresses for both.
+const ADDRESSES_PER_CELL: u64 = 2 * MEMORIES_PER_CELL as u64 * ADDRESSES_PER_MEMORY as u64;
+/// With its guards, and its part of the cell's tables and stacks.
+const ADDRESSES_PER_MEMORY: usize = memories::RESERVATION_BYTES + 3 * memories::GUARD_BYTES;
+/// For a host's heap, code and threads.
+const ADDRESSES_OTHERWISE: u64 = 8 << 30;
 
 pub(crate) const MEMORIES_PER_CELL: u32 = 4;
 pub(crate) const TABLES_PER_CELL: u32 = 16;
@@ -39,14 +45,37 @@ const STACKS_PER_CELL: u32 = COMPONENT_INSTANCES_PER_CELL + 2;
 /// Wasmtime's bookkeeping for all the instances of one call.
 const INSTANCE_BYTES_MAX: usize = 8 * MIB;
 
-/// Dirty pages are reset in place, which saves faulting them in again. The memories outside the
-/// pool share this much, or a quarter of the size of the memory budget if that is less.
-const RESIDENT_BYTES_PER_HOST: usize = 256 * MIB;
+/// Dirty pages are reset in place, which saves faulting them in again. They lie outside the memory
+/// budget, and may take eighths of what it has beyond this, which a guest's default limit needs.
+const BUDGET_BYTES_LEAN: u64 = 128 * MIB as u64;
+/// The memories outside the pool share one eighth, within these bounds.
+const RESIDENT_BYTES_PER_HOST: RangeInclusive<usize> = 4 * MIB..=256 * MIB;
 /// An interpreter dirties megabytes in each call, so the pool keeps few slots warm, and much of each.
-/// A burst can leave every cell's slot warm, which at worst takes half the size of the budget.
+/// A burst can leave every cell's slot warm, which at worst takes four eighths.
 const RESIDENT_BYTES_PER_MEMORY_MAX: usize = 12 * MIB;
 const CELLS_PER_WARM_SLOT: u32 = 4;
 const RESIDENT_BYTES_PER_TABLE: usize = 64 * KIB;
+
+/// For instances that have ended, and are still being freed.
+pub(crate) fn spare_cells(cells: u32) -> u32 {
+    cells.div_ceil(4).min(SPARE_CELLS_MAX)
+}
+
+/// The most cells that a host can have if it may use so many addresses, or else how many one needs.
+pub fn cells_within(addresses: u64) -> Result<u32, u64> {
+    let needed =
+        |cells| u64::from(cells + spare_cells(cells)) * ADDRESSES_PER_CELL + ADDRESSES_OTHERWISE;
+    (1..=CELLS_MAX).rfind(|cells| needed(*cells) <= addresses).ok_or(needed(1))
+}
+
+/// The largest memory budget that fits in `bytes`, with the pages that are kept between calls.
+pub fn guest_bytes_within(bytes: u64) -> u64 {
+    bytes - bytes.saturating_sub(BUDGET_BYTES_LEAN) / 13 * 5
+}
+
+fn resident_eighth(budget_bytes: u64) -> usize {
+    budget_bytes.saturating_sub(BUDGET_BYTES_LEAN) as usize / 8
+}
 
 /// The WebAssembly that guests may use, however they are metered.
 pub(crate) fn language_config() -> Config {
@@ -85,7 +114,7 @@ pub(crate) fn of_host(
     budget_bytes: u64,
     code: Arc<dyn CustomCodeMemory>,
 ) -> wasmtime::Result<Vec<Engine>> {
-    let cells = cells + SPARE_CELLS;
+    let cells = cells + spare_cells(cells);
     let memories = Arc::new(Memories::new(cells as usize, resident_bytes(budget_bytes)));
     let stacks = Arc::new(Stacks::new((cells * STACKS_PER_CELL) as usize));
     let engine = |profile: Profile| {
@@ -102,7 +131,8 @@ pub(crate) fn of_host(
 }
 
 fn resident_bytes(budget_bytes: u64) -> usize {
-    RESIDENT_BYTES_PER_HOST.min(budget_bytes as usize / 4)
+    let (least, most) = RESIDENT_BYTES_PER_HOST.into_inner();
+    resident_eighth(budget_bytes).clamp(least, most)
 }
 
 pub(crate) fn pooled(
@@ -110,9 +140,9 @@ pub(crate) fn pooled(
     cells: u32,
     budget_bytes: u64,
 ) -> wasmtime::Result<Engine> {
-    assert!((1..=CELLS_MAX + SPARE_CELLS).contains(&cells));
+    assert!((1..=CELLS_MAX + SPARE_CELLS_MAX).contains(&cells));
     let slot_bytes =
-        (budget_bytes / 2 / u64::from(cells)).min(RESIDENT_BYTES_PER_MEMORY_MAX as u64) as usize;
+        (4 * resident_eighth(budget_bytes) / cells as usize).min(RESIDENT_BYTES_PER_MEMORY_MAX);
     let mut pool = PoolingAllocationConfig::new();
     pool.total_component_instances(cells)
         .max_component_instance_size(INSTANCE_BYTES_MAX)

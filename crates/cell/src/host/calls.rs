@@ -80,7 +80,7 @@ impl Wake for CallWaker {
 impl Calls {
     pub fn new(settings: &Settings, switchboard: Arc<Switchboard>) -> anyhow::Result<Calls> {
         let code = CodeCache::new(settings)?;
-        let machine = RealMachine::start(code.engines(), switchboard)?;
+        let machine = RealMachine::start(code.engines(), settings.cells, switchboard)?;
         let budget = Budget::new(settings.memory_bytes_max);
         let host = Host { code, machine, budget, response: Mutex::default() };
         Ok(Calls {

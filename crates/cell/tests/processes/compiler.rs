@@ -1,12 +1,10 @@
 //! The compiler names why it refuses, and survives its caps.
 
-use std::pin::pin;
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::process::Signal;
-use torpor_cell::{Compiler, CompilerConfig, artifact};
+use torpor_cell::{Allowance, Compiler, CompilerConfig, Source, artifact};
 use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::{Code, Digest};
 
@@ -105,19 +103,26 @@ impl Marked {
         assert_eq!(self.compiler.compile(component_with("").into()).await.map(drop), Ok(()));
     }
 
-    async fn freeze(&self) {
-        self.assert_works().await;
-        let pid = self.pid().unwrap();
-        signal(pid, Signal::STOP);
-        eventually(|| process_state(pid).filter(|state| *state == 'T')).await;
+    /// The process that will take the next job.
+    async fn idle(&self) -> u32 {
+        let is_confined = |pid: &u32| {
+            let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+            status.is_ok_and(|it| it.contains("Seccomp:\t2") && it.contains("State:\tS"))
+        };
+        eventually(|| self.pid().filter(is_confined)).await
     }
+}
+
+/// Takes seconds.
+fn slow() -> Bytes {
+    let function = format!("(func {})", "(loop)".repeat(2000));
+    instantiating(&function.repeat(500), 1).into()
 }
 
 #[tokio::test]
 async fn a_compiler_has_low_priority_and_is_replaced_when_it_dies() {
     let marked = Marked::start("dies", compiler_config());
-    marked.assert_works().await;
-    let pid = marked.pid().unwrap();
+    let pid = marked.idle().await;
     let niceness = rustix::process::getpriority_process(rustix::process::Pid::from_raw(pid as i32));
     assert!(niceness.unwrap() >= 10);
     signal(pid, Signal::KILL);
@@ -129,35 +134,36 @@ async fn a_compiler_has_low_priority_and_is_replaced_when_it_dies() {
 async fn a_job_past_the_time_cap_fails_alone() {
     let time_max = Duration::from_secs(3);
     let marked = Marked::start("time", CompilerConfig { time_max, ..compiler_config() });
-    marked.freeze().await;
-    assert_invalid(&marked.compiler, HELLO, "longer than the limit of 3s").await;
+    let one_thread = Allowance { threads: 1, ..Allowance::most() };
+    let verdict = marked.compiler.compile_source(Source::Component(slow()), one_thread).await;
+    let problem = verdict.map(drop).unwrap_err();
+    assert_eq!(problem.code, Code::InvalidComponent, "{problem}");
+    assert!(problem.detail.contains("longer than the limit of 3s"), "{problem}");
     marked.assert_works().await;
 }
 
+/// Each cap makes another allocation or mapping the one that fails.
 #[tokio::test]
-async fn a_job_past_the_memory_cap_fails_alone() {
-    let config = CompilerConfig { memory_bytes_max: 96 << 20, threads: 1, ..compiler_config() };
-    let marked = Marked::start("memory", config);
-    let mut large = HELLO.to_vec();
-    large.resize(COMPONENT_BYTES_MAX, 0);
-    assert_invalid(&marked.compiler, large, "memory limit of 96MiB").await;
-    marked.assert_works().await;
+async fn a_job_past_its_memory_cap_fails_alone_and_is_not_invalid() {
+    let compiler = Compiler::start(compiler_config()).unwrap();
+    for memory_bytes in (0..).step_by(512 << 10) {
+        let allowance = Allowance { memory_bytes, threads: 2 };
+        match compiler.compile_source(Source::Component(HELLO.into()), allowance).await {
+            Ok(_) => return assert!(memory_bytes > 0),
+            Err(problem) => assert_eq!(problem.code, Code::BodyTooLarge, "{problem}"),
+        }
+    }
 }
 
 #[tokio::test]
-async fn a_full_queue_refuses_at_once() {
-    let few_jobs = CompilerConfig { queue_jobs_max: 1, ..compiler_config() };
-    let few_bytes = CompilerConfig { queue_bytes_max: 2 * HELLO.len(), ..compiler_config() };
-    for (test, config) in [("jobs", few_jobs), ("bytes", few_bytes)] {
-        let marked = Marked::start(test, config);
-        marked.freeze().await;
-        let job = || marked.compiler.compile(HELLO.into());
-        let refusals = [pin!(job()), pin!(job()), pin!(job())].map(|job| {
-            match job.poll(&mut Context::from_waker(Waker::noop())) {
-                Poll::Ready(verdict) => Some(verdict.unwrap_err().code),
-                Poll::Pending => None,
-            }
+async fn a_job_outlives_a_compiler_that_is_frozen_or_killed() {
+    for (test, harm) in [("frozen", Signal::STOP), ("killed", Signal::KILL)] {
+        let marked = Marked::start(test, compiler_config());
+        let pid = marked.idle().await;
+        signal(pid, Signal::STOP);
+        tokio::join!(marked.assert_works(), async {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            signal(pid, harm);
         });
-        assert!(refusals[0].is_none() && refusals.contains(&Some(Code::Overloaded)), "{test}");
     }
 }

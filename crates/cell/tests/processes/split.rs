@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use torpor_cell::parts::{self, Needs, Packer, Plan};
-use torpor_cell::{Compiler, Source, artifact};
+use torpor_cell::{Allowance, Compiler, Source, artifact};
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::{Code, Digest, Size};
 use torpor_packs::{Options, Packs};
@@ -35,7 +35,11 @@ impl Splitting {
                 Plan::Whole => return None,
                 Plan::Engine { name, skeleton } => {
                     self.compiles += 1;
-                    match self.compiler.compile_source(Source::Skeleton(skeleton.clone())).await {
+                    match self
+                        .compiler
+                        .compile_source(Source::Skeleton(skeleton.clone()), Allowance::most())
+                        .await
+                    {
                         Ok(it) => self
                             .packs
                             .put(&[parts::engine_record(&skeleton, &it.artifact)])

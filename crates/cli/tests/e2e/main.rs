@@ -13,6 +13,7 @@ mod capabilities;
 mod changes;
 mod client;
 mod code;
+mod compilers;
 mod console;
 mod contexts;
 mod disks;

@@ -7,8 +7,8 @@ use rustix::process::{Pid, getpriority_process};
 use torpor_model::Digest;
 use torpor_model::limits::BODY_BYTES_MAX;
 
-use crate::harness::process::{self, Signal};
-use crate::harness::{Ask, Cluster, HELLO, PROBE, repo, wait_for, wait_until};
+use crate::harness::process;
+use crate::harness::{Ask, Cluster, PROBE, repo, wait_until};
 
 const NICENESS_MAX: i32 = 19;
 
@@ -17,19 +17,19 @@ fn metrics(cluster: &Cluster) -> String {
 }
 
 /// `measure` is `depth`, `bound` or `wait_seconds`.
-fn level(cluster: &Cluster, queue: &str, measure: &str) -> f64 {
+pub fn level(cluster: &Cluster, queue: &str, measure: &str) -> f64 {
     let (text, series) =
         (metrics(cluster), format!("torpor_queue_{measure}{{queue=\"{queue}\"}} "));
     text.lines().find_map(|line| line.strip_prefix(&series)).unwrap().parse().unwrap()
 }
 
-fn upload(cluster: &Cluster, tenant: &str, component: &[u8]) -> Ask {
+pub fn upload(cluster: &Cluster, tenant: &str, component: &[u8]) -> Ask {
     let digest = Digest::of(component);
     let path = format!("/v1/tenants/{tenant}/services/app/components/{digest}");
     cluster.control(0, &path).post(component.to_vec()).method("PUT")
 }
 
-fn add_tenant(cluster: &Cluster, tenant: &str) {
+pub fn add_tenant(cluster: &Cluster, tenant: &str) {
     cluster.control(0, &format!("/v1/tenants/{tenant}")).post("{}").method("PUT").send().json(201);
 }
 
@@ -87,36 +87,4 @@ fn slow_readers_lose_only_their_own_tenants_large_responses() {
 
     drop(readers);
     wait_until("all room to be free", || level(&cluster, "body_bytes", "depth") == 0.0);
-}
-
-/// `hello`, made large by a custom section. It has `mark` empty modules, because uploads that differ
-/// only in custom sections share one small compile.
-fn padded_hello(mark: u8) -> Vec<u8> {
-    const SECTION_BYTES_LEB128: [u8; 4] = [0x80, 0x80, 0x80, 0x01];
-    const MODULE_SECTION: &[u8] = b"\x01\x08\0asm\x01\0\0\0";
-    let (section, modules) = (vec![0; 1 << 21], MODULE_SECTION.repeat(mark.into()));
-    [&std::fs::read(repo(HELLO)).unwrap(), &[0][..], &SECTION_BYTES_LEB128, &section, &modules]
-        .concat()
-}
-
-#[test]
-fn a_small_deploy_passes_another_tenants_large_uploads() {
-    let cluster = Cluster::start(1);
-    add_tenant(&cluster, "burst");
-    let compilers = wait_for("both compilers", || {
-        Some(process::children(cluster.pid(0), "compiler")).filter(|pids| pids.len() == 2)
-    });
-    compilers.iter().for_each(|pid| process::signal(*pid, Signal::STOP));
-    let burst = [1, 2, 3, 4].map(|mark| upload(&cluster, "burst", &padded_hello(mark)));
-    let burst = burst.map(|ask| std::thread::spawn(move || ask.send()));
-    wait_until("uploads to wait", || level(&cluster, "large_compiles", "wait_seconds") > 0.0);
-    assert_eq!(level(&cluster, "compiles", "depth"), 1.0);
-
-    let small = upload(&cluster, "default", &std::fs::read(repo(HELLO)).unwrap());
-    let small = std::thread::spawn(move || small.send());
-    wait_until("it to have a compiler", || level(&cluster, "compiles", "depth") == 2.0);
-    compilers.iter().for_each(|pid| process::signal(*pid, Signal::CONT));
-    for upload in burst.into_iter().chain([small]) {
-        upload.join().unwrap().json(201);
-    }
 }

@@ -10,7 +10,6 @@ use torpor_model::activation::ActivationId;
 use torpor_model::logs::{LINE_BYTES_MAX, Output, Stream, TraceId};
 use torpor_model::{Generation, Name, ServiceId};
 
-const NODE_BYTES_MAX: usize = 32 << 20;
 /// So that one service leaves room for the others of its tenant.
 const SERVICE_BYTES_MAX: usize = 1 << 20;
 /// What a line takes beside its text, with its part of the tables.
@@ -61,7 +60,7 @@ struct Service {
 }
 
 impl Kept {
-    pub fn add(&mut self, output: Output, unix_us: u64) {
+    pub fn add(&mut self, output: Output, unix_us: u64, bytes_max: usize) {
         let Output { service: id, generation, activation, trace_id, lines } = output;
         self.unix_us = self.unix_us.max(unix_us);
         let (first, unix_us) = (self.number + 1, self.unix_us);
@@ -73,7 +72,7 @@ impl Kept {
                 tenant.push(&id.service, line);
             }
         });
-        while self.bytes > NODE_BYTES_MAX {
+        while self.bytes > bytes_max {
             let (_, largest) = self.by_bytes.last().expect("the bytes are somebody's").clone();
             self.change(&largest, |tenant| {
                 let (_, oldest) = tenant.by_age.first_key_value().expect("it keeps lines");
@@ -146,6 +145,8 @@ impl Tenant {
 mod tests {
     use super::*;
 
+    const NODE_BYTES_MAX: usize = 32 << 20;
+
     fn id(tenant: &str, service: usize) -> ServiceId {
         ServiceId {
             tenant: tenant.parse().unwrap(),
@@ -156,7 +157,11 @@ mod tests {
     fn print(kept: &mut Kept, service: ServiceId, text: String) {
         let (generation, activation) = (Generation(1), ActivationId(1));
         let lines = vec![(Stream::Stdout, text)];
-        kept.add(Output { service, generation, activation, trace_id: None, lines }, 0);
+        kept.add(
+            Output { service, generation, activation, trace_id: None, lines },
+            0,
+            NODE_BYTES_MAX,
+        );
     }
 
     #[test]

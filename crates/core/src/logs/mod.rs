@@ -74,7 +74,7 @@ impl Logs {
 
     pub fn add(&mut self, output: Output, io: &Io) {
         let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or_default();
-        self.kept.add(output, unix.as_micros() as u64);
+        self.kept.add(output, unix.as_micros() as u64, io.config.bounds.guest_log_bytes);
     }
 
     pub fn request(

@@ -10,6 +10,7 @@ use crate::code::CodeFiles;
 use crate::driver::disk::open_store;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
+use crate::setup::memory::Memory;
 
 impl Restoring {
     /// Returns the shards. Only those that are sealed and empty are touched, so nothing is overwritten.
@@ -18,7 +19,7 @@ impl Restoring {
             Credentials::load(&config.credentials, &config.name)?;
         ensure!(charter.cluster_id == self.manifest.cluster, "the backup is of another cluster");
         let files = Arc::new(CodeFiles::new(&config.data));
-        let opened = open_store(config, &charter, node, files.clone())?;
+        let opened = open_store(config, &charter, node, files.clone(), Memory::least())?;
         let map = opened.recovered.map.unwrap_or(charter.map);
         let mut waiting: Vec<_> = map.groups_of(node).filter(|it| map.is_sealed(*it)).collect();
         waiting.retain(|group| {

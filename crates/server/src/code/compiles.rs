@@ -1,67 +1,124 @@
-//! Who gets the next compiler. A compile cannot be interrupted, so sharing happens before it starts.
+//! Takes each compile through its turns in the [`Line`].
 //!
-//! One compiler is kept from large components. So a small one waits at most for a few other small
-//! ones, however many uploads another tenant has sent.
+//! A job first asks for what its size suggests. If it runs out, it starts again with more, up to all
+//! that the node has for one. Memory that is borrowed goes back as soon as the node needs it.
 
-use std::sync::Arc;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use torpor_cell::{Compiled, Compiler, Source};
+use torpor_cell::{Allowance, Compiled, Compiler, Source, now};
 use torpor_model::{Code, Problem, Span};
 
+use super::line::{Capacity, Line, Turn};
+use super::lock;
 use crate::budget::tie;
 use crate::metrics::Level;
-use crate::shares::{Shares, Tenant};
+use crate::resident;
+use crate::shares::{Claim, Shares, Tenant};
 
-/// Components with a language's runtime in them are far larger, and take seconds to compile.
-const SMALL_COMPONENT_BYTES_MAX: usize = 1 << 20;
-/// Each may take gigabytes of memory.
-const LARGE_COMPILES_MAX: usize = 16;
-/// Native code that is not yet stored on its replicas.
-const ARTIFACT_BYTES_MAX: usize = 1 << 30;
-/// For a compiler, and again for room for its output.
+/// What a component of a megabyte takes, and the least that any job gets.
+pub(crate) const JOB_BYTES_MIN: usize = 48 << 20;
+/// Go, JavaScript and Python take 19 to 27 times their size.
+const BYTES_PER_SOURCE_BYTE: usize = 28;
+const GROWTH: usize = 4;
+/// Borrowed memory goes back when less than one part in this many of the node's is free.
+const FREE_PARTS: usize = 8;
+const WATCH_INTERVAL: Duration = Duration::from_millis(25);
+/// For a turn, and again for room for its output.
 const WAIT_MAX: Duration = Duration::from_secs(300);
 
 pub(crate) struct Compiles {
     compiler: Compiler,
-    all: Shares,
-    large: Shares,
+    pub(super) capacity: Capacity,
+    /// For one job.
+    bytes_max: usize,
+    line: Mutex<Line>,
+    /// Code that is being packed, or is not yet stored on its replicas.
     artifacts: Shares,
-    pub(super) processes: usize,
     /// Those for no tenant: after damage, or for a change of engine.
     recompiled: AtomicU64,
 }
 
+/// A job's place in the line, which it leaves when this is dropped.
+struct Ticket<'a>(&'a Mutex<Line>, u64);
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        lock(self.0).leave(self.1, now());
+    }
+}
+
 impl Compiles {
-    pub fn new(compiler: Compiler, processes: usize) -> Compiles {
-        assert!(processes >= 2, "one is kept for small components");
+    pub fn new(compiler: Compiler, capacity: Capacity, artifact_bytes: usize) -> Compiles {
         Compiles {
             compiler,
-            all: Shares::new(processes),
-            large: Shares::new(LARGE_COMPILES_MAX.min(processes - 1)),
-            artifacts: Shares::new(ARTIFACT_BYTES_MAX),
-            processes,
+            capacity,
+            bytes_max: capacity.common_bytes.min(Allowance::most().memory_bytes),
+            line: Mutex::new(Line::new(capacity)),
+            artifacts: Shares::new(artifact_bytes),
             recompiled: AtomicU64::new(0),
         }
     }
 
-    pub async fn compile(&self, tenant: Tenant, mut source: Source) -> Result<Compiled, Problem> {
-        let turn = Arc::new(patiently(self.turn(&tenant, source.bytes().len())).await?);
-        // A job that has started keeps the turn, even if its client hangs up.
-        *source.bytes() = tie(source.bytes().clone(), turn.clone());
-        let compiled = self.compiler.compile_source(source).await?;
+    /// Dropping the future stops the compile.
+    pub async fn compile(&self, tenant: Tenant, source: Source) -> Result<Compiled, Problem> {
+        source.check()?;
+        let ticket = Ticket(&self.line, lock(&self.line).join(tenant.clone()));
+        let mut bytes = JOB_BYTES_MIN.max(BYTES_PER_SOURCE_BYTE * source.bytes().len());
+        let mut has_run_out = false;
+        loop {
+            let turn = lock(&self.line).wait(ticket.1, bytes.min(self.bytes_max), now());
+            let turn = patiently(turn).await?.expect("a job stays until it leaves");
+            let verdict = tokio::select! {
+                biased;
+                verdict = self.run(&tenant, source.clone(), turn.allowance) => verdict,
+                ended = self.watch(&ticket, turn) => {
+                    ended?;
+                    continue;
+                }
+            };
+            let had = turn.allowance.memory_bytes;
+            match verdict {
+                // Once is never enough, since the fault may be that compiler's.
+                Err(it)
+                    if it.code == Code::BodyTooLarge && (had < self.bytes_max || !has_run_out) =>
+                {
+                    (bytes, has_run_out) = (GROWTH * had, true);
+                }
+                verdict => return verdict,
+            }
+        }
+    }
+
+    /// Room for the copies that are made of code of this size on its way to the disks.
+    pub async fn room(&self, tenant: Tenant, bytes: usize) -> Result<Claim, Problem> {
+        patiently(self.artifacts.claim(tenant, 3 * bytes)).await
+    }
+
+    async fn run(
+        &self,
+        tenant: &Tenant,
+        source: Source,
+        allowance: Allowance,
+    ) -> Result<Compiled, Problem> {
+        let compiled = self.compiler.compile_source(source, allowance).await?;
+        let room = self.room(tenant.clone(), compiled.artifact.len()).await?;
         self.recompiled.fetch_add(tenant.is_none().into(), Ordering::Relaxed);
-        let room = patiently(self.artifacts.claim(tenant, compiled.artifact.len())).await?;
         Ok(Compiled { artifact: tie(compiled.artifact, room), ..compiled })
     }
 
-    async fn turn(&self, tenant: &Tenant, component_bytes: usize) -> impl Send + Sync + use<> {
-        let large = match component_bytes > SMALL_COMPONENT_BYTES_MAX {
-            true => Some(self.large.claim(tenant.clone(), 1).await),
-            false => None,
-        };
-        (large, self.all.claim(tenant.clone(), 1).await)
+    /// Returns when the turn must end: with an error, if the job must too.
+    async fn watch(&self, ticket: &Ticket<'_>, turn: Turn) -> Result<(), Problem> {
+        let full_bytes = self.capacity.node_bytes / FREE_PARTS * (FREE_PARTS - 1);
+        while !lock(&self.line).must_give_way(ticket.1, now()) {
+            if turn.borrows && resident::node_bytes() > full_bytes {
+                let detail = "this node has too little memory free to compile this component now";
+                return Err(Code::Overloaded.because(detail));
+            }
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+        Ok(())
     }
 
     pub fn recompiled(&self) -> u64 {
@@ -69,11 +126,8 @@ impl Compiles {
     }
 
     pub fn levels(&self) -> [Level; 3] {
-        [
-            self.all.level_with_wait("compiles"),
-            self.large.level_with_wait("large_compiles"),
-            self.artifacts.level_with_wait("artifact_bytes"),
-        ]
+        let [compiles, bytes] = lock(&self.line).levels();
+        [compiles, bytes, self.artifacts.level_with_wait("artifact_bytes")]
     }
 }
 
@@ -81,25 +135,4 @@ async fn patiently<T>(wait: impl Future<Output = T>) -> Result<T, Problem> {
     tokio::time::timeout(WAIT_MAX, wait).await.map_err(|_| {
         Code::Overloaded.because(format!("the compilers were busy for {}", Span(WAIT_MAX)))
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-    use torpor_cell::{ChildCommand, CompilerConfig};
-
-    use super::*;
-    use crate::shares::tests::tenant;
-
-    #[test]
-    fn a_burst_of_large_components_leaves_a_compiler_for_a_small_one() {
-        let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
-        let compiles = Compiles::new(Compiler::start(idle).unwrap(), 3);
-        let turns = |name, bytes| -> Vec<_> {
-            std::iter::from_fn(|| compiles.turn(&tenant(name), bytes).now_or_never()).collect()
-        };
-        assert_eq!(turns("burst", SMALL_COMPONENT_BYTES_MAX).len(), 3);
-        let large = turns("burst", SMALL_COMPONENT_BYTES_MAX + 1);
-        assert_eq!((large.len(), turns("modest", SMALL_COMPONENT_BYTES_MAX).len()), (2, 1));
-    }
 }

@@ -44,8 +44,8 @@ impl CodeService {
         if from == self.node {
             let one = async |name| self.clone().fetch(from, name).await.then_some(name);
             let compiles: Vec<_> = lacking.into_iter().map(one).collect();
-            let done =
-                futures_util::stream::iter(compiles).buffer_unordered(self.compiles.processes);
+            let done = futures_util::stream::iter(compiles)
+                .buffer_unordered(self.compiles.capacity.processes);
             here.extend(done.collect::<Vec<_>>().await.into_iter().flatten());
             return here;
         }

@@ -9,6 +9,7 @@ mod compiles;
 mod fetch;
 mod files;
 mod foreign;
+pub(crate) mod line;
 mod read_ahead;
 mod released;
 mod sharing;
@@ -32,7 +33,7 @@ use torpor_model::{Code, Digest, Problem};
 use torpor_packs::{Marks, PutError, Record};
 
 use self::batches::Batches;
-pub(crate) use self::compiles::Compiles;
+pub(crate) use self::compiles::{Compiles, JOB_BYTES_MIN};
 pub(crate) use self::files::{CodeFiles, seal_whole};
 pub(crate) use self::read_ahead::ReadAhead;
 use self::sharing::Sharing;
@@ -44,8 +45,6 @@ use crate::shares::Tenant;
 
 /// Half of them may be waiting for a sync.
 const FILE_THREADS: usize = 8;
-/// In memory for transfers, each way. Beyond it, a transfer waits.
-const TRANSFER_BYTES_MAX: usize = 512 << 20;
 /// A load takes no further record once it has this much.
 const LOAD_BYTES: usize = 8 << 20;
 
@@ -75,10 +74,12 @@ pub(crate) struct CodeService {
 }
 
 impl CodeService {
+    /// Beyond `transfer_bytes` in memory, each way, a transfer waits.
     pub fn new(
         node: NodeId,
         files: Arc<CodeFiles>,
         compiles: Compiles,
+        transfer_bytes: usize,
         runtime: &Handle,
     ) -> io::Result<CodeService> {
         upkeep::start(Arc::downgrade(&files))?;
@@ -91,8 +92,8 @@ impl CodeService {
             runtime: runtime.clone(),
             clients: Mutex::default(),
             batches: Mutex::default(),
-            incoming: Budget::new(TRANSFER_BYTES_MAX),
-            outgoing: Budget::new(TRANSFER_BYTES_MAX),
+            incoming: Budget::new(transfer_bytes),
+            outgoing: Budget::new(transfer_bytes),
             full: AtomicBool::new(false),
             refused: AtomicBool::new(false),
             marks: Mutex::default(),

@@ -39,10 +39,9 @@ impl CodeService {
         let plan = async || {
             let (packer, files) = (self.sharing.packer.clone(), self.files.clone());
             let (tenant, upload) = (tenant.clone(), upload.clone());
-            self.pool
-                .run(move || packer.plan(&files, &tenant, digest, &upload))
-                .await
-                .map_err(no_room)
+            let room = self.compiles.room(Some(tenant.clone()), upload.len()).await?;
+            let plan = move || (packer.plan(&files, &tenant, digest, &upload), room).0;
+            self.pool.run(plan).await.map_err(no_room)
         };
         let mut planned = plan().await?;
         if let Plan::Engine { name, skeleton } = planned {

@@ -31,6 +31,7 @@ use crate::code::CodeFiles;
 use crate::metrics::Level;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Charter;
+use crate::setup::memory::Memory;
 use crate::setup::token;
 
 pub(crate) fn open_store(
@@ -38,12 +39,16 @@ pub(crate) fn open_store(
     charter: &Charter,
     node: NodeId,
     files: Arc<CodeFiles>,
+    memory: Memory,
 ) -> anyhow::Result<Opened> {
     let (place, held) = (config.data.display(), files.clone());
     let cannot_open = || format!("cannot open the store in {place}");
     let mut disk = RealDisk::new(&config.data, &config.witness, move |digest| held.is_here(digest))
         .with_context(cannot_open)?;
-    let options = options(charter, node).within(disk_bytes(&config.data));
+    // Changes gather twice over while a checkpoint is written.
+    let (cache_bytes, memory_bytes) = (memory.caches / 4, memory.caches / 8);
+    let options = Options { cache_bytes, memory_bytes, ..options(charter, node) }
+        .within(disk_bytes(&config.data));
     if let Some(cause) = disk.keep_witness(&options).with_context(cannot_open)? {
         let effect = "there is no witness in memory, so each restart counts as a reboot";
         tracing::warn!(event = "WitnessUnavailable", %cause, "{effect}");

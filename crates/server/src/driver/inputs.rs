@@ -13,7 +13,7 @@ use torpor_cell::HostEvent;
 use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::event::{Event, RequestId};
-use torpor_core::wire::{ENVELOPE_BYTES_MAX, Lane};
+use torpor_core::wire::Lane;
 use torpor_model::api::{ClusterStatus, NodeStatus};
 use torpor_model::call::Call;
 use torpor_model::{Instant, Problem};
@@ -34,7 +34,6 @@ const BATCH_INPUTS_MAX: usize = 256;
 const BATCH_MESSAGES_MAX: usize = 4 * BATCH_INPUTS_MAX;
 /// A turn takes them all. If it began more reads than it ended, they would wait here ever longer.
 const COMPLETIONS_MAX: usize = 2048;
-const LANE_BYTES_MAX: usize = 2 * ENVELOPE_BYTES_MAX;
 
 pub(super) type ControlResult = Result<ControlReply, Problem>;
 
@@ -90,8 +89,13 @@ pub(crate) struct Inbox {
     queues: Vec<mpsc::Receiver<Input>>,
 }
 
-/// `desks` is the number of call threads.
-pub(crate) fn inputs(bounds: &Bounds, desks: usize, room: &Room) -> (Inputs, Inbox) {
+/// `desks` is the number of call threads, and `peer_bytes` is for the envelopes of all lanes.
+pub(crate) fn inputs(
+    bounds: &Bounds,
+    desks: usize,
+    room: &Room,
+    peer_bytes: usize,
+) -> (Inputs, Inbox) {
     let mut queues = Vec::new();
     let mut queue = |capacity| {
         let (sender, receiver) = mpsc::channel(capacity);
@@ -106,7 +110,7 @@ pub(crate) fn inputs(bounds: &Bounds, desks: usize, room: &Room) -> (Inputs, Inb
         lanes: Lane::ALL.map(|_| LaneInput {
             sender: queue(BATCH_INPUTS_MAX),
             turns: turns.clone(),
-            budget: Budget::new(LANE_BYTES_MAX),
+            budget: Budget::new(peer_bytes / Lane::ALL.len()),
         }),
         controls: queue(bounds.control_requests),
         inspections: queue(1),

@@ -111,7 +111,7 @@ mod tests {
 
     fn inputs() -> (Inputs, Inbox) {
         let bounds = Bounds { queue_wait: Duration::from_secs(3600), ..Bounds::new(1, 1) };
-        crate::driver::inputs(&bounds, 1, &Room::new(1 << 20, usize::MAX))
+        crate::driver::inputs(&bounds, 1, &Room::new(1 << 20, usize::MAX), 1 << 20)
     }
 
     async fn call(inputs: &Inputs, timeout: Option<Duration>) -> Option<Problem> {

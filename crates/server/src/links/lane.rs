@@ -8,6 +8,8 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use torpor_cell::now;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
 use torpor_core::map::NodeId;
+use torpor_core::may_take;
 use torpor_core::wire::{self, ENVELOPE_BYTES_MAX, Envelope, Lane};
 use torpor_model::Instant;
 
@@ -34,10 +37,17 @@ const REST_MAX: Duration = Duration::from_secs(30);
 /// One TLS record.
 const BUFFER_BYTES: usize = 16 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
-pub(super) const QUEUE_BYTES_MAX: usize = 8 * ENVELOPE_BYTES_MAX;
+const QUEUE_BYTES_MAX: usize = 8 * ENVELOPE_BYTES_MAX;
 
 /// The writers of lanes that were given envelopes.
 pub(crate) type Wakes = Vec<Arc<Notify>>;
+
+/// The memory that the queues of all lanes and peers share, by the rule for tenants. So a peer that
+/// takes nothing leaves room for the others, and bodies leave room for heartbeats.
+pub(super) struct Unsent {
+    bytes: AtomicUsize,
+    bytes_max: usize,
+}
 
 /// Leads to the queue of the present session, if there is one.
 #[derive(Default)]
@@ -46,8 +56,8 @@ pub(super) struct Outbox(Mutex<Option<Arc<Queue>>>);
 /// An outbox that takes envelopes. Dropping it discards those that are left.
 pub(super) struct OpenOutbox<'a>(&'a Outbox);
 
-#[derive(Default)]
 pub(super) struct Queue {
+    unsent: Arc<Unsent>,
     contents: Mutex<Contents>,
     filled: Arc<Notify>,
 }
@@ -63,6 +73,30 @@ struct Contents {
     proof: Option<Vec<u8>>,
 }
 
+impl Unsent {
+    pub fn new(bytes_max: usize) -> Arc<Unsent> {
+        Arc::new(Unsent { bytes: AtomicUsize::new(0), bytes_max })
+    }
+
+    pub fn queue_bytes_max(&self) -> usize {
+        self.bytes_max.min(QUEUE_BYTES_MAX)
+    }
+
+    /// For a queue that will then hold `held`.
+    fn take(&self, bytes: usize, held: usize) -> bool {
+        let more = |total: usize| {
+            may_take(held, self.bytes_max.saturating_sub(total + bytes)).then_some(total + bytes)
+        };
+        held <= QUEUE_BYTES_MAX && self.bytes.fetch_update(Relaxed, Relaxed, more).is_ok()
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        self.unsent.bytes.fetch_sub(lock(&self.contents).bytes, Relaxed);
+    }
+}
+
 impl Queue {
     pub fn push_proof(&self, proof: Vec<u8>) {
         lock(&self.contents).proof = Some(proof);
@@ -71,8 +105,9 @@ impl Queue {
 }
 
 impl Outbox {
-    pub fn open(&self) -> (OpenOutbox<'_>, Arc<Queue>) {
-        (OpenOutbox(self), lock(&self.0).insert(Arc::default()).clone())
+    pub fn open(&self, unsent: Arc<Unsent>) -> (OpenOutbox<'_>, Arc<Queue>) {
+        let queue = Queue { unsent, contents: Mutex::default(), filled: Arc::default() };
+        (OpenOutbox(self), lock(&self.0).insert(Arc::new(queue)).clone())
     }
 
     pub fn is_open(&self) -> bool {
@@ -90,7 +125,7 @@ impl Outbox {
         let Some(queue) = lock(&self.0).clone() else { return false };
         let bytes = wire::size_of(&envelope);
         let mut contents = lock(&queue.contents);
-        let fits = contents.bytes + bytes <= QUEUE_BYTES_MAX;
+        let fits = queue.unsent.take(bytes, contents.bytes + bytes);
         if fits {
             contents.bytes += bytes;
             contents.envelopes.push_back((envelope, bytes, now()));
@@ -175,6 +210,7 @@ async fn write(
             writer.write_u32_le(frame.len() as u32).await?;
             writer.write_all(&frame).await?;
             contents().bytes -= bytes;
+            queue.unsent.bytes.fetch_sub(bytes, Relaxed);
             pause = ping_after;
         }
         if overflowed {

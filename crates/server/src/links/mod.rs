@@ -37,8 +37,8 @@ use torpor_model::limits::MEMBERS_MAX;
 
 pub(crate) use self::handshake::Stream;
 use self::handshake::{CHANNELS, Channel};
-use self::lane::Outbox;
 pub(crate) use self::lane::Wakes;
+use self::lane::{Outbox, Unsent};
 use self::proof::Prover;
 use self::redial::Redial;
 use crate::code::CodeService;
@@ -77,6 +77,7 @@ pub(crate) struct Links {
     addresses: BTreeMap<Name, String>,
     map: Mutex<Arc<ClusterMap>>,
     peers: RwLock<BTreeMap<NodeId, Linked>>,
+    unsent: Arc<Unsent>,
     runtime: Handle,
     inputs: Inputs,
     code: Arc<CodeService>,
@@ -107,8 +108,8 @@ impl Links {
         listener: TcpListener,
         inputs: Inputs,
         code: Arc<CodeService>,
-        heartbeats: Handle,
-        workers: Workers,
+        (heartbeats, workers): (Handle, Workers),
+        unsent_bytes_max: usize,
     ) -> io::Result<Arc<Links>> {
         let (map, resolver) = (credentials.charter.map.clone(), Pool::start("resolver", 1)?);
         let links = Arc::new(Links {
@@ -116,6 +117,7 @@ impl Links {
             addresses: addresses.clone(),
             map: map.into(),
             peers: RwLock::default(),
+            unsent: Unsent::new(unsent_bytes_max),
             runtime: Handle::current(),
             inputs,
             code,
@@ -203,7 +205,7 @@ impl Links {
             };
             let backlogs = peers.values().map(|it| it.peer.outboxes[lane as usize].backlog());
             let (bytes, since) = backlogs.max().unwrap_or_default();
-            Level::new(queue, bytes, lane::QUEUE_BYTES_MAX).waiting_since(since)
+            Level::new(queue, bytes, self.unsent.queue_bytes_max()).waiting_since(since)
         })
     }
 
@@ -309,7 +311,7 @@ impl Links {
         let (mut lanes, mut open) = (JoinSet::new(), Vec::new());
         let (mut queues, (told, proofs)) = (Vec::new(), mpsc::channel(PROOFS_MAX));
         for (lane, stream) in Lane::ALL.into_iter().zip(streams) {
-            let (outbox, queue) = peer.outboxes[lane as usize].open();
+            let (outbox, queue) = peer.outboxes[lane as usize].open(self.unsent.clone());
             open.push(outbox);
             queues.push(queue.clone());
             if lane == Lane::Control {

@@ -15,11 +15,13 @@ use torpor_core::wire::{GroupMessage, Message, Stamp};
 use torpor_model::{Digest, Instant};
 
 use super::*;
+use crate::code::line::tests::capacity;
 use crate::code::{CodeFiles, Compiles, seal_whole};
 use crate::driver::{self, Inbox, Input};
 use crate::responses::Room;
 use crate::setup::credentials::{Authority, Charter};
 
+const PEER_BYTES: usize = 64 << 20;
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const DIALER: NodeId = NodeId(2);
 const ANSWERER: NodeId = NodeId(1);
@@ -120,14 +122,15 @@ struct End {
 impl End {
     /// One of two members. Only the first dials, and it dials `address`.
     fn start(dir: &Path, node: NodeId, listener: TcpListener, address: &str) -> End {
-        let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1), 1, &Room::new(1, 1));
+        let (inputs, inbox) = driver::inputs(&Bounds::new(1, 1), 1, &Room::new(1, 1), PEER_BYTES);
         let files = Arc::new(CodeFiles::new(&dir.join(format!("data{}", node.0))));
         files.open().unwrap();
         let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
         let code = CodeService::new(
             node,
             files,
-            Compiles::new(Compiler::start(idle).unwrap(), 2),
+            Compiles::new(Compiler::start(idle).unwrap(), capacity(1), PEER_BYTES),
+            PEER_BYTES,
             &Handle::current(),
         );
         let addresses = BTreeMap::from([(name(ANSWERER), address.to_owned())]);
@@ -137,8 +140,8 @@ impl End {
             listener,
             inputs,
             code.unwrap().into(),
-            Handle::current(),
-            Workers::of([Handle::current()]),
+            (Handle::current(), Workers::of([Handle::current()])),
+            PEER_BYTES,
         );
         End { links: links.unwrap(), inbox, taken: VecDeque::new() }
     }
@@ -217,11 +220,16 @@ async fn every_lane_carries_envelopes_both_ways_in_order() {
 async fn an_overflow_is_reported_at_both_ends() {
     let dir = issue(&charter_of(2));
     let (dialer, mut answerer) = pair(dir.path()).await;
-    let large = envelope(1, lane::QUEUE_BYTES_MAX / 16);
+    let large = envelope(1, PEER_BYTES / 16);
     // Nothing drains the queue until this task waits.
     let queued = (0..).take_while(|_| dialer.send(ANSWERER, Lane::Log, large.clone())).count();
-    assert_eq!(queued, 15);
-    while answerer.next(DIALER).await.is_some() {}
+    assert_eq!(queued, 14);
+    assert!(!dialer.send(ANSWERER, Lane::Bodies, envelope(1, PEER_BYTES / 8)), "lanes share it");
+    assert!(dialer.send(ANSWERER, Lane::Control, envelope(1, 0)));
+    for _lane in [Lane::Log, Lane::Bodies] {
+        while answerer.next(DIALER).await.is_some() {}
+    }
+    assert!(dialer.send(ANSWERER, Lane::Bodies, envelope(1, PEER_BYTES / 4)), "it is free again");
 }
 
 #[tokio::test]

@@ -56,7 +56,7 @@ struct Shared {
 impl Outbound {
     pub fn start(config: &OutboundConfig, sizing: Sizing, inputs: Inputs) -> anyhow::Result<Self> {
         let dialer = Dialer::new(config)?;
-        let client = Client::new(dialer, sizing.outbound_connections, sizing.body_bytes);
+        let client = Client::new(dialer, sizing.outbound_connections, sizing.memory.outbound);
         let shared = Arc::new(Shared { client, inputs, tasks: Mutex::default() });
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(usize::from(sizing.hosts).div_ceil(4))

@@ -265,6 +265,7 @@ pub(crate) mod tests {
     use crate::code::CodeFiles;
     use crate::driver::disk::open_store;
     use crate::setup::credentials::Credentials;
+    use crate::setup::memory::Memory;
 
     pub(crate) fn founding_of(count: u16) -> Founding {
         let founder = |index: u16| Founder {
@@ -291,7 +292,8 @@ pub(crate) mod tests {
                 Credentials::load(&config.credentials, &config.name).unwrap();
             assert!(token::matches(&cluster.token, charter.operator_token));
             let files = CodeFiles::new(&config.data).into();
-            let recovered = open_store(&config, &charter, node, files).unwrap().recovered;
+            let recovered =
+                open_store(&config, &charter, node, files, Memory::least()).unwrap().recovered;
             assert_eq!(
                 recovered.groups.values().filter(|group| group.trust == Trust::Unwitnessed).count(),
                 3

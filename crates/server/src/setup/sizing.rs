@@ -2,21 +2,24 @@
 //!
 //! All of it is chosen once, at the start.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use rustix::process::{Resource, Rlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
-use torpor_cell::CELLS_MAX;
+use torpor_cell::{CELLS_MAX, cells_within, guest_bytes_within};
 use torpor_core::config::Bounds;
 use torpor_model::Size;
 
+use super::memory::{self, MIB, Memory};
+use crate::code::JOB_BYTES_MIN;
+use crate::code::line::Capacity;
 use crate::edge::{Crowd, SEAT_BYTES};
-
-const MIB: usize = 1 << 20;
 
 /// Cells far outnumber cores, because guests wait.
 const CELLS_PER_CORE: usize = 256;
 /// The memory for which a default node has one cell. Most guests touch far less.
 const MEMORY_BYTES_PER_CELL: usize = 8 * MIB;
+/// The memory for which the core's tables take one call.
+const MEMORY_BYTES_PER_CALL: usize = 32 << 10;
 const CONNECTIONS_MAX: usize = 65_536;
 /// For the store, code files, children and listeners.
 const DESCRIPTORS_RESERVED: usize = 256;
@@ -25,29 +28,28 @@ const DESCRIPTORS_RESERVED: usize = 256;
 pub(crate) struct Machine {
     cores: u16,
     memory_bytes: usize,
+    /// The address space of one process.
+    addresses: u64,
     descriptors: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sizing {
+    pub memory: Memory,
     pub hosts: u16,
     pub cells: u32,
     pub code_cache_bytes_per_host: usize,
     pub guest_bytes_per_host: usize,
-    pub compilers: usize,
+    pub compiles: Capacity,
     pub call_threads: usize,
     pub link_threads: usize,
     pub store_readers: usize,
     pub call_connections: Crowd,
     pub control_connections: Crowd,
     pub outbound_connections: usize,
-    /// The budget of which the connections, the seats and the bodies are parts.
-    pub client_bytes: usize,
     pub seats: usize,
     /// Large heads and bodies at the call listener. A quarter as much is for responses that wait.
     pub body_bytes: usize,
-    /// Bodies at the control listener.
-    pub upload_bytes: usize,
 }
 
 impl Sizing {
@@ -58,7 +60,16 @@ impl Sizing {
 
     pub fn bounds(self) -> Bounds {
         let hosts_short = (u32::from(self.hosts) * self.cells_per_host() - self.cells) as u16;
-        Bounds { hosts_short, ..Bounds::new(self.hosts, self.cells_per_host()) }
+        let most = Bounds::new(self.hosts, self.cells_per_host());
+        let calls = most.calls.min(self.memory.total / MEMORY_BYTES_PER_CALL);
+        Bounds {
+            hosts_short,
+            calls,
+            queue_calls: calls / 4,
+            route_cache_bytes: self.memory.caches / 4,
+            guest_log_bytes: self.memory.caches / 4,
+            ..most
+        }
     }
 }
 
@@ -79,26 +90,49 @@ impl Machine {
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);
         let cgroup = system.process(pid).and_then(|process| process.cgroup_limits());
         let memory_bytes = cgroup.map_or(system.total_memory(), |limits| limits.total_memory);
-        Ok(Machine { cores: machine_cores(), memory_bytes: memory_bytes as usize, descriptors })
+        Ok(Machine {
+            cores: machine_cores(),
+            memory_bytes: memory_bytes as usize,
+            addresses: addresses(),
+            descriptors,
+        })
     }
 
     /// A node that is given some of the cores takes the same share of the memory, unless told how much.
+    pub fn memory(self, cores: Option<u16>, memory: Option<Size>) -> anyhow::Result<Memory> {
+        ensure!(
+            self.memory_bytes >= memory::BYTES_MIN,
+            "a node needs {} of memory, but its machine or cgroup has {}",
+            Size(memory::BYTES_MIN as u64),
+            Size((self.memory_bytes / MIB * MIB) as u64)
+        );
+        let cores = cores.unwrap_or(self.cores);
+        let share = self.memory_bytes / usize::from(self.cores) * usize::from(cores);
+        let wanted = memory.map_or(share, |it| it.0 as usize);
+        Ok(Memory::divide(wanted.clamp(memory::BYTES_MIN, self.memory_bytes), cores))
+    }
+
     pub fn size(
         self,
-        cores: Option<u16>,
-        memory: Option<Size>,
+        memory: Memory,
         cells: Option<u32>,
         peer_sockets: usize,
     ) -> anyhow::Result<Sizing> {
-        let node_cores = cores.unwrap_or(self.cores);
-        let cores = usize::from(node_cores);
-        let share =
-            self.memory_bytes / usize::from(self.cores) * usize::from(node_cores.min(self.cores));
-        let memory_bytes = memory.map_or(share, |it| self.memory_bytes.min(it.0 as usize));
-        let cells_per_core =
-            (memory_bytes / cores / MEMORY_BYTES_PER_CELL).clamp(1, CELLS_PER_CORE);
+        let cores = usize::from(memory.cores);
+        let cells_per_host_max = cells_within(self.addresses).map_err(|needed| {
+            let (needed, limit) = (needed.div_ceil(1 << 30), self.addresses >> 30);
+            anyhow!("a cell host needs {needed}GiB of address space, but the limit (ulimit -v) is {limit}GiB")
+        })?;
+        let cells_per_core = (memory.total / cores / MEMORY_BYTES_PER_CELL)
+            .min(CELLS_PER_CORE.min(cells_per_host_max as usize));
         let cells = cells.unwrap_or((cores * cells_per_core) as u32);
-        let hosts = hosts_for(cells, node_cores)?;
+        let hosts = hosts_within(cells, memory.cores, cells_per_host_max).with_context(|| {
+            format!(
+                "with {} of memory and {}GiB of address space",
+                Size((memory.total / MIB * MIB) as u64),
+                self.addresses >> 30
+            )
+        })?;
         let needed = peer_sockets + 2 * DESCRIPTORS_RESERVED + usize::from(hosts);
         ensure!(
             self.descriptors >= needed,
@@ -109,20 +143,23 @@ impl Machine {
         let outbound_connections = (spare / 8).min(CONNECTIONS_MAX / 4);
         let connections = (spare - outbound_connections).min(CONNECTIONS_MAX);
         let control_connections = (connections / 4).min(4096);
-        let code_cache_bytes_per_host =
-            (memory_bytes / 4 / usize::from(hosts)).clamp(64 * MIB, 1024 * MIB);
-        let client_bytes = (memory_bytes / 8 * 3).clamp(192 * MIB, 8192 * MIB);
-        let sixteenths = |parts: usize| client_bytes / 16 * parts;
-        let taken_bytes = code_cache_bytes_per_host * usize::from(hosts) + client_bytes;
-        // The last third is for compiles, the store, and what guests hold outside their budget.
-        let guest_bytes = (memory_bytes.saturating_sub(taken_bytes) / 3 * 2).max(memory_bytes / 3);
+        let sixteenths = |parts: usize| memory.clients / 16 * parts;
+        let per_host = |bytes: usize| bytes / usize::from(hosts);
+        let reserve_bytes = (memory.compiles / 2).min(8 * JOB_BYTES_MIN);
         Ok(Sizing {
+            memory,
             hosts,
             cells,
-            code_cache_bytes_per_host,
-            guest_bytes_per_host: guest_bytes / usize::from(hosts),
-            // One more is kept for small components.
-            compilers: cores.min(64) + 1,
+            code_cache_bytes_per_host: per_host(memory.loaded_code),
+            guest_bytes_per_host: guest_bytes_within(per_host(memory.guests) as u64) as usize,
+            compiles: Capacity {
+                processes: cores.min(64) + 1,
+                cores,
+                reserve_bytes,
+                common_bytes: memory.total / 2 - reserve_bytes,
+                own_bytes: memory.compiles - reserve_bytes,
+                node_bytes: memory.total,
+            },
             // Calls need half as many. Refusing a flood of short ones needs the rest.
             call_threads: (cores - cores / 4).min(24),
             link_threads: cores.div_ceil(4).min(4),
@@ -133,13 +170,17 @@ impl Machine {
             },
             control_connections: Crowd { connections: control_connections, bytes: sixteenths(1) },
             outbound_connections,
-            client_bytes,
             // An operator who asks for more cells than suit the memory can still fill them.
             seats: (sixteenths(2) / SEAT_BYTES).max(2 * cells as usize),
             body_bytes: sixteenths(8),
-            upload_bytes: (memory_bytes / 8).clamp(256 * MIB, 2048 * MIB),
         })
     }
+}
+
+/// Stacks lie near the top of what the processor can address, and the upper half is in one piece.
+fn addresses() -> u64 {
+    let limit = rustix::process::getrlimit(Resource::As).current.unwrap_or(u64::MAX);
+    limit.min(std::ptr::from_ref(&limit).addr() as u64 / 2)
 }
 
 /// Raises the soft limit to the hard one, and returns it.
@@ -153,27 +194,69 @@ fn reserve_descriptors() -> std::io::Result<usize> {
     Ok(limit)
 }
 
-/// One for each core, unless that leaves a host with no cell or with too many.
+/// On a machine that limits nothing.
 pub(super) fn hosts_for(cells: u32, cores: u16) -> anyhow::Result<u16> {
+    hosts_within(cells, cores, CELLS_MAX)
+}
+
+/// One for each core, unless that leaves a host with no cell or with too many.
+fn hosts_within(cells: u32, cores: u16, cells_per_host_max: u32) -> anyhow::Result<u16> {
     const HOSTS_PER_CORE_MAX: u16 = 32;
-    let most = u32::from(cores.saturating_mul(HOSTS_PER_CORE_MAX)) * CELLS_MAX;
+    let most = u32::from(cores.saturating_mul(HOSTS_PER_CORE_MAX)) * cells_per_host_max;
     ensure!(
         (1..=most).contains(&cells),
         "a node with {cores} cores has 1 to {most} cells, not {cells}"
     );
-    Ok(u32::from(cores).clamp(cells.div_ceil(CELLS_MAX), cells) as u16)
+    Ok(u32::from(cores).clamp(cells.div_ceil(cells_per_host_max), cells) as u16)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn machine(cores: u16, mib: usize, descriptors: usize) -> Machine {
+        Machine { cores, memory_bytes: mib * MIB, addresses: u64::MAX, descriptors }
+    }
+
+    fn size(
+        machine: Machine,
+        cores: Option<u16>,
+        cells: Option<u32>,
+        sockets: usize,
+    ) -> anyhow::Result<Sizing> {
+        machine.size(machine.memory(cores, None)?, cells, sockets)
+    }
+
+    #[test]
+    fn what_a_node_may_hold_fits_its_machine() {
+        for (mib, cores) in
+            (448..300_000).step_by(61).flat_map(|mib| [1, 2, 8, 96].map(|it| (mib, it)))
+        {
+            let sizing = size(machine(cores, mib, 4096), None, None, 0).unwrap();
+            let Sizing { memory, compiles, guest_bytes_per_host, .. } = sizing;
+            let parts = [
+                usize::from(sizing.hosts)
+                    * (guest_bytes_per_host + sizing.code_cache_bytes_per_host),
+                compiles.reserve_bytes + compiles.own_bytes,
+                sizing.call_connections.bytes + sizing.control_connections.bytes,
+                sizing.seats * SEAT_BYTES + sizing.body_bytes / 4 * 5,
+                memory.uploads + memory.outbound + memory.to_peers + memory.from_peers,
+                memory.code_in_passing + memory.caches,
+            ];
+            assert!(parts.iter().sum::<usize>() < mib * MIB, "{sizing:?}");
+            assert!(guest_bytes_per_host >= 48 * MIB, "{sizing:?}");
+            assert!(compiles.own_bytes <= compiles.common_bytes, "{sizing:?}");
+        }
+        let error = size(machine(1, 256, 4096), None, None, 0).unwrap_err().to_string();
+        assert!(error.contains("its machine or cgroup has 256MiB"), "{error}");
+    }
+
     #[test]
     fn any_number_of_cells_is_spread_over_all_cores() {
-        let machine = Machine { cores: 8, memory_bytes: 8192 * MIB, descriptors: 4096 };
+        let machine = machine(8, 8192, 4096);
         for (cells, cores, hosts) in [(1, 8, 1), (100, 8, 8), (4096, 2, 4), (7, 4, 4), (1031, 1, 2)]
         {
-            let bounds = machine.size(Some(cores), None, Some(cells), 0).unwrap().bounds();
+            let bounds = size(machine, Some(cores), Some(cells), 0).unwrap().bounds();
             let total =
                 u32::from(bounds.hosts) * bounds.cells_per_host - u32::from(bounds.hosts_short);
             assert_eq!((bounds.hosts, total), (hosts, cells));
@@ -182,12 +265,12 @@ mod tests {
 
     #[test]
     fn a_small_machine_gets_fewer_cells_and_connections() {
-        let machine = Machine { cores: 2, memory_bytes: 1024 * MIB, descriptors: 1024 };
-        let sizing = machine.size(None, None, None, 20).unwrap();
+        let machine = machine(2, 1024, 1024);
+        let sizing = size(machine, None, None, 20).unwrap();
         assert_eq!((sizing.hosts, sizing.cells), (2, 128));
         let listeners = [sizing.call_connections, sizing.control_connections];
         assert!(listeners.iter().map(|it| it.connections).sum::<usize>() < 1024 - 20);
-        let error = machine.size(None, None, None, 1000).unwrap_err().to_string();
+        let error = size(machine, None, None, 1000).unwrap_err().to_string();
         assert!(error.contains("the hard limit (ulimit -Hn) is 1024"), "{error}");
     }
 }

@@ -26,10 +26,11 @@ pub(super) struct RealMachine {
 impl RealMachine {
     pub fn start(
         engines: Vec<Engine>,
+        cells: u32,
         switchboard: Arc<Switchboard>,
     ) -> io::Result<Arc<RealMachine>> {
         ticker::start(engines)?;
-        Ok(Arc::new(RealMachine { reaper: Reaper::start()?, switchboard }))
+        Ok(Arc::new(RealMachine { reaper: Reaper::start(cells)?, switchboard }))
     }
 
     pub fn rest(&self) {

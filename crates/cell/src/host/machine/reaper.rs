@@ -9,15 +9,15 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 
 use wasmtime::Store;
 
-use crate::engine::SPARE_CELLS;
+use crate::engine::spare_cells;
 use crate::guest::State;
 
 pub(super) struct Reaper(SyncSender<Store<State>>);
 
 impl Reaper {
-    pub fn start() -> io::Result<Reaper> {
+    pub fn start(cells: u32) -> io::Result<Reaper> {
         // One more is in the thread's hands.
-        let (sender, stores) = sync_channel(SPARE_CELLS as usize - 1);
+        let (sender, stores) = sync_channel(spare_cells(cells) as usize - 1);
         let reap = move || stores.into_iter().for_each(drop);
         std::thread::Builder::new().name("reaper".into()).spawn(reap)?;
         Ok(Reaper(sender))

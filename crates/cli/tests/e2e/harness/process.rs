@@ -57,6 +57,11 @@ pub fn peak_kib(pid: u32) -> u64 {
     status(pid, "VmHWM:").unwrap().trim_end_matches(" kB").parse().unwrap()
 }
 
+/// What it has resident now, apart from files. Nothing once it has ended.
+pub fn anonymous_kib(pid: u32) -> u64 {
+    status(pid, "RssAnon:").map_or(0, |kib| kib.trim_end_matches(" kB").parse().unwrap())
+}
+
 pub fn wait_gone(pids: &[u32]) {
     wait_until("processes to end", || !pids.iter().any(|pid| is_alive(*pid)));
 }
@@ -66,12 +71,13 @@ pub fn children(parent: u32, word: &str) -> Vec<u32> {
     let entries = fs::read_dir("/proc").unwrap().flatten();
     let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let has_word = |pid: &u32| {
-        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.contains(word))
+        fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|line| line.split('\0').any(|it| it == word))
     };
     pids.filter(|pid| status(*pid, "PPid:") == Some(parent.to_string())).filter(has_word).collect()
 }
 
-fn status(pid: u32, name: &str) -> Option<String> {
+pub fn status(pid: u32, name: &str) -> Option<String> {
     let text = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     text.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().into()))
 }

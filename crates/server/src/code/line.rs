@@ -1,0 +1,253 @@
+//! Which compiles run, and with how much memory. It has no clock and starts nothing.
+//!
+//! One compiler and some memory are the *reserve*, for a job that finds no room elsewhere. A job
+//! there gives way to a tenant that has had far less time, and starts again later. So a small job
+//! never waits for a slow one. Elsewhere nothing gives way, so a slow job ends too.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use torpor_cell::Allowance;
+use torpor_model::Instant;
+
+use crate::metrics::Level;
+use crate::shares::Tenant;
+
+/// A job keeps the reserve for at least this long, in which most small ones end.
+const SLICE: Duration = Duration::from_millis(250);
+/// What each thread after the first adds to the compile of an interpreter.
+const THREAD_BYTES: usize = 24 << 20;
+
+/// What a node has for its compiles.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Capacity {
+    /// One of them is the reserve's.
+    pub processes: usize,
+    pub cores: usize,
+    pub reserve_bytes: usize,
+    /// For all jobs outside the reserve.
+    pub common_bytes: usize,
+    /// The part of that which is set aside. The rest is borrowed while the node does not use it.
+    pub own_bytes: usize,
+    /// Of the whole node.
+    pub node_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Turn {
+    pub allowance: Allowance,
+    pub is_reserve: bool,
+    pub borrows: bool,
+    since: Instant,
+}
+
+pub(super) struct Line {
+    capacity: Capacity,
+    /// For one job.
+    threads_max: usize,
+    /// In the order in which they came. Control seats and the core's repairs bound them.
+    jobs: BTreeMap<u64, Job>,
+    next_id: u64,
+}
+
+struct Job {
+    tenant: Tenant,
+    /// In its earlier turns.
+    spent: Duration,
+    stage: Stage,
+}
+
+enum Stage {
+    Waiting { bytes: usize, since: Instant, granted: oneshot::Sender<Turn> },
+    Running(Turn),
+    Between,
+}
+
+/// The time that a tenant's present jobs have had, and their number. The lightest goes first.
+type Weight = (Duration, usize);
+
+impl Line {
+    pub fn new(capacity: Capacity) -> Line {
+        assert!(capacity.processes >= 2, "one is the reserve");
+        Line { capacity, threads_max: Allowance::most().threads, jobs: BTreeMap::new(), next_id: 0 }
+    }
+
+    pub fn join(&mut self, tenant: Tenant) -> u64 {
+        self.next_id += 1;
+        self.jobs
+            .insert(self.next_id, Job { tenant, spent: Duration::ZERO, stage: Stage::Between });
+        self.next_id
+    }
+
+    /// Ends the job's turn, if it has one, and asks for one with `bytes` or more.
+    pub fn wait(&mut self, id: u64, bytes: usize, now: Instant) -> oneshot::Receiver<Turn> {
+        assert!(bytes <= self.capacity.common_bytes);
+        let (granted, turn) = oneshot::channel();
+        let job = self.jobs.get_mut(&id).expect("it has joined");
+        (job.spent, job.stage) = (job.spent(now), Stage::Waiting { bytes, since: now, granted });
+        self.serve(now);
+        turn
+    }
+
+    pub fn leave(&mut self, id: u64, now: Instant) {
+        self.jobs.remove(&id);
+        self.serve(now);
+    }
+
+    /// It takes twice the time, so that two slow jobs that trade the reserve get ever longer turns.
+    pub fn must_give_way(&self, id: u64, now: Instant) -> bool {
+        let job = &self.jobs[&id];
+        if !job.turn().is_some_and(|turn| turn.is_reserve && now - turn.since >= SLICE) {
+            return false;
+        }
+        let weights = self.weights(now);
+        let mut small = self.waiting().filter(|(.., bytes)| *bytes <= self.capacity.reserve_bytes);
+        small.any(|(_, other, _)| 2 * weights[other].0 < weights[&job.tenant].0)
+    }
+
+    pub fn levels(&self) -> [Level; 2] {
+        let Capacity { processes, reserve_bytes, common_bytes, .. } = self.capacity;
+        let waits = self.jobs.values().filter_map(|job| match job.stage {
+            Stage::Waiting { since, .. } => Some(since),
+            _ => None,
+        });
+        let bytes = self.turns().map(|turn| turn.allowance.memory_bytes).sum();
+        [
+            Level::new("compiles", self.turns().count(), processes).waiting_since(waits.min()),
+            Level::new("compile_bytes", bytes, reserve_bytes + common_bytes),
+        ]
+    }
+
+    fn serve(&mut self, now: Instant) {
+        while let Some((id, turn)) = self.next_turn(now) {
+            let stage = &mut self.jobs.get_mut(&id).expect("it waits").stage;
+            if let Stage::Waiting { granted, .. } = std::mem::replace(stage, Stage::Running(turn)) {
+                let _it_is_about_to_leave = granted.send(turn);
+            }
+        }
+    }
+
+    /// Outside the reserve nobody passes the first in line, or a large job might never find room.
+    fn next_turn(&self, now: Instant) -> Option<(u64, Turn)> {
+        let Capacity { processes, cores, reserve_bytes, common_bytes, own_bytes, .. } =
+            self.capacity;
+        let weights = self.weights(now);
+        let first = |bytes_max| {
+            let fitting = self.waiting().filter(|(.., bytes)| *bytes <= bytes_max);
+            fitting.min_by_key(|(id, tenant, _)| (weights[tenant], *id))
+        };
+        let common = || self.turns().filter(|turn| !turn.is_reserve);
+        let held: usize = common().map(|turn| turn.allowance.memory_bytes).sum();
+        let threads = |spare_bytes: usize| {
+            let share = cores / (self.turns().count() + 1);
+            share.clamp(1, self.threads_max).min(1 + spare_bytes / THREAD_BYTES)
+        };
+        let in_common = |ceiling: usize| {
+            let (id, _, bytes) = first(common_bytes)?;
+            let threads = threads(ceiling.checked_sub(held + bytes)?);
+            let memory_bytes = bytes + (threads - 1) * THREAD_BYTES;
+            let (allowance, borrows) = (Allowance { memory_bytes, threads }, ceiling > own_bytes);
+            let turn = Turn { allowance, is_reserve: false, borrows, since: now };
+            (common().count() < processes - 1).then_some((id, turn))
+        };
+        let in_reserve = || {
+            let (id, _, bytes) = first(reserve_bytes)?;
+            let allowance =
+                Allowance { memory_bytes: reserve_bytes, threads: threads(reserve_bytes - bytes) };
+            let turn = Turn { allowance, is_reserve: true, borrows: false, since: now };
+            self.turns().all(|turn| !turn.is_reserve).then_some((id, turn))
+        };
+        in_common(own_bytes).or_else(in_reserve).or_else(|| in_common(common_bytes))
+    }
+
+    fn turns(&self) -> impl Iterator<Item = &Turn> {
+        self.jobs.values().filter_map(Job::turn)
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = (u64, &Tenant, usize)> {
+        self.jobs.iter().filter_map(|(id, job)| match job.stage {
+            Stage::Waiting { bytes, .. } => Some((*id, &job.tenant, bytes)),
+            _ => None,
+        })
+    }
+
+    fn weights(&self, now: Instant) -> HashMap<&Tenant, Weight> {
+        let mut weights = HashMap::<_, Weight>::new();
+        for job in self.jobs.values() {
+            let (spent, jobs) = weights.entry(&job.tenant).or_default();
+            *spent += job.spent(now);
+            *jobs += 1;
+        }
+        weights
+    }
+}
+
+impl Job {
+    fn turn(&self) -> Option<&Turn> {
+        match &self.stage {
+            Stage::Running(turn) => Some(turn),
+            _ => None,
+        }
+    }
+
+    fn spent(&self, now: Instant) -> Duration {
+        self.spent + self.turn().map_or(Duration::ZERO, |turn| now - turn.since)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::shares::tests::tenant;
+
+    const MIB: usize = 1 << 20;
+    const START: Instant = Instant(0);
+
+    pub fn capacity(cores: usize) -> Capacity {
+        Capacity {
+            processes: cores + 1,
+            cores,
+            reserve_bytes: 50 * MIB,
+            common_bytes: 500 * MIB,
+            own_bytes: 100 * MIB,
+            node_bytes: 1000 * MIB,
+        }
+    }
+
+    fn ask(line: &mut Line, name: &str, mib: usize, at: Instant) -> (u64, oneshot::Receiver<Turn>) {
+        let id = line.join(tenant(name));
+        (id, line.wait(id, mib * MIB, at))
+    }
+
+    #[test]
+    fn slow_jobs_of_any_tenants_give_way_to_a_small_one_and_it_not_to_them() {
+        for second in ["slow", "accomplice"] {
+            let line = &mut Line::new(capacity(1));
+            let [first, second, _third] =
+                ["slow", second, "slow"].map(|name| ask(line, name, 50, START).0);
+            let later = START + 10 * SLICE;
+            assert!(!line.must_give_way(second, later), "not to those who are as heavy");
+
+            let (small, mut turn) = ask(line, "modest", 50, later);
+            assert!(line.must_give_way(second, later) && !line.must_give_way(first, later));
+            let mut again = line.wait(second, 50 * MIB, later);
+            assert!(turn.try_recv().unwrap().is_reserve && again.try_recv().is_err());
+            assert!(!line.must_give_way(small, later + 10 * SLICE));
+        }
+    }
+
+    #[test]
+    fn jobs_share_the_memory_and_small_ones_do_not_starve_a_large_one() {
+        let line = &mut Line::new(capacity(8));
+        let (first, mut turn) = ask(line, "a", 300, START);
+        assert!(turn.try_recv().unwrap().borrows);
+        let (_, mut large) = ask(line, "b", 500, START);
+        let [(_, mut small), (_, mut next)] = ["c", "d"].map(|name| ask(line, name, 10, START));
+        assert!(small.try_recv().unwrap().is_reserve);
+        assert!(large.try_recv().is_err() && next.try_recv().is_err());
+        line.leave(first, START);
+        assert_eq!(large.try_recv().unwrap().allowance.memory_bytes, 500 * MIB);
+        assert!(next.try_recv().is_err());
+    }
+}
