@@ -225,3 +225,26 @@ fn disks_that_something_else_fills_stop_growth_and_no_node() {
     echo(&cluster, 1_000_000, &body).send().text();
     assert_others_go_on(&cluster);
 }
+
+#[test]
+fn a_node_with_no_room_at_all_waits_while_the_others_serve_and_then_catches_up() {
+    let Some((cluster, disks)) = SmallDisks::start(3, DISK_BYTES) else { return };
+    let body = noise(MB);
+    deploy_greedy(&cluster, "probe", PROBE, "");
+    disks.fill(2);
+    // Far more than its spare, and through the other nodes.
+    let taken: Vec<u64> = (0..90).filter(|number| number % 3 != 2).collect();
+    let recorded = |number: &u64| echo(&cluster, *number, &body).send().outcome() == "success";
+    let taken: Vec<u64> = taken.into_iter().filter(recorded).collect();
+    assert!(taken.len() > 40, "a leader whose disk fills costs only the calls under way");
+    let log = || fs::read_to_string(cluster.path("restarted-2.log")).unwrap();
+    wait_until("the node to run out of room", || log().contains("DiskFull"));
+
+    disks.unfill(2);
+    assert_others_go_on(&cluster);
+    cluster.kill(0);
+    for number in taken {
+        let replay = call_greedy(&cluster, 2, "probe", "/echo").key(&number.to_string());
+        assert!(replay.post(body.clone()).send().replayed());
+    }
+}
