@@ -24,6 +24,9 @@ leader transfers each of its groups once that is 1 s or more and over four times
 the same entries, so their sums rise together when all disks slow down. One sync that hangs shows after 1 s, and syncs of
 300 ms after four.
 
+With that alone, 11 of 60 seeds moved the lead just as all disks recovered: a follower had made eight quick syncs while
+the leader was still in its last slow one. So the advertised number falls only by half in 2 s. That made it 0 of 60.
+
 Two more rules prevent needless moves. A leader whose latest sync was quick stays, whatever its sum still says. And the
 lead goes back to a group's first replica only if that one's disk is not slow.
 
