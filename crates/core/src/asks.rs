@@ -9,10 +9,12 @@ use std::time::Duration;
 use torpor_model::Instant;
 
 use crate::call::CallId;
+use crate::control::Warrants;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::peers::Peers;
 use crate::state::schedules::Place;
+use crate::state::{CodeCommand, Command};
 use crate::wire::{Ask, AskId, Guard, Op};
 
 const RESEND_AFTER: Duration = Duration::from_millis(400);
@@ -31,6 +33,7 @@ pub(crate) enum Asker {
 #[derive(Default)]
 pub(crate) struct Asks {
     pending: BTreeMap<AskId, Pending>,
+    pub warrants: Warrants,
 }
 
 struct Pending {
@@ -66,6 +69,10 @@ impl Asks {
         self.pending[&id].group
     }
 
+    pub fn is_unsent(&self, id: AskId) -> bool {
+        self.pending.get(&id).is_some_and(|pending| pending.attempts.is_none())
+    }
+
     /// Sends each ask of a group that was handed over to its heir from now on. A heir's terms are all
     /// higher than any in which its parent answered.
     pub fn redirect(&mut self, earlier: &ClusterMap, map: &ClusterMap) {
@@ -98,7 +105,11 @@ impl Asks {
     ) -> Option<Ask> {
         let pending = self.pending.get_mut(&id)?;
         let due = |it: Attempts| term > it.term || (term == it.term && now >= it.next);
-        if now >= pending.expires || !pending.attempts.is_none_or(due) {
+        let expires = pending.expires.min(match (pending.asker, &pending.op) {
+            (Asker::Control(request), Op::Command(..)) => self.warrants.until(request, id, now),
+            _ => Instant::NEVER,
+        });
+        if now >= expires || !pending.attempts.is_none_or(due) {
             return None;
         }
         let first = pending.attempts.filter(|it| it.term == term).map_or(now, |it| it.first);
@@ -109,7 +120,11 @@ impl Asks {
         {
             *valid_until = peers.translate(leader, *valid_until, now);
         }
-        let expires = peers.translate(leader, pending.expires, now);
+        // Its age is as of when it expires.
+        if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut op {
+            *age = age.saturating_sub(pending.expires - expires);
+        }
+        let expires = peers.translate(leader, expires, now);
         Some(Ask { id, term, era: Default::default(), expires, op })
     }
 

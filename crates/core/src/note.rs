@@ -48,6 +48,7 @@ notes! {
     SubleaseLapsed "the sublease of a hot service lapsed",
     CallReturned "places a call again, because its holder had no lease",
     LookupOvertaken "a route changed while it was being read",
+    WarrantRefused "refused a change whose token became void while it waited",
     ChangeReplayed "answered a repeated change from its receipt",
     DispatchTooOld "dropped a call that its entry may have given up",
     HolderLost "gave up on a call's holder",

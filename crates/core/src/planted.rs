@@ -118,6 +118,10 @@ bugs! {
     RecoveryRevivesTokens,
     /// A recovery keeps the outcomes that its survivor cannot know to be committed.
     UncommittedOutcomes,
+    /// A change is made however long ago its token was checked.
+    NoWarrant,
+    /// A revocation is acknowledged while changes with that token may still be on their way.
+    EarlyRevocation,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -84,6 +84,7 @@ scenarios! {
     RootDown        "root-down"         15 "The root is lost in the middle of a move, and calls and deploys go on",
     Backup          "backup"            1 "Random faults and handovers during a backup, from which a cluster of another size is restored",
     Recover         "recover"           1 "A shard loses its quorum and is recovered amid faults, and then its old replicas come back together",
+    RevokedToken    "revoked-token"     3 "Changes are held up while their token is revoked or rotated, and none is made after that",
     Restores        "restores"          1 "Clusters are restored one from another with one wrong clock, and no tick or generation comes twice",
     StaleSurvivor   "stale-survivor"    3 "A recovery with one wrong clock goes on from a cut-off leader, which missed outcomes, ticks and a revocation",
     HinderedRecovery "hindered-recovery" 5 "The survivor that a recovery goes on from lacks code, and has no room or loses the other survivor",

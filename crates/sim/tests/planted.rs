@@ -26,6 +26,7 @@ fn assert_caught(bug: Bug) {
         Bug::RecoveryRevivesTokens | Bug::UncommittedOutcomes => Scenario::StaleSurvivor,
         Bug::TrustAfterWait => Scenario::OldVolume,
         Bug::NoRollCallFence => Scenario::ForgottenAck,
+        Bug::NoWarrant | Bug::EarlyRevocation => Scenario::RevokedToken,
         Bug::NoEraFence => Scenario::Recover,
         Bug::NoParentWait => Scenario::LeftBehind,
         Bug::TrustStalePeers => Scenario::StalePeer,

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use serde_json::json;
 use torpor_model::Digest;
 
-use crate::harness::{Ask, Cluster, HELLO, admitted, repo, run};
+use crate::harness::{Ask, Cluster, HELLO, Link, Network, admitted, repo, run, wait_until};
 
 #[test]
 fn only_the_health_checks_need_no_token() {
@@ -78,8 +78,12 @@ impl Opened {
         lines.find_map(|line| line.strip_prefix("HTTP/1.1 ")?[..3].parse().ok()).unwrap()
     }
 
-    fn finish(mut self) -> u16 {
+    fn send_body(&mut self) {
         self.0.get_mut().write_all(&self.1).unwrap();
+    }
+
+    fn finish(mut self) -> u16 {
+        self.send_body();
         self.status()
     }
 }
@@ -108,5 +112,25 @@ fn a_request_that_was_opened_with_a_token_ends_with_that_token() {
     let opened = lines.map(|line| Opened::new(&cluster, &cluster.file.token, line, "{}"));
     cluster.cli(&["cluster", "rotate", "token"]).ok();
     assert_eq!(opened.map(Opened::finish), [401; 3]);
+    assert_eq!(cluster.cli(&["tenant", "tokens", "default", "--json"]).json(), json!([]));
+}
+
+#[test]
+fn a_change_that_waits_for_a_leader_ends_with_its_token() {
+    let mut cluster = Cluster::start(2);
+    let network = Network::between(&mut cluster);
+    network.set(&[], Link::Cut);
+    wait_until("the leaders to step down", || {
+        let mut nodes =
+            cluster.nodes().map(|node| cluster.control(node, "/v1/node").send().json(200));
+        nodes.all(|it| it["replicas"].as_array().unwrap().iter().all(|it| it["leads"] == false))
+    });
+    let line = "POST /v1/tenants/default/tokens";
+    let mut waiting = Opened::new(&cluster, &cluster.file.token, line, "{}");
+    waiting.send_body();
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    network.set(&[], Link::WHOLE);
+    assert_ne!(waiting.status(), 201);
+    cluster.nodes().for_each(|node| cluster.wait_ready(node));
     assert_eq!(cluster.cli(&["tenant", "tokens", "default", "--json"]).json(), json!([]));
 }

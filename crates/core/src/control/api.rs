@@ -133,6 +133,26 @@ pub enum ControlRequest {
     Backup(backup::Cursor),
     /// `Replicas`: of the shard with this hash, as far as this node knows.
     Replicas(Hash),
+    /// `Authorized`. From then on, no change is sent for an operator's token before this one.
+    OperatorToken {
+        serial: u64,
+    },
+    /// A request that [changes](ControlRequest::changes) something, for as long as its token is good.
+    Warranted(Bearer, Box<ControlRequest>),
+}
+
+impl ControlRequest {
+    /// Whether it sends a command to some group.
+    pub fn changes(&self) -> bool {
+        matches!(
+            self,
+            ControlRequest::Upload { .. }
+                | ControlRequest::Change { .. }
+                | ControlRequest::Prune { .. }
+                | ControlRequest::Member(_)
+                | ControlRequest::Tenant(TenantRequest::Act { .. })
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

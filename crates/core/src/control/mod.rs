@@ -6,6 +6,7 @@ mod listing;
 mod tenants;
 mod translate;
 mod upload;
+mod warrants;
 
 use torpor_model::api::Change;
 use torpor_model::{Code, Instant, Name, Problem};
@@ -18,12 +19,14 @@ pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::translate::cluster_status;
 use self::translate::own_view;
 use self::upload::{Push, Upload};
+pub(crate) use self::warrants::Warrants;
+pub use self::warrants::warrants_end_after;
 use crate::asks::Asker;
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::event::{Effect, RequestId};
 use crate::io::{Io, Signal};
 use crate::map::{GroupId, Hash, NodeId};
-use crate::state::{Command, Found, UploadQuery};
+use crate::state::{Command, Found, TenantAction, UploadQuery};
 use crate::timed::Timed;
 use crate::wire::{AskId, Guard, Op};
 
@@ -35,6 +38,8 @@ pub(crate) struct Control {
     errands: Errands,
     /// Requests that wait to hear from peers with which this node was not in touch.
     greeting: Timed<RequestId, Greeting>,
+    /// Each with its reply, once it only waits for warrants to end.
+    revocations: Timed<RequestId, Option<Result<ControlReply, Problem>>>,
 }
 
 struct Asking {
@@ -48,17 +53,24 @@ struct Asking {
 }
 
 fn reply(id: RequestId, reply: Result<ControlReply, Problem>, io: &mut Io) {
+    warrants::close(id, io);
     io.effects.push(Effect::ControlReply { id, reply });
 }
 
 impl Control {
     pub fn len(&self) -> usize {
-        self.uploads.len() + self.asking.len() + self.errands.len() + self.greeting.len()
+        self.uploads.len()
+            + self.asking.len()
+            + self.errands.len()
+            + self.greeting.len()
+            + self.revocations.len()
     }
 
     pub fn next_due(&self) -> Instant {
         let waits = [self.uploads.next_due(), self.asking.next_due(), self.errands.next_due()];
-        waits.into_iter().fold(self.greeting.next_due(), Instant::min)
+        waits
+            .into_iter()
+            .fold(self.greeting.next_due().min(self.revocations.next_due()), Instant::min)
     }
 
     pub fn request(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
@@ -88,7 +100,22 @@ impl Control {
                 let replicas = io.config.map.shard_at(hash).replicas.clone();
                 reply(id, Ok(ControlReply::Replicas(replicas)), io);
             }
-            ControlRequest::Tenant(request) => self.errands.serve(id, request, io),
+            ControlRequest::OperatorToken { serial } => {
+                io.asks.warrants.void_operators_before(serial);
+                reply(id, Ok(ControlReply::Authorized), io);
+            }
+            ControlRequest::Warranted(bearer, request) => {
+                assert!(request.changes(), "other requests do not end with `reply`");
+                warrants::open(id, bearer, io);
+                self.greet(id, *request, io);
+            }
+            ControlRequest::Tenant(request) => {
+                if let TenantRequest::Act { action: TenantAction::RevokeToken { .. }, .. } = request
+                {
+                    self.revocations.insert(id, Instant::NEVER, None);
+                }
+                self.errands.serve(id, request, io);
+            }
             ControlRequest::Logs { .. } | ControlRequest::Activity { .. } => {
                 io.signal(Signal::Gather(id, request.into()));
             }
@@ -125,9 +152,9 @@ impl Control {
                 let op = Op::Command(Command::Change(command), Guard::None);
                 self.ask(id, request, vec![(shard, op)], expires, io);
             }
-            Ok(Ending::Reply(answer)) => reply(id, Ok(*answer), io),
+            Ok(Ending::Reply(answer)) => self.reply_to_errand(id, Ok(*answer), io),
             Ok(Ending::Recounted) => unreachable!("no client asks for that"),
-            Err(problem) => reply(id, Err(problem), io),
+            Err(problem) => self.reply_to_errand(id, Err(problem), io),
         }
     }
 
@@ -177,6 +204,9 @@ impl Control {
     }
 
     pub fn answered(&mut self, id: RequestId, ask: AskId, found: Found, io: &mut Io) {
+        if warrants::take_check(id, ask, &found, io) {
+            return;
+        }
         if self.errands.has(id) {
             let ended = self.errands.answered(id, ask, found, io);
             return ended.into_iter().for_each(|ended| self.errand_ended(ended, io));
@@ -207,6 +237,7 @@ impl Control {
 
     pub fn tick(&mut self, io: &mut Io) {
         io.tick_exports();
+        self.tick_warrants(io);
         for id in self.uploads.keys_where(|_, _| true) {
             self.advance_upload(id, io);
         }
@@ -214,6 +245,9 @@ impl Control {
 
     pub fn poll(&mut self, io: &mut Io) {
         self.end_greetings(io);
+        while let Some((id, result)) = self.revocations.pop_due(io.now) {
+            reply(id, result.expect("only one with a reply comes due"), io);
+        }
         while let Some((id, upload)) = self.uploads.pop_due(io.now) {
             let durable = upload.has_quorum(io);
             self.end_upload(id, upload, durable, io);

@@ -85,6 +85,8 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Upload { .. }
         | ControlRequest::Room { .. }
         | ControlRequest::Tenant(_)
+        | ControlRequest::OperatorToken { .. }
+        | ControlRequest::Warranted(..)
         | ControlRequest::Replicas(_)
         | ControlRequest::Recover { .. }
         | ControlRequest::TrustDisks

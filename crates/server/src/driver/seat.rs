@@ -56,7 +56,11 @@ impl ControlSeat<'_> {
 
     /// `bundle` is the code of an upload.
     pub async fn ask(self, request: ControlRequest, bundle: Option<Bundle>) -> ControlResult {
-        let (ControlSeat { inputs, claim, .. }, (answer, reply)) = (self, oneshot::channel());
+        let (ControlSeat { inputs, claim, bearer }, (answer, reply)) = (self, oneshot::channel());
+        let request = match bearer.filter(|_| request.changes()) {
+            Some(bearer) => ControlRequest::Warranted(bearer, request.into()),
+            None => request,
+        };
         let (request, client) =
             (request.into(), ControlClient { answer, bundle, _seat: claim }.into());
         let sent =

@@ -113,7 +113,7 @@ impl<'a> Prover<'a> {
 
     async fn check(&mut self, proof: &[u8]) -> io::Result<()> {
         let Proof { certificate, signature, token } = serde_json::from_slice(proof)?;
-        let (Links { credentials, files, .. }, map) = (self.links, self.links.map());
+        let (Links { credentials, files, inputs, .. }, map) = (self.links, self.links.map());
         let (certificate, keyring) = (certificate.into(), credentials.keyring.clone());
         let is_sound = credentials.charter.proves(&certificate, self.peer, &map)
             && is_signed_by(&certificate, &self.challenges[1], &signature)
@@ -123,6 +123,7 @@ impl<'a> Prover<'a> {
         }
         self.certificate = Some(certificate);
         files.run(move || keyring.learn(token)).await;
+        credentials.keyring.tell(inputs).await;
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 //! can start from the result.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use rustls::sign::CertifiedKey;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use torpor_core::config::TICK;
+use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
 use torpor_model::cluster_file::AUTHORITY_FILE_NAME;
 use torpor_model::{Code, Name, Problem};
@@ -27,6 +30,7 @@ use super::credentials::{
 };
 use super::operator::{OperatorToken, Origin};
 use super::rotation::{Holder, Replacement, SignedUpdate, Update};
+use crate::driver::Inputs;
 use crate::durable::write_durably;
 
 const UNPOISONED: &str = "a panic ends the process";
@@ -43,6 +47,8 @@ pub(crate) struct Keyring {
     /// Whether a peer has told its record of the operator's token.
     compared: watch::Sender<bool>,
     loaded: Instant,
+    /// The core has no request with a token whose serial is below this.
+    told: AtomicU64,
     /// Held for a whole update. Readers of `current` never wait for the disk.
     stored: Mutex<Stored>,
 }
@@ -90,6 +96,7 @@ impl Keyring {
             current: watch::Sender::new(Arc::new(keys)),
             compared: watch::Sender::new(false),
             loaded: Instant::now(),
+            told: stored.charter.operator().serial().unwrap_or_default().into(),
             stored: stored.into(),
         }))
     }
@@ -114,6 +121,18 @@ impl Keyring {
         let told = compared.wait_for(|compared| *compared);
         // The operator must be able to look at a node that is cut off, and to recover from it.
         let _cut_off = tokio::time::timeout_at(self.loaded + PEER_WAIT, told).await.is_err();
+    }
+
+    /// Stops the changes that wait in the core, if they came with a token that has been replaced.
+    pub async fn tell(&self, inputs: &Inputs) {
+        let serial = self.keys().operator.serial().unwrap_or_default();
+        while self.told.load(Relaxed) < serial {
+            let request = ControlRequest::OperatorToken { serial };
+            match async { inputs.control_seat(None)?.ask(request, None).await }.await {
+                Ok(_) => _ = self.told.fetch_max(serial, Relaxed),
+                Err(_overloaded) => tokio::time::sleep(TICK).await,
+            }
+        }
     }
 
     /// Takes a peer's record of the operator's token, if that is newer. Waits for the disk.

@@ -178,6 +178,11 @@ impl Rotation {
         Ok(SignedUpdate { signatures: vec![sign(&self.old)?, sign(&self.new)?], update })
     }
 
+    /// Changes that came with the old token may be on their way to a leader for this long.
+    pub fn old_token_lasts() -> std::time::Duration {
+        torpor_core::control::warrants_end_after()
+    }
+
     pub fn finish(mut self) -> anyhow::Result<()> {
         let mut file = LATER_KEY_FILE;
         if let Some(digest) = self.new_token().map(token::digest) {

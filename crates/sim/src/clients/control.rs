@@ -1,7 +1,7 @@
 //! Control requests, from their sending to what their answers add to the history.
 
 use torpor_check::history::{self, Action, ChangeResult, Lookup, Read};
-use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
+use torpor_core::control::{Bearer, ControlReply, ControlRequest, TenantReply, TenantRequest};
 use torpor_core::event::{Event, RequestId};
 use torpor_core::map::NodeId;
 use torpor_model::api::{Change, Page, ServiceSummary};
@@ -27,8 +27,14 @@ pub struct OpenRequest {
 
 impl World {
     /// Sends a request to a node that is up.
-    pub fn control(
+    pub fn control(&mut self, entry: NodeId, request: ControlRequest, then: Then<ControlResult>) {
+        self.control_as(None, entry, request, then);
+    }
+
+    /// The same for a change whose token the node's edge has just found good.
+    pub fn control_as(
         &mut self,
+        bearer: Option<Bearer>,
         entry: NodeId,
         mut request: ControlRequest,
         then: Then<ControlResult>,
@@ -42,6 +48,9 @@ impl World {
         let id = RequestId(self.next_id());
         let open = OpenRequest { request: request.clone(), entry, start: self.now, then };
         self.clients.requests.insert(id, open);
+        if let Some(bearer) = bearer {
+            request = ControlRequest::Warranted(bearer, request.into());
+        }
         self.tell(entry, Event::Control { id, request });
     }
 
@@ -134,7 +143,7 @@ impl World {
             }
             (Request::Tenant(_), Ok(Reply::Stored { .. } | Reply::Tenant(_)))
             | (Request::Room { .. } | Request::Prune { .. }, Ok(Reply::Stored { .. }))
-            | (Request::CheckToken { .. }, Ok(Reply::Authorized))
+            | (Request::CheckToken { .. } | Request::OperatorToken { .. }, Ok(Reply::Authorized))
             | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Recover { .. }, Ok(Reply::Recovery(_)))

@@ -1,6 +1,6 @@
 //! What an operator does to tenants, and what must come of it.
 
-use torpor_core::control::{ControlRequest, TenantRequest};
+use torpor_core::control::{Bearer, ControlRequest, TenantRequest};
 use torpor_core::map::Hash;
 use torpor_core::state::TenantAction;
 use torpor_model::secret::SecretKey;
@@ -115,9 +115,16 @@ impl World {
         let Some(entry) = self.workload_entry() else { return };
         let Token { tenant: owner, digest, stage: before, .. } = &self.clients.tokens[index];
         let (is_own, before) = (*owner == tenant, *before);
-        self.control(
+        // A change that leaves all as it is must get the same answer, from its warrant.
+        let (token, put) = (*digest, TenantAction::Put { quotas: Default::default(), unix_ms: 0 });
+        let (bearer, request) = match self.dice.percent(50) {
+            true => (None, ControlRequest::CheckToken { tenant, token }),
+            false => (Some(Bearer::Tenant { tenant: tenant.clone(), token }), act(tenant, put)),
+        };
+        self.control_as(
+            bearer,
             entry,
-            ControlRequest::CheckToken { tenant, token: *digest },
+            request,
             Box::new(move |world, result| {
                 let after = world.clients.tokens[index].stage;
                 let wrong = match &result {

@@ -19,6 +19,7 @@ mod quotas;
 mod reboots;
 mod recovery;
 mod rescues;
+mod revoked;
 mod rolling;
 mod schedules;
 mod slowness;
@@ -55,6 +56,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::Recover => recovery::setup(calm(&[1, 2, 3, 3, 3, 4, 5, 5, 10, 12]), dice),
         Scenario::Restores => calm(&[1, 3]),
+        Scenario::RevokedToken => calm(&[3, 5, 10, 10]),
         Scenario::StaleSurvivor => calm(&[3, 5]),
         Scenario::HinderedRecovery => calm(&[5]),
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
@@ -116,6 +118,7 @@ pub fn play(world: &mut World) -> Script {
         // The audit would read every row of every replica, and call through every node in turn.
         Scenario::Fleet => return fleet::play(world),
         Scenario::Traffic => return traffic::play(world),
+        Scenario::RevokedToken => revoked::play(world)?,
         Scenario::Activity => activity::play(world)?,
         Scenario::GivenUp => given_up::play(world)?,
         Scenario::DrainFirings => given_up::drain(world)?,

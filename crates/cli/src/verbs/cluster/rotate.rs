@@ -78,6 +78,7 @@ pub async fn run(
     }
     let (changed, holds, outdated) = match rotation.new_token() {
         Some(token) => {
+            tokio::time::sleep(Rotation::old_token_lasts()).await;
             settings.edit_cluster_file_at(&path, |file| file.token = token.into())?;
             (&path, "token", "")
         }

@@ -20,6 +20,7 @@ impl ControlEdge {
         let signed = parse::object(&self.read_json(&seat, body).await?)?;
         let keyring = self.keyring.clone();
         self.files.run(move || keyring.update(&signed)).await?;
+        self.keyring.tell(&self.inputs).await;
         Ok(self.holder())
     }
 }

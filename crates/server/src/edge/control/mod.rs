@@ -17,7 +17,7 @@ mod vitals;
 mod watch;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use http::header::{ALLOW, WWW_AUTHENTICATE};
@@ -25,6 +25,7 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use serde::Serialize;
 use serde_json::json;
+use torpor_core::config::LEASE;
 use torpor_core::control::{Bearer, ControlRequest};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
@@ -95,6 +96,7 @@ impl ControlEdge {
         if !matches!(route, Ok(Route::Health | Route::Ready)) {
             self.require_privacy(occupant)?;
         }
+        let began = Instant::now();
         // These and the metrics need no seat, so that an overloaded node can still be watched.
         let (bearer, route) = match route {
             Ok(Route::Health) => return Ok(render::json(StatusCode::OK, &self.health)),
@@ -116,7 +118,9 @@ impl ControlEdge {
                 self.ask(route, seat, head, body).await
             }
         };
-        if only_reads {
+        // A revocation is not acknowledged until a lease after the last check.
+        let may_be_void = matches!(bearer, Bearer::Operator { .. }) || began.elapsed() >= LEASE;
+        if only_reads && may_be_void {
             self.confirm(&bearer).await?;
         }
         answer

@@ -1,0 +1,105 @@
+//! Changes are held up at their entry, or on their way, while their token is revoked or rotated.
+//!
+//! Right after the acknowledgment the operator changes the service too. Any higher generation is
+//! then of a change that was made with a void token.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use torpor_core::control::{Bearer, ControlReply, ControlRequest, warrants_end_after};
+use torpor_core::map::NodeId;
+use torpor_core::state::TenantAction;
+use torpor_core::wire::Lane;
+use torpor_model::api::Change;
+use torpor_model::tenant::TokenId;
+use torpor_model::{Digest, Generation, ServiceId};
+
+use super::prepare;
+use crate::clients::act;
+use crate::dice::{ms, secs};
+use crate::network::Barrier;
+use crate::world::{Script, World, failure};
+
+const ROUNDS: u64 = 4;
+
+pub fn play(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    for serial in 0..ROUNDS {
+        let service = world.dice.pick(&services);
+        let (tenant, token) = (service.tenant.clone(), Digest::of(&serial.to_le_bytes()));
+        let add = TenantAction::AddToken { token, label: String::new(), unix_ms: 0 };
+        world.ask(None, &act(tenant.clone(), add))?.map_err(|it| failure("NoProgress", it))?;
+        let bearers = [(3, Bearer::Tenant { tenant, token }), (1, Bearer::Operator { serial })];
+        let bearer = world.dice.weighted(&bearers);
+        race(world, &service, bearer)?;
+    }
+    Ok(())
+}
+
+fn race(world: &mut World, service: &ServiceId, bearer: Bearer) -> Script {
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", secs(5), |world| world.leader_of(shard))?;
+    let others: Vec<_> = world.nodes().filter(|node| *node != leader).collect();
+    let entry = world.dice.pick(&others);
+    let made = Rc::new(RefCell::new(Vec::new()));
+    let change = |world: &mut World| {
+        let to = world.clients.acknowledged[service];
+        let (request, made) =
+            (world.keyed_change(service.clone(), Change::Rollback { to }), made.clone());
+        let then = move |_: &mut World, result| {
+            if let Ok(ControlReply::Acknowledged(generation)) = result {
+                made.borrow_mut().push(generation);
+            }
+        };
+        world.control_as(Some(bearer.clone()), entry, request, Box::new(then));
+    };
+    change(world);
+    world.wait_for_answers()?;
+    if made.borrow().is_empty() {
+        return Err(failure("WrongToken", format_args!("{bearer:?} is good, and changed nothing")));
+    }
+
+    let (span, holds) = (world.dice.scale(ms(300), secs(9)), world.dice.percent(70));
+    let (from, to) = ([entry].into(), [leader].into());
+    let lane = world.dice.pick(&[None, Some(Lane::Log)]);
+    world.raise(Barrier { from, to, both_ways: false, lane, holds }, span);
+    (0..4).for_each(|_| change(world));
+    let lead_in = world.dice.between(ms(0), ms(100));
+    world.run_for(lead_in);
+    void(world, leader, &bearer)?;
+    let last = change_as_operator(world, leader, service)?;
+    world.run_for(span);
+    world.wait_for_answers()?;
+    match change_as_operator(world, leader, service)? {
+        next if next == last.next() => Ok(()),
+        next => {
+            Err(failure("VoidToken", format_args!("{bearer:?} acted between {last} and {next}")))
+        }
+    }
+}
+
+fn void(world: &mut World, entry: NodeId, bearer: &Bearer) -> Script {
+    match bearer.clone() {
+        Bearer::Tenant { tenant, token } => {
+            let revoke = TenantAction::RevokeToken { id: TokenId::of(token), unix_ms: 0 };
+            // It is not found if an earlier attempt took effect.
+            world.ask(Some(entry), &act(tenant, revoke)).map(drop)
+        }
+        Bearer::Operator { serial } => {
+            for node in world.nodes() {
+                _ = world.ask(Some(node), &ControlRequest::OperatorToken { serial: serial + 1 })?;
+            }
+            world.run_for(warrants_end_after());
+            Ok(())
+        }
+    }
+}
+
+fn change_as_operator(world: &mut World, entry: NodeId, service: &ServiceId) -> Script<Generation> {
+    let to = world.clients.acknowledged[service];
+    let request = world.keyed_change(service.clone(), Change::Rollback { to });
+    match world.ask(Some(entry), &request)? {
+        Ok(ControlReply::Acknowledged(made)) => Ok(made.generation),
+        other => Err(failure("NoProgress", format_args!("{request:?} got {other:?}"))),
+    }
+}
