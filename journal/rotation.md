@@ -45,3 +45,16 @@ sixth more sockets and handshakes.
 
 **What was guessed wrong.** A real Prometheus refused every node: a member's certificate had only its own name, so each target
 would have needed a job of its own. Certificates now also carry `torpor.internal`.
+
+## Requests that outlast their token
+
+A token was checked when a request's head arrived. On real processes, a body that came 25 s after the revocation still deployed.
+
+| Option | Verdict |
+|---|---|
+| Check again after the body | Built, and for reads also before the answer. But a change can then wait a minute for its code, and 10 s for a leader. |
+| Commit the check and the change together | They lie in different shards, so this is a transaction across two |
+| **Each check is a lease of 2 s on the change, and a revocation waits one out** | Built. Leaders already drop an ask that has expired, so the lease only shortens that time. |
+
+The price is one more read of the token for each change, and 2 s for each revocation. A change that a leader took in time may still commit
+later, but before anything that was asked of that shard after the acknowledgment.
