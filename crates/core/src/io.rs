@@ -40,6 +40,8 @@ pub(crate) enum Signal {
     Claim(Job),
     /// A keyed call has no route, but its key may still have an outcome.
     Recall(Held, torpor_model::Problem),
+    /// A forwarded call is held to a timeout that ends before its entry would miss this node.
+    ShortTimeout(CallId),
     /// A call may run.
     Admit(Job),
     /// A keyed call has ended, and its outcome is to be recorded.

@@ -244,6 +244,7 @@ impl Node {
         let stalled = self.writes.tick();
         self.tick_map();
         self.tick_rescue();
+        self.tell_short_timeouts();
         self.tick_overruling();
         self.tick_sync_times();
         let io = &mut self.io;

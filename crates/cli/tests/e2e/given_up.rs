@@ -99,7 +99,14 @@ fn no_write_lands_after_the_deadline_when_the_entry_is_far_away() {
         }
         late == 3
     });
+    let keyed = cluster.call(0, "a", "/").key("late").post("after 900\nkv default set k\nstale");
+    keyed.header("torpor-timeout-ms", "1000").once().unwrap();
+    std::thread::sleep(QUIET);
+    assert_eq!(read(&cluster, 1, "k"), "next");
+
     // A guest that has the time is merely slower.
+    network.set(&[0], Link::Delayed(Duration::from_millis(300)));
+    std::thread::sleep(QUIET);
     assert_eq!(guest(&cluster, 0, "a", "after 100\nkv default set k\nin time"), "done");
 }
 

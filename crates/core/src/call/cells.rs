@@ -257,7 +257,7 @@ impl Cells {
         let Some(Admitted { job, .. }) = self.jobs.get_mut(id) else { return };
         match job.held.lease {
             CallLease::Succeeded { .. } => {}
-            CallLease::Claim(_) => job.orphan(io.now),
+            CallLease::Claim { .. } => job.orphan(io.now),
             CallLease::Patience(_) => {
                 let admitted = self.take(id, io).expect("just found");
                 admitted.remark_on_cut("its entry gave the call up", io);

@@ -1,8 +1,9 @@
 //! A call at its entry, from its dispatch to its reply.
 //!
 //! An entry that forwards a call has no route, and so does not know the service's `timeout`. Most
-//! results come too soon for that to matter. For the others it asks: first the holder, whose answer
-//! is exact, and then the other replicas, in case the holder has frozen.
+//! results come too soon for that to matter, and the holder says so unasked if the timeout is short. In case
+//! the holder has frozen, the entry also asks about slow calls: first the holder, and then the other
+//! replicas. A slow network makes all calls slow, so questions have a budget.
 //!
 //! The entry never gives a call up before the end of the patience that it has promised its holder.
 
@@ -14,7 +15,7 @@ use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem,
 use super::host_calls::is_nested;
 use super::lease::FIRST_PATIENCE;
 use super::{Deadline, home, never_started, rejection};
-use crate::config::LEASE;
+use crate::config::{LEASE, TICK};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::map::{Hash, NodeId};
@@ -29,10 +30,29 @@ const DEADLINE_GRACE: Duration = Duration::from_millis(20);
 const ASK_FIRST_AFTER: Duration = Duration::from_millis(18);
 /// Another replica must read the route to answer, so the holder first gets a round trip's time.
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(6);
-/// Doubles after each further question.
+/// Doubles after each further question, up to a tick.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(18);
-/// A strained entry asks only the holder, for as long as that is heard, and no more often than this.
-const ASK_STRAINED_AFTER: Duration = Duration::from_millis(200);
+/// A question and its answer are two envelopes, as are a call and its result.
+const CALLS_PER_QUESTION: u32 = 25;
+const QUESTIONS_AT_ONCE: u32 = 32;
+
+/// The budget, as the dispatches that have yet to pay for the questions so far.
+#[derive(Default)]
+pub(super) struct Questions {
+    owed: u32,
+}
+
+impl Questions {
+    pub fn earn(&mut self) {
+        self.owed = self.owed.saturating_sub(1);
+    }
+
+    fn spend(&mut self) -> bool {
+        let has_room = self.owed < QUESTIONS_AT_ONCE * CALLS_PER_QUESTION;
+        self.owed += if has_room { CALLS_PER_QUESTION } else { 0 };
+        has_room
+    }
+}
 
 /// Whom an entry owes a reply, and by when.
 #[derive(Clone, Copy)]
@@ -109,18 +129,19 @@ impl Dispatched {
         self.pause.map_or(Instant::NEVER, |pause| now + pause).min(self.given_up_at())
     }
 
-    pub fn ask_timeout(&mut self, io: &mut Io) {
+    pub fn ask_timeout(&mut self, budget: &mut Questions, io: &mut Io) {
+        // By then a silent holder is given up anyway.
+        self.pause.take_if(|_| io.now - self.client.deadline.arrived > LEASE);
         let Some(pause) = self.pause else { return };
-        // Under a backlog all results are slow, and many questions about each would multiply it.
-        let spares = io.peers.is_strained(io.now) && io.peers.is_responsive(self.holder, io.now);
+        // A silent holder gets no new call, so the questions about those that it has come to an end.
+        let is_silent = !io.peers.is_responsive(self.holder, io.now);
         self.pause = Some(match self.questions {
-            _ if spares => ASK_STRAINED_AFTER.max(pause),
             0 => ASK_OTHERS_AFTER,
             1 => ASK_AGAIN_AFTER,
-            _ => pause * 2,
+            _ => (pause * 2).min(TICK),
         });
         let mut asked = vec![self.holder];
-        if self.questions > 0 && self.timeout.is_none() && !spares {
+        if self.questions > 0 && self.timeout.is_none() {
             let hash = Hash::of_service(&self.service);
             let mut others = io.holders(io.config.map.shard_of(hash));
             others.retain(|other| *other != self.holder);
@@ -128,6 +149,7 @@ impl Dispatched {
             asked.extend(home(hash, (self.questions - 1) / 2, &others));
         }
         self.questions += 1;
+        asked.retain(|node| if is_silent { *node != self.holder } else { budget.spend() });
         for node in asked {
             io.send(
                 node,
@@ -138,7 +160,7 @@ impl Dispatched {
 
     /// `pinned` is the holder's word. Any other is of the generation that was current just then.
     pub fn learn_timeout(&mut self, timeout: Duration, pinned: bool) {
-        if self.pause.is_some() {
+        if pinned || self.pause.is_some() {
             (self.timeout, self.pause) = (Some(timeout), self.pause.filter(|_| !pinned));
         }
     }
@@ -148,7 +170,10 @@ impl Dispatched {
             true => Code::LeaseLost.because("contact with the call's holder was lost"),
             false => Code::DeadlineExceeded.because("no result came before the deadline"),
         };
-        io.send(self.holder, Message::Abandon { id: self.client.id, lane: self.lane });
+        // The holder keeps to the deadline by itself.
+        if self.is_lost {
+            io.send(self.holder, Message::Abandon { id: self.client.id, lane: self.lane });
+        }
         self.capped().reply(Reply::unrecorded(problem, self.client.keyed), Instant::NEVER, io);
     }
 }

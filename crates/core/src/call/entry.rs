@@ -8,7 +8,8 @@ use std::time::Duration;
 use torpor_model::call::{Call, Reply};
 use torpor_model::{Code, Instant, Name, OutcomeKind};
 
-use super::dispatched::{Client, Dispatched};
+use super::dispatched::{Client, Dispatched, Questions};
+use super::gate::Gate;
 use super::heat::Heat;
 use super::spill::{Given, choose_holder};
 use super::{Cells, Conclusion, Deadline, ROUTE_WAIT};
@@ -17,11 +18,10 @@ use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
 use crate::map::{Hash, NodeId};
 use crate::note::Note;
-use crate::peers::ALL_CALLS;
 use crate::planted::Bug;
 use crate::schedule::is_firing;
 use crate::shares::{OfTenant, Shared};
-use crate::wire::{Load, Message};
+use crate::wire::{Load, Message, Terms};
 
 /// A call without a holder looks again after half the time that it has waited, within these bounds.
 const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
@@ -30,8 +30,11 @@ const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 pub(super) const TRANSIT_MAX: Duration = Duration::from_secs(1);
 /// With the pauses between them, enough for a heir to get its lease or an advert to arrive.
 const REDIRECTS_MAX: u8 = 12;
-/// Under a backlog, a tenant with few calls under way gets this many times the share of the others.
-const MODEST_FAVOUR: u64 = 4;
+/// Clocks differ in rate, which would hide the transit of a call that was at its holder for longer.
+const HELD_MAX: Duration = Duration::from_millis(250);
+/// A holder whose transit is this much longer than others' is avoided for twice the difference.
+const SLOW_TRANSIT: Duration = Duration::from_millis(40);
+const AVOIDED_FOR_MAX: Duration = Duration::from_secs(1);
 /// A call that its holder refused, or kept waiting for this long, heats its service more. So one
 /// whose calls are few and heavy spreads too.
 const STRAINED_WAIT: Duration = Duration::from_millis(25);
@@ -46,6 +49,10 @@ pub(crate) struct Entry {
     /// How many of those each holder has. Its advert may be too old to show them.
     at_holders: BTreeMap<NodeId, Given>,
     heat: Heat,
+    gate: Gate,
+    /// Until when each is avoided.
+    slow_holders: BTreeMap<NodeId, Instant>,
+    questions: Questions,
 }
 
 struct Unplaced {
@@ -103,21 +110,16 @@ impl Entry {
     fn place(&mut self, unplaced: Unplaced, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
         let holder = self.choose(&unplaced.call, cells, leases, io);
         match holder.filter(|_| io.now < unplaced.client.deadline.at()) {
-            Some(holder) if holder != io.config.node && self.sheds(unplaced.tenant(), io) => {
-                let problem = Code::Overloaded.because("this node is behind with its peers");
+            Some(holder)
+                if holder != io.config.node
+                    && !self.gate.admits(unplaced.tenant(), io.lot(), io.now) =>
+            {
+                let problem = Code::Overloaded.because("the way to this node's peers is full");
                 unplaced.client.reject(problem, io);
             }
             Some(holder) => self.dispatch(unplaced.client, unplaced.call, holder, io),
             None => self.place_later(unplaced, io),
         }
-    }
-
-    /// A holder's refusal would cost both nodes as many messages as a success, so only the entry can
-    /// relieve a backlog.
-    fn sheds(&self, tenant: &Name, io: &mut Io) -> bool {
-        let room = io.peers.room_for_calls(io.now);
-        let favour = || if self.dispatched.holds_much(tenant) { 1 } else { MODEST_FAVOUR };
-        room < ALL_CALLS && io.lot() % ALL_CALLS >= room * favour()
     }
 
     fn place_later(&mut self, unplaced: Unplaced, io: &mut Io) {
@@ -140,7 +142,10 @@ impl Entry {
         let accept_by = io.peers.translate(holder, accept_by, io.now);
         let waited = io.now - deadline.arrived;
         let patience = io.peers.translate(holder, dispatched.patience, io.now);
-        io.send(holder, Message::Dispatch { id, call, waited, accept_by, patience });
+        let arrived = io.peers.translate(holder, io.now + Duration::from_nanos(1), io.now) - waited;
+        let terms = Terms { sent: io.now, waited, arrived, accept_by, patience };
+        io.send(holder, Message::Dispatch { id, call, terms });
+        self.questions.earn();
         self.at_holders.entry(holder).or_default().calls += 1;
         self.wait(dispatched, io);
     }
@@ -167,7 +172,9 @@ impl Entry {
             let given = self.at_holders.entry(holder).or_default();
             let has_cell = match holder == node {
                 true => cells.has_cell_for(&call.service.tenant, given.calls),
-                false => given.leaves_cell(load, io.now),
+                false => {
+                    given.leaves_cell(load, io.now) && !self.slow_holders.contains_key(&holder)
+                }
             };
             (has_cell, given.calls)
         };
@@ -187,6 +194,19 @@ impl Entry {
 
     fn count_out(&mut self, dispatched: &Dispatched) {
         self.at_holders.get_mut(&dispatched.holder).expect("it was counted").calls -= 1;
+    }
+
+    /// The gate answers for a way that is full to all holders. One that is slow alone is avoided.
+    pub fn observe(&mut self, holder: NodeId, sent: Instant, held: Duration, now: Instant) {
+        let transit = (held <= HELD_MAX).then(|| (now - sent).saturating_sub(held));
+        self.gate.observe(transit, now);
+        match transit.map(|transit| self.gate.excess(transit)) {
+            Some(excess) if excess > SLOW_TRANSIT => {
+                self.slow_holders.insert(holder, now + AVOIDED_FOR_MAX.min(2 * excess));
+            }
+            Some(_) => _ = self.slow_holders.remove(&holder),
+            None => {}
+        }
     }
 
     pub fn result(&mut self, from: NodeId, id: RequestId, conclusion: Conclusion, io: &mut Io) {
@@ -260,7 +280,7 @@ impl Entry {
         }
         while let Some((_, mut dispatched)) = self.dispatched.pop_due(io.now) {
             if io.now < dispatched.given_up_at() {
-                dispatched.ask_timeout(io);
+                dispatched.ask_timeout(&mut self.questions, io);
                 self.wait(dispatched, io);
                 continue;
             }
@@ -271,6 +291,8 @@ impl Entry {
 
     /// A pair that falls silent would lose its calls, however long they may run.
     pub fn tick(&mut self, io: &mut Io) {
+        self.gate.tick(io.now);
+        self.slow_holders.retain(|_, until| io.now < *until);
         self.at_holders.retain(|_, given| given.calls > 0);
         self.at_holders.keys().for_each(|holder| io.peers.want(*holder, io.now));
     }

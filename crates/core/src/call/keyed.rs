@@ -9,7 +9,9 @@ use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::{Code, Instant, Name, OutcomeKind, Problem};
 
 use super::backlog::{Backlog, Place};
-use super::{CallId, CallLease, Cells, Conclusion, Deadline, Held, Job, never_started, rejection};
+use super::{
+    Arrival, CallId, CallLease, Cells, Conclusion, Deadline, Held, Job, never_started, rejection,
+};
 use crate::asks::Asker;
 use crate::config::LEASE;
 use crate::io::{Io, Signal};
@@ -43,6 +45,7 @@ struct KeyedCall {
     token: Token,
     ledger: Hash,
     deadline: Deadline,
+    arrival: Arrival,
     /// Whether the entry still waits for a reply.
     awaited: bool,
     stage: Stage,
@@ -90,6 +93,7 @@ impl Keyed {
             token: Token { boot: io.config.boot, number: io.number() },
             ledger: Hash::of_call(service, key),
             deadline: held.deadline,
+            arrival: held.arrival,
             awaited: true,
             stage: Stage::Watching,
             ask: None,
@@ -124,8 +128,10 @@ impl Keyed {
             quota_bytes: io.config.bounds.ledger_bytes,
             refusal,
         };
+        let until = job.held.earliest_arrival + job.held.deadline.timeout;
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
-        (job.held.lease, job.stops_at) = (CallLease::Claim(call.claim()), job.held.deadline.at());
+        (job.held.lease, job.stops_at) =
+            (CallLease::Claim { claim: call.claim(), until }, job.held.deadline.at());
         call.stage = Stage::Claiming(Box::new(job));
         call.place = Some(self.backlog.join(ledger, io.now));
         call.ask(Op::Command(Command::Begin(begin), Guard::None), call.deadline.at(), io);
@@ -334,7 +340,7 @@ impl KeyedCall {
 
     fn reply(&mut self, reply: Reply, io: &mut Io) {
         if std::mem::take(&mut self.awaited) {
-            self.id.reply(reply, io);
+            self.id.reply(reply, self.arrival, io);
         }
     }
 

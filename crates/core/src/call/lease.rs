@@ -25,7 +25,11 @@ pub(super) const FIRST_PATIENCE: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy)]
 pub(super) enum CallLease {
     Patience(Patience),
-    Claim(Claim),
+    /// `until` is the entry's deadline.
+    Claim {
+        claim: Claim,
+        until: Instant,
+    },
     /// The call has succeeded, and the guest goes on for itself until then.
     Succeeded {
         until: Instant,
@@ -72,9 +76,9 @@ impl Job {
         let (id, deadline) = (self.held.id, self.held.deadline);
         let call_ends = match &mut self.held.lease {
             CallLease::Succeeded { until } => *until,
-            CallLease::Claim(_) if io.planted(Bug::ActWithoutClaim) => deadline.at(),
-            CallLease::Claim(claim) => match io.claims.ends(*claim, io.now) {
-                Some(ends) => ends.min(deadline.at()),
+            CallLease::Claim { .. } if io.planted(Bug::ActWithoutClaim) => deadline.at(),
+            CallLease::Claim { claim, until } => match io.claims.ends(*claim, io.now) {
+                Some(ends) => ends.min(*until).min(deadline.at()),
                 None => return Fence::Lost,
             },
             CallLease::Patience(_) if io.planted(Bug::ActWithoutPatience) => deadline.at(),

@@ -12,6 +12,7 @@ mod callers;
 mod cells;
 mod dispatched;
 mod entry;
+mod gate;
 mod heat;
 mod host_calls;
 mod hosts;
@@ -45,7 +46,7 @@ use crate::io::Io;
 use crate::lease::LeaseRun;
 use crate::map::NodeId;
 use crate::shares::OfTenant;
-use crate::wire::Message;
+use crate::wire::{Message, Terms};
 
 /// The longest that a call waits for a holder, or for its route to be read.
 const ROUTE_WAIT: Duration = Duration::from_millis(500);
@@ -102,8 +103,18 @@ pub(crate) struct Held {
     id: CallId,
     call: Call,
     deadline: Deadline,
+    /// At its entry. The deadline cannot count the quickest transit, which no clock shows.
+    earliest_arrival: Instant,
     accept_by: Instant,
     lease: CallLease,
+    arrival: Arrival,
+}
+
+/// When a dispatch was sent, on its entry's clock, and when it came. Its result tells the entry both.
+#[derive(Clone, Copy)]
+struct Arrival {
+    sent: Instant,
+    received: Instant,
 }
 
 /// A call that is pinned to a generation, under the route lease that vouched for it.
@@ -162,10 +173,11 @@ pub(crate) struct Conclusion {
 
 impl CallId {
     /// Sends the entry the holder's last word, unless that entry is gone.
-    fn conclude(self, conclusion: Conclusion, io: &mut Io) {
+    fn conclude(self, conclusion: Conclusion, arrival: Arrival, io: &mut Io) {
         let Conclusion { reply, valid_until, goes_on } = conclusion;
         let valid_until = io.peers.translate(self.entry, valid_until, io.now);
-        self.tell(Message::Result { id: self.request, reply, valid_until, goes_on }, io);
+        let (id, sent, held) = (self.request, arrival.sent, io.now - arrival.received);
+        self.tell(Message::Result { id, reply, valid_until, goes_on, sent, held }, io);
     }
 
     /// Tells the entry that no result will come, in case it has not given up itself.
@@ -174,15 +186,19 @@ impl CallId {
     }
 
     /// Sends a message to the entry, unless that is gone.
-    fn tell(self, message: Message, io: &mut Io) {
+    pub fn tell(self, message: Message, io: &mut Io) {
         if io.peers.boot(self.entry) == Some(self.boot) {
             io.send(self.entry, message);
         }
     }
 
     /// Concludes with a reply that cannot go stale.
-    fn reply(self, reply: Reply, io: &mut Io) {
-        self.conclude(Conclusion { reply, valid_until: Instant::NEVER, goes_on: false }, io);
+    fn reply(self, reply: Reply, arrival: Arrival, io: &mut Io) {
+        self.conclude(
+            Conclusion { reply, valid_until: Instant::NEVER, goes_on: false },
+            arrival,
+            io,
+        );
     }
 }
 
@@ -193,17 +209,11 @@ impl OfTenant for Held {
 }
 
 impl Held {
-    /// `waited` is the call's age, and the instants are those of its dispatch.
-    pub fn new(
-        id: CallId,
-        call: Call,
-        waited: Duration,
-        accept_by: Instant,
-        patience: Instant,
-        now: Instant,
-    ) -> Held {
+    pub fn new(id: CallId, call: Call, terms: Terms, now: Instant) -> Held {
+        let Terms { sent, waited, arrived, accept_by, patience } = terms;
         let (deadline, lease) = (Deadline::new(&call, now - waited), CallLease::first(patience));
-        Held { id, call, deadline, accept_by, lease }
+        let arrival = Arrival { sent, received: now };
+        Held { id, call, deadline, earliest_arrival: arrived, accept_by, lease, arrival }
     }
 
     /// This node may not answer for the call's service, but another may.
@@ -212,7 +222,11 @@ impl Held {
     }
 
     fn reject(&self, problem: Problem, io: &mut Io) {
-        self.id.reply(rejection(problem, self.call.key.is_some(), self.deadline, io), io);
+        self.id.reply(
+            rejection(problem, self.call.key.is_some(), self.deadline, io),
+            self.arrival,
+            io,
+        );
     }
 }
 

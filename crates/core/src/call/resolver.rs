@@ -27,6 +27,8 @@ pub(crate) struct Resolver {
     cache: RouteCache,
     lookups: Lookups,
     waiting: Shared<CallId, Held>,
+    /// Calls of this tick whose entries do not know how soon they end.
+    pub short_timeouts: Vec<CallId>,
 }
 
 impl Resolver {
@@ -204,7 +206,11 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
         return unrouted(held, problem, io);
     };
-    held.deadline = held.deadline.capped(revision.limits.timeout.0);
+    let timeout = revision.limits.timeout.0;
+    if timeout < held.deadline.timeout.min(LEASE) && held.id.entry != io.config.node {
+        io.signal(Signal::ShortTimeout(held.id));
+    }
+    held.deadline = held.deadline.capped(timeout);
     if io.now >= held.deadline.at() {
         return held.reject(never_started(), io);
     }

@@ -25,13 +25,14 @@ impl Node {
         while let Some(signal) = self.io.signals.pop_front() {
             self.stirred |= match &signal {
                 Signal::Loopback(message) => !message.is_of_plain_call(),
-                other => !matches!(other, Signal::Admit(_)),
+                other => !matches!(other, Signal::Admit(_) | Signal::ShortTimeout(_)),
             };
             let (io, leases) = (&mut self.io, &self.leases);
             match signal {
                 Signal::Loopback(message) => self.receive(self.io.config.node, message),
                 Signal::Claim(job) => self.keyed.claim(job, &mut self.cells, io),
                 Signal::Recall(held, problem) => self.keyed.recall(held, problem, io),
+                Signal::ShortTimeout(id) => self.resolver.short_timeouts.push(id),
                 Signal::Admit(job) => self.cells.admit(job, leases, io),
                 Signal::Record(id, conclusion) => self.keyed.record(id, conclusion, io),
                 Signal::Succeeded(id) => self.succeeded(id),
@@ -119,8 +120,8 @@ impl Node {
                 }
             }
             Message::ClaimsRenewed { claims, asked } => io.claims.renewed(&claims, asked, io.now),
-            Message::Dispatch { id, call, waited, accept_by, patience } => {
-                let held = Held::new(call_id(id), call, waited, accept_by, patience, io.now);
+            Message::Dispatch { id, call, terms } => {
+                let held = Held::new(call_id(id), call, terms, io.now);
                 self.resolver.dispatch(held, &self.leases, io);
             }
             Message::RenewPatience { id, timeout } => {
@@ -132,7 +133,10 @@ impl Node {
                     self.host_calls.resume(activation, &mut self.cells, &self.leases, io);
                 }
             }
-            Message::Result { id, reply, valid_until, goes_on } => {
+            Message::Result { id, reply, valid_until, goes_on, sent, held } => {
+                if from != io.config.node {
+                    self.entry.observe(from, sent, held, io.now);
+                }
                 self.entry.result(from, id, Conclusion { reply, valid_until, goes_on }, io);
             }
             Message::Succeeded { id } => self.succeeded(call_id(id)),
@@ -205,6 +209,15 @@ impl Node {
     fn succeeded(&mut self, id: CallId) {
         if let Some(activation) = self.cells.succeeded(id) {
             self.host_calls.resume(activation, &mut self.cells, &self.leases, &mut self.io);
+        }
+    }
+
+    /// Most of these calls have ended, and cost no message.
+    pub(super) fn tell_short_timeouts(&mut self) {
+        for id in std::mem::take(&mut self.resolver.short_timeouts) {
+            if let Some(timeout) = self.keyed.timeout_of(id).or(self.cells.timeout_of(id)) {
+                id.tell(Message::Timeout { id: id.request, timeout, pinned: true }, &mut self.io);
+            }
         }
     }
 

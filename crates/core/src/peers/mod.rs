@@ -9,7 +9,6 @@
 //! of *neighbours* beat while they are quiet, so an idle node does the same work in any cluster.
 //! A node with work for very many beats more slowly to those outside its groups, and tells them so.
 
-mod backlog;
 mod neighbours;
 mod questions;
 mod session;
@@ -19,8 +18,6 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
-pub(crate) use self::backlog::ALL_CALLS;
-use self::backlog::Backlog;
 use self::neighbours::neighbours;
 use self::session::{Received, Session};
 use crate::config::{Boot, Config, LEASE};
@@ -53,7 +50,6 @@ pub(crate) struct Peers {
     ticks: u64,
     /// Ticks between beats to eager peers that share no group.
     pace: u8,
-    backlog: Backlog,
 }
 
 #[derive(Default)]
@@ -87,7 +83,6 @@ impl Peers {
             unsent: Vec::new(),
             ticks: 0,
             pace: 1,
-            backlog: Backlog::default(),
         };
         peers.follow(&config.map);
         peers
@@ -149,7 +144,7 @@ impl Peers {
         session.hear(sent.at, echoed, now);
         session.pace = pace;
         if to == Some(self.boot) {
-            session.receive(envelope, now, &mut self.backlog, &mut received);
+            session.receive(envelope, now, &mut received);
         }
         received
     }

@@ -12,20 +12,12 @@ use crate::wire::{Advert, Load};
 
 /// A peer whose beat is this late gets no new calls.
 const LATE_MAX: Duration = Duration::from_millis(150);
+/// A peer that is further away, or behind with its reading, would take this node for gone too soon.
+const ECHO_AGE_MAX: Duration = Duration::from_millis(1300);
 
 impl Peers {
     fn session(&self, node: NodeId) -> Option<&Session> {
         self.peers.get(&node)?.session.as_ref()
-    }
-
-    /// How many of `ALL_CALLS` the way to the peers has room for.
-    pub fn room_for_calls(&self, now: Instant) -> u64 {
-        self.backlog.share(now)
-    }
-
-    /// Whether calls and results have just been late from most peers.
-    pub fn is_strained(&self, now: Instant) -> bool {
-        self.backlog.is_strained(now)
     }
 
     pub fn boot(&self, node: NodeId) -> Option<Boot> {
@@ -40,7 +32,8 @@ impl Peers {
                 let (theirs, ours) =
                     (silence_max(session.pace), silence_max(self.peers[&node].pace));
                 now - session.heard_at < theirs
-                    && now - session.echoed < theirs + ours
+                    && now - session.echoed_at < theirs + ours
+                    && now - session.echoed < ECHO_AGE_MAX
                     && Some(session.echoed) > session.broke_at
             })
     }

@@ -1,18 +1,11 @@
 //! What has come from one boot of a peer: when it was heard, a bound on its clock, and its envelopes.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use torpor_model::Instant;
 
-use super::backlog::Backlog;
-use crate::call::BEHIND_CALLS;
 use crate::config::{Boot, LEASE, shrink};
 use crate::wire::{Advert, Envelope, Lane, Message, Stamp};
-
-/// The lane of calls from a peer stands once every envelope has waited this long, for as long again
-/// and for `BEHIND_CALLS` messages. What a stall or a lost packet has held up comes all at once.
-const STANDING_LAG: Duration = Duration::from_millis(100);
 
 /// An envelope of calls that is overtaken by more than this many is taken for a duplicate.
 const OVERTAKEN_MAX: u64 = 4096;
@@ -25,6 +18,8 @@ pub(super) struct Session {
     pub pace: u8,
     /// The newest of our stamps that the peer is known to have had.
     pub echoed: Instant,
+    /// When that last rose.
+    pub echoed_at: Instant,
     pub broke_at: Option<Instant>,
     pub departed: bool,
     /// The peer's clock had reached `their_clock` by `their_clock_at`.
@@ -34,10 +29,6 @@ pub(super) struct Session {
     advert_sequence: u64,
     calls: Arrivals,
     bodies: Arrivals,
-    /// Since when every envelope of calls has lagged, and their messages.
-    lagging: Option<(Instant, usize)>,
-    /// When it last counted toward the node's backlog.
-    counted: Instant,
 }
 
 /// Which envelopes of one lane have come.
@@ -76,6 +67,7 @@ impl Session {
             heard_at: now,
             pace: 1,
             echoed: Instant(0),
+            echoed_at: Instant(0),
             broke_at: None,
             departed: false,
             their_clock: sent.at,
@@ -84,8 +76,6 @@ impl Session {
             advert_sequence: 0,
             calls: Arrivals::default(),
             bodies: Arrivals::default(),
-            lagging: None,
-            counted: Instant(0),
         }
     }
 
@@ -99,34 +89,19 @@ impl Session {
 
     pub fn hear(&mut self, sent: Instant, echoed: Option<Instant>, now: Instant) {
         (self.heard_at, self.departed) = (now, false);
-        self.echoed = self.echoed.max(echoed.unwrap_or_default());
+        if let Some(echoed) = echoed.filter(|echoed| *echoed > self.echoed) {
+            (self.echoed, self.echoed_at) = (echoed, now);
+        }
         if sent > self.earliest(now) {
             (self.their_clock, self.their_clock_at) = (sent, now);
         }
     }
 
-    /// Whether the lane of calls stands, now that it has given `messages` after this `lag`.
-    fn stands(&mut self, lag: Duration, messages: usize, now: Instant) -> bool {
-        let (since, earlier) = self.lagging.unwrap_or((now, 0));
-        self.lagging = (lag > STANDING_LAG).then_some((since, earlier + messages));
-        self.lagging.is_some() && now - since > STANDING_LAG && earlier >= BEHIND_CALLS
-    }
-
-    pub fn receive(
-        &mut self,
-        envelope: Envelope,
-        now: Instant,
-        backlog: &mut Backlog,
-        received: &mut Received,
-    ) {
+    pub fn receive(&mut self, envelope: Envelope, now: Instant, received: &mut Received) {
         let Envelope { sent, sequence, messages, .. } = envelope;
         // How much longer it took than the quickest: its time in outboxes, sockets and inboxes.
         let lag = shrink(self.earliest(now) - sent.at);
         let lane = messages.first().map(Message::lane);
-        if lane == Some(Lane::Calls) {
-            backlog.observe(lag, &mut self.counted, now);
-        }
-        let stands = lane == Some(Lane::Calls) && self.stands(lag, messages.len(), now);
         // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
         let arrivals = match lane {
             Some(Lane::Calls) => Some(&mut self.calls),
@@ -144,12 +119,11 @@ impl Session {
                     (self.advert, self.advert_sequence) = (advert, sequence);
                 }
                 Message::Advert(_) => {}
-                Message::Dispatch { id, call, waited, accept_by, patience } => {
+                Message::Dispatch { id, call, mut terms } => {
                     // Word that the call was given up may be what overtook it, so it is only refused.
-                    let accept_by = if overtaken || stands { Instant(0) } else { accept_by };
-                    let waited = waited + lag;
-                    let dispatch = Message::Dispatch { id, call, waited, accept_by, patience };
-                    received.messages.push(dispatch);
+                    terms.accept_by = if overtaken { Instant(0) } else { terms.accept_by };
+                    terms.waited += lag;
+                    received.messages.push(Message::Dispatch { id, call, terms });
                 }
                 other => received.messages.push(other),
             }
@@ -159,15 +133,6 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_lane_stands_only_while_it_goes_on_lagging() {
-        let first = Stamp { boot: Boot(1), at: Instant(0) };
-        let (mut session, ms) = (Session::new(first, Instant(0)), Duration::from_millis);
-        let mut stands = |lag, at| session.stands(ms(lag), BEHIND_CALLS, Instant(0) + ms(at));
-        assert!(!stands(500, 0) && !stands(300, 10) && !stands(1, 20));
-        assert!(!stands(150, 200) && !stands(150, 300) && stands(150, 310) && !stands(50, 320));
-    }
 
     #[test]
     fn an_overtaken_envelope_counts_once() {

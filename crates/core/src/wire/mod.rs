@@ -88,13 +88,10 @@ pub enum Message {
         term: u64,
         found: Found,
     },
-    /// `accept_by` and `patience` are on the receiver's clock, and `waited` is the call's age.
     Dispatch {
         id: RequestId,
         call: Call,
-        waited: Duration,
-        accept_by: Instant,
-        patience: Instant,
+        terms: Terms,
     },
     /// The holder wants more patience for a call that it holds to this `timeout`.
     RenewPatience {
@@ -112,6 +109,9 @@ pub enum Message {
         reply: Reply,
         valid_until: Instant,
         goes_on: bool,
+        /// The dispatch's own `sent`, and how long the call was at its holder.
+        sent: Instant,
+        held: Duration,
     },
     /// The entry has taken a success whose activation goes on.
     Succeeded {
@@ -172,6 +172,18 @@ pub enum Message {
     TrustDisks,
     /// The groups in which that ended a wait.
     DisksTrusted(Vec<GroupId>),
+}
+
+/// What an entry says of a call's time. Only `sent` is on its own clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub sent: Instant,
+    /// The call's age.
+    pub waited: Duration,
+    /// No later than its arrival at the entry, however long the way is.
+    pub arrived: Instant,
+    pub accept_by: Instant,
+    pub patience: Instant,
 }
 
 /// Between an outpost and a replica. The outpost will start no generation below a `floor`.

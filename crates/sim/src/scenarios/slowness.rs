@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use torpor_check::history::{Answer, Call};
+use torpor_check::history::Answer;
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
 use torpor_core::wire::Lane;
-use torpor_model::{CallKey, Code, Executed, Instant, ServiceId};
+use torpor_model::{CallKey, Executed, Instant, OutcomeKind, ServiceId};
 
 use super::{calls, forbid, measure, measure_ms, prepare};
 use crate::audit::RECOVERY;
@@ -135,13 +135,13 @@ pub fn slow_snapshot(world: &mut World) -> Script {
     measure_ms(world, "until the node has caught up", world.now - start, secs(20))
 }
 
-/// The simulated lanes are no quicker for being less full, so this shows the refusals and not their use.
+/// The way between nodes is slow and not full, so nothing is refused and little more is sent.
 pub fn late_peers(world: &mut World) -> Script {
     let workload = &mut world.setup.workload;
     (workload.services, workload.call_gap, workload.keyed_percent) = (40, us(400), 0);
     workload.timeout = ms(600);
     let services = prepare(world)?;
-    let (start, end) = (world.now + secs(1), world.now + secs(3));
+    let end = world.now + secs(3);
     world.start_workload(end + secs(3));
     world.run_for(secs(1));
     for node in world.nodes() {
@@ -160,19 +160,15 @@ pub fn late_peers(world: &mut World) -> Script {
     world.run_for(secs(2));
     let before = sent(world);
     world.run_for(secs(1));
-    measure(world, "envelopes in a late second", late, sent(world) - before)?;
+    // Questions have a budget of 4%, and the sleepers add three messages each.
+    measure(world, "envelopes in a late second", late, (sent(world) - before) * 21 / 20 + 3 * 400)?;
     world.run_for(secs(1));
 
     let slowest = calls(world).filter(|it| it.start == slept).map(|it| it.end - slept).max();
     measure_ms(world, "for a sleeper's timeout", slowest.expect("they have ended"), ms(650))?;
 
-    let is_refused =
-        |call: &Call| call.answer().is_some_and(|it| it.code == Some(Code::Overloaded));
-    if !calls(world).any(is_refused) {
-        return Err(failure("Scenario", "no call was refused"));
-    }
-    forbid(world, "a call was refused while nobody was late", |call| {
-        is_refused(call) && !(start..end + secs(2)).contains(&call.end)
+    forbid(world, "a call was refused", |call| {
+        call.answer().is_some_and(|it| it.outcome == OutcomeKind::Refusal)
     })
 }
 

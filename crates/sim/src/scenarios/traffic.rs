@@ -18,7 +18,9 @@ use crate::setup::Setup;
 use crate::world::{Script, World};
 
 /// Calls a second for each node, which take about two thirds of what its machine can do.
-const STEADY: u64 = 300;
+const STEADY: u64 = 600;
+/// About three times what it can do.
+const FLOOD: u64 = 3000;
 const MODEST: u64 = 20;
 
 /// What became of one phase's calls. Rates are for each node and second.
@@ -41,28 +43,28 @@ pub fn play(world: &mut World) -> Script {
         services.iter().cloned().partition(|it| it.tenant == services[0].tenant);
     let nodes = world.map.members.len() as u64;
     let steady = world.stream(&others, "/work/200", STEADY * nodes);
-    let times = |factor| Stream { per_second: factor * steady.per_second, ..steady.clone() };
+    let too_much = Stream { per_second: FLOOD * nodes, ..steady.clone() };
 
     offer(world, steady.clone(), secs(1));
     let before = phase(world, "steady", steady.clone(), secs(1));
-    let rush = phase(world, "the start of four times that", times(4), secs(2));
-    let flood = phase(world, "four times that", times(4), secs(2));
+    for link in world.nodes().flat_map(|node| Lane::ALL.map(|lane| (node, lane))) {
+        world.network.lags.insert(link, Lag { by: ms(75), until: Instant::NEVER });
+    }
+    let far = phase(world, "with 150 ms more for each round trip", steady.clone(), secs(3));
+    world.lift_all();
+    offer(world, steady.clone(), secs(1));
+
+    let rush = phase(world, "the start of a flood", too_much.clone(), secs(2));
+    let flood = phase(world, "flood", too_much, secs(2));
     offer(world, steady.clone(), secs(1));
     let after = phase(world, "a second after the drop", steady.clone(), secs(1));
 
-    let flooder = world.stream(&modest, "/work/200", 4 * STEADY * nodes);
+    let flooder = world.stream(&modest, "/work/200", FLOOD * nodes);
     world.start_stream(flooder, secs(4));
     let bystanders = Stream { per_second: MODEST * nodes, ..steady.clone() };
     offer(world, bystanders.clone(), secs(2));
     let mut beside = phase(world, "beside one tenant's flood", bystanders, secs(2));
     beside.calls.retain(|call| call.service.tenant != modest[0].tenant);
-    offer(world, steady.clone(), secs(2));
-
-    for link in world.nodes().flat_map(|node| Lane::ALL.map(|lane| (node, lane))) {
-        world.network.lags.insert(link, Lag { by: ms(75), until: Instant::NEVER });
-    }
-    let far = phase(world, "with 150 ms more for each round trip", steady, secs(3));
-    world.lift_all();
     world.run_for(secs(3));
 
     for phase in [&before, &after, &beside, &far] {
@@ -94,10 +96,12 @@ fn phase(world: &mut World, name: &'static str, stream: Stream, span: Duration) 
     let forwarded = (world.observer.dispatches.len() - dispatches).max(1) as u64;
     let of_calls = world.observer.work.call_envelopes - work.call_envelopes;
     let others = world.observer.work.envelopes - work.envelopes - of_calls;
-    let slowest = took(99, calls.iter().filter(|call| succeeded(call)));
+    let [median, slowest] =
+        [50, 99].map(|it| took(it, calls.iter().filter(|call| succeeded(call))));
     let envelopes = of_calls * 100 / forwarded;
     for (what, value) in [
         ("successes/s a node", successes),
+        ("ms for the median of successes", median.as_millis() as u64),
         ("ms for the p99 of successes", slowest.as_millis() as u64),
         ("envelopes for 100 forwarded calls", envelopes),
         ("other envelopes/s a node", rate(others)),

@@ -105,6 +105,6 @@ pub(super) fn conclude(job: &Job, reply: Reply, valid_until: Instant, goes_on: b
     let conclusion = Conclusion { reply, valid_until, goes_on };
     match job.is_keyed() {
         true => io.signal(Signal::Record(job.held.id, conclusion)),
-        false => job.held.id.conclude(conclusion, io),
+        false => job.held.id.conclude(conclusion, job.held.arrival, io),
     }
 }

@@ -1,0 +1,239 @@
+//! The gate: the rate at which an entry forwards calls, so that no queue stands on their way.
+//!
+//! A call's *transit* is its round trip less its time at the holder, so it includes every send queue. The
+//! gate takes the least transit of each *round*, as CoDel does, which ignores jitter and slow holders. A
+//! network that is far has a long transit. One that is full has a transit that goes on rising.
+//!
+//! The gate is open until it sees that. It then admits about as many calls as get their results, a few
+//! fewer while a queue is left. It cuts the tenants with the most calls first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_model::{Instant, Name};
+
+/// A round lasts for at least this long, and until it has this many results.
+const ROUND_MIN: Duration = Duration::from_millis(25);
+const ROUND_RESULTS_MIN: u32 = 8;
+/// The rate of results is averaged over about this long.
+const RATE_SPAN: Duration = Duration::from_millis(200);
+/// A smaller change of the transit is noise.
+const RISE_MIN: Duration = Duration::from_millis(5);
+/// A transit that has not risen for this long is the length of the way.
+const RISE_WITHIN: Duration = Duration::from_secs(1);
+/// The gate closes in on a queue of this length, and then keeps it so, so that the way is never idle.
+const QUEUE_TARGET: Duration = Duration::from_millis(20);
+/// The time in which a queue beyond the target is to drain.
+const DRAIN_TIME: Duration = Duration::from_millis(500);
+/// With no queue at all, the rate grows by this part in each `RATE_SPAN`.
+const GROWTH: f64 = 0.25;
+/// Calls a second. A transit that stays long at this rate is none of this entry's making.
+const RATE_MIN: f64 = 20.0;
+/// The gate opens once it has refused nothing for this long.
+const OPENS_AFTER: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Gate {
+    round: Round,
+    /// Results a second.
+    delivered: f64,
+    /// That of the last round.
+    latest: Duration,
+    /// The transit without a queue.
+    base: Duration,
+    climb: Climb,
+    limit: Option<Limit>,
+}
+
+#[derive(Default)]
+struct Round {
+    opened: Instant,
+    results: u32,
+    transit: Option<Duration>,
+}
+
+/// The rises of the transit since it was at its base.
+#[derive(Default)]
+struct Climb {
+    level: Duration,
+    risen_at: Instant,
+    /// A way that becomes longer rises twice, once for each direction. The other rises are a queue.
+    largest: [Duration; 2],
+}
+
+struct Limit {
+    /// Calls a second.
+    rate: f64,
+    /// The calls of one tenant in a tick that make up that rate. It may be below one.
+    share: f64,
+    /// Each tenant's calls in the last tick and in this one, so a tick's calls bound it.
+    offered: BTreeMap<Name, [u32; 2]>,
+    shared_at: Instant,
+    refused_at: Instant,
+}
+
+impl Gate {
+    /// `lot` is as good as random.
+    pub fn admits(&mut self, tenant: &Name, lot: u64, now: Instant) -> bool {
+        let Some(limit) = &mut self.limit else { return true };
+        let [earlier, lately] = limit.offered.entry(tenant.clone()).or_default();
+        *lately += 1;
+        let admits = (lot as f64 / u64::MAX as f64) * f64::from(*earlier.max(lately)) < limit.share;
+        if !admits {
+            limit.refused_at = now;
+        }
+        admits
+    }
+
+    /// Takes the result of a forwarded call, also one that was given up, with its transit if that is known.
+    pub fn observe(&mut self, transit: Option<Duration>, now: Instant) {
+        self.round.results += 1;
+        self.round.transit = self.round.transit.into_iter().chain(transit).min();
+        let span = now - self.round.opened;
+        if span >= ROUND_MIN && self.round.results >= ROUND_RESULTS_MIN {
+            let round =
+                std::mem::replace(&mut self.round, Round { opened: now, ..Round::default() });
+            let weight = span.div_duration_f64(RATE_SPAN).min(1.0);
+            self.delivered +=
+                weight * (f64::from(round.results) / span.as_secs_f64() - self.delivered);
+            round.transit.into_iter().for_each(|transit| self.steer(transit, weight, now));
+        }
+    }
+
+    /// How much longer this transit is than the least of late.
+    pub fn excess(&self, transit: Duration) -> Duration {
+        transit.saturating_sub(self.latest)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.limit.take_if(|limit| now - limit.refused_at >= OPENS_AFTER);
+        self.limit.iter_mut().for_each(|limit| limit.share_out(now));
+    }
+
+    fn steer(&mut self, transit: Duration, weight: f64, now: Instant) {
+        (self.base, self.latest) = (self.base.min(transit), transit);
+        let queue = transit - self.base;
+        if self.limit.is_none() && self.growth(transit, now) < QUEUE_TARGET {
+            return;
+        }
+        let limit = self.limit.get_or_insert_with(|| Limit::new(self.delivered, now));
+        let spare = (QUEUE_TARGET.as_secs_f64() - queue.as_secs_f64()) / DRAIN_TIME.as_secs_f64();
+        // While a queue stands, results come as fast as they can. Without one, they say nothing of that.
+        limit.rate = match spare < 0.0 {
+            true => self.delivered * (1.0 + spare).max(0.5),
+            false => {
+                limit.rate.max(self.delivered)
+                    * (1.0 + weight * GROWTH * (1.0 - queue.div_duration_f64(QUEUE_TARGET)))
+            }
+        };
+        if limit.rate < RATE_MIN {
+            (self.limit, self.base) = (None, transit);
+        }
+        self.climb = Climb::at(self.base, now);
+    }
+
+    /// The part of the transit that only a growing queue explains.
+    fn growth(&mut self, transit: Duration, now: Instant) -> Duration {
+        let Climb { level, risen_at, largest: [first, second] } = self.climb;
+        let noise = RISE_MIN + level / 16;
+        if transit > level + noise {
+            let rise = transit - level;
+            let largest = [first.max(rise), second.max(first.min(rise))];
+            self.climb = Climb { level: transit, risen_at: now, largest };
+        } else if transit + noise < level || now - risen_at > RISE_WITHIN {
+            (self.base, self.climb) = (transit, Climb::at(transit, now));
+        }
+        // Rounds cut a long step unevenly.
+        let [first, second] = self.climb.largest;
+        self.climb.level.saturating_sub(self.base + first * 3 / 2 + second)
+    }
+}
+
+impl Climb {
+    fn at(level: Duration, now: Instant) -> Climb {
+        Climb { level, risen_at: now, ..Climb::default() }
+    }
+}
+
+impl Limit {
+    fn new(rate: f64, now: Instant) -> Limit {
+        Limit { rate, share: 0.0, offered: BTreeMap::new(), shared_at: Instant(0), refused_at: now }
+    }
+
+    /// Finds the share at which the tenants' calls of the last tick would have come to the rate.
+    fn share_out(&mut self, now: Instant) {
+        let span = (now - std::mem::replace(&mut self.shared_at, now)).min(crate::config::TICK);
+        self.offered.retain(|_, counts| {
+            *counts = [counts[1], 0];
+            counts[0] > 0
+        });
+        let mut counts: Vec<u32> = self.offered.values().map(|counts| counts[0]).collect();
+        counts.sort_unstable();
+        let mut left = self.rate * span.as_secs_f64();
+        self.share = left;
+        for (lighter, count) in counts.iter().enumerate() {
+            self.share = left / (counts.len() - lighter) as f64;
+            if f64::from(*count) > self.share {
+                break;
+            }
+            left -= f64::from(*count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+    use crate::map::Hash;
+
+    fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// Offers each tenant's calls, one every so many milliseconds, to a way that carries one every 2 ms.
+    /// Returns the percentage of each that was admitted from `judged_ms` on, and the last queue.
+    fn admitted(gaps_ms: &[u64], far: impl Fn(u64) -> u64, judged_ms: u64) -> (Vec<u64>, usize) {
+        let (mut gate, mut queue, mut flying) = (Gate::default(), VecDeque::new(), Vec::new());
+        let mut counts = vec![[0; 2]; gaps_ms.len()];
+        for at in 0..8000 {
+            let now = Instant(0) + ms(at);
+            for (tenant, _) in gaps_ms.iter().enumerate().filter(|(_, gap)| at % **gap == 0) {
+                let name = format!("t{tenant}").parse().unwrap();
+                let admits = gate.admits(&name, Hash(at).mix(tenant as u64), now);
+                queue.extend(admits.then_some(at));
+                counts[tenant][usize::from(admits)] += u64::from(at >= judged_ms);
+            }
+            if at % 2 == 0 {
+                flying.extend(queue.pop_front().map(|sent| (sent, at + far(at))));
+            }
+            for (sent, _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
+                gate.observe(Some(ms(at - sent)), now);
+            }
+            if at % 100 == 99 {
+                gate.tick(now);
+            }
+        }
+        (
+            counts.iter().map(|[refused, let_in]| let_in * 100 / (refused + let_in)).collect(),
+            queue.len(),
+        )
+    }
+
+    #[test]
+    fn a_flood_gets_what_a_modest_tenant_leaves_and_no_queue_stands() {
+        let (shares, queue) = admitted(&[1, 20], |_| 1, 4000);
+        assert!(
+            (40..50).contains(&shares[0]) && shares[1] == 100 && queue < 50,
+            "{shares:?} {queue}"
+        );
+    }
+
+    #[test]
+    fn a_way_that_is_far_or_jittery_refuses_nothing() {
+        let further = |at| if at > 2000 { 300 } else { 1 };
+        let jittery = |at| further(at) + if at > 2000 { Hash(at).mix(0) % 100 } else { 0 };
+        assert_eq!([admitted(&[3], further, 0).0, admitted(&[3], jittery, 0).0], [[100], [100]]);
+    }
+}
