@@ -71,7 +71,7 @@ impl Order {
     }
 
     /// JSON of exactly `body_bytes`, which differs between calls if it has the room.
-    fn body(&self) -> Bytes {
+    pub fn body(&self) -> Bytes {
         const ITEM: &[u8] = br#",{"id":48213,"name":"a \"b\"","tags":[true,null,-1.5e3]}"#;
         let length = self.body_bytes as usize;
         let tag = self.key.as_ref().map_or(self.id, |key| xxh64(key.as_str().as_bytes(), 0));

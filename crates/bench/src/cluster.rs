@@ -43,6 +43,8 @@ pub struct DescribedNode {
     name: String,
     calls: String,
     control: String,
+    /// Where `torpor-bench floor` listens beside it.
+    floor: Option<String>,
     pid: Option<u32>,
     data: Option<PathBuf>,
     command: Option<Vec<String>>,
@@ -60,12 +62,20 @@ impl Description {
         self.nodes.iter().all(|node| node.local().is_some())
     }
 
-    pub fn entries(&self) -> Result<Arc<Entries>> {
-        let resolve = |address: &str| {
-            let address = address.trim_start_matches(HTTPS);
-            let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
-            found.with_context(|| format!("the address {address:?} is no host and port"))
+    pub fn position(&self, name: &str) -> Option<usize> {
+        self.nodes.iter().position(|node| node.name == name)
+    }
+
+    /// Each node's forwarder, unless the file names none.
+    pub fn floors(&self) -> Result<Option<Vec<SocketAddr>>> {
+        let floor = |DescribedNode { name, floor, .. }: &DescribedNode| {
+            resolve(floor.as_ref().with_context(|| format!("the node {name:?} has no \"floor\""))?)
         };
+        let names_any = self.nodes.iter().any(|node| node.floor.is_some());
+        names_any.then(|| self.nodes.iter().map(floor).collect()).transpose()
+    }
+
+    pub fn entries(&self) -> Result<Arc<Entries>> {
         let entry = |node: &DescribedNode| {
             let (calls, control) = (resolve(&node.calls)?, resolve(&node.control)?);
             let tls = |wanted: bool| wanted.then(|| self.authority.clone());
@@ -83,6 +93,12 @@ impl DescribedNode {
         let command = self.command.as_deref().filter(|command| !command.is_empty())?;
         Some((self.pid.filter(|pid| *pid > 0)?, self.data.as_deref()?, command))
     }
+}
+
+fn resolve(address: &str) -> Result<SocketAddr> {
+    let address = address.trim_start_matches(HTTPS);
+    let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
+    found.with_context(|| format!("the address {address:?} is no host and port"))
 }
 
 fn read_json<T: serde::de::DeserializeOwned>(file: &Path) -> Result<T> {

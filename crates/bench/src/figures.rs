@@ -11,6 +11,7 @@ use torpor_model::{Code, Instant, OutcomeKind};
 
 use crate::changes::Acknowledged;
 use crate::load::Sample;
+use crate::meter::cost::Cost;
 use crate::plan::Plan;
 
 /// Everything that a replay saw.
@@ -29,6 +30,10 @@ pub struct Observed {
     /// Of all Torpor's processes, while the trace played.
     pub cpu: Option<Duration>,
     pub restarted: bool,
+    /// By second. Empty if no meter read the nodes.
+    pub costs: Vec<Cost>,
+    /// The same trace on the floor, with no hop and then with one.
+    pub floors: Vec<Observed>,
 }
 
 /// Milliseconds. JSON has no infinity, so there it is `"inf"`.

@@ -21,6 +21,7 @@ use torpor_model::{Instant, Limits, ServiceId};
 use crate::call::{Dialect, Order, ServerTiming};
 use crate::clock::{self, PreciseTimer};
 use crate::cluster::Entries;
+use crate::floor;
 use crate::plan::Plan;
 use crate::pool::Pool;
 use crate::stalls::Stalls;
@@ -56,6 +57,10 @@ pub struct Load {
     pub dialect: Dialect,
     pub senders: usize,
     pub start: Instant,
+    /// How long each sender stays connected after its last call has ended.
+    pub linger: Duration,
+    /// Takes the calls in place of the cluster.
+    pub floor: Option<floor::Route>,
 }
 
 pub struct Calls {
@@ -68,6 +73,18 @@ pub struct Calls {
 type Batch = Vec<(Order, Sample)>;
 
 impl Load {
+    /// The same calls at the same times, to the floor.
+    pub fn to_floor(&self, route: floor::Route) -> Result<Load> {
+        Ok(Load {
+            trace: self.trace.try_clone()?,
+            plan: self.plan.clone(),
+            entries: self.entries.clone(),
+            dialect: self.dialect.clone(),
+            floor: Some(route),
+            ..*self
+        })
+    }
+
     /// Blocks until every call has ended.
     pub fn run(self) -> Result<Calls> {
         let load = Arc::new(self);
@@ -124,7 +141,7 @@ impl Load {
                 wake: known.is_some_and(|(index, ..)| std::mem::take(&mut dormant[index])),
                 server_timing_ms: ServerTiming::default(),
                 lateness: Duration::ZERO,
-                work: order.work(),
+                work: if self.floor.is_some() { Duration::ZERO } else { order.work() },
             };
             batches[id as usize % queues.len()].push((order, sample));
             id += 1;
@@ -142,8 +159,9 @@ impl Load {
         mut batches: mpsc::Receiver<Batch>,
     ) -> Result<(Vec<(Call, Sample)>, Delays)> {
         let timer = PreciseTimer::new()?;
+        let caller = Caller::new(self.entries.clone(), self.dialect.clone(), self.senders);
         let caller =
-            Arc::new(Caller::new(self.entries.clone(), self.dialect.clone(), self.senders));
+            Arc::new(Caller { floor: self.floor.clone().map(floor::Client::new), ..caller });
         let mut ended = Vec::with_capacity(self.plan.calls as usize / self.senders + 1);
         let mut in_flight = JoinSet::new();
         while let Some(batch) = batches.recv().await {
@@ -163,6 +181,7 @@ impl Load {
             }
         }
         ended.extend(in_flight.join_all().await);
+        tokio::time::sleep(self.linger).await;
         Ok((ended, caller.take_delays()))
     }
 }
@@ -173,6 +192,7 @@ pub struct Caller {
     dialect: Dialect,
     /// Each node has its own bound, so that a frozen one cannot take the others' descriptors.
     nodes: Vec<(Arc<Pool>, Semaphore)>,
+    floor: Option<floor::Client>,
     stalls: Arc<Stalls>,
     delays: Mutex<Delays>,
 }
@@ -190,7 +210,7 @@ impl Caller {
             )
         });
         let (stalls, delays) = (Stalls::watch(), Mutex::default());
-        Caller { nodes: nodes.collect(), entries, dialect, stalls, delays }
+        Caller { nodes: nodes.collect(), entries, dialect, floor: None, stalls, delays }
     }
 
     /// How long this thread held up each call that has ended.
@@ -207,6 +227,9 @@ impl Caller {
         let (request, hash) = self.dialect.request(&order);
         let (mut start, mut timing) = (clock::now(), ServerTiming::default());
         let exchange = async {
+            if let Some(floor) = &self.floor {
+                return floor.call(entry, &order).await.ok();
+            }
             let Ok(_slot) = slots.try_acquire() else { return Some(Ending::HungUp) };
             let connection = pool.connect().await.ok()?;
             start = clock::now();

@@ -9,6 +9,7 @@ mod component;
 mod control;
 mod disk;
 mod figures;
+mod floor;
 mod generate;
 mod interpreter;
 mod languages;
@@ -16,6 +17,7 @@ mod load;
 mod marked;
 #[path = "../guest/src/marks.rs"]
 mod marks;
+mod meter;
 #[cfg(test)]
 mod mock;
 mod node;
@@ -54,6 +56,8 @@ enum Command {
     Generate(generate::Options),
     /// Replay a trace and check every answer. Exits with 0 only if every promise held
     Replay(replay::Options),
+    /// Beside a node on another machine: forward the calls of `replay --floor`, and meter the node
+    Floor(floor::Options),
     /// Add up the timelines of replays that ran side by side
     Sum(timeline::Options),
     /// Play named loads, check every answer, and state each target as met or missed
@@ -74,6 +78,7 @@ fn main() -> ExitCode {
     let held = match Command::parse() {
         Command::Generate(options) => generate::run(&options).map(|()| true),
         Command::Replay(options) => replay::run(&options),
+        Command::Floor(options) => floor::run(&options).map(|()| true),
         Command::Sum(options) => timeline::run(&options).map(|()| true),
         Command::Interpreter(options) => interpreter::run(&options).map(|()| true),
         Command::Scenario(options) => scenario::run(&options),

@@ -15,7 +15,7 @@ const DEPLOY_SIZE_KB: u32 = 100;
 /// Leaves room for a component to come out a little larger than asked.
 const SIZE_KB_MAX: u32 = (COMPONENT_BYTES_MAX / 1024) as u32 / 16 * 15;
 /// A call's body may be over Torpor's limit, to see it refused.
-const CALL_BODY_BYTES_MAX: u32 = 2 * BODY_BYTES_MAX as u32;
+pub const CALL_BODY_BYTES_MAX: u32 = 2 * BODY_BYTES_MAX as u32;
 const AT_US_MAX: u64 = 7 * 24 * 3600 * 1_000_000;
 
 #[derive(Debug, Default)]

@@ -61,13 +61,7 @@ impl Process {
 
     /// This process and then its descendants. Empty once it has exited.
     pub fn tree(&self) -> Result<Vec<Stat>> {
-        let all = all_processes()?.filter_map(|process| process.ok()?.stat().ok());
-        let (mut tree, mut rest): (Vec<_>, Vec<_>) = all.partition(|it| it.pid == self.pid as i32);
-        let mut visited = 0;
-        while let Some(parent) = tree.get(visited).map(|stat| stat.pid) {
-            tree.extend(rest.extract_if(.., |stat| stat.ppid == parent));
-            visited += 1;
-        }
+        let tree = tree(self.pid as i32, &all()?);
         Ok(if self.has_exited() { Vec::new() } else { tree })
     }
 
@@ -109,11 +103,9 @@ impl Process {
         Ok(())
     }
 
-    /// What the tree has used so far, children that it has reaped included.
+    /// What the tree has used so far.
     pub fn cpu(&self) -> Result<Duration> {
-        let ticks = |it: &Stat| it.utime + it.stime + (it.cutime + it.cstime) as u64;
-        let ticks: u64 = self.tree()?.iter().map(ticks).sum();
-        Ok(Duration::from_secs(ticks) / procfs::ticks_per_second() as u32)
+        Ok(cpu(&self.tree()?))
     }
 
     /// What the tree has in memory, with each shared page counted once.
@@ -125,6 +117,27 @@ impl Process {
         };
         self.tree()?.iter().map(share).sum()
     }
+}
+
+pub fn all() -> Result<Vec<Stat>> {
+    Ok(all_processes()?.filter_map(|process| process.ok()?.stat().ok()).collect())
+}
+
+/// The root and then its descendants.
+pub fn tree(root: i32, all: &[Stat]) -> Vec<Stat> {
+    let (mut tree, mut rest): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.pid == root);
+    let mut visited = 0;
+    while let Some(parent) = tree.get(visited).map(|stat| stat.pid) {
+        tree.extend(rest.extract_if(.., |stat| stat.ppid == parent));
+        visited += 1;
+    }
+    tree.into_iter().cloned().collect()
+}
+
+/// What these processes have used so far, with the children that they have reaped.
+pub fn cpu(processes: &[Stat]) -> Duration {
+    let ticks = |it: &Stat| it.utime + it.stime + (it.cutime + it.cstime) as u64;
+    Duration::from_secs(processes.iter().map(ticks).sum()) / procfs::ticks_per_second() as u32
 }
 
 /// The first `count` of these cores, and the others. With no others, all of them twice.

@@ -19,7 +19,7 @@ pub fn run_until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result
 
 /// Raises the limit, and grows the kernel's table now: growing it stalls every thread that opens
 /// a connection for milliseconds.
-fn reserve_descriptors() -> Result<()> {
+pub fn reserve_descriptors() -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let usable = maximum.unwrap_or(u64::MAX).min(DESCRIPTORS_MAX);
     setrlimit(Resource::Nofile, Rlimit { current: Some(usable), maximum })?;

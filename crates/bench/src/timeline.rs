@@ -10,9 +10,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use torpor_model::Instant;
 
-use crate::figures::{Graded, Ms};
+use crate::figures::{Graded, Ms, Observed};
+use crate::meter::cost::{Cost, Rates};
 
 const INFINITE_US: u64 = u64::MAX;
 
@@ -26,9 +26,28 @@ pub struct Options {
     rows: Vec<u64>,
 }
 
+/// What took a trace's calls.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    FloorNoHop,
+    FloorOneHop,
+    Cluster,
+}
+
+impl Subject {
+    pub fn name(self) -> &'static str {
+        match self {
+            Subject::FloorNoHop => "the floor with no hop",
+            Subject::FloorOneHop => "the floor with one hop",
+            Subject::Cluster => "the cluster",
+        }
+    }
+}
+
 /// By the second in which calls were due.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Timeline(BTreeMap<u64, Period>);
+pub struct Timeline(BTreeMap<Subject, BTreeMap<u64, Period>>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Period {
@@ -38,6 +57,8 @@ struct Period {
     /// Not in the two above.
     keyed: Overheads,
     lateness: Overheads,
+    /// Of all load tools' calls together, so it adds up over seconds but not over tools.
+    cost: Option<Cost>,
 }
 
 /// Counts, by microseconds.
@@ -45,8 +66,11 @@ struct Period {
 struct Overheads(BTreeMap<u64, u64>);
 
 impl Timeline {
-    pub fn new(start: Instant, graded: &[Graded]) -> Timeline {
-        let mut seconds = BTreeMap::<_, Period>::new();
+    pub fn record(&mut self, subject: Subject, observed: &Observed, graded: &[Graded]) {
+        let (start, seconds) = (observed.start, self.0.entry(subject).or_default());
+        for (second, cost) in (0..).zip(&observed.costs) {
+            seconds.entry(second).or_default().cost = Some(*cost);
+        }
         for it in graded {
             let period = seconds.entry((it.sample.scheduled - start).as_secs()).or_default();
             *period.outcomes.entry(it.outcome().into()).or_default() += 1;
@@ -58,7 +82,6 @@ impl Timeline {
             };
             it.overhead().into_iter().for_each(|overhead| overheads.count(overhead));
         }
-        Timeline(seconds)
     }
 
     pub fn write(&self, file: File) -> Result<()> {
@@ -70,18 +93,26 @@ impl Timeline {
 
 /// `torpor-bench sum`.
 pub fn run(options: &Options) -> Result<()> {
-    let mut rows = BTreeMap::<u64, Period>::new();
+    let mut seconds = BTreeMap::<(Subject, u64), Period>::new();
     for path in &options.files {
         let read = || anyhow::Ok(serde_json::from_reader(BufReader::new(File::open(path)?))?);
-        let Timeline(seconds) = read().with_context(|| format!("the timeline {path:?}"))?;
-        for (second, period) in seconds {
-            let from = options.rows.iter().filter(|from| **from <= second).max();
-            rows.entry(from.copied().unwrap_or(0)).or_default().add(period);
+        let Timeline(subjects) = read().with_context(|| format!("the timeline {path:?}"))?;
+        for (subject, periods) in subjects {
+            for (second, period) in periods {
+                seconds.entry((subject, second)).or_default().add(period);
+            }
         }
     }
+    let mut rows = BTreeMap::<(u64, Subject), (Period, Vec<Cost>)>::new();
+    for ((subject, second), period) in seconds {
+        let from = options.rows.iter().filter(|from| **from <= second).max();
+        let (row, costs) = rows.entry((from.copied().unwrap_or(0), subject)).or_default();
+        costs.extend(period.cost);
+        row.add(period);
+    }
     let mut out = std::io::stdout().lock();
-    for (from, Period { outcomes, wake, warm, keyed, lateness }) in rows {
-        writeln!(out, "from second {from}: {outcomes:?}")?;
+    for ((from, subject), (Period { outcomes, wake, warm, keyed, lateness, .. }, costs)) in rows {
+        writeln!(out, "from second {from}, {}: {outcomes:?}", subject.name())?;
         writeln!(out, "  milliseconds     count    good %       p50       p99     p99.9")?;
         for (name, it) in [("wake", wake), ("warm", warm), ("keyed", keyed), ("lateness", lateness)]
         {
@@ -91,6 +122,9 @@ pub fn run(options: &Options) -> Result<()> {
             write!(out, "  {name:12}{total:10}{:10.3}", good as f64 / 1e3)?;
             [500, 990, 999].iter().try_for_each(|at| write!(out, "{:10.2}", it.rank(*at).0))?;
             writeln!(out)?;
+        }
+        if let Some(rates) = Rates::new(costs.into_iter(), outcomes.values().sum()) {
+            write!(out, "{rates}")?;
         }
     }
     Ok(())
@@ -103,6 +137,7 @@ impl Period {
         add(&mut self.warm.0, other.warm.0);
         add(&mut self.keyed.0, other.keyed.0);
         add(&mut self.lateness.0, other.lateness.0);
+        self.cost = self.cost.or(other.cost);
     }
 }
 

@@ -147,6 +147,24 @@ fn a_deleted_service_is_gone_and_the_timeline_adds_up() {
 }
 
 #[test]
+fn the_floor_takes_the_same_calls_and_each_part_is_metered() {
+    let mut lines = services(2);
+    lines.extend((0..300).map(|index| call(index * 10, KINDS[index as usize % 2], 30_000)));
+    let report = report(&replay(&lines, &["--nodes=2", "--floor"]).0);
+    let [no_hop, one_hop] = ["floor_no_hop", "floor_one_hop"].map(|it| &report["floors"][it]);
+    for floor in [no_hop, one_hop] {
+        assert_eq!(floor["outcomes"], json!({"success": 300}));
+        assert_eq!(floor["wake_overhead_ms"]["count"], 2);
+    }
+    // A busy machine puts many calls into one segment, so only their presence is certain.
+    for figures in [no_hop, one_hop, &report] {
+        assert!(figures["cost"]["processes"]["segments_per_call"].as_f64().unwrap() > 0.0);
+        assert!(figures["cost"]["machines"].is_null());
+    }
+    assert!(report["cost"]["processes"]["cpu_us_per_call"].as_f64().unwrap() > 0.0);
+}
+
+#[test]
 fn a_bad_trace_or_binary_is_named_and_leaves_nothing() {
     let error = |lines: &[Value], torpor| {
         let (output, _) = replay(lines, &["--nodes=1", "--torpor", torpor]);

@@ -1,5 +1,6 @@
 //! `torpor-bench replay`: sets a cluster up, plays a trace on it, audits it and judges the history.
 
+mod instruments;
 mod options;
 
 use std::fs::File;
@@ -18,6 +19,7 @@ use torpor_check::Delay;
 use torpor_check::history::Record;
 use torpor_model::Limits;
 
+use self::instruments::{Instruments, LINGER};
 pub use self::options::{Options, up_command};
 use crate::audit::Audit;
 use crate::call::Dialect;
@@ -90,7 +92,7 @@ async fn observe(
 ) -> Result<Observed> {
     let (mut cluster, described) = options.open(described, plan).await?;
     let (entries, borrowed) = (described.entries()?, options.cluster.is_some());
-    let control = Arc::new(Control::new(entries.clone(), described.token));
+    let control = Arc::new(Control::new(entries.clone(), described.token.clone()));
     let (mut changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
     changer.own_code_every = options.own_code_every;
     changer.languages = options.languages.clone();
@@ -117,25 +119,31 @@ async fn observe(
         settle().await.context("after the restart")?;
     }
 
+    let instruments = Instruments::open(&described, &entries, options.floor).await?;
     if options.hold {
         let mut release = signal(SignalKind::user_defined1())?;
         eprintln!("waiting for SIGUSR1 to process {}", std::process::id());
         release.recv().await;
     }
 
-    eprintln!("replaying {} calls over {:.1?}", plan.calls, plan.duration);
-    let outages = options.outside_faults.then(|| Outages::watch(&entries));
-    let cpu_before = cluster.cpu()?;
-    let start = clock::now() + LEAD_TIME;
-    control.expect_faults_until(start + plan.duration);
-    let load = Load {
+    let first_start = clock::now() + LEAD_TIME;
+    let mut load = Load {
         trace,
         plan: plan.clone(),
         entries: entries.clone(),
         dialect: dialect.clone(),
         senders: options.senders(plan),
-        start,
+        start: first_start,
+        linger: LINGER,
+        floor: None,
     };
+    let mut floors =
+        if options.floor { instruments.play_floor(&mut load).await? } else { Vec::new() };
+
+    eprintln!("replaying {} calls over {:.1?}", plan.calls, plan.duration);
+    let outages = options.outside_faults.then(|| Outages::watch(&entries));
+    let (start, cpu_before) = (load.start, cluster.cpu()?);
+    control.expect_faults_until(start + plan.duration);
     let around = Surroundings { entries: &entries, control: &control, network: &network };
     let over = Arc::new(AtomicBool::new(false));
     let resizing = options.start_resizing(&cluster, &entries, over.clone())?;
@@ -152,6 +160,12 @@ async fn observe(
     problems.extend(resized.and_then(Result::err));
     let cpu = cluster.cpu()?.zip(cpu_before).map(|(after, before)| after.saturating_sub(before));
     let Calls { mut records, samples, mut delays } = calls;
+
+    let metered = instruments.metered_since(first_start).await?;
+    let costs = metered.costs(start, plan.duration, |it| it.nodes);
+    for floor in &mut floors {
+        floor.costs = metered.costs(floor.start, plan.duration, |it| it.forwarders);
+    }
 
     eprintln!("auditing");
     problems.extend(settle().await.context("after the trace").err());
@@ -175,7 +189,19 @@ async fn observe(
         problems.append(&mut node.crashes);
     }
     let acknowledged = log.acknowledged;
-    Ok(Observed { records, samples, delays, acknowledged, problems, start, set_up, cpu, restarted })
+    Ok(Observed {
+        records,
+        samples,
+        delays,
+        acknowledged,
+        problems,
+        start,
+        set_up,
+        cpu,
+        restarted,
+        costs,
+        floors,
+    })
 }
 
 /// Each node's faults get a thread, so that a slow one delays neither another nor a change.

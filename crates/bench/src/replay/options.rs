@@ -61,12 +61,15 @@ pub struct Options {
     /// Put the cluster's data and logs in this new folder, and keep them
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     keep: Option<PathBuf>,
-    /// Leave the nodes' processes alone: no cold restart, no faults, no CPU figure
+    /// Leave the nodes' processes alone: no cold restart, no faults
     #[arg(long, conflicts_with = "nodes")]
     no_restart: bool,
     /// Somebody else injects faults, so probe the nodes to learn when each is unwell. Implies --no-restart
     #[arg(long, conflicts_with = "nodes")]
     pub(super) outside_faults: bool,
+    /// First play the trace on bare forwarders, with no hop and with one, and report those too
+    #[arg(long)]
+    pub(super) floor: bool,
     /// After the set-up, wait for SIGUSR1, so that several replays can begin together
     #[arg(long)]
     pub(super) hold: bool,

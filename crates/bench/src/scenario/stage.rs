@@ -156,6 +156,8 @@ impl<'a> Stage<'a> {
             dialect: Dialect::local(self.options.protocol),
             senders: senders(phase).min(self.sender_cores.count() as usize),
             start,
+            linger: Duration::ZERO,
+            floor: None,
         };
         let cores = self.sender_cores;
         let send = move || sched_setaffinity(None, &cores).map(|()| load.run());
