@@ -1,8 +1,8 @@
 //! A node's share of a tenant's quota on concurrent calls, and what it does with one more call.
 //!
 //! Only a share that is fresh, and that the leader has capped, refuses. Past any other, a call waits
-//! while the node asks for more. Each such ask admits a call or ends in a cap, and a cap is renewed
-//! at a fixed pace, so a flood causes no asks.
+//! while the node asks for more. Each such ask admits a call or ends in a cap. While calls keep coming, a
+//! cap is renewed at a fixed pace, so a flood causes no asks. A *lull* ends it.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::config::TICK;
 pub(crate) const BURST_CALLS: u64 = 4;
 /// Short calls come and go, so a node counts as wanting the most that it has wanted in this time.
 const PEAK_LASTS: Duration = TICK.saturating_mul(2);
+/// Once no call has come for this long, the node wants only those that run, and asks before it refuses.
+pub(super) const LULL: Duration = Duration::from_millis(25);
 
 /// What a node tells the tenant's leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,16 +68,22 @@ impl Share {
 pub(super) struct Peak {
     calls: u64,
     at: Instant,
+    last_came: Instant,
 }
 
 impl Peak {
     pub fn get(&self, now: Instant) -> u64 {
-        if now - self.at < PEAK_LASTS { self.calls } else { 0 }
+        if now - self.at < PEAK_LASTS && !self.is_lull(now) { self.calls } else { 0 }
+    }
+
+    pub fn is_lull(&self, now: Instant) -> bool {
+        now - self.last_came >= LULL
     }
 
     pub fn raise(&mut self, calls: u64, now: Instant) {
         if calls >= self.get(now) {
-            *self = Peak { calls, at: now };
+            (self.calls, self.at) = (calls, now);
         }
+        self.last_came = now;
     }
 }

@@ -15,7 +15,7 @@ use torpor_model::{Instant, Name};
 
 use super::Purpose;
 use super::key_value::{Basis, Write};
-use super::share::{BURST_CALLS, Demand, Peak, Share, Verdict};
+use super::share::{BURST_CALLS, Demand, LULL, Peak, Share, Verdict};
 use crate::config::shrink;
 use crate::io::{Io, Signal};
 use crate::map::Hash;
@@ -87,6 +87,8 @@ struct Known {
     learned: Option<Instant>,
     /// Whether that ask was answered. If not, `standing` is older, or only the usual one.
     answered: bool,
+    /// As of the last tick, or the last call that came or ended.
+    running: u64,
     peak: Peak,
     /// While an ask is open: the writes that wait for it.
     asking: Option<Vec<Write>>,
@@ -117,6 +119,15 @@ impl Known {
         let (share, asked) = (self.standing.share, self.asked);
         share.zip(asked).map_or(0, |(share, (_, demand))| demand.wanted.min(share.calls))
     }
+
+    /// Other nodes may want what this one has stopped using. While calls keep coming, their number
+    /// varies too much to follow it closely.
+    fn gives_back(&self, now: Instant) -> bool {
+        match self.peak.is_lull(now) {
+            true => 16 * self.running < 15 * self.held(),
+            false => 2 * self.running.max(self.peak.get(now)) < self.held(),
+        }
+    }
 }
 
 impl Standings {
@@ -129,6 +140,7 @@ impl Standings {
                 asked: None,
                 learned: None,
                 answered: false,
+                running: 0,
                 peak: Peak::default(),
                 asking: None,
             }
@@ -167,6 +179,10 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
         is_due = known.needs_refresh(now);
         if let Some(share) = known.standing.share {
             let share = Share { is_capped: share.is_capped || trusts_stale, ..share };
+            // Other nodes' calls may have ended meanwhile.
+            if share.is_capped && known.peak.is_lull(now) && !known.is_younger(LULL, now) {
+                known.fresh_until = now;
+            }
             verdict = share.judge(tenant, running, now < known.fresh_until || trusts_stale);
             // Each call that is refused would have run beside the last.
             if let Verdict::Refuse(_) = verdict {
@@ -174,6 +190,7 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
             }
             known.peak.raise(wanted, now);
         }
+        known.running = running + u64::from(matches!(verdict, Verdict::Admit));
     }
     let is_urgent = matches!(verdict, Verdict::Unsure(_));
     if (is_urgent || is_due && running >= BURST_CALLS) && io.accounts.standings.has_room_for(tenant)
@@ -181,6 +198,21 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
         refresh(tenant, Demand { running, wanted }, is_urgent, io);
     }
     verdict
+}
+
+/// One of the tenant's calls has ended, and its client may send the next to another node.
+pub(crate) fn ended(tenant: &Name, running: impl FnOnce() -> usize, io: &mut Io) {
+    if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
+        known.running = running() as u64;
+        give_back(tenant, io);
+    }
+}
+
+fn give_back(tenant: &Name, io: &mut Io) {
+    let standings = &io.accounts.standings;
+    if standings.known[tenant].gives_back(io.now) && standings.has_room_for(tenant) {
+        refresh(tenant, demand(tenant, io), true, io);
+    }
 }
 
 /// Whether an ask is open to a leader that has answered the last one.
@@ -197,17 +229,17 @@ pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mu
     let lasting = earlier.into_keys().filter(|tenant| standings.sampled.contains_key(tenant));
     for tenant in lasting.chain(standings.holding.iter().cloned()).collect::<BTreeSet<_>>() {
         if io.accounts.standings.has_room_for(&tenant) {
-            let demand = sampled_demand(&tenant, io);
+            let running = io.accounts.standings.sampled.get(&tenant).copied().unwrap_or(0);
             let known = io.accounts.standings.entry(&tenant, io.now);
-            // Other nodes may want what this one has stopped using.
-            let gives_back = 2 * demand.wanted.max(known.peak.get(io.now)) < known.held();
-            refresh(&tenant, demand, gives_back, io);
+            known.running = running;
+            let gives_back = known.gives_back(io.now);
+            refresh(&tenant, demand(&tenant, io), gives_back, io);
         }
     }
 }
 
-fn sampled_demand(tenant: &Name, io: &Io) -> Demand {
-    let running = io.accounts.standings.sampled.get(tenant).copied().unwrap_or(0);
+fn demand(tenant: &Name, io: &Io) -> Demand {
+    let running = io.accounts.standings.known.get(tenant).map_or(0, |known| known.running);
     Demand { running, wanted: running }
 }
 
@@ -218,6 +250,7 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
         return;
     }
     calls.wanted = calls.wanted.max(known.peak.get(io.now));
+    known.running = calls.running;
     (known.asking, known.asked) = (Some(Vec::new()), Some((io.now, calls)));
     if let Some(share) = &mut known.standing.share {
         share.is_capped &= calls.wanted > 0;
@@ -235,7 +268,7 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
 pub(super) fn send_under_quota(write: Write, refused: bool, io: &mut Io) {
     let tenant = write.tenant().clone();
     let is_urgent = refused && io.accounts.standings.entry(&tenant, io.now).fresh_until <= io.now;
-    refresh(&tenant, sampled_demand(&tenant, io), is_urgent, io);
+    refresh(&tenant, demand(&tenant, io), is_urgent, io);
     let known = io.accounts.standings.entry(&tenant, io.now);
     let waits = is_urgent || !known.is_younger(TRUSTED_FOR, io.now);
     match known.asking.as_mut().filter(|_| waits) {
@@ -250,14 +283,14 @@ pub(crate) fn of_storage(tenant: &Name, io: &mut Io) -> Option<(Standing, bool)>
     let known = io.accounts.standings.known.get(tenant)?;
     known.standing.storage_bytes?;
     let (standing, is_stale) = (known.standing, matches!(known.basis(io.now), Basis::Stale));
-    refresh(tenant, sampled_demand(tenant, io), false, io);
+    refresh(tenant, demand(tenant, io), false, io);
     Some((standing, is_stale))
 }
 
 /// The tenant stores much more than it did, so even a quota that was set just now must bind it.
 pub(crate) fn grew(tenant: &Name, io: &mut Io) {
     if io.accounts.standings.has_room_for(tenant) {
-        refresh(tenant, sampled_demand(tenant, io), true, io);
+        refresh(tenant, demand(tenant, io), true, io);
     }
 }
 
@@ -280,4 +313,5 @@ pub(super) fn learn(tenant: &Name, found: Option<Found>, io: &mut Io) {
         io.signal(Signal::Recount(tenant.clone()));
     }
     waiting.into_iter().for_each(|write| write.send(quota_bytes, basis, io));
+    give_back(tenant, io);
 }

@@ -18,6 +18,8 @@ const QUOTA: u64 = 50;
 const CALL: Duration = secs(2);
 /// By then a node has given back what its calls held.
 const GIVING_BACK: Duration = ms(350);
+/// Enough for a burst to start, and for its node to say that it has ended.
+const HANDING_OVER: Duration = ms(60);
 /// What each node may start before it has heard of the flood at the others.
 const UNASKED_CALLS: u64 = 5;
 const FLOOD: Duration = secs(6);
@@ -40,6 +42,28 @@ pub fn play(world: &mut World) -> Script {
         world.run_for(CALL + GIVING_BACK);
     }
     forbid_refusals(world, start, "below the quota")?;
+
+    // One node's calls end, all or some, and another node gets as many right away.
+    for lasting in [0, QUOTA * 3 / 5] {
+        let start = world.now;
+        burst(world, &service, nodes[0], QUOTA - lasting - 2);
+        world.run_for(CALL / 2);
+        burst(world, &service, nodes[0], lasting);
+        world.run_for(CALL / 2 + HANDING_OVER);
+        burst(world, &service, nodes[1], QUOTA - lasting - 5);
+        world.run_for(CALL + GIVING_BACK);
+        forbid_refusals(world, start, "after other calls had ended")?;
+    }
+
+    // A node is capped just before the calls that took the quota end.
+    burst(world, &service, nodes[0], QUOTA);
+    world.run_for(CALL - ms(200));
+    burst(world, &service, nodes[1], 5);
+    world.run_for(ms(200) + HANDING_OVER);
+    let start = world.now;
+    burst(world, &service, nodes[1], 5);
+    world.run_for(CALL + GIVING_BACK);
+    forbid_refusals(world, start, "by a cap whose cause had ended")?;
 
     // The thinner flood takes many asks to reach the quota, each of which admits calls.
     for (each, asks_per_second) in [(1, 4), (20, 2)] {

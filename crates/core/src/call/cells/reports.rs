@@ -13,7 +13,7 @@ use torpor_model::{Code, Outcome, OutcomeKind};
 
 use super::ending::{conclude, reply};
 use super::{Admitted, Answer, Cells, LAPSED, Stage, too_late};
-use crate::accounts::meter;
+use crate::accounts::{meter, standing};
 use crate::config::LEASE;
 use crate::io::Io;
 use crate::lease::RouteLeases;
@@ -96,6 +96,7 @@ impl Cells {
         self.hosts.vacate(host);
         self.callers.vacate(finished.id);
         self.queue.vacate(&service.tenant);
+        standing::ended(&service.tenant, || self.queue.calls_of(&service.tenant), io);
         meter::record(&service, &finished, io);
         if let Some(admitted) = self.take(id, io) {
             self.end_as_reported(host, admitted, finished, leases, io);
