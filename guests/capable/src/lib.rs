@@ -5,7 +5,7 @@
 //! | Command | Does |
 //! |---|---|
 //! | `echo` | Answers with the request's headers, an empty line and the payload |
-//! | `fetch URL [NAME=VALUE]...` | Posts the payload with these headers; answers with the status, the headers, an empty line and the body. The name `wait` sets the timeout in ms, and `method` the method. In 0.3, `transmission=` answers only with how the request's transmission ended. |
+//! | `fetch URL [NAME=VALUE]...` | Posts the payload with these headers; answers with the status, the headers, an empty line and the body. The name `wait` sets the timeout in ms, and `method` the method. In 0.3, `transmission=` answers only with how the request's transmission ended, and `transmission=drop` does so without sending it. |
 //! | `again URL` | The same, but posts the request's whole body |
 //! | `print`, `complain` | Writes the payload to standard output, or to standard error |
 //! | `config [NAME]`, `env NAME` | Reads settings. `leak NAME` prints one. |
@@ -44,7 +44,7 @@ struct Fetch<'a> {
     method: &'a str,
     wait_ns: Option<u64>,
     #[cfg(feature = "p3")]
-    asks_transmission: bool,
+    transmission: Option<&'a str>,
     body: &'a str,
 }
 
@@ -98,7 +98,7 @@ async fn fetch(url: &str, settings: &[&str], body: &str) -> Result<String> {
             "wait" => fetch.wait_ns = Some(value.parse::<u64>().map_err(show)? * 1_000_000),
             "method" => fetch.method = value,
             #[cfg(feature = "p3")]
-            "transmission" => fetch.asks_transmission = true,
+            "transmission" => fetch.transmission = Some(value),
             _ => fetch.headers.push((name.into(), value.into())),
         }
     }

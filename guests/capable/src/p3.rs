@@ -32,8 +32,12 @@ pub async fn fetch(fetch: Fetch<'_>) -> Result<(u16, Headers, Vec<u8>)> {
     request.set_scheme(Some(&if fetch.secure { Scheme::Https } else { Scheme::Http })).unwrap();
     request.set_authority(Some(fetch.authority)).map_err(show)?;
     request.set_path_with_query(Some(fetch.target)).map_err(show)?;
+    if fetch.transmission == Some("drop") {
+        drop(request);
+        return Err(show(transmission.await));
+    }
     let response = wasip3::http::client::send(request).await;
-    if fetch.asks_transmission {
+    if fetch.transmission.is_some() {
         return Err(show((transmission.await, response.err())));
     }
     let response = response.map_err(show)?;

@@ -18,7 +18,8 @@ use torpor_model::host_call::{
 };
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 use torpor_model::{Code, Executed};
-use wasmtime::component::{Accessor, HasData, Linker, Resource};
+use wasmtime::StoreContextMut;
+use wasmtime::component::{Accessor, HasData, Linker, Resource, ResourceType};
 use wasmtime_wasi::TrappableError;
 use wasmtime_wasi_http::p3::bindings::http::client;
 use wasmtime_wasi_http::p3::bindings::http::types::ErrorCode;
@@ -193,13 +194,22 @@ fn may_have_been_sent(code: &ErrorCode) -> bool {
     )
 }
 
-/// Replaces the `send` of 0.3. Wasmtime's own tells a request's maker that it was transmitted,
-/// whatever the error.
+/// Replaces the `send` of 0.3, and the drop of a request. Wasmtime's own tell a request's maker that
+/// it was transmitted, whatever became of it.
 pub(super) fn link(linker: &mut Linker<State>) -> wasmtime::Result<()> {
     if linker.engine().get_concurrency_support() {
         client::add_to_linker::<State, Client>(linker.allow_shadowing(true), State::http)?;
+        let request = ResourceType::host::<p3::Request>();
+        linker.instance("wasi:http/types@0.3.0")?.resource("request", request, drop_request)?;
     }
     Ok(())
+}
+
+fn drop_request(mut store: StoreContextMut<State>, request: u32) -> wasmtime::Result<()> {
+    let request = store.data_mut().table.delete(Resource::<p3::Request>::new_own(request))?;
+    let unsent = async { Err(Error::InternalError(Some("the request was dropped unsent".into()))) };
+    // A request need not be fit to send, so only a trap counts.
+    request.into_http(store, unsent).map(drop).or_else(|error| error.downcast().map(drop))
 }
 
 struct Client;

@@ -183,4 +183,6 @@ fn a_transmission_fails_exactly_when_nothing_was_sent() {
     assert_eq!(ends(&origin.url, ""), "error: (Ok(()), None)");
     let hung_up = "error: (Ok(()), Some(ErrorCode::HttpResponseIncomplete))";
     assert_eq!(ends(&origin.url, "hang-up"), hung_up);
+    let dropped = result(&cluster, "p3", &format!("fetch {}/ transmission=drop\nhi", origin.url));
+    assert!(dropped.starts_with("error: Err(ErrorCode::InternalError("), "{dropped}");
 }
