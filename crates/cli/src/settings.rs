@@ -98,8 +98,9 @@ impl Settings {
         };
         let listed = Address::controls(&file)?;
         let servers = if self.server.is_empty() { &listed } else { &self.server };
+        let authority = Authority::of_members(&path, &file);
         match servers.iter().all(|server| listed.contains(server)) {
-            true => client(servers, token.or(Some(file.token)), Authority::beside(&path)),
+            true => client(servers, token.or(Some(file.token)), authority),
             false => client(servers, token, Authority::System),
         }
     }

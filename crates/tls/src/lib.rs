@@ -2,6 +2,7 @@
 //!
 //! A node shows a certificate that its operator installed for the host name, or else its own as a
 //! member. Every member may be given a token, so a client does not care which one it has reached.
+//! A removed member's certificate is as good as before, so a client that knows the members names them.
 
 mod verifier;
 
@@ -16,7 +17,7 @@ use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
-use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, MEMBERS_DOMAIN};
+use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile, MEMBERS_DOMAIN};
 
 use self::verifier::HostOrMember;
 
@@ -37,17 +38,27 @@ pub enum Authority {
     System,
     File(PathBuf),
     /// The cluster's own. A node is asked for its member's certificate, whatever else it has.
-    Cluster(PathBuf),
+    Cluster {
+        file: PathBuf,
+        /// None takes any that ever was one.
+        members: Option<Vec<String>>,
+    },
 }
 
 impl Authority {
     pub fn beside(cluster_file: &Path) -> Authority {
-        Authority::Cluster(cluster_file.with_file_name(AUTHORITY_FILE_NAME))
+        Authority::Cluster { file: cluster_file.with_file_name(AUTHORITY_FILE_NAME), members: None }
+    }
+
+    /// Vouches only for the members that the cluster file at `path` lists.
+    pub fn of_members(path: &Path, listed: &ClusterFile) -> Authority {
+        let members = Some(listed.nodes.iter().map(|node| node.name.clone()).collect());
+        Authority::Cluster { file: path.with_file_name(AUTHORITY_FILE_NAME), members }
     }
 
     fn roots(&self) -> anyhow::Result<RootCertStore> {
         let mut roots = RootCertStore::empty();
-        let (Authority::File(path) | Authority::Cluster(path)) = self else {
+        let (Authority::File(path) | Authority::Cluster { file: path, .. }) = self else {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
             ensure!(!roots.is_empty(), "this system trusts no authority: set TORPOR_CA");
             return Ok(roots);
@@ -90,7 +101,7 @@ impl Dialer {
             .with_no_client_auth();
         config.alpn_protocols = vec![protocol.into()];
         let name = match authority {
-            Authority::Cluster(_) => MEMBERS_DOMAIN.try_into()?,
+            Authority::Cluster { .. } => MEMBERS_DOMAIN.try_into()?,
             _ => host,
         };
         Ok(Dialer { connector: Arc::new(config).into(), name })

@@ -21,6 +21,7 @@ pub(crate) struct HostOrMember {
     hosts: Arc<WebPkiServerVerifier>,
     /// None if no cluster's authority was named.
     members: Option<Arc<WebPkiServerVerifier>>,
+    listed: Option<Vec<String>>,
 }
 
 fn is_of_cluster(root: &TrustAnchor) -> bool {
@@ -28,11 +29,14 @@ fn is_of_cluster(root: &TrustAnchor) -> bool {
     root.subject.windows(prefix.len()).any(|text| text == prefix)
 }
 
-fn member_named_by(certificate: &CertificateDer) -> Option<ServerName<'static>> {
+/// A member's name, and the name `MEMBER.CLUSTER_ID.torpor.internal` that it is taken from.
+fn member_named_by(certificate: &CertificateDer) -> Option<(String, ServerName<'static>)> {
     let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let is_member =
-        |name: &&str| name.strip_suffix(MEMBERS_DOMAIN).is_some_and(|it| it.ends_with('.'));
-    parsed.valid_dns_names().find(is_member)?.to_owned().try_into().ok()
+    parsed.valid_dns_names().find_map(|name| {
+        let labels = name.strip_suffix(MEMBERS_DOMAIN)?.strip_suffix('.')?;
+        let (member, _cluster) = labels.split_once('.').filter(|(_, it)| !it.contains('.'))?;
+        Some((member.to_owned(), name.to_owned().try_into().ok()?))
+    })
 }
 
 impl HostOrMember {
@@ -49,7 +53,11 @@ impl HostOrMember {
             roots.roots.iter().filter(|root| is_of_cluster(root)).cloned().collect();
         let has_members = *authority != Authority::System && !clusters.is_empty();
         let members = has_members.then(|| verifier(clusters)).transpose()?;
-        Ok(HostOrMember { host, hosts: verifier(roots)?, members })
+        let listed = match authority {
+            Authority::Cluster { members, .. } => members.clone(),
+            Authority::System | Authority::File(_) => None,
+        };
+        Ok(HostOrMember { host, hosts: verifier(roots)?, members, listed })
     }
 }
 
@@ -63,13 +71,19 @@ impl ServerCertVerifier for HostOrMember {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let as_member = self.members.as_ref().and_then(|members| {
-            let (name, at) = (member_named_by(certificate)?, MEMBERS_VALID_AT);
-            let at = UnixTime::since_unix_epoch(at);
-            members.verify_server_cert(certificate, &[], &name, ocsp, at).ok()
+            let (member, name) = member_named_by(certificate)?;
+            let at = UnixTime::since_unix_epoch(MEMBERS_VALID_AT);
+            Some((member, members.verify_server_cert(certificate, &[], &name, ocsp, at).ok()?))
         });
-        let as_host =
-            || self.hosts.verify_server_cert(certificate, intermediates, &self.host, ocsp, now);
-        as_member.map_or_else(as_host, Ok)
+        match as_member {
+            Some((member, _)) if self.listed.as_ref().is_some_and(|it| !it.contains(&member)) => {
+                Err(Error::General(format!("{member} is no member that the cluster file lists")))
+            }
+            Some((_, verified)) => Ok(verified),
+            None => {
+                self.hosts.verify_server_cert(certificate, intermediates, &self.host, ocsp, now)
+            }
+        }
     }
 
     fn verify_tls12_signature(

@@ -11,6 +11,7 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use crate::harness::{Cluster, run, wait_until};
+use crate::members::{invite, join};
 
 const HOST: &str = "hello.default.localhost";
 
@@ -76,6 +77,20 @@ fn the_command_verifies_a_node_by_its_clusters_authority_or_by_the_one_that_it_i
         list(".torpor/ca.pem").fails(3, "TLS failed");
         cluster.cli(&["list", "--server", &server]).ok();
     }
+}
+
+#[test]
+fn a_removed_member_at_another_members_address_is_not_given_the_token() {
+    let mut cluster = Cluster::start(1);
+    let token = invite(&cluster, "gone", "127.0.0.2");
+    let gone = join(&mut cluster, "gone", &token);
+    cluster.cli(&["node", "remove", "gone"]).ok();
+
+    let mut file = cluster.file.clone();
+    file.nodes[0].control = format!("https://{}", file.nodes.remove(gone).control);
+    fs::write(cluster.path(".torpor/moved.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+    let status = cluster.cli(&["cluster", "status", "--cluster", ".torpor/moved.json"]);
+    status.fails(3, "gone is no member");
 }
 
 #[test]

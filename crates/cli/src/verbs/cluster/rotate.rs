@@ -137,7 +137,7 @@ impl Nodes<'_> {
     ) -> anyhow::Result<T> {
         let nodes = self.file.nodes.iter().filter(|it| it.name == member);
         let servers = nodes.map(|node| node.control.parse::<Address>());
-        let trusting = |it: Address| it.trusting(&Authority::beside(self.path));
+        let trusting = |it: Address| it.trusting(&Authority::of_members(self.path, &self.file));
         let servers = servers.map(|it| it.map(trusting)).collect::<Result<Vec<_>, _>>()?;
         ensure!(!servers.is_empty(), "{} does not list it", self.path.display());
         let client = |token: &str| Client::new(servers.clone(), Some(token.into()));
