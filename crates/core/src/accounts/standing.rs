@@ -277,14 +277,19 @@ pub(super) fn send_under_quota(write: Write, refused: bool, io: &mut Io) {
     }
 }
 
-/// What a shard that this node leads goes by, and whether that is too old to refuse anything. None if the
-/// tenant is not known to have a quota on storage.
-pub(crate) fn of_storage(tenant: &Name, io: &mut Io) -> Option<(Standing, bool)> {
+/// What a shard that this node leads goes by: the fresh standing of a tenant with a quota on storage.
+pub(crate) fn of_storage(tenant: &Name, io: &mut Io) -> Option<Standing> {
     let known = io.accounts.standings.known.get(tenant)?;
     known.standing.storage_bytes?;
-    let (standing, is_stale) = (known.standing, matches!(known.basis(io.now), Basis::Stale));
+    let fresh = (io.now < known.fresh_until).then_some(known.standing);
     refresh(tenant, demand(tenant, io), false, io);
-    Some((standing, is_stale))
+    fresh
+}
+
+/// Whether the tenant's storage was full too long ago to go by, and its leader will soon say again.
+pub(crate) fn was_full(tenant: &Name, io: &mut Io) -> bool {
+    let known = io.accounts.standings.known.get(tenant);
+    known.is_some_and(|it| it.standing.is_full && it.answered) && of_storage(tenant, io).is_none()
 }
 
 /// The tenant stores much more than it did, so even a quota that was set just now must bind it.

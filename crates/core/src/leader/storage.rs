@@ -68,8 +68,7 @@ impl Storage {
     /// Whether a claim must be sent again later, because its tenant's storage was full some time ago.
     pub fn defers(op: &Op, io: &mut Io) -> bool {
         let Op::Command(Command::Begin(begin), _) = op else { return false };
-        let standing = standing::of_storage(&begin.service.tenant, io);
-        standing.is_some_and(|(standing, is_stale)| standing.is_full && is_stale)
+        standing::was_full(&begin.service.tenant, io)
     }
 
     /// Tells the tenants' books what an entry changed, and learns the quotas of those that grow.
@@ -87,8 +86,7 @@ impl Storage {
     /// The limit for a command that is about to be proposed.
     pub fn admit(&mut self, command: &Command, io: &mut Io) -> Option<Limit> {
         let tenant = command.growing_tenant()?;
-        let fresh = standing::of_storage(tenant, io).filter(|(_, is_stale)| !is_stale);
-        let quota = fresh.and_then(|(standing, _)| match command {
+        let quota = standing::of_storage(tenant, io).and_then(|standing| match command {
             // All else has been held to the tenant's book by its sender.
             Command::Begin(_) if standing.is_full => Some(Limit::Quota(0)),
             _ => standing.storage_bytes.map(Limit::Quota),
