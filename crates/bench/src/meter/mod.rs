@@ -9,11 +9,12 @@ mod sockets;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use procfs::process::{FDTarget, Process, Stat};
+use procfs::process::Stat;
 use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -67,7 +68,7 @@ impl Meter {
         Ok(meter)
     }
 
-    pub fn read(&self) -> Result<()> {
+    fn read(&self) -> Result<()> {
         self.0.lock().expect("no holder panics").read()
     }
 
@@ -161,9 +162,12 @@ impl Server {
 
 /// Their inodes. There are none for a process that has ended, or that is another user's.
 fn sockets_of(process: &Stat) -> Vec<u64> {
-    let descriptors = Process::new(process.pid).and_then(|it| it.fd()).into_iter().flatten();
-    let inode = |target| if let FDTarget::Socket(inode) = target { Some(inode) } else { None };
-    descriptors.filter_map(|it| inode(it.ok()?.target)).collect()
+    // `procfs` takes several system calls for each descriptor, and a node has hundreds.
+    let descriptors = std::fs::read_dir(format!("/proc/{}/fd", process.pid)).into_iter().flatten();
+    let inode = |target: PathBuf| {
+        target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+    };
+    descriptors.filter_map(|it| inode(it.ok()?.path().read_link().ok()?)).collect()
 }
 
 #[cfg(test)]
