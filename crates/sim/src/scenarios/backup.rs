@@ -35,7 +35,7 @@ const SIGNERS_MAX: usize = 60;
 
 pub struct Backup {
     walk: Walk,
-    started: Instant,
+    pub started: Instant,
     /// The keys whose outcomes had been reported by then.
     decided: Vec<(ServiceId, CallKey)>,
     /// The keys sent meanwhile, whose guests write those keys into their services' data.

@@ -8,7 +8,7 @@ use torpor_core::map::NodeId;
 use torpor_core::state::TenantAction;
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::tenant::TokenId;
-use torpor_model::{Code, Digest, Generation, Outcome, ServiceId};
+use torpor_model::{Code, Digest, Generation, Instant, Outcome, ServiceId};
 
 use super::backup::{self, Backup};
 use super::losses::take_stock;
@@ -31,6 +31,8 @@ struct Lineage {
     ticking: ServiceId,
     changing: ServiceId,
     fired: BTreeSet<u64>,
+    /// By a clock that was ahead. Only the backups that came afterwards know of these.
+    fired_early: BTreeSet<u64>,
     highest: Generation,
     clocks_were_right: bool,
 }
@@ -50,24 +52,33 @@ fn start_ticking(world: &mut World) -> Script<ServiceId> {
 }
 
 /// Sets the operator's clock wrong, or that of one of `nodes`, or none. Returns the operator's reading.
-fn set_one_clock_wrong(world: &mut World, nodes: &[NodeId]) -> u64 {
+/// `kept` is about when the state that is gone on from ends.
+fn set_one_clock_wrong(world: &mut World, nodes: &[NodeId], kept: Instant) -> u64 {
     let (unix_ms, error_ms) = (true_unix_ms(world.now), world.dice.pick(&ERRORS_MS));
+    // Nothing can tell a lone clock that is behind, but after its state, from an operator's that is ahead.
+    let reading_ms = unix_ms.saturating_add_signed(error_ms);
+    let is_undecidable =
+        nodes.len() == 1 && (true_unix_ms(kept) - 3000..unix_ms).contains(&reading_ms);
     match world.dice.number(0..=2) {
-        0 => return unix_ms.saturating_add_signed(error_ms),
-        1 => world.machines[world.dice.pick(nodes)].clock.set_wall_error(error_ms),
+        0 => return reading_ms,
+        1 if !is_undecidable => {
+            world.machines[world.dice.pick(nodes)].clock.set_wall_error(error_ms)
+        }
         _ => {}
     }
     unix_ms
 }
 
 /// Lets the wrong clock do its worst, and puts it right. The present tick must then fire.
-fn await_ticks(world: &mut World) -> Script {
+fn await_ticks(world: &mut World, fired_early: &BTreeSet<u64>) -> Script {
     let wrong_for = world.dice.pick(&[secs(1), secs(5), secs(5), secs(130)]);
     world.run_for(wrong_for);
     world.machines.0.iter_mut().for_each(|machine| machine.clock.put_right());
     let since_ms = true_unix_ms(world.now);
     // A clock that was ahead has fired the ticks of some later stretch already.
-    let spent = firings(world).any(|it| (since_ms..since_ms + 10_000).contains(&it.tick_unix_ms));
+    let mut ticks = firings(world).map(|it| it.tick_unix_ms).chain(fired_early.iter().copied());
+    let spent = ticks.any(|tick_ms| (since_ms..since_ms + 10_000).contains(&tick_ms));
+    drop(ticks);
     world.run_for(secs(10));
     let present = since_ms + 1000..true_unix_ms(world.now);
     match spent || firings(world).any(|it| present.contains(&it.tick_unix_ms)) {
@@ -81,8 +92,9 @@ pub fn restores(world: &mut World) -> Script {
     let changing = prepare(world)?.remove(0);
     let ticking = start_ticking(world)?;
     world.call_until_success(NodeId(1), &ticking)?;
-    let (fired, highest) = Default::default();
-    let mut lineage = Lineage { ticking, changing, fired, highest, clocks_were_right: true };
+    let (fired, fired_early, highest) = Default::default();
+    let mut lineage =
+        Lineage { ticking, changing, fired, fired_early, highest, clocks_were_right: true };
     live_and_restore(world, None, RESTORES, &mut lineage)
 }
 
@@ -105,10 +117,11 @@ fn live_and_restore(
     }
     world.run_for(secs(4));
     let of_ticking = |run: &&FiringRun| run.service == lineage.ticking;
-    // What a clock that was ahead fired early is known only to the backups that came after it.
     let now_ms = true_unix_ms(world.now);
-    for run in firings(world).filter(of_ticking).filter(|run| run.tick_unix_ms <= now_ms) {
-        if !lineage.fired.insert(run.tick_unix_ms) {
+    for run in firings(world).filter(of_ticking) {
+        if run.tick_unix_ms > now_ms {
+            lineage.fired_early.insert(run.tick_unix_ms);
+        } else if !lineage.fired.insert(run.tick_unix_ms) {
             return Err(failure("FiredTwice", format_args!("{run:?}, before and after a restore")));
         }
     }
@@ -116,12 +129,13 @@ fn live_and_restore(
     let backup = own.as_ref().or(earlier).expect("the first cluster was backed up");
     let count = world.dice.pick(&[1, 3, 5]);
     backup::with_restored(world, backup, Setup::calm(count), |new, _| {
-        let operator_ms = set_one_clock_wrong(new, &new.nodes().collect::<Vec<_>>());
+        let operator_ms =
+            set_one_clock_wrong(new, &new.nodes().collect::<Vec<_>>(), backup.started);
         let has_jumped = new.machines.0.iter().any(|machine| machine.clock.has_jumped());
         lineage.clocks_were_right &= !has_jumped && operator_ms == true_unix_ms(new.now);
         backup.found(new, operator_ms);
         new.wait_until_ready()?;
-        await_ticks(new)?;
+        await_ticks(new, &lineage.fired_early)?;
         live_and_restore(new, Some(backup), restores_left, lineage)
     })
 }
@@ -141,6 +155,7 @@ pub fn stale_survivor(world: &mut World) -> Script {
     world.dice.shuffle(&mut lost);
     let mut survivors = lost.split_off(world.map.quorum(shard));
     survivors.push(leader);
+    let cut_at = world.now;
     let (from, to) = (survivors.iter().copied().collect(), lost.iter().copied().collect());
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, FOR_GOOD);
 
@@ -166,9 +181,9 @@ pub fn stale_survivor(world: &mut World) -> Script {
     lost.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
     world.shunned.extend(&lost);
     world.run_for(secs(3));
-    let operator_ms = set_one_clock_wrong(world, &survivors);
+    let operator_ms = set_one_clock_wrong(world, &survivors, cut_at);
     let plans = recover(world, operator_ms)?;
-    await_ticks(world)?;
+    await_ticks(world, &BTreeSet::new())?;
     if world.ask(None, &ControlRequest::CheckToken { tenant, token })?.is_ok() {
         return Err(failure("WrongToken", "a recovery revived one that was revoked"));
     }
