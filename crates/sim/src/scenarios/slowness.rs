@@ -6,14 +6,15 @@ use torpor_check::history::Answer;
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
 use torpor_core::wire::Lane;
-use torpor_model::{CallKey, Executed, Instant, OutcomeKind, ServiceId};
+use torpor_model::{CallKey, Code, Executed, Instant, OutcomeKind, ServiceId};
 
-use super::{calls, forbid, measure, measure_ms, prepare};
+use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
 use crate::audit::RECOVERY;
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs, us};
 use crate::faults::{Ambush, Fault, Moment, Topic};
 use crate::machine::Lag;
+use crate::observer::node_index;
 use crate::rare::State;
 use crate::world::{Script, World, failure};
 
@@ -69,8 +70,14 @@ pub fn slow_leader(world: &mut World) -> Script {
     world.run_for(secs(1));
 
     // Longer than a leader waits before it offers the lead back.
-    let elections = world.observer.work.elections;
+    let (since, elections) = (world.now, world.observer.work.elections);
     world.run_for(PATIENCE + secs(2));
+    forbid(world, "a call through a healthy node failed", |call| {
+        // The first request with such a key may have gone to the slow node.
+        let is_repeat = |it: &Answer| it.replayed || it.code == Some(Code::KeyReused);
+        let is_fine = succeeded(call) || call.answer().is_some_and(is_repeat);
+        call.start > since && call.entry != node_index(slow) && !is_fine
+    })?;
     measure(world, "elections beside one slow disk", world.observer.work.elections - elections, 0)?;
     let all = lag(world, secs(2));
     for (lag, span) in [(all, secs(20)), (Lag::default(), secs(10))] {
