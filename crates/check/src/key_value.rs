@@ -2,7 +2,7 @@
 //!
 //! Each key is judged alone, by a search for one order of its accesses that explains every result.
 //! A write with no result may be placed anywhere after its start, or nowhere, with one exception:
-//! not after a confirmed write that began once its own activation was stale.
+//! not after a confirmed access that began once its own activation was stale.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +43,7 @@ pub fn check(
         for access in accesses {
             let (effect, start) = (access.effect.clone(), access.start);
             match access.end {
-                Some(end) => confirmed.push(Step { fences: effect.writes(), effect, start, end }),
+                Some(end) => confirmed.push(Step { fences: true, effect, start, end }),
                 None => {
                     let end = stale_at(access, faults, rules);
                     possible.push(Step { effect, start, end, fences: false });
@@ -76,20 +76,25 @@ fn stale_at(access: &Access, faults: &Faults, rules: &Rules) -> Instant {
 /// A purge deletes each key, and so does a deploy that follows a delete. Nothing else does.
 fn erasures(catalog: &Catalog) -> (Vec<Step>, Vec<Step>) {
     let (mut confirmed, mut possible) = (Vec::new(), Vec::new());
-    // Any change of an unknown place may have followed such a delete.
-    let has_open_delete = catalog.intents.iter().any(|it| {
+    // Any change of an unknown place may have followed such a delete, unless it had ended before.
+    let open_deletes = catalog.intents.iter().filter(|it| {
         let successor = it.generations.first().and_then(|it| catalog.actions.get(&it.next()));
         it.action == Action::Delete && successor.is_none()
     });
+    let open_since = open_deletes.map(|it| it.start).min().unwrap_or(Instant::NEVER);
     for Intent { action, start, end, generations } in &catalog.intents {
         let before = generations.first().and_then(|it| catalog.actions.get(&Generation(it.0 - 1)));
+        let mut start = *start;
         let steps = match (action, before) {
             (Action::Purge, _) if generations.is_empty() => &mut possible,
             (Action::Purge, _) | (Action::Deploy { .. }, Some(Action::Delete)) => &mut confirmed,
-            (Action::Deploy { .. }, None) if has_open_delete => &mut possible,
+            (Action::Deploy { .. }, None) if open_since < *end => {
+                start = start.max(open_since);
+                &mut possible
+            }
             _ => continue,
         };
-        steps.push(Step { effect: Effect::Set(None), start: *start, end: *end, fences: false });
+        steps.push(Step { effect: Effect::Set(None), start, end: *end, fences: false });
     }
     (confirmed, possible)
 }
@@ -187,8 +192,8 @@ impl Search {
                 continue;
             };
             let placed = self.place(state, index, value);
-            // A read that fits now rules out nothing that it would allow later.
-            if !step.effect.writes() {
+            // A read that fits now rules out nothing that it would allow later, unless it fences a write off.
+            if !step.effect.writes() && placed.spent == state.spent {
                 return vec![placed];
             }
             successors.push(placed);
@@ -272,6 +277,35 @@ mod tests {
         let swap = |new: &str| (Effect::Swap { expected: None, new: new.into() }, 0, Some(9));
         assert!(is_sound(&[swap("a"), (Effect::Mismatch { expected: None }, 0, Some(9))]));
         assert!(!is_sound(&[swap("a"), swap("b")]));
+    }
+
+    #[test]
+    fn a_delete_excuses_no_loss_from_before_it_began() {
+        use crate::fixtures::{change, deploy, ms, service};
+        let access = |effect, at| {
+            let (service, key, start, end) = (service(), "k".into(), ms(at), ms(at + 1));
+            Access { service, key, effect, holder: 0, start, end: Some(end), deadline: end }.into()
+        };
+        let holds = |deleted_at| {
+            let history: [Record; 5] = [
+                deploy(1, 0, 1).acknowledged(1).into(),
+                access(set("a"), 10),
+                change(Action::Delete, deleted_at, deleted_at + 1).into(),
+                deploy(2, 20, 21).into(),
+                access(Effect::Get(None), 30),
+            ];
+            crate::check(&history, &Rules::default()).held()
+        };
+        assert!(holds(15) && !holds(100));
+    }
+
+    #[test]
+    fn a_stale_write_cannot_appear_after_a_read_that_missed_it() {
+        let appears = |start| {
+            let missed = (Effect::Get(None), start, Some(20));
+            is_sound(&[(set("old"), 0, None), missed, (get("old"), 21, Some(22))])
+        };
+        assert!(appears(DEADLINE - 1) && !appears(DEADLINE + 1));
     }
 
     #[test]

@@ -50,6 +50,8 @@ bugs! {
     Impatient,
     /// A holder reports a failure while a write or a callee may still take effect.
     HastyVerdict,
+    /// A read passes a write that is still in the log, although its call may have failed.
+    ReadPastWrite,
     /// A keyed call is answered before its outcome is recorded.
     ReplyBeforeFinish,
     /// An overloaded holder calls its refusal of a keyed call final, without recording it.

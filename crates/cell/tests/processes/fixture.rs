@@ -169,6 +169,7 @@ impl Node {
             HostEvent::Responded(HOST, it) => _ = self.responses.insert(it.id, it.response),
             HostEvent::Finished(HOST, it) => {
                 let early = self.responses.remove(&it.id).map(Ending::Answered);
+                assert_eq!(early.is_some(), it.ending == Ending::AfterResponse, "{it:?}");
                 return Some(Finished { ending: early.unwrap_or(it.ending), ..it });
             }
             HostEvent::Beat(_) | HostEvent::Guest(..) => {}

@@ -82,8 +82,8 @@ impl Requests {
         self.open[&requester].1
     }
 
-    fn remember(&mut self, requester: Requester, op: &Op) {
-        let subject = Subject::of(op);
+    fn remember(&mut self, requester: Requester, ask: &Ask) {
+        let subject = Subject::of(ask);
         match &subject {
             Subject::Call { service, .. } => self.calls.add(&service.tenant),
             Subject::Access { tenant, fence } => {
@@ -92,7 +92,7 @@ impl Requests {
             }
             _ => {}
         }
-        self.open.insert(requester, (subject, Scope::of(op), Promise::of(op)));
+        self.open.insert(requester, (subject, Scope::of(&ask.op), Promise::of(&ask.op)));
     }
 
     pub fn forget(&mut self, requester: Requester) {
@@ -112,7 +112,8 @@ impl Requests {
 }
 
 impl Subject {
-    fn of(op: &Op) -> Subject {
+    fn of(ask: &Ask) -> Subject {
+        let op = &ask.op;
         let call = |service: &ServiceId, key: &CallKey, claim| Subject::Call {
             service: service.clone(),
             key: key.clone(),
@@ -130,7 +131,7 @@ impl Subject {
             }
             _ => accessor(op).map_or(Subject::Other, |tenant| Subject::Access {
                 tenant: tenant.clone(),
-                fence: write_fence(op),
+                fence: write_fence(ask),
             }),
         }
     }
@@ -145,9 +146,10 @@ fn accessor(op: &Op) -> Option<&Name> {
     }
 }
 
-fn write_fence(op: &Op) -> Instant {
-    match op {
-        Op::Command(Command::KeyValue(_), Guard::Fence(fence)) => *fence,
+/// From then on, somebody may have been told that the write will not come any more.
+fn write_fence(ask: &Ask) -> Instant {
+    match ask.op {
+        Op::Command(Command::KeyValue(_), Guard::Fence(fence)) => fence.min(ask.expires),
         _ => Instant::NEVER,
     }
 }
@@ -167,7 +169,7 @@ impl Leader {
         let repeat = self.requests.open.contains_key(&requester);
         let is_stranded = ask.era < io.era && !io.planted(Bug::NoEraFence);
         // A holder that may still act sends its write again, with a later fence.
-        let is_late = io.now >= ask.expires.min(write_fence(&ask.op));
+        let is_late = io.now >= ask.expires.min(write_fence(&ask));
         if repeat || is_stranded || is_late || ask.term != self.term {
             return;
         }
@@ -188,7 +190,7 @@ impl Leader {
             }
             return;
         }
-        self.requests.remember(requester, &ask.op);
+        self.requests.remember(requester, &ask);
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut ask.op {
             *age = age.saturating_sub(ask.expires - io.now);
         }
@@ -198,7 +200,8 @@ impl Leader {
         match ask.op {
             // The call of a write that is still in the log may have failed, and nothing may follow that.
             Op::Query(query @ Query::KeyValue { .. })
-                if self.requests.fences.first().is_some_and(|(fence, _)| io.now >= *fence) =>
+                if self.requests.fences.first().is_some_and(|(fence, _)| io.now >= *fence)
+                    && !io.planted(Bug::ReadPastWrite) =>
             {
                 io.note(Note::ReadBehindWrite, self.group);
                 self.propose(&Command::Mark, Purpose::Query(requester, Box::new(query)), io);

@@ -213,13 +213,14 @@ impl World {
         let Some((&place, _)) = open.find(|(_, it)| is_asker(&it.guest)) else {
             return Some(result);
         };
-        let operation = self.clients.data.open.remove(&place).expect("just found");
+        let mut operation = self.clients.data.open.remove(&place).expect("just found");
         let next =
             Guest { id: HostCallId { number: id.number + 1, ..id }, ..operation.guest.clone() };
         match result {
             Ok(HostReply::KeyValue(reply)) => self.record_operation(operation, Some(reply)),
             Err(HostFailure::Problem(problem)) if problem.executed != Executed::No => {
                 self.reach(Rare::WriteUnknown);
+                operation.guest.deadline = self.now.min(operation.guest.deadline);
                 self.record_operation(operation, None);
             }
             Err(HostFailure::Problem(problem)) if problem.code == Code::QuotaExceeded => {

@@ -62,6 +62,7 @@ pub fn play(world: &mut World) -> Script {
         &replicas,
         CallDraft { target: writer.clone(), ..CallDraft::plain(&service) },
     );
+    commit_slowly(world, &replicas, &service);
     lose_ledger(world, &service, &writer)?;
     lose_leader(world, &service)
 }
@@ -95,6 +96,21 @@ fn lose_hosts(world: &mut World, holders: &[NodeId], draft: CallDraft) {
     world.run_for(ms(100));
     for &holder in holders {
         world.hosts(holder).for_each(|host| world.kill_host(holder, host));
+    }
+    world.run_for(LIFE);
+}
+
+/// Calls run out of time while their writes are in the log, and others read at once.
+fn commit_slowly(world: &mut World, holders: &[NodeId], service: &ServiceId) {
+    let lag = Lag { by: ms(300), until: world.now + LIFE };
+    holders.iter().for_each(|holder| world.machines[*holder].disk_lag = lag);
+    for _ in 0..GUESTS * 2 {
+        for (target, timeout) in [("/sleep/900/data", Some(ms(50))), ("/sleep/300/all/data", None)]
+        {
+            let draft = CallDraft { target: target.into(), timeout, ..CallDraft::plain(service) };
+            world.call(holders[0], draft, Box::new(|_, _| {}));
+            world.run_for(ms(80));
+        }
     }
     world.run_for(LIFE);
 }
