@@ -28,11 +28,11 @@ something had been undone. Only a deploy of the same revision again can still be
 
 ## Secrets
 
-Every way back keeps the secrets of the revision that was deployed last, and a rollback names those that the old code now lacks.
+Every way back keeps the secrets of the stable revision, and a rollback names those that the old code now lacks.
 
-The hard case is `deploy --canary --secret`. If it replaced a leaked value, dropping the canary must keep the new one. If the new
-value is what broke the canary, keeping it breaks the rest. An outage is seen at once and a revived secret is not, so the new value
-stays, and `rollback --with-secrets` serves the other case.
+The hard case is `deploy --canary --secret`. We first kept the canary's value when it was dropped, in case it had replaced a leaked one.
+Then a wrong value that broke 10% of the calls broke all of them after the rollback. So it goes with its canary. That revives nothing,
+since the stable revision had the old value all along. A leaked value is replaced by `secret set`, which reaches both.
 
 ## Data
 

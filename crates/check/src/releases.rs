@@ -62,12 +62,12 @@ pub fn derive(actions: &BTreeMap<Generation, Action>) -> Releases {
 fn next(known: &Releases, generation: Generation, action: Action) -> Known<Release> {
     let earlier = || (1..generation.0).rev().map_while(|it| known.get(&Generation(it)).copied());
     let live = earlier().next().flatten();
-    let present = earlier().flatten().next().and_then(|it| it.revisions().last()?.secret);
+    let present = earlier().flatten().next().and_then(|it| it.stable.secret);
     let new = |version| Revision { deployed: generation, version, secret: Some(Some(version)) };
     Some(match action {
         Action::Deploy { version } => Release::of(new(version)),
         Action::Canary { version } => Release { canary: Some(new(version)), ..live? },
-        Action::Rollout { percent: 0 } => Release::of(live?.stable).with_secret(present),
+        Action::Rollout { percent: 0 } => Release::of(live?.stable),
         Action::Rollout { percent: 100 } => Release::of(live?.canary?),
         Action::Rollout { .. } => live?,
         Action::Secret { value } => live?.with_secret(Some(value)),
@@ -127,15 +127,16 @@ mod tests {
         let asked = [set, Action::RollbackWithSecrets { to }];
         assert!(may_run(&asked, 1, 1) && !may_run(&asked, 1, 7));
         let dropped = [Action::Canary { version: 2 }, Action::Rollout { percent: 0 }];
-        assert!(may_run(&dropped, 1, 2) && !may_run(&dropped, 1, 1));
+        assert!(may_run(&dropped, 1, 1) && !may_run(&dropped, 1, 2));
     }
 
     #[test]
     fn a_bare_rollback_leaves_only_the_last_stable_revision() {
         let (canary, back) =
             (Action::Canary { version: 2 }, Action::RollbackToPrevious { with_secrets: false });
-        for actions in [&[canary, back][..], &[canary, Action::Rollout { percent: 100 }, back]] {
-            assert!(may_run(actions, 1, 2) && !may_run(actions, 2, 2));
+        let promoted = [canary, Action::Rollout { percent: 100 }, back];
+        for (actions, secret) in [(&[canary, back][..], 1), (&promoted, 2)] {
+            assert!(may_run(actions, 1, secret) && !may_run(actions, 2, 2));
         }
     }
 }

@@ -98,12 +98,7 @@ impl TryFrom<ChangeBody> for Change {
 impl Change {
     /// Whether it returns to earlier code, which then gets the secrets that the service has now.
     pub fn goes_back_with_present_secrets(&self) -> bool {
-        matches!(
-            self,
-            Change::Rollback { .. }
-                | Change::RollbackToPrevious { with_secrets: false }
-                | Change::Rollout { percent: 0 }
-        )
+        matches!(self, Change::Rollback { .. } | Change::RollbackToPrevious { with_secrets: false })
     }
 
     /// `seal` takes a secret's name and its value.

@@ -49,12 +49,24 @@ fn no_way_back_revives_a_replaced_secret() {
     cluster.change(&["delete"]);
     cluster.control(1, "S/app/generations").post(r#"{"rollback_to": 1}"#).send().json(201);
     assert_all(&cluster, "KEY", "fresh");
+}
 
-    for way in [&["rollout", "0"][..], &["rollback"]] {
-        deploy(&cluster, "three", Some(way[0]), &["--canary", "50"]);
+#[test]
+fn a_canarys_own_secret_goes_with_it_and_one_that_was_set_meanwhile_stays() {
+    let cluster = Cluster::start(1);
+    deploy(&cluster, "one", Some("tried"), &[]);
+    let mut present = "tried".to_owned();
+    for way in [&["rollout", "0"][..], &["rollback"], &["rollback", "--to", "1"]] {
+        deploy(&cluster, "two", Some("wrong"), &["--canary", "50"]);
+        cluster.change(way);
+        assert_all(&cluster, "KEY", &present);
+
+        deploy(&cluster, "two", Some("wrong"), &["--canary", "50"]);
+        present = way.join(" ");
+        set_secret(&cluster, &["KEY"], &present).ok();
         cluster.change(way);
         assert_all(&cluster, "code", "one");
-        assert_all(&cluster, "KEY", way[0]);
+        assert_all(&cluster, "KEY", &present);
     }
 }
 
@@ -62,7 +74,7 @@ fn no_way_back_revives_a_replaced_secret() {
 fn old_secrets_come_back_when_asked_and_are_named_when_missing() {
     let cluster = Cluster::start(1);
     deploy(&cluster, "one", Some("first"), &[]);
-    deploy(&cluster, "two", Some("wrong"), &["--canary", "50"]);
+    deploy(&cluster, "two", Some("wrong"), &[]);
     cluster.change(&["rollback", "--with-secrets"]);
     assert_all(&cluster, "KEY", "first");
 

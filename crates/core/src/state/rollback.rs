@@ -77,7 +77,8 @@ fn is_alike(one: &Revision, other: &Revision) -> bool {
     *one == Revision { secrets: one.secrets.clone(), ..other.clone() }
 }
 
-/// Gives `release` the secrets that the service has, or that it had when it was deleted.
+/// Gives `release` the secrets that the service has, or that it had when it was deleted. A canary's
+/// own are as untried as its code, and go with it.
 pub(super) fn keep_secrets(
     rows: &impl Rows,
     service: &ServiceId,
@@ -85,7 +86,7 @@ pub(super) fn keep_secrets(
 ) -> Result<(), DiskError> {
     let (_, present) = newest(rows, service, Generation(u64::MAX), |_| true)?
         .expect("the release itself comes from the history");
-    release.revisions_mut().for_each(|it| it.secrets = present.newest().secrets.clone());
+    release.revisions_mut().for_each(|it| it.secrets = present.stable.secrets.clone());
     Ok(())
 }
 

@@ -27,15 +27,12 @@ impl Group {
 
 #[test]
 fn a_way_back_that_0_3_logged_still_revives_the_old_secrets() {
-    for back in [Change::Rollback { to: Generation(1) }, Change::Rollout { percent: 0 }] {
-        let variants = [(Command::Change0_3 as fn(_) -> _, "old"), (Command::Change, "new")];
-        for (variant, secret) in variants {
-            let mut group = Group::with_code();
-            group.change(with_secret("a", "old", 100)).unwrap();
-            group.change(with_secret("b", "new", 10)).unwrap();
-            group.run(variant(command("s", back.clone(), 9000)));
-            assert_eq!(group.live(), with_secret("a", secret, 100));
-        }
+    for (variant, secret) in [(Command::Change0_3 as fn(_) -> _, "old"), (Command::Change, "new")] {
+        let mut group = Group::with_code();
+        group.change(with_secret("a", "old", 100)).unwrap();
+        group.change(with_secret("b", "new", 100)).unwrap();
+        group.run(variant(command("s", Change::Rollback { to: Generation(1) }, 9000)));
+        assert_eq!(group.live(), with_secret("a", secret, 100));
     }
 }
 
