@@ -59,6 +59,10 @@ In the `quotas` scenario, with a quota of 50 on five nodes and calls of 2 s:
 A flood of 250 calls a second caused 47 asks in 6 s, and one of 5,000 caused 36. We first let a node give its share back early only once a second, to bound
 asks. Calls that ended over two ticks then kept other nodes capped, in 4 seeds of 40. It now does so whenever its calls have halved, which no flood causes.
 
+That still refused 46 of 48 calls on one node, right after 48 had ended on another: the share came back only at a tick, never if fewer than half of the
+calls ended, and a cap stood for a second. Both savings are needed only while calls keep coming. So after a *lull* of 25 ms with no new call, a node gives
+back as its calls end, and asks again before it refuses. Floods ask as seldom as before.
+
 ## Audit
 
 An entry in the tenant's shard would be a second commit, which can be lost. So it lies in the service's shard, is written
