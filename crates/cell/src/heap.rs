@@ -26,6 +26,12 @@ impl Heap {
         spares::keep();
     }
 
+    /// The allocator keeps what is freed for a second, which under large bodies is hundreds of
+    /// megabytes. Without that they take about twice as long, so this is for a node with little memory.
+    pub fn keep_nothing_freed() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    }
+
     /// Gives the kernel back what is free. The allocator does that only as it frees
     /// more, so a process that falls idle would keep all that its last burst took.
     pub fn trim() {

@@ -44,6 +44,9 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     let files = Arc::new(CodeFiles::new(&config.data));
     let machine = Machine::measure()?;
     let memory = machine.memory(config.cores, config.memory)?;
+    if memory.is_tight() {
+        torpor_cell::Heap::keep_nothing_freed();
+    }
     let opened =
         disk::open_store(&config, &credentials.charter, credentials.node, files.clone(), memory)?;
     // Not earlier: the store survives panics that come from opening a damaged file.
@@ -226,6 +229,7 @@ fn hosts_config(sizing: Sizing, files: &CodeFiles) -> HostsConfig {
     HostsConfig {
         cache_bytes_max: sizing.code_cache_bytes_per_host as u64,
         memory_bytes_max: sizing.guest_bytes_per_host as u64,
+        is_frugal: sizing.memory.is_tight(),
         couriers: sizing.call_threads,
         ..config
     }

@@ -18,6 +18,9 @@ use super::{BEAT_INTERVAL, HostEvent, Link, Order, Report};
 use crate::wire::{Bell, Direction, Incoming, Outgoing, Reader, Region, Writer};
 use crate::{Baton, now};
 
+/// Encoding copies a body, so no further order is encoded while this much is unsent.
+const ENCODED_BYTES_MAX: usize = 256 << 10;
+
 /// Apart from its neighbours in memory, because other threads work those.
 #[repr(align(128))]
 pub(super) struct Channel {
@@ -119,11 +122,16 @@ impl Channel {
     fn write(&self, Sender { ring, outgoing, taken }: &mut Sender) {
         loop {
             // Orders wait where they are counted until those before them are gone.
-            let takes_all = outgoing.unsent().is_empty();
-            if takes_all {
+            let is_fresh = outgoing.unsent().is_empty() && taken.is_empty();
+            if is_fresh {
                 std::mem::swap(&mut self.queue().orders, taken);
-                taken.drain(..).for_each(|order| outgoing.push(&order));
             }
+            while outgoing.unsent().len() < ENCODED_BYTES_MAX
+                && let Some(order) = taken.pop_front()
+            {
+                outgoing.push(&order);
+            }
+            let takes_all = is_fresh && taken.is_empty();
             let (sent, must_wake) = ring.write(outgoing.unsent());
             outgoing.advance(sent);
             if must_wake {

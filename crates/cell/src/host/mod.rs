@@ -50,6 +50,8 @@ pub struct HostsConfig {
     pub cache_round: Duration,
     /// What the calls on each host may hold together: memories, tables, handles and bodies.
     pub memory_bytes_max: u64,
+    /// Whether hosts [keep nothing freed](crate::Heap::keep_nothing_freed).
+    pub is_frugal: bool,
     /// The threads that work the [`Courier`], and so get all events but `Up` and `Down`. With none,
     /// the hosts' own thread does, at the price of two more crossings for each call.
     pub couriers: usize,
@@ -70,6 +72,7 @@ impl HostsConfig {
             cache_bytes_max: 256 << 20,
             cache_round: Duration::from_secs(60),
             memory_bytes_max: 2 << 30,
+            is_frugal: false,
             couriers: 0,
         }
     }
@@ -133,8 +136,10 @@ impl Hosts {
             let message = format!("a cell host has from 1 to {CELLS_MAX} cells, not {cells}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let (code_dir, cache_round) = (config.code_dir.into(), config.cache_round);
-        let settings = Settings { cells, code_dir, cache_bytes_max, cache_round, memory_bytes_max };
+        let (code_dir, cache_round, is_frugal) =
+            (config.code_dir.into(), config.cache_round, config.is_frugal);
+        let settings =
+            Settings { cells, code_dir, cache_bytes_max, cache_round, memory_bytes_max, is_frugal };
         let (orders_max, relayed) = (cells as usize * ORDERS_PER_CELL_MAX, couriers == 0);
         let bells = if relayed { hosts.into() } else { couriers };
         let courier = Arc::new(Courier::new(hosts, orders_max, bells)?);

@@ -26,6 +26,7 @@ pub(super) struct Settings {
     pub cache_bytes_max: u64,
     pub cache_round: Duration,
     pub memory_bytes_max: u64,
+    pub is_frugal: bool,
 }
 
 /// Serves the node that started this process, until it hangs up. Call it from `main`.
@@ -41,6 +42,9 @@ pub fn cell_host_main() -> anyhow::Result<()> {
 }
 
 async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
+    if settings.is_frugal {
+        crate::Heap::keep_nothing_freed();
+    }
     wall::confine_files(Some(settings.code_dir.as_ref()))?;
     let mut wire = Rings::open(wire)?;
     let (switchboard, mut from_guests) = Switchboard::new();

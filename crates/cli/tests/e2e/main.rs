@@ -27,6 +27,7 @@ mod keys;
 mod logging;
 mod main_job;
 mod members;
+mod memory;
 mod metrics;
 mod openapi;
 mod overload;

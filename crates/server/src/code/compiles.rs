@@ -66,7 +66,6 @@ impl Compiles {
         source.check()?;
         let ticket = Ticket(&self.line, lock(&self.line).join(tenant.clone()));
         let mut bytes = JOB_BYTES_MIN.max(BYTES_PER_SOURCE_BYTE * source.bytes().len());
-        let mut has_run_out = false;
         loop {
             let turn = lock(&self.line).wait(ticket.1, bytes.min(self.bytes_max), now());
             let turn = patiently(turn).await?.expect("a job stays until it leaves");
@@ -80,11 +79,8 @@ impl Compiles {
             };
             let had = turn.allowance.memory_bytes;
             match verdict {
-                // Once is never enough, since the fault may be that compiler's.
-                Err(it)
-                    if it.code == Code::BodyTooLarge && (had < self.bytes_max || !has_run_out) =>
-                {
-                    (bytes, has_run_out) = (GROWTH * had, true);
+                Err(it) if it.code == Code::BodyTooLarge && had < self.bytes_max => {
+                    bytes = GROWTH * had
                 }
                 verdict => return verdict,
             }

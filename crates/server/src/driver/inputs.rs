@@ -13,7 +13,7 @@ use torpor_cell::HostEvent;
 use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::event::{Event, RequestId};
-use torpor_core::wire::Lane;
+use torpor_core::wire::{Envelope, Lane, Message};
 use torpor_model::api::{ClusterStatus, NodeStatus};
 use torpor_model::call::Call;
 use torpor_model::{Instant, Problem};
@@ -21,10 +21,10 @@ use torpor_model::{Instant, Problem};
 use super::desk::{Desk, control_id};
 use super::turns::Turns;
 use super::warmth::Warmth;
-use crate::budget::{Budget, Claim};
+use crate::budget::{Budget, Claim, tie};
 use crate::code::Bundle;
 use crate::metrics::Level;
-use crate::responses::Room;
+use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
 use crate::shares::{self, Shares};
 
 /// From one source in one turn, except for completions.
@@ -82,6 +82,7 @@ pub(crate) struct LaneInput {
     turns: Arc<Turns>,
     /// For the envelopes in the queue.
     pub budget: Budget,
+    bodies: Shares,
 }
 
 pub(crate) struct Inbox {
@@ -111,6 +112,7 @@ pub(crate) fn inputs(
             sender: queue(BATCH_INPUTS_MAX),
             turns: turns.clone(),
             budget: Budget::new(peer_bytes / Lane::ALL.len()),
+            bodies: room.bodies.clone(),
         }),
         controls: queue(bounds.control_requests),
         inspections: queue(1),
@@ -149,6 +151,22 @@ fn take_batch(queue: &mut mpsc::Receiver<Input>, most: usize, batch: &mut Vec<In
 impl LaneInput {
     pub async fn deliver(&self, event: Event, claim: Option<Claim>) {
         self.feed(pin!(self.queue(event, claim))).await;
+    }
+
+    /// The body of a peer's call takes room as a client's does. A call that finds none is left with
+    /// no time to be accepted in, so the core refuses it.
+    pub fn charge(&self, envelope: &mut Envelope) {
+        for message in &mut envelope.messages {
+            if let Message::Dispatch { call, terms, .. } = message
+                && call.request.body.len() > UNCOUNTED_BYTES_MAX
+            {
+                let body = call.request.body.clone();
+                match self.bodies.try_claim(Some(call.service.tenant.clone()), body.len()) {
+                    Some(claim) => call.request.body = tie(body, claim),
+                    None => terms.accept_by = Instant(0),
+                }
+            }
+        }
     }
 
     /// Only for what runs within [`LaneInput::feed`].

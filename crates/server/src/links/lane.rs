@@ -244,8 +244,9 @@ async fn read(
                 // Room is claimed only for a whole frame, so a stalled peer holds up no other.
                 let frame = read_frame(&mut reader, length as usize, silence_max).await?;
                 let claim = input.budget.claim(frame.len()).await;
-                let envelope = wire::decode(&frame).map_err(io::Error::other)?;
+                let mut envelope = wire::decode(&frame).map_err(io::Error::other)?;
                 drop(frame);
+                input.charge(&mut envelope);
                 input.queue(Event::Envelope { from: peer, envelope }, Some(claim)).await;
             }
         }

@@ -10,6 +10,8 @@ pub(super) const MIB: usize = 1 << 20;
 pub(super) const BYTES_MIN: usize = 448 * MIB;
 /// A node leaves cores unused that have less than this each, since their hosts could run little.
 const BYTES_PER_CORE_MIN: usize = 384 * MIB;
+/// With less, there is no room for what the allocator keeps of freed memory.
+const BYTES_PER_CORE_AMPLE: usize = 1536 * MIB;
 /// The program, and the front process's threads and small tables.
 const BASE_BYTES: usize = 24 * MIB;
 /// An idle cell host with its rings, an idle compiler, and a call thread.
@@ -34,6 +36,8 @@ pub(crate) struct Memory {
     pub code_in_passing: usize,
     /// A quarter each for routes, guests' logs, the store's cache, and its changes.
     pub caches: usize,
+    /// The tails of its groups' logs.
+    pub logs: usize,
     /// Compiles may borrow more.
     pub compiles: usize,
     pub loaded_code: usize,
@@ -45,6 +49,10 @@ impl Memory {
     /// For a command that works on a node's files.
     pub fn least() -> Memory {
         Memory::divide(BYTES_MIN, 1)
+    }
+
+    pub fn is_tight(self) -> bool {
+        self.total < usize::from(self.cores) * BYTES_PER_CORE_AMPLE
     }
 
     pub fn divide(total: usize, cores: u16) -> Memory {
@@ -63,6 +71,7 @@ impl Memory {
         let from_peers = take(64, 8, 256);
         let code_in_passing = take(32, 16, 1024);
         let caches = take(32, 16, 128);
+        let logs = take(32, 16, 256);
         let compiles = take(24, 2 * JOB_BYTES_MIN / MIB, 4096);
         let loaded_code = (rest / 5).min(cores * 1024 * MIB);
         Memory {
@@ -75,6 +84,7 @@ impl Memory {
             from_peers,
             code_in_passing,
             caches,
+            logs,
             compiles,
             loaded_code,
             guests: rest - loaded_code,

@@ -20,6 +20,8 @@ const CELLS_PER_CORE: usize = 256;
 const MEMORY_BYTES_PER_CELL: usize = 8 * MIB;
 /// The memory for which the core's tables take one call.
 const MEMORY_BYTES_PER_CALL: usize = 32 << 10;
+/// A node has more groups, but only large writes fill a log.
+const FULL_LOGS: usize = 4;
 const CONNECTIONS_MAX: usize = 65_536;
 /// For the store, code files, children and listeners.
 const DESCRIPTORS_RESERVED: usize = 256;
@@ -68,6 +70,7 @@ impl Sizing {
             queue_calls: calls / 4,
             route_cache_bytes: self.memory.caches / 4,
             guest_log_bytes: self.memory.caches / 4,
+            log_bytes: most.log_bytes.min(self.memory.logs / FULL_LOGS),
             ..most
         }
     }
@@ -241,7 +244,7 @@ mod tests {
                 sizing.call_connections.bytes + sizing.control_connections.bytes,
                 sizing.seats * SEAT_BYTES + sizing.body_bytes / 4 * 5,
                 memory.uploads + memory.outbound + memory.to_peers + memory.from_peers,
-                memory.code_in_passing + memory.caches,
+                memory.code_in_passing + memory.caches + memory.logs,
             ];
             assert!(parts.iter().sum::<usize>() < mib * MIB, "{sizing:?}");
             assert!(guest_bytes_per_host >= 48 * MIB, "{sizing:?}");
