@@ -8,7 +8,7 @@ process during `torpor-bench scale`, to tell bounded caches from a heap that is 
 | Where | What | Change |
 |---|---|---|
 | Cell hosts | The code that the *last* step's calls had loaded, which is not of dormant services | The tool restarts the nodes between steps. |
-| Compilers | glibc kept up to 14 MB in each after a small compile | A compiler trims its heap after a second without work. |
+| Compilers | glibc kept up to 14 MB in each after a small compile | A compiler ends after each job. |
 | The node | mimalloc returns free pages only as it frees more, so an idle node kept its peak | The store's upkeep trims the heap, at most every 10 s. |
 | The node | Recent changes, filters and logs, which are bounded | None |
 
