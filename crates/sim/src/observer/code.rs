@@ -1,13 +1,18 @@
 //! Code that a shard's state names has been synced by most of its replicas, and stays there.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use torpor_core::config::LEASE;
 use torpor_core::disk::Chunk;
 use torpor_core::map::{GroupId, Hash, NodeId, Shard};
 use torpor_core::state::code_named_by;
 use torpor_model::Digest;
 
 use crate::world::World;
+
+/// How long an upload that nothing names lasts where disks are full, less what clocks may gain.
+const KEPT_ON_FULL_DISKS: Duration = Duration::from_millis(14_500);
 
 impl World {
     /// The code that a group names, according to the running replica that is furthest ahead.
@@ -47,6 +52,7 @@ impl World {
         let latest = in_shard.map(|(_, at)| *at).max().expect("it was uploaded to that shard");
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
         periods.any(|unused| self.now - latest >= unused)
+            || self.now.min(self.observer.disk_filled_until + LEASE) - latest >= KEPT_ON_FULL_DISKS
     }
 
     /// A heir starts with each acknowledged component on most of its replicas.
