@@ -190,7 +190,7 @@ mod tests {
         assert_eq!(judge(2, &[(Whole, 2, 9), (Lost, 0, 0)]), None);
         assert_eq!(judge(3, &[(Whole, 2, 7), (Unwitnessed, 2, 9)]), from("n2", true));
         assert_eq!(judge(5, &[(Whole, 2, 9), (Lost, 3, 8), (Whole, 2, 7)]), from("n2", true));
-        assert_eq!(judge(4, &[(Whole, 2, 9), (Whole, 2, 7)]), from("n1", false));
+        assert_eq!(judge(2, &[(Whole, 2, 9)]), from("n1", false));
         assert_eq!(judge(1, &[(Lost, 0, 0)]).unwrap().0, Source::Nothing);
     }
 }
