@@ -13,7 +13,6 @@ use crate::control::Warrants;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::peers::Peers;
-use crate::state::schedules::Place;
 use crate::state::{CodeCommand, Command};
 use crate::wire::{Ask, AskId, Guard, Op};
 
@@ -25,7 +24,7 @@ pub(crate) enum Asker {
     Keyed(CallId),
     Collector(GroupId),
     Account,
-    Firing(Place),
+    Firing,
     Bearings,
 }
 

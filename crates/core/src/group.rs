@@ -48,7 +48,7 @@ impl Group {
 
     fn end_term(&mut self, io: &mut Io) {
         if let Some(Leader { term, mut scheduler, .. }) = self.leader.take() {
-            scheduler.bequeath(Vec::new(), io);
+            scheduler.end_term(Vec::new(), io);
             self.deposed = Some((term, Box::new(scheduler)));
         }
     }
@@ -198,7 +198,7 @@ impl Group {
                 (None, _) => {
                     let deposed = self.deposed.as_mut().filter(|(term, _)| *term == position.term);
                     if let (Some((_, scheduler)), Some(outlook)) = (deposed, applied.schedules) {
-                        scheduler.bequeath(outlook.claimed, io);
+                        scheduler.end_term(outlook.claimed, io);
                     }
                 }
             }

@@ -29,7 +29,7 @@ use crate::peers::Peers;
 use crate::placement::Gossip;
 use crate::planted::Bug;
 use crate::room::DiskSpace;
-use crate::schedule::{Bequests, WallClocks};
+use crate::schedule::{FormerFirings, WallClocks};
 use crate::state::Token;
 use crate::wire::{Ask, AskId, GroupMessage, LeaderMessage, Message, Op};
 
@@ -107,7 +107,7 @@ pub(crate) struct Io {
     pub disk: DiskSpace,
     pub asks: Asks,
     pub claims: HeldClaims,
-    pub bequests: Bequests,
+    pub former_firings: FormerFirings,
     pub accounts: Accounts,
     pub exports: Exports,
     pub stopping: Stopping,
@@ -129,7 +129,7 @@ impl Io {
             disk: DiskSpace::AMPLE,
             asks: Asks::default(),
             claims: HeldClaims::default(),
-            bequests: Bequests::default(),
+            former_firings: FormerFirings::default(),
             accounts: Accounts::default(),
             exports: Exports::default(),
             stopping: Stopping::default(),

@@ -182,7 +182,7 @@ impl Node {
             let (io, leases) = (&mut self.io, &self.leases);
             self.cells.poll(leases, io);
             self.host_calls.poll(&mut self.cells, leases, io);
-            schedule::poll_bequests(io);
+            schedule::poll_former(io);
             self.keyed.poll(io);
             self.resolver.poll(io);
             self.entry.poll(&self.cells, leases, io);
@@ -223,7 +223,7 @@ impl Node {
         let others = [
             self.cells.next_due(),
             self.host_calls.next_due(),
-            self.io.bequests.next_due(),
+            self.io.former_firings.next_due(),
             self.logs.next_due(),
             self.activities.next_due(),
             self.control.next_due(),

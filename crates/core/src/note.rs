@@ -58,7 +58,7 @@ notes! {
     VerdictHeld "holds a failure back until its guest's effects can no longer land",
     ReadBehindWrite "makes a read wait for a write whose fence has passed",
     GuestWentOn "a guest goes on after its response",
-    FiringsBequeathed "goes on with the firings of a term that has ended",
+    FiringsOutlivedTerm "goes on with the firings of a term that has ended",
     ClaimExpired "closed a claim whose holder fell silent",
     FinishFenced "recorded a late result as lost",
     LedgerFull "refused a key because the ledger is full",

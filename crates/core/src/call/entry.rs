@@ -11,7 +11,7 @@ use torpor_model::{Code, Instant, Name, OutcomeKind};
 use super::dispatched::{Client, Dispatched, Questions};
 use super::gate::Gate;
 use super::heat::Heat;
-use super::spill::{Given, choose_holder};
+use super::spill::{Given, SlowHolders, choose_holder};
 use super::{Cells, Conclusion, Deadline, ROUTE_WAIT};
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
@@ -32,9 +32,6 @@ pub(super) const TRANSIT_MAX: Duration = Duration::from_secs(1);
 const REDIRECTS_MAX: u8 = 12;
 /// Clocks differ in rate, which would hide the transit of a call that was at its holder for longer.
 const HELD_MAX: Duration = Duration::from_millis(250);
-/// A holder whose transit is this much longer than others' is avoided for twice the difference.
-const SLOW_TRANSIT: Duration = Duration::from_millis(40);
-const AVOIDED_FOR_MAX: Duration = Duration::from_secs(1);
 /// A call that its holder refused, or kept waiting for this long, heats its service more. So one
 /// whose calls are few and heavy spreads too.
 const STRAINED_WAIT: Duration = Duration::from_millis(25);
@@ -50,8 +47,7 @@ pub(crate) struct Entry {
     at_holders: BTreeMap<NodeId, Given>,
     heat: Heat,
     gate: Gate,
-    /// Until when each is avoided.
-    slow_holders: BTreeMap<NodeId, Instant>,
+    slow_holders: SlowHolders,
     questions: Questions,
 }
 
@@ -172,9 +168,7 @@ impl Entry {
             let given = self.at_holders.entry(holder).or_default();
             let has_cell = match holder == node {
                 true => cells.has_cell_for(&call.service.tenant, given.calls),
-                false => {
-                    given.leaves_cell(load, io.now) && !self.slow_holders.contains_key(&holder)
-                }
+                false => given.leaves_cell(load, io.now) && !self.slow_holders.contains(holder),
             };
             (has_cell, given.calls)
         };
@@ -200,12 +194,8 @@ impl Entry {
     pub fn observe(&mut self, holder: NodeId, sent: Instant, held: Duration, now: Instant) {
         let transit = (held <= HELD_MAX).then(|| (now - sent).saturating_sub(held));
         self.gate.observe(transit, now);
-        match transit.map(|transit| self.gate.excess(transit)) {
-            Some(excess) if excess > SLOW_TRANSIT => {
-                self.slow_holders.insert(holder, now + AVOIDED_FOR_MAX.min(2 * excess));
-            }
-            Some(_) => _ = self.slow_holders.remove(&holder),
-            None => {}
+        if let Some(transit) = transit {
+            self.slow_holders.observe(holder, self.gate.excess(transit), now);
         }
     }
 
@@ -292,7 +282,7 @@ impl Entry {
     /// A pair that falls silent would lose its calls, however long they may run.
     pub fn tick(&mut self, io: &mut Io) {
         self.gate.tick(io.now);
-        self.slow_holders.retain(|_, until| io.now < *until);
+        self.slow_holders.tick(io.now);
         self.at_holders.retain(|_, given| given.calls > 0);
         self.at_holders.keys().for_each(|holder| io.peers.want(*holder, io.now));
     }

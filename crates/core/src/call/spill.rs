@@ -4,6 +4,7 @@
 //! higher the longer calls wait, and sinks slowly when they do not, so it settles near what the holder
 //! can take. A plain "busy" would send all calls away on one tick, and back on the next.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -32,6 +33,10 @@ const SINK_PERCENT_PER_TICK: u8 = 2;
 /// A hop and a wake are worth it only to a replica that asks to be spared this much less, unless
 /// the first is about to refuse calls.
 const ADVANTAGE_PERCENT: u8 = 25;
+
+/// A holder whose transit is this much longer than others' is avoided for twice the difference.
+const SLOW_TRANSIT: Duration = Duration::from_millis(40);
+const AVOIDED_FOR_MAX: Duration = Duration::from_secs(1);
 
 /// The holder's side.
 #[derive(Default)]
@@ -79,6 +84,31 @@ impl Given {
         }
         let free = (load.free_cells + self.seen.2).saturating_sub(self.calls);
         may_take(self.calls as usize, free as usize)
+    }
+}
+
+/// Holders that are behind with their packets, which their own load does not show.
+#[derive(Default)]
+pub(super) struct SlowHolders {
+    avoided_until: BTreeMap<NodeId, Instant>,
+}
+
+impl SlowHolders {
+    /// `excess` is how much longer a result's transit was than the quickest of late.
+    pub fn observe(&mut self, holder: NodeId, excess: Duration, now: Instant) {
+        if excess > SLOW_TRANSIT {
+            self.avoided_until.insert(holder, now + AVOIDED_FOR_MAX.min(2 * excess));
+        } else {
+            self.avoided_until.remove(&holder);
+        }
+    }
+
+    pub fn contains(&self, holder: NodeId) -> bool {
+        self.avoided_until.contains_key(&holder)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.avoided_until.retain(|_, until| now < *until);
     }
 }
 

@@ -182,7 +182,7 @@ impl Node {
             Asker::Account => accounts::answered(ask, found, io),
             Asker::Collector(group) => self.repair.collector.answered(group, found),
             Asker::Keyed(id) => self.keyed.answered(id, found, asked, io),
-            Asker::Firing(place) => schedule::bequest_recorded(ask, place, io),
+            Asker::Firing => schedule::former_recorded(ask, io),
         }
     }
 
@@ -204,7 +204,7 @@ impl Node {
         let mut own = leaders.map(|leader| &mut leader.scheduler.firings);
         match own.find(|firings| firings.is_calling(id)) {
             Some(firings) => act(firings, &mut self.io),
-            None => schedule::with_bequests(&mut self.io, act),
+            None => schedule::with_former(&mut self.io, act),
         }
     }
 

@@ -35,7 +35,7 @@ impl Node {
             serves: self.groups.keys().copied().filter(serves).collect(),
             ready: self.is_ready(now),
             map: self.io.gossip.version(),
-            lingers: self.leases.lingers() || self.io.bequests.len() > 0,
+            lingers: self.leases.lingers() || self.io.former_firings.len() > 0,
             stopping: self.io.stopping.has_begun(),
             engine: Some(self.io.config.engine),
             lacks_code: self.repair.is_behind(&self.io),
@@ -91,7 +91,7 @@ impl Node {
             ("asks", self.io.asks.len()),
             ("reads", self.io.reads.len()),
             ("claims", self.io.claims.len()),
-            ("firings", firings.sum::<usize>() + self.io.bequests.len()),
+            ("firings", firings.sum::<usize>() + self.io.former_firings.len()),
             ("leader_requests", leaders.map(|leader| leader.requests()).sum()),
         ]
     }

@@ -82,7 +82,7 @@ impl Node {
         let mut leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         self.io.stopping.closed
             && self.entry.len() + self.resolver.len() + self.keyed.len() + self.cells.len() == 0
-            && self.io.bequests.len() == 0
+            && self.io.former_firings.len() == 0
             && leaders.all(|leader| !leader.has_firings())
     }
 

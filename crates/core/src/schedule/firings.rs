@@ -55,7 +55,7 @@ pub(crate) struct Firings {
     pub(super) ended: VecDeque<Ended>,
     /// All of the above.
     tally: Tally,
-    /// Until when no later leader takes these claims for lost. None once they are bequeathed: each is
+    /// Until when no later leader takes these claims for lost. None once their term has ended: each is
     /// then renewed by itself.
     leads_until: Option<Instant>,
 }
@@ -130,7 +130,7 @@ impl Firings {
                 continue;
             }
             if io.now >= claimed_until {
-                // A leader may yet hear from its quorum. A bequeathed claim has ended for good.
+                // A leader may yet hear from its quorum. The claim of a former term has ended for good.
                 match self.leads_until {
                     Some(_) => self.wait(claimed, io.now + TICK, io),
                     None => self.end(*claimed),

@@ -7,8 +7,8 @@
 //! It holds only the ticks that it has claimed, and has one timer for all the rest. The claims of earlier
 //! leaders may have run, so it never fires them. It records them as lost once nobody renews them.
 
-mod bequest;
 mod firings;
+mod former;
 mod read_ahead;
 mod wall;
 
@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
-pub(crate) use self::bequest::{Bequests, bequest_recorded, poll_bequests, with_bequests};
 pub(crate) use self::firings::{Firings, is_firing};
+pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{WallClocks, WallTime};
 use crate::io::Io;
@@ -229,8 +229,8 @@ impl Scheduler {
     }
 
     /// The term is over. `claimed` has the ticks of a claim that was applied only after that.
-    pub fn bequeath(&mut self, claimed: Vec<Due>, io: &mut Io) {
+    pub fn end_term(&mut self, claimed: Vec<Due>, io: &mut Io) {
         self.take_claims(claimed, io);
-        bequest::bequeath(&mut self.firings, io);
+        former::keep(&mut self.firings, io);
     }
 }

@@ -18,12 +18,12 @@ use crate::wire::{AskId, Guard, Op};
 
 /// Each term leaves a bounded number, and each ends by its grace and its deadline.
 #[derive(Default)]
-pub(crate) struct Bequests {
+pub(crate) struct FormerFirings {
     firings: Firings,
     recording: Timed<AskId, Place>,
 }
 
-impl Bequests {
+impl FormerFirings {
     pub fn len(&self) -> usize {
         self.firings.len() + self.recording.len()
     }
@@ -34,15 +34,15 @@ impl Bequests {
 }
 
 /// Takes over all that `firings` hold.
-pub(super) fn bequeath(firings: &mut Firings, io: &mut Io) {
+pub(super) fn keep(firings: &mut Firings, io: &mut Io) {
     if firings.len() > 0 {
-        io.note(Note::FiringsBequeathed, None);
-        with_bequests(io, |bequests, io| firings.hand_to(bequests, io));
+        io.note(Note::FiringsOutlivedTerm, None);
+        with_former(io, |former, io| firings.hand_to(former, io));
     }
 }
 
-pub(crate) fn with_bequests(io: &mut Io, act: impl FnOnce(&mut Firings, &mut Io)) {
-    let mut firings = std::mem::take(&mut io.bequests.firings);
+pub(crate) fn with_former(io: &mut Io, act: impl FnOnce(&mut Firings, &mut Io)) {
+    let mut firings = std::mem::take(&mut io.former_firings.firings);
     act(&mut firings, io);
     // One ask for each, so that it follows its own service through a split.
     for ended in firings.take_ended() {
@@ -53,24 +53,24 @@ pub(crate) fn with_bequests(io: &mut Io, act: impl FnOnce(&mut Firings, &mut Io)
         }
         let shard = io.shard_of(&ended.service);
         let op = Op::Command(Command::Schedules(ScheduleCommand::Record(vec![ended])), Guard::None);
-        let ask = io.ask(shard, op, Asker::Firing(place), expires);
-        io.bequests.recording.insert(ask, expires, place);
+        let ask = io.ask(shard, op, Asker::Firing, expires);
+        io.former_firings.recording.insert(ask, expires, place);
     }
-    io.bequests.firings = firings;
+    io.former_firings.firings = firings;
 }
 
-pub(crate) fn poll_bequests(io: &mut Io) {
-    if io.now < io.bequests.next_due() {
+pub(crate) fn poll_former(io: &mut Io) {
+    if io.now < io.former_firings.next_due() {
         return;
     }
-    with_bequests(io, Firings::poll);
-    while let Some((ask, place)) = io.bequests.recording.pop_due(io.now) {
+    with_former(io, Firings::poll);
+    while let Some((ask, place)) = io.former_firings.recording.pop_due(io.now) {
         io.asks.cancel(ask);
         io.claims.release(Claim::Tick(place));
     }
 }
 
-pub(crate) fn bequest_recorded(ask: AskId, place: Place, io: &mut Io) {
-    io.bequests.recording.remove(ask);
+pub(crate) fn former_recorded(ask: AskId, io: &mut Io) {
+    let place = io.former_firings.recording.remove(ask).expect("an ask is cancelled with its place");
     io.claims.release(Claim::Tick(place));
 }
