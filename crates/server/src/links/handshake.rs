@@ -16,7 +16,7 @@ use crate::net::within;
 use crate::setup::credentials::Credentials;
 
 /// Covers the greeting, the framing of lanes, and the requests for code.
-const VERSION: u8 = 3;
+const VERSION: u8 = torpor_core::wire::VERSION;
 /// When many nodes start on few cores, giving up sooner only adds to the handshakes that they owe.
 pub(super) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
