@@ -88,6 +88,11 @@ impl Shares {
         waiting.claim.take().expect("it is taken once")
     }
 
+    /// The largest claim that `try_claim` can ever grant.
+    pub fn claim_max(&self) -> usize {
+        self.lock().bound / 3 * 2
+    }
+
     pub fn held(&self, tenant: &Tenant) -> usize {
         self.lock().held(tenant)
     }

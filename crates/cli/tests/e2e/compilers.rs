@@ -23,16 +23,15 @@ fn hello_with(functions: usize, loops: usize, mark: usize) -> Vec<u8> {
         .concat()
 }
 
-/// The upload lasts as long as the connection.
-fn begin_upload(cluster: &Cluster, tenant: &str, component: &[u8]) -> TcpStream {
-    let (digest, token) = (Digest::of(component), &cluster.file.token);
+/// Sends the head of an upload, which lasts as long as the connection.
+pub fn begin_upload(cluster: &Cluster, tenant: &str, digest: Digest, bytes: usize) -> TcpStream {
+    let (node, token) = (&cluster.file.nodes[0], &cluster.file.token);
     let head = format!(
         "PUT /v1/tenants/{tenant}/services/app/components/{digest} HTTP/1.1\r\nhost: node\r\n\
-         authorization: Bearer {token}\r\ncontent-length: {}\r\n\r\n",
-        component.len()
+         authorization: Bearer {token}\r\ncontent-length: {bytes}\r\n\r\n"
     );
-    let mut socket = TcpStream::connect(&cluster.file.nodes[0].control).unwrap();
-    socket.write_all(&[head.as_bytes(), component].concat()).unwrap();
+    let mut socket = TcpStream::connect(&node.control).unwrap();
+    socket.write_all(head.as_bytes()).unwrap();
     socket
 }
 
@@ -46,9 +45,13 @@ fn a_small_upload_passes_slow_ones_which_stop_when_their_clients_leave() {
     for tenants in [["a", "a", "a"], ["a", "b", "c"]] {
         let cluster = Cluster::start(1);
         ["a", "b", "c"].iter().for_each(|tenant| add_tenant(&cluster, tenant));
-        let begin =
-            |mark: usize| begin_upload(&cluster, tenants[mark], &hello_with(300, 1000, mark));
-        let slow = [0, 1, 2].map(begin);
+        let slow = [0, 1, 2].map(|mark| {
+            let component = hello_with(300, 1000, mark);
+            let mut socket =
+                begin_upload(&cluster, tenants[mark], Digest::of(&component), component.len());
+            socket.write_all(&component).unwrap();
+            socket
+        });
         wait_until("an upload to wait", || level(&cluster, "compiles", "wait_seconds") > 0.0);
 
         cluster.deploy_hello("one");

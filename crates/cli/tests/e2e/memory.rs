@@ -1,23 +1,27 @@
 //! A small node among larger ones stays within its memory, whatever they and its guests hand it.
 
+use std::io::Read;
+
+use torpor_model::Digest;
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 
+use crate::compilers::begin_upload;
 use crate::harness::{Cluster, PROBE, process};
 
 const MEMORY_MIB: u64 = 512;
-const CLIENTS: usize = 48;
+const CLIENTS: usize = 60;
 
 #[test]
 fn forwarded_bodies_and_recorded_answers_count() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start_with(3, &["--cores", "2"]);
     cluster.configure(0, "memory", format!("{MEMORY_MIB}MiB"));
     cluster.power_cut();
     cluster.deploy("probe", PROBE, "");
-    let (cluster, body) = (&cluster, &bytes::Bytes::from(vec![b'x'; BODY_BYTES_MAX / 2]));
+    let (cluster, body) = (&cluster, &bytes::Bytes::from(vec![b'x'; BODY_BYTES_MAX - 4096]));
     let answer = &format!("/bytes/{}", KEYED_BODY_BYTES_MAX / 10 * 9);
     let client = |number: usize| {
         let call = |path| cluster.call(number % 3, "probe", path);
-        for round in 0..6 {
+        for round in 0..8 {
             // A refusal can close the connection before the body is sent.
             if let Ok(echo) = call("/echo").post(body.clone()).once() {
                 assert!(echo.status != 200 || echo.body.ends_with(body));
@@ -32,4 +36,15 @@ fn forwarded_bodies_and_recorded_answers_count() {
     let peak_mib = process::peak_kib(cluster.pid(0)) >> 10;
     assert!(peak_mib < MEMORY_MIB * 5 / 8, "the node's own process took {peak_mib} MiB");
     assert_eq!(cluster.call(0, "probe", "/bytes/3").send().text(), "xxx");
+}
+
+#[test]
+fn an_upload_that_can_never_fit_is_told_so_at_once() {
+    let mut cluster = Cluster::start(1);
+    cluster.configure(0, "memory", format!("{MEMORY_MIB}MiB"));
+    cluster.power_cut();
+    let mut socket = begin_upload(&cluster, "default", Digest::of(b""), 100 << 20);
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 413");
 }

@@ -230,7 +230,8 @@ impl ControlEdge {
         seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let component = self.read(&seat, body, COMPONENT_BYTES_MAX, COMPONENT_TIME_MAX).await?;
+        let bytes_max = COMPONENT_BYTES_MAX.min(self.uploads.claim_max() >> 20 << 20);
+        let component = self.read(&seat, body, bytes_max, COMPONENT_TIME_MAX).await?;
         let size_bytes = component.len() as u64;
         let room = ControlRequest::Room { service: service.clone(), component: digest, size_bytes };
         let (tenant, bearer) = (seat.tenant(), seat.bearer.clone());
