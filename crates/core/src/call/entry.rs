@@ -139,7 +139,7 @@ impl Entry {
         let waited = io.now - deadline.arrived;
         let patience = io.peers.translate(holder, dispatched.patience, io.now);
         let arrived = io.peers.translate(holder, io.now + Duration::from_nanos(1), io.now) - waited;
-        let terms = Terms { sent: io.now, waited, arrived, accept_by, patience };
+        let terms = Terms { sent: io.now, waited, arrived, accept_by, patience, lacks_room: false };
         io.send(holder, Message::Dispatch { id, call, terms });
         self.questions.earn();
         self.at_holders.entry(holder).or_default().calls += 1;

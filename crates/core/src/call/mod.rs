@@ -210,7 +210,7 @@ impl OfTenant for Held {
 
 impl Held {
     pub fn new(id: CallId, call: Call, terms: Terms, now: Instant) -> Held {
-        let Terms { sent, waited, arrived, accept_by, patience } = terms;
+        let Terms { sent, waited, arrived, accept_by, patience, .. } = terms;
         let (deadline, lease) = (Deadline::new(&call, now - waited), CallLease::first(patience));
         let arrival = Arrival { sent, received: now };
         Held { id, call, deadline, earliest_arrival: arrived, accept_by, lease, arrival }
@@ -219,6 +219,10 @@ impl Held {
     /// This node may not answer for the call's service, but another may.
     fn send_back(self, io: &mut Io) {
         self.id.tell(Message::Return { id: self.id.request, call: self.call }, io);
+    }
+
+    pub fn refuse_for_room(&self, io: &mut Io) {
+        self.reject(Code::Overloaded.because("the call's holder has no room for its body"), io);
     }
 
     fn reject(&self, problem: Problem, io: &mut Io) {

@@ -124,7 +124,10 @@ impl Node {
             Message::ClaimsRenewed { claims, asked } => io.claims.renewed(&claims, asked, io.now),
             Message::Dispatch { id, call, terms } => {
                 let held = Held::new(call_id(id), call, terms, io.now);
-                self.resolver.dispatch(held, &self.leases, io);
+                match terms.lacks_room {
+                    true => held.refuse_for_room(io),
+                    false => self.resolver.dispatch(held, &self.leases, io),
+                }
             }
             Message::RenewPatience { id, timeout } => {
                 self.entry.learn_timeout(id, timeout, true, io);

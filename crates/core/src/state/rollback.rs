@@ -59,17 +59,18 @@ pub(super) fn to_previous(
     Ok((Cause::RollbackTo(to), Release { canary: None, ..release }))
 }
 
-/// A deploy can be undone even if it changed nothing, so that a script need not know.
+/// A deploy or a promotion can be undone even if it changed nothing, so that a script need not know.
 fn before_redeploy(
     rows: &impl Rows,
     service: &ServiceId,
 ) -> Result<Option<(Generation, Release)>, DiskError> {
-    match catalog::current(rows, service)? {
-        Some(it) if it.cause == Cause::Deploy => {
-            newest(rows, service, Generation(it.generation.0 - 1), |_| true)
-        }
-        _ => Ok(None),
-    }
+    let Some(current) = catalog::current(rows, service)? else { return Ok(None) };
+    let before = newest(rows, service, Generation(current.generation.0 - 1), |_| true)?;
+    let was_promoted = |old: &Release| {
+        let (canary, live) = (old.canary.as_ref(), current.release.as_ref());
+        canary.zip(live).is_some_and(|(canary, live)| is_alike(&canary.revision, &live.stable))
+    };
+    Ok(before.filter(|(_, old)| current.cause == Cause::Deploy || was_promoted(old)))
 }
 
 /// Whether they differ at most in their secrets.

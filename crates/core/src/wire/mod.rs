@@ -184,6 +184,9 @@ pub struct Terms {
     pub arrived: Instant,
     pub accept_by: Instant,
     pub patience: Instant,
+    /// Set by the receiver's driver, if it cannot keep the call's body.
+    #[serde(skip)]
+    pub lacks_room: bool,
 }
 
 /// Between an outpost and a replica. The outpost will start no generation below a `floor`.

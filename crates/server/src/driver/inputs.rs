@@ -153,8 +153,7 @@ impl LaneInput {
         self.feed(pin!(self.queue(event, claim))).await;
     }
 
-    /// The body of a peer's call takes room as a client's does. A call that finds none is left with
-    /// no time to be accepted in, so the core refuses it.
+    /// The body of a peer's call takes room as a client's does. The core refuses one that finds none.
     pub fn charge(&self, envelope: &mut Envelope) {
         for message in &mut envelope.messages {
             if let Message::Dispatch { call, terms, .. } = message
@@ -163,7 +162,7 @@ impl LaneInput {
                 let body = call.request.body.clone();
                 match self.bodies.try_claim(Some(call.service.tenant.clone()), body.len()) {
                     Some(claim) => call.request.body = tie(body, claim),
-                    None => terms.accept_by = Instant(0),
+                    None => terms.lacks_room = true,
                 }
             }
         }

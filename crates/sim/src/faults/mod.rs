@@ -169,8 +169,8 @@ impl World {
             Fault::FullDisk => self.trouble_disk(node, Trouble::Full, 20, span),
             Fault::FilledDisk => {
                 self.machines[node].disk.contents().fill();
-                self.observer.disk_filled_until =
-                    self.observer.disk_filled_until.max(self.now + span);
+                let until = self.observer.disks_filled_until.entry(node).or_default();
+                *until = (self.now + span).max(*until);
                 self.after(span, move |world| {
                     world.machines[node].disk.contents().filled_bytes = 0
                 });

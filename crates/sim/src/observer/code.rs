@@ -51,8 +51,13 @@ impl World {
         let in_shard = uploads.filter(|((_, hash), _)| self.map.shard_of(*hash) == shard);
         let latest = in_shard.map(|(_, at)| *at).max().expect("it was uploaded to that shard");
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
-        periods.any(|unused| self.now - latest >= unused)
-            || self.now.min(self.observer.disk_filled_until + LEASE) - latest >= KEPT_ON_FULL_DISKS
+        let was_full = |node: &&NodeId| {
+            let until = self.observer.disks_filled_until.get(node);
+            until.is_some_and(|until| self.now.min(*until + LEASE) - latest >= KEPT_ON_FULL_DISKS)
+        };
+        let replicas = self.map.replicas(shard);
+        let no_quorum_had_room = 2 * replicas.iter().filter(was_full).count() >= replicas.len();
+        no_quorum_had_room || periods.any(|unused| self.now - latest >= unused)
     }
 
     /// A heir starts with each acknowledged component on most of its replicas.

@@ -67,8 +67,8 @@ pub struct Observer {
     /// When the last of those began, for each service. Another's upload of the same bytes keeps nothing
     /// in this one's shard.
     uploaded_at: BTreeMap<(Digest, Hash), Instant>,
-    /// Until when something else has filled some disk.
-    pub disk_filled_until: Instant,
+    /// Until when something else has filled each disk.
+    pub disks_filled_until: BTreeMap<NodeId, Instant>,
     /// The calls of guests, by the IDs that their entries gave them. A client's has its own number.
     nested: BTreeMap<(NodeId, RequestId), u64>,
     /// For each call: the entry that gave it up, until its holder is told.
