@@ -73,6 +73,11 @@ pub fn play(world: &mut World) -> Script {
     }
 
     burst(world, &service, nodes[0], QUOTA + 10);
+    // Only calls that keep coming are refused without an ask.
+    for delay in (10..300).step_by(10) {
+        let (service, entry) = (service.clone(), nodes[0]);
+        world.after(ms(delay), move |world| burst(world, &service, entry, 1));
+    }
     world.run_for(ms(100));
     set_quota(world, &service, 2 * QUOTA)?;
     let start = world.now;
