@@ -71,6 +71,7 @@ pub(crate) fn poll_former(io: &mut Io) {
 }
 
 pub(crate) fn former_recorded(ask: AskId, io: &mut Io) {
-    let place = io.former_firings.recording.remove(ask).expect("an ask is cancelled with its place");
+    let place =
+        io.former_firings.recording.remove(ask).expect("an ask is cancelled with its place");
     io.claims.release(Claim::Tick(place));
 }

@@ -154,7 +154,8 @@ pub fn late_peers(world: &mut World) -> Script {
     for node in world.nodes() {
         world.network.lags.insert((node, Lane::Calls), Lag { by: ms(150), until: end });
     }
-    let sent = |world: &World| world.observer.sent.values().map(|it| it[0]).sum::<u64>();
+    // The other lanes are not late, and carry reports of usage in some seconds only.
+    let sent = |world: &World| world.observer.work.call_envelopes;
     world.run_for(secs(1));
     let (before, slept) = (sent(world), world.now);
     let entries: Vec<_> = world.nodes().collect();
