@@ -122,6 +122,11 @@ impl World {
         if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string()) {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
         }
+        // A deploy seals its version. Any other secret must have been given to this very service.
+        let secret = secret_of(&activation.secrets);
+        if secret != Some(version) && !self.observer.secrets.contains(&(service.clone(), secret)) {
+            self.fail("WrongSecret", format_args!("{service} ran {version} with {secret:?}"));
+        }
         let firing = self.firing_run(activation);
         let purpose = match &firing {
             Some(Record::FiringRun(run)) => Purpose::of_firing(run),
@@ -143,7 +148,7 @@ impl World {
             holder: node_index(node),
             generation: lease.generation,
             version,
-            secret: secret_of(&activation.secrets),
+            secret,
             nonce,
             start: self.now,
             end: self.now,

@@ -69,7 +69,7 @@ scenarios! {
     SlowDisks       "slow-disks"        1 "Every sync takes up to a second or more, and leaders must still be elected",
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
-    LatePeers       "late-peers"       10 "Calls between all nodes are late for a while, and entries neither refuse any nor ask more",
+    LatePeers       "late-peers"       10 "Calls between all nodes are late for a while, and entries refuse none and ask little more",
     BriefOutage     "brief-outage"      3 "A follower misses several times the usual log, and needs no snapshot",
     ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
     DeletedKey      "deleted-key"       10 "A key of a deleted service is sent again while its ledger is down, and is not told that nothing is there",

@@ -124,8 +124,12 @@ async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
         stream.read_exact(&mut [0]).await.unwrap();
         working.push(stream);
     }
-    let refused = async { while !post(address, "", 0).await.contains("too many connections") {} };
-    tokio::time::timeout(WAIT_MAX, refused).await.unwrap();
+    // The listener goes by its last count for 5 ms. A longer pause changes nothing.
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    for _ in 0..8 {
+        let answer = post(address, "", 0).await;
+        assert!(answer.contains("too many connections"), "{answer}");
+    }
 }
 
 #[tokio::test]

@@ -117,9 +117,12 @@ impl World {
             entry,
             request,
             Box::new(move |world, result| {
+                let may_be_full = world.may_lack_room();
                 let Limited { live, doubtful, .. } = &mut world.clients.limited;
                 let over = result.as_ref().err().filter(|it| it.code == Code::QuotaExceeded);
-                let refused = over.is_some_and(|it| !it.detail.contains("the disks are too full"));
+                let refused = over.is_some_and(|it| {
+                    !(may_be_full && it.detail.contains("the disks are too full"))
+                });
                 live.extend((creates && result.is_ok()).then_some(service));
                 *doubtful += usize::from(result.is_err() && over.is_none());
                 let (least, most) = (live.len(), live.len() + *doubtful);
@@ -135,6 +138,12 @@ impl World {
                 world.plan_frugal_change(end);
             }),
         );
+    }
+
+    /// Whether any disk has been filled or made small.
+    fn may_lack_room(&self) -> bool {
+        let is_small = |node| self.machines[node].disk.contents().small_bytes.is_some();
+        !self.observer.fills.is_empty() || self.nodes().any(is_small)
     }
 
     /// This cluster was restored from `old`.

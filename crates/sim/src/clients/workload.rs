@@ -26,10 +26,6 @@ const PROBES_MAX: usize = 5;
 
 const FACTS: ComponentFacts = ComponentFacts { size_bytes: 8, memory_bytes_min: 1 << 16 };
 
-fn seal(service: &ServiceId, value: u64) -> Sealed {
-    SECRET_KEY.seal(service, SECRET, &value.to_string()).expect("it is plain")
-}
-
 impl World {
     /// Keeps clients busy until `end`. What they have begun by then, they finish.
     pub fn start_workload(&mut self, end: Instant) {
@@ -142,6 +138,11 @@ impl World {
         }
     }
 
+    fn seal_secret(&mut self, service: &ServiceId, value: u64) -> Sealed {
+        self.observer.secrets.insert((service.clone(), Some(value)));
+        SECRET_KEY.seal(service, SECRET, &value.to_string()).expect("it is plain")
+    }
+
     /// The upload of a component, and the change that deploys it.
     pub fn draft_deploy(&mut self, service: &ServiceId, percent: u8) -> (ControlRequest, Change) {
         // Some components come again, also for another service.
@@ -153,7 +154,7 @@ impl World {
         revision.limits.cpu = Span(ms(20));
         revision.limits.memory = torpor_model::Size(8 << 20);
         let version = self.components.version(component);
-        revision.secrets.0.insert(SECRET.into(), seal(service, version));
+        revision.secrets.0.insert(SECRET.into(), self.seal_secret(service, version));
         revision.variables.insert(VERSION_VARIABLE.into(), version.to_string());
         // No two deploys are alike, so the checkers can tell where a bare rollback must go.
         revision.variables.insert("draft".into(), self.next_id().to_string());
@@ -174,7 +175,11 @@ impl World {
                 self.dice.weighted(&[(3, Change::Delete), (1, Change::Purge)])
             }
             _ if self.dice.percent(10) => {
-                let value = self.dice.percent(70).then(|| seal(&service, self.next_id()));
+                let value = self.dice.percent(70).then(|| self.next_id());
+                if value.is_none() {
+                    self.observer.secrets.insert((service.clone(), None));
+                }
+                let value = value.map(|it| self.seal_secret(&service, it));
                 Change::Secret { name: SECRET.into(), value }
             }
             0..=3 => return self.upload_and_deploy(service, 100),

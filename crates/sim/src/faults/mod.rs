@@ -169,8 +169,7 @@ impl World {
             Fault::FullDisk => self.trouble_disk(node, Trouble::Full, 20, span),
             Fault::FilledDisk => {
                 self.machines[node].disk.contents().fill();
-                let until = self.observer.disks_filled_until.entry(node).or_default();
-                *until = (self.now + span).max(*until);
+                self.observer.fills.push((node, self.now..self.now + span));
                 self.after(span, move |world| {
                     world.machines[node].disk.contents().filled_bytes = 0
                 });

@@ -7,7 +7,7 @@ use torpor_core::config::LEASE;
 use torpor_core::disk::Chunk;
 use torpor_core::map::{GroupId, Hash, NodeId, Shard};
 use torpor_core::state::code_named_by;
-use torpor_model::Digest;
+use torpor_model::{Digest, Instant};
 
 use crate::world::World;
 
@@ -51,13 +51,24 @@ impl World {
         let in_shard = uploads.filter(|((_, hash), _)| self.map.shard_of(*hash) == shard);
         let latest = in_shard.map(|(_, at)| *at).max().expect("it was uploaded to that shard");
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
-        let was_full = |node: &&NodeId| {
-            let until = self.observer.disks_filled_until.get(node);
-            until.is_some_and(|until| self.now.min(*until + LEASE) - latest >= KEPT_ON_FULL_DISKS)
+        self.no_quorum_had_room(shard, latest + KEPT_ON_FULL_DISKS)
+            || periods.any(|unused| self.now - latest >= unused)
+    }
+
+    /// Whether that held at any one moment from `since` on. The news of room takes up to a lease.
+    fn no_quorum_had_room(&self, shard: GroupId, since: Instant) -> bool {
+        let (fills, replicas) = (&self.observer.fills, self.map.replicas(shard));
+        let seemed_full = |node: NodeId, at: Instant| {
+            fills
+                .iter()
+                .any(|(it, span)| *it == node && (span.start..=span.end + LEASE).contains(&at))
         };
-        let replicas = self.map.replicas(shard);
-        let no_quorum_had_room = 2 * replicas.iter().filter(was_full).count() >= replicas.len();
-        no_quorum_had_room || periods.any(|unused| self.now - latest >= unused)
+        // The count of full disks rises only where a fill starts.
+        let mut moments = fills.iter().map(|(_, span)| span.start.max(since));
+        moments.any(|at| {
+            let full = replicas.iter().filter(|node| seemed_full(**node, at));
+            at <= self.now && 2 * full.count() >= replicas.len()
+        })
     }
 
     /// A heir starts with each acknowledged component on most of its replicas.

@@ -6,6 +6,7 @@ mod leases;
 mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use torpor_check::history::{self, FaultKind};
 use torpor_core::disk::{LogEntry, Write};
@@ -67,8 +68,10 @@ pub struct Observer {
     /// When the last of those began, for each service. Another's upload of the same bytes keeps nothing
     /// in this one's shard.
     uploaded_at: BTreeMap<(Digest, Hash), Instant>,
-    /// Until when something else has filled each disk.
-    pub disks_filled_until: BTreeMap<NodeId, Instant>,
+    /// Each time that something else has filled a disk.
+    pub fills: Vec<(NodeId, Range<Instant>)>,
+    /// Every value that was sealed for a service, and `None` if a client has asked to remove its secret.
+    pub secrets: BTreeSet<(ServiceId, Option<u64>)>,
     /// The calls of guests, by the IDs that their entries gave them. A client's has its own number.
     nested: BTreeMap<(NodeId, RequestId), u64>,
     /// For each call: the entry that gave it up, until its holder is told.

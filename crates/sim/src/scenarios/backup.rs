@@ -188,6 +188,7 @@ pub fn with_restored(
     (new.map, new.observer) =
         (Arc::new(ClusterMap::found_over(members, starts)), Observer::default());
     new.observer.lineage.add(&new.map);
+    new.observer.secrets.clone_from(&old.observer.secrets);
     (new.now, new.clients.services) = (old.now, old.clients.services.clone());
     new.ids = old.ids;
     new.take_over_quotas(old);

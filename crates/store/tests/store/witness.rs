@@ -99,6 +99,33 @@ fn the_witness_in_memory_exposes_a_copy_that_came_back_with_its_witness_or_witho
 }
 
 #[test]
+fn a_copy_from_the_time_of_an_earlier_witness_is_not_trusted_and_is_old_if_it_is_behind() {
+    let start = |disk: &FaultyDisk, entropy| {
+        Store::open(disk.shared(), &Options { entropy, ..options() }).unwrap().store
+    };
+    // The new count starts far below the copy's, or far above it.
+    for (entropy, is_behind) in [(0, false), (u64::MAX, true)] {
+        let (disk, _) = FaultyDisk::founded();
+        disk.reboot();
+        let earlier = start(&disk, 1 << 39);
+        earlier.write(&to(SHARD, GroupWrite { whole: true, ..GroupWrite::default() })).unwrap();
+        let copy = disk.copy_database();
+        drop(earlier);
+        disk.reboot();
+        (disk.state().database, disk.state().witness) = Default::default();
+        let store = start(&disk, entropy);
+        for term in 1..40 {
+            let restored = disk.fork();
+            restored.state().database = copy.clone();
+            let groups = restored.reopen().recovered.groups;
+            assert!(!groups.is_empty() && groups.values().all(|it| it.trust != Trust::Whole));
+            assert!(!is_behind || is_old(&disk, &copy));
+            store.write(&vote(term)).unwrap();
+        }
+    }
+}
+
+#[test]
 fn after_a_reboot_the_witness_vouches_only_for_groups_that_were_cleared_since() {
     let (disk, store) = FaultyDisk::founded();
     let mut expected = distrusted(run_script(&store), Trust::Unwitnessed);
