@@ -19,15 +19,17 @@ const ROUND_RESULTS_MIN: u32 = 8;
 const RATE_SPAN: Duration = Duration::from_millis(200);
 /// A smaller change of the transit is noise.
 const RISE_MIN: Duration = Duration::from_millis(5);
-/// A transit that has not risen for this long is the length of the way.
-const RISE_WITHIN: Duration = Duration::from_secs(1);
+/// A transit that has not moved for this long is the length of the way, as no queue keeps so still.
+const STEADY_AFTER: Duration = Duration::from_millis(700);
+/// A starved machine's transit rises in leaps too. Beyond this, it is a queue until it is steady.
+const DISTANCE_MAX: Duration = Duration::from_millis(400);
 /// The gate closes in on a queue of this length, and then keeps it so, so that the way is never idle.
 const QUEUE_TARGET: Duration = Duration::from_millis(20);
 /// The time in which a queue beyond the target is to drain.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// With no queue at all, the rate grows by this part in each `RATE_SPAN`.
 const GROWTH: f64 = 0.25;
-/// Calls a second. A transit that stays long at this rate is none of this entry's making.
+/// Calls a second that always go, as their results show when a queue is gone.
 const RATE_MIN: f64 = 20.0;
 /// The gate opens once it has refused nothing for this long.
 const OPENS_AFTER: Duration = Duration::from_millis(300);
@@ -52,11 +54,11 @@ struct Round {
     transit: Option<Duration>,
 }
 
-/// The rises of the transit since it was at its base.
+/// How the transit has moved since it was at its base.
 #[derive(Default)]
 struct Climb {
     level: Duration,
-    risen_at: Instant,
+    moved_at: Instant,
     /// A way that becomes longer rises twice, once for each direction. The other rises are a queue.
     largest: [Duration; 2],
 }
@@ -112,46 +114,44 @@ impl Gate {
 
     fn steer(&mut self, transit: Duration, weight: f64, now: Instant) {
         (self.base, self.latest) = (self.base.min(transit), transit);
+        self.climb.follow(transit, now);
         let queue = transit - self.base;
-        if self.limit.is_none() && self.growth(transit, now) < QUEUE_TARGET {
+        if queue < RISE_MIN {
+            self.climb.largest = Default::default();
+        } else if now - self.climb.moved_at > STEADY_AFTER
+            && (queue > 2 * QUEUE_TARGET || self.limit.is_none())
+        {
+            (self.base, self.climb.largest, self.limit) = (transit, Default::default(), None);
+            return;
+        }
+        if self.limit.is_none() && queue < self.climb.distance() + QUEUE_TARGET {
             return;
         }
         let limit = self.limit.get_or_insert_with(|| Limit::new(self.delivered, now));
-        let spare = (QUEUE_TARGET.as_secs_f64() - queue.as_secs_f64()) / DRAIN_TIME.as_secs_f64();
+        let spare = 1.0 - queue.div_duration_f64(QUEUE_TARGET);
         // While a queue stands, results come as fast as they can. Without one, they say nothing of that.
-        limit.rate = match spare < 0.0 {
-            true => self.delivered * (1.0 + spare).max(0.5),
-            false => {
-                limit.rate.max(self.delivered)
-                    * (1.0 + weight * GROWTH * (1.0 - queue.div_duration_f64(QUEUE_TARGET)))
+        let rate = match spare < 0.0 {
+            true => {
+                self.delivered * (1.0 + spare * QUEUE_TARGET.div_duration_f64(DRAIN_TIME)).max(0.5)
             }
+            false => limit.rate.max(self.delivered) * (1.0 + spare * weight * GROWTH),
         };
-        if limit.rate < RATE_MIN {
-            (self.limit, self.base) = (None, transit);
-        }
-        self.climb = Climb::at(self.base, now);
-    }
-
-    /// The part of the transit that only a growing queue explains.
-    fn growth(&mut self, transit: Duration, now: Instant) -> Duration {
-        let Climb { level, risen_at, largest: [first, second] } = self.climb;
-        let noise = RISE_MIN + level / 16;
-        if transit > level + noise {
-            let rise = transit - level;
-            let largest = [first.max(rise), second.max(first.min(rise))];
-            self.climb = Climb { level: transit, risen_at: now, largest };
-        } else if transit + noise < level || now - risen_at > RISE_WITHIN {
-            (self.base, self.climb) = (transit, Climb::at(transit, now));
-        }
-        // Rounds cut a long step unevenly.
-        let [first, second] = self.climb.largest;
-        self.climb.level.saturating_sub(self.base + first * 3 / 2 + second)
+        limit.rate = rate.max(RATE_MIN);
     }
 }
 
 impl Climb {
-    fn at(level: Duration, now: Instant) -> Climb {
-        Climb { level, risen_at: now, ..Climb::default() }
+    fn follow(&mut self, transit: Duration, now: Instant) {
+        if transit.abs_diff(self.level) > RISE_MIN + self.level / 16 {
+            let (rise, [first, second]) = (transit.saturating_sub(self.level), self.largest);
+            let largest = [first.max(rise), second.max(first.min(rise))];
+            *self = Climb { level: transit, moved_at: now, largest };
+        }
+    }
+
+    /// How much of the climb may be a longer way. Rounds cut a long step unevenly.
+    fn distance(&self) -> Duration {
+        (self.largest[0] * 3 / 2 + self.largest[1]).min(DISTANCE_MAX)
     }
 }
 
@@ -228,6 +228,13 @@ mod tests {
             (40..50).contains(&shares[0]) && shares[1] == 100 && queue < 50,
             "{shares:?} {queue}"
         );
+    }
+
+    #[test]
+    fn a_queue_that_grows_unevenly_is_not_taken_for_distance() {
+        // The machine stalls for 60 ms in every 150, as a starved one does.
+        let (shares, queue) = admitted(&[1], |at| 60_u64.saturating_sub(at % 150), 2000);
+        assert!(shares[0] <= 50 && queue < 100, "{shares:?} {queue}");
     }
 
     #[test]

@@ -21,6 +21,8 @@ use crate::world::{Script, World};
 const STEADY: u64 = 600;
 /// About three times what it can do.
 const FLOOD: u64 = 3000;
+/// Beats, leases and reports of usage, for each node and second, however slow or full the network is.
+const OTHER_ENVELOPES_MAX: u64 = 600;
 const MODEST: u64 = 20;
 
 /// What became of one phase's calls. Rates are for each node and second.
@@ -30,6 +32,7 @@ struct Phase {
     successes: u64,
     /// On the lanes of calls, for each hundred that were forwarded.
     envelopes: u64,
+    other_envelopes: u64,
 }
 
 pub fn setup(calm: Setup) -> Setup {
@@ -75,6 +78,8 @@ pub fn play(world: &mut World) -> Script {
     for phase in [&before, &flood, &far] {
         let name = format!("{}: envelopes for 100 forwarded calls", phase.name);
         measure(world, &name, phase.envelopes, 215)?;
+        let name = format!("{}: other envelopes/s a node", phase.name);
+        measure(world, &name, phase.other_envelopes, OTHER_ENVELOPES_MAX)?;
     }
     for phase in [&rush, &flood] {
         let name = format!("{}: successes fewer than at the steady load", phase.name);
@@ -98,15 +103,15 @@ fn phase(world: &mut World, name: &'static str, stream: Stream, span: Duration) 
     let others = world.observer.work.envelopes - work.envelopes - of_calls;
     let [median, slowest] =
         [50, 99].map(|it| took(it, calls.iter().filter(|call| succeeded(call))));
-    let envelopes = of_calls * 100 / forwarded;
+    let (envelopes, other_envelopes) = (of_calls * 100 / forwarded, rate(others));
     for (what, value) in [
         ("successes/s a node", successes),
         ("ms for the median of successes", median.as_millis() as u64),
         ("ms for the p99 of successes", slowest.as_millis() as u64),
         ("envelopes for 100 forwarded calls", envelopes),
-        ("other envelopes/s a node", rate(others)),
+        ("other envelopes/s a node", other_envelopes),
     ] {
         world.report.figures.insert(format!("{name}: {what}"), value);
     }
-    Phase { name, calls, successes, envelopes }
+    Phase { name, calls, successes, envelopes, other_envelopes }
 }
