@@ -1,5 +1,8 @@
 //! Small disks: a tenant with no quota tries to fill them, and then something else does.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use torpor_check::history::Call;
 use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
@@ -69,16 +72,19 @@ fn taken_bytes(world: &World, service: &ServiceId) -> u64 {
     calls(world).filter(is_taken).count() as u64 * OUTCOME_BYTES
 }
 
-/// Offers the disks more than they hold, while the light tenant calls with keys.
+/// Offers the disks more than they hold, while the light tenant calls with keys. It makes one call at a time,
+/// because the room that a running call is promised is more than a light tenant's part of such small disks.
 fn flood(world: &mut World, greedy: &ServiceId, light: &ServiceId) -> Script {
     let body: Vec<u8> = (0..OUTCOME_WORDS).flat_map(|_| world.dice.any().to_le_bytes()).collect();
     let large = CallDraft { body: body.into(), ..CallDraft::plain(greedy) };
+    let light_is_free = Rc::new(Cell::new(true));
     for _ in 0..DISK_BYTES / OUTCOME_BYTES / BURST_CALLS as u64 * 3 / 2 {
-        for draft in
-            std::iter::repeat_n(large.clone(), BURST_CALLS).chain([CallDraft::plain(light)])
-        {
+        let small = light_is_free.take().then(|| CallDraft::plain(light));
+        for draft in std::iter::repeat_n(large.clone(), BURST_CALLS).chain(small) {
             let (entry, key) = (world.any_entry().expect("the nodes are up"), world.new_key());
-            world.call(entry, CallDraft { key: Some(key), ..draft }, Box::new(|_, _| {}));
+            let frees = (draft.service == *light).then(|| light_is_free.clone());
+            let then = move |_: &mut World, _| frees.iter().for_each(|is_free| is_free.set(true));
+            world.call(entry, CallDraft { key: Some(key), ..draft }, Box::new(then));
         }
         world.run_for(ms(200));
         world.nodes().try_for_each(|node| check_reserve(world, node))?;
