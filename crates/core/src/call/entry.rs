@@ -191,9 +191,16 @@ impl Entry {
     }
 
     /// The gate answers for a way that is full to all holders. One that is slow alone is avoided.
-    pub fn observe(&mut self, holder: NodeId, sent: Instant, held: Duration, now: Instant) {
+    pub fn observe(
+        &mut self,
+        holder: NodeId,
+        reply: &Reply,
+        sent: Instant,
+        held: Duration,
+        now: Instant,
+    ) {
         let transit = (held <= HELD_MAX).then(|| (now - sent).saturating_sub(held));
-        self.gate.observe(transit, now);
+        self.gate.observe(transit, reply.kind() != OutcomeKind::Refusal, now);
         if let Some(transit) = transit {
             self.slow_holders.observe(holder, self.gate.excess(transit), now);
         }

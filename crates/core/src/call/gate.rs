@@ -1,10 +1,10 @@
 //! The gate: the rate at which an entry forwards calls, so that no queue stands on their way.
 //!
 //! A call's *transit* is its round trip less its time at the holder, so it includes every send queue. The
-//! gate takes the least transit of each *round*, as CoDel does, which ignores jitter and slow holders. A
-//! network that is far has a long transit. One that is full has a transit that goes on rising.
+//! gate takes the median transit of each *round*, which ignores a few slow holders. A network that is far
+//! has a long transit. One that is full has a transit that goes on rising.
 //!
-//! The gate is open until it sees that. It then admits about as many calls as get their results, a few
+//! The gate is open until it sees that. It then admits about as many calls as holders serve, a few
 //! fewer while a queue is left. It cuts the tenants with the most calls first.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use torpor_model::{Instant, Name};
 /// A round lasts for at least this long, and until it has this many results.
 const ROUND_MIN: Duration = Duration::from_millis(25);
 const ROUND_RESULTS_MIN: u32 = 8;
-/// The rate of results is averaged over about this long.
+/// The rate of served calls is averaged over about this long.
 const RATE_SPAN: Duration = Duration::from_millis(200);
 /// A smaller change of the transit is noise.
 const RISE_MIN: Duration = Duration::from_millis(5);
@@ -37,7 +37,7 @@ const OPENS_AFTER: Duration = Duration::from_millis(300);
 #[derive(Default)]
 pub(super) struct Gate {
     round: Round,
-    /// Results a second.
+    /// Calls a second that holders have served.
     delivered: f64,
     /// That of the last round.
     latest: Duration,
@@ -51,7 +51,9 @@ pub(super) struct Gate {
 struct Round {
     opened: Instant,
     results: u32,
-    transit: Option<Duration>,
+    served: u32,
+    /// A round ends with the first result after `ROUND_MIN`, so the calls of that time bound it.
+    transits: Vec<Duration>,
 }
 
 /// How the transit has moved since it was at its base.
@@ -88,21 +90,25 @@ impl Gate {
     }
 
     /// Takes the result of a forwarded call, also one that was given up, with its transit if that is known.
-    pub fn observe(&mut self, transit: Option<Duration>, now: Instant) {
+    pub fn observe(&mut self, transit: Option<Duration>, was_served: bool, now: Instant) {
         self.round.results += 1;
-        self.round.transit = self.round.transit.into_iter().chain(transit).min();
+        self.round.served += u32::from(was_served);
+        self.round.transits.extend(transit);
         let span = now - self.round.opened;
         if span >= ROUND_MIN && self.round.results >= ROUND_RESULTS_MIN {
-            let round =
+            let mut round =
                 std::mem::replace(&mut self.round, Round { opened: now, ..Round::default() });
             let weight = span.div_duration_f64(RATE_SPAN).min(1.0);
             self.delivered +=
-                weight * (f64::from(round.results) / span.as_secs_f64() - self.delivered);
-            round.transit.into_iter().for_each(|transit| self.steer(transit, weight, now));
+                weight * (f64::from(round.served) / span.as_secs_f64() - self.delivered);
+            round.transits.sort_unstable();
+            if let Some(median) = round.transits.get(round.transits.len() / 2) {
+                self.steer(*median, weight, now);
+            }
         }
     }
 
-    /// How much longer this transit is than the least of late.
+    /// How much longer this transit is than the median of late.
     pub fn excess(&self, transit: Duration) -> Duration {
         transit.saturating_sub(self.latest)
     }
@@ -209,7 +215,7 @@ mod tests {
                 flying.extend(queue.pop_front().map(|sent| (sent, at + far(at))));
             }
             for (sent, _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
-                gate.observe(Some(ms(at - sent)), now);
+                gate.observe(Some(ms(at - sent)), true, now);
             }
             if at % 100 == 99 {
                 gate.tick(now);
@@ -235,6 +241,22 @@ mod tests {
         // The machine stalls for 60 ms in every 150, as a starved one does.
         let (shares, queue) = admitted(&[1], |at| 60_u64.saturating_sub(at % 150), 2000);
         assert!(shares[0] <= 50 && queue < 100, "{shares:?} {queue}");
+    }
+
+    #[test]
+    fn a_queue_closes_the_gate_though_some_calls_pass_it_and_refusals_earn_no_room() {
+        let (mut gate, tenant, mut admitted) = (Gate::default(), "t".parse().unwrap(), 0);
+        for at in 0..3000 {
+            let now = Instant(0) + ms(at);
+            admitted += u64::from(gate.admits(&tenant, Hash(at).mix(0), now) && at >= 2000);
+            // One result in four is served, and only that one has met no queue.
+            let was_served = at % 4 == 0;
+            gate.observe(Some(ms(if was_served { 1 } else { at / 4 })), was_served, now);
+            if at % 100 == 99 {
+                gate.tick(now);
+            }
+        }
+        assert!((50..250).contains(&admitted), "{admitted} of 1000");
     }
 
     #[test]

@@ -140,7 +140,7 @@ impl Node {
             }
             Message::Result { id, reply, valid_until, goes_on, sent, held } => {
                 if from != io.config.node {
-                    self.entry.observe(from, sent, held, io.now);
+                    self.entry.observe(from, &reply, sent, held, io.now);
                 }
                 self.entry.result(from, id, Conclusion { reply, valid_until, goes_on }, io);
             }
