@@ -149,6 +149,10 @@ impl Machine {
         let sixteenths = |parts: usize| memory.clients / 16 * parts;
         let per_host = |bytes: usize| bytes / usize::from(hosts);
         let reserve_bytes = (memory.compiles / 2).min(8 * JOB_BYTES_MIN);
+        // Calls need half as many. Refusing a flood of short ones needs the rest.
+        let call_threads = (cores - cores / 4).min(24);
+        // An operator who asks for more cells than suit the memory can fill them through any one thread.
+        let fillers = if cells as usize > cores * cells_per_core { call_threads } else { 1 };
         Ok(Sizing {
             memory,
             hosts,
@@ -163,8 +167,7 @@ impl Machine {
                 own_bytes: memory.compiles - reserve_bytes,
                 node_bytes: memory.total,
             },
-            // Calls need half as many. Refusing a flood of short ones needs the rest.
-            call_threads: (cores - cores / 4).min(24),
+            call_threads,
             link_threads: cores.div_ceil(4).min(4),
             store_readers: cores.clamp(2, 4),
             call_connections: Crowd {
@@ -173,8 +176,7 @@ impl Machine {
             },
             control_connections: Crowd { connections: control_connections, bytes: sixteenths(1) },
             outbound_connections,
-            // An operator who asks for more cells than suit the memory can still fill them.
-            seats: (sixteenths(2) / SEAT_BYTES).max(2 * cells as usize),
+            seats: (sixteenths(2) / SEAT_BYTES).max(2 * cells as usize * fillers),
             body_bytes: sixteenths(8),
         })
     }
