@@ -43,9 +43,35 @@ or short deadlines would blind the gate just when it is needed.
 | And avoid a holder whose own transit is long | p99 276 ms, and none failed. The least transit ignores slow holders by design, so one had kept a queue of a second. But 150 ms of added delay now closed the gate in every seed: noise was the third rise. |
 | Count all but the two largest rises, and open after 300 ms | Chosen. A way that gets longer rises once for each direction. |
 
+## Real machines disagreed
+
+That gate (`d62fbff`) passed the simulator. On [39 real machines](../docs/performance.md#39-machines-beyond-their-means) it beat strain up to 2,400 calls a second for each node,
+and on a slow network. At 4,500 it was far worse. Each row is one run at that rate, unless it has a range:
+
+| Gate | Successes a second | Ran out their deadline | On a way with 100 ms of jitter (a unit test) |
+|---|---|---|---|
+| Strain (`78c7112`) | 883–926 | 0.01–0.06% | |
+| The least transit (`d62fbff`) | 858–870 | 4.9–7.0% | Refuses nothing |
+| And only a steady transit counts as distance (`83da63c`) | 895 | 4.5% | Nothing |
+| The median | 895 | 0.25% | |
+| The median, with a refusal's time at its holder as transit | 874 | 0.10% | |
+| The least, and refusals do not count as delivered | 1,069 | 1.1% | |
+| The median, and the same (`1815b7f`) | 925 | 0.12% | Refuses 17%, seconds later too |
+| The least while open and the median on a queue (`428f159`) | 1,126 | 1.6% | Nothing |
+| The lower quartile (`326ffb4`), chosen | 990–1,035 | 0.20–0.37% | Refuses 2% |
+
+We first guessed that a starved machine's leaps were being learned as distance, and fixed that to no effect. A log of every round showed the cause: with the least
+transit, 17 of 39 gates never closed. Among 38 holders one is nearly always quick. The simulator's machines are all alike and never stall, so it could not show that.
+Those entries filled the holders, whose refusals made services hot, and the outposts then fetched code in the middle of the flood: 16,000 repairs, against 2,000 with the median.
+
+The median keeps deadlines best, but can stay closed on a network that has room. The quartile is the compromise, and it cost two tests their strictness. The jittery way
+may lose 2% where it lost nothing, and `traffic` allows 0.2% of failures a second after the drop where it allowed 0.1%, as one seed in nine had 0.11%.
+
 ## What is left
 
-- A step in delay that meets a real queue closes the gate, which then takes 2 s to learn that the rest is distance. One seed in eight showed that when the
-  step came 2 s after a flood, and refused 2% of that phase. The scenario now takes its step from a calm network.
+- Strain ran out fewer deadlines at three times capacity, and recovered a little sooner. With the median, nearly all such calls were in the first 4 s, so the gate closes too slowly.
+- One base serves all holders. A base for each would let the gate use the median, also where zones are unequally far.
+- A step in delay that meets a real queue closes the gate until it learns that the rest is distance. That took 2 s before `83da63c`, and refused 2% of a phase in one
+  seed of eight. The scenario takes its step from a calm network.
 - The gate sits in the core, so a refusal still costs the reading of its body.
 - Other traffic is no constant yet: 250 envelopes a second for a steady node, 430 with usage reports, and 560 when the network is slow.
