@@ -149,10 +149,6 @@ impl Machine {
         let sixteenths = |parts: usize| memory.clients / 16 * parts;
         let per_host = |bytes: usize| bytes / usize::from(hosts);
         let reserve_bytes = (memory.compiles / 2).min(8 * JOB_BYTES_MIN);
-        // Calls need half as many. Refusing a flood of short ones needs the rest.
-        let call_threads = (cores - cores / 4).min(24);
-        // An operator who asks for more cells than suit the memory can fill them through any one thread.
-        let fillers = if cells as usize > cores * cells_per_core { call_threads } else { 1 };
         Ok(Sizing {
             memory,
             hosts,
@@ -167,7 +163,8 @@ impl Machine {
                 own_bytes: memory.compiles - reserve_bytes,
                 node_bytes: memory.total,
             },
-            call_threads,
+            // Calls need half as many. Refusing a flood of short ones needs the rest.
+            call_threads: (cores - cores / 4).min(24),
             link_threads: cores.div_ceil(4).min(4),
             store_readers: cores.clamp(2, 4),
             call_connections: Crowd {
@@ -176,7 +173,8 @@ impl Machine {
             },
             control_connections: Crowd { connections: control_connections, bytes: sixteenths(1) },
             outbound_connections,
-            seats: (sixteenths(2) / SEAT_BYTES).max(2 * cells as usize * fillers),
+            // An operator who asks for more cells than suit the memory can still fill them.
+            seats: (sixteenths(2) / SEAT_BYTES).max(2 * cells as usize),
             body_bytes: sixteenths(8),
         })
     }
