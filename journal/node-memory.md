@@ -34,6 +34,14 @@ The table alone was not enough:
 - All waiting orders for a cell host were encoded at once, which copied each body.
 - Each group kept 32 MiB of log, and more for a follower that was behind.
 
+Those figures are sums of resident memory. On a borrowed machine, a node in a cgroup of 512 MiB found the limit by itself, and went through the same abuses
+but the JavaScript and Python compiles and the slow upload, singly and at once. The cgroup's peak was 239 MiB, nothing was killed, and another tenant's call succeeded after each.
+
+## What it cost
+
+Five nodes on 125 GiB held 30,767 sleeping calls before, and now stop at 29,200. We guessed that the seats of a call thread were the limit. More seats (`db9c4a7`) changed
+nothing. The limit grows with the machine's memory (6,300 on 32 GiB), so the guests' smaller part is the next suspect.
+
 ## What is not exact
 
 Most pools admit one item that is larger than its share, so that the largest body or record can pass on a small node. Callees' answers and entries that
