@@ -25,7 +25,7 @@ use crate::state::{Command, Found, Query};
 
 /// The first byte of every encoded envelope. Nodes speak only their own version, so an upgrade that raises
 /// it stops all nodes (`docs/upgrading.md`).
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 
 /// An envelope is closed once it holds this much.
 pub(crate) const ENVELOPE_BYTES_FULL: usize = 1 << 20;
