@@ -15,6 +15,7 @@ mod fixtures;
 mod freshness;
 pub mod history;
 mod key_value;
+mod known_issue;
 mod outcomes;
 mod releases;
 mod runs;
@@ -29,6 +30,7 @@ use catalog::Catalog;
 pub use delays::{Delay, Delays};
 use faults::Faults;
 use history::Record;
+pub use known_issue::expect_failure;
 pub use verdict::{Excused, Rule, Verdict, Violation};
 
 /// What the observer knows about the cluster, and about its own precision.
