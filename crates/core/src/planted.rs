@@ -76,6 +76,10 @@ bugs! {
     NoRollCallFence,
     /// Entries count as stored before they are synced.
     AckBeforeSync,
+    /// A store writes each root to one page, and goes on from the root before if that is damaged.
+    RootOnOnePage,
+    /// A store's recovery claims the extents that an unfinished record names.
+    ClaimForTornRecord,
     /// Code is recorded once one replica has it.
     CodeWithoutQuorum,
     /// An upload is recorded although a replica that it counts on has begun to collect since.

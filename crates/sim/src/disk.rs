@@ -17,8 +17,6 @@ const PAGE_BYTES: usize = 4096;
 const SECTOR_BYTES: usize = 512;
 const DISK_BYTES_USUAL: u64 = 1 << 40;
 
-const NO_DRAFT: &str = "a simulated store has no earlier format";
-
 type Page = [u8; PAGE_BYTES];
 
 /// A sparse file. Copies share their pages.
@@ -70,6 +68,8 @@ pub enum Trouble {
 pub struct Contents {
     pub database: File,
     pub witness: File,
+    /// Once it is adopted, its handle leads to the database.
+    pub draft: Option<File>,
     /// The witness in memory, which lasts until the machine's next boot.
     pub memory: u64,
     pub code: Code,
@@ -154,6 +154,15 @@ impl File {
         lost
     }
 
+    /// Flips one of the first bits of a page, where a label, a root or a header would be.
+    pub fn flip(&mut self, number: usize, dice: &mut Dice) {
+        self.sync();
+        let mut page = *self.durable.page(number);
+        page[dice.number(0..=63) as usize] ^= 1 << dice.number(0..=7);
+        self.durable.pages.insert(number, Arc::new(page));
+        self.cached = self.durable.clone();
+    }
+
     /// Cuts the file short, or spoils a bit, a sector or every page from some point on.
     pub fn damage(&mut self, dice: &mut Dice) {
         self.sync();
@@ -224,12 +233,13 @@ impl Contents {
         match part {
             Part::Database => &mut self.database,
             Part::Witness => &mut self.witness,
-            Part::Draft => unreachable!("{NO_DRAFT}"),
+            Part::Draft => self.draft.as_mut().unwrap_or(&mut self.database),
         }
     }
 
     fn blocks(&self) -> Blocks {
-        let held = (self.database.reserved.len() * PAGE_BYTES) as u64;
+        let files = self.draft.iter().chain([&self.database]);
+        let held = files.map(|file| (file.reserved.len() * PAGE_BYTES) as u64).sum();
         let total = self.small_bytes.unwrap_or(DISK_BYTES_USUAL);
         let available = total.saturating_sub(held + self.filled_bytes);
         Blocks { total, available, held }
@@ -260,7 +270,11 @@ impl Disk {
 
 impl torpor_store::Disk for Disk {
     fn open(&self, part: Part) -> io::Result<Box<dyn torpor_store::File>> {
-        self.contents().file(part).sync();
+        let mut contents = self.contents();
+        if part == Part::Draft {
+            contents.draft.get_or_insert_default();
+        }
+        contents.file(part).sync();
         Ok(Box::new(Handle(self.clone(), part)))
     }
 
@@ -272,7 +286,10 @@ impl torpor_store::Disk for Disk {
     }
 
     fn adopt_draft(&self) -> io::Result<()> {
-        unreachable!("{NO_DRAFT}")
+        let mut contents = self.contents();
+        contents.attempt(Trouble::SyncFails)?;
+        contents.database = contents.draft.take().expect("a draft was opened");
+        Ok(())
     }
 
     fn remembered(&self) -> io::Result<u64> {
@@ -332,6 +349,7 @@ impl torpor_store::File for Handle {
     fn resize(&self, len: u64) -> io::Result<()> {
         self.change(Trouble::Full, |file| {
             file.cached.set_len(len);
+            file.reserved.split_off(&(len / PAGE_BYTES as u64));
             Ok(())
         })
     }

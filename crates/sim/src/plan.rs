@@ -51,6 +51,8 @@ scenarios! {
     Collection      "collection"        1 "Random faults while code is collected, and then only named code is left",
     SlowCollector   "slow-collector"    3 "A replica collects code while its disk is seconds behind the log",
     FullDisks       "full-disks"        3 "A tenant with no quota floods small disks, and then something else fills them",
+    TornOnFullDisk  "torn-on-full-disk" 1 "A node dies within a large commit and starts on a full disk, and its store stays intact",
+    FlipAfterSplit  "flip-after-split"  3 "Directly after a split, one bit flips in a store's root, label or verdict, and nothing is lost",
     NoRoomForCode   "no-room-for-code"  3 "One disk takes no more code, and calls go to the other replicas",
     RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",

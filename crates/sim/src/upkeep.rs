@@ -23,11 +23,12 @@ impl World {
     /// Small stores reach checkpoints, merges and cache misses within a short run.
     pub fn size_store(&mut self, options: &mut Options) {
         let large = self.clients.services.len() > 100;
-        options.memory_bytes =
-            self.dice.pick(&[8 << 10, 32 << 10, 256 << 10]) << (6 * u8::from(large));
-        if self.plan.scenario == Scenario::FullDisks {
-            options.memory_bytes = SMALL_DISK_MEMORY_BYTES;
-        }
+        let tiny = self.dice.pick(&[8 << 10, 32 << 10, 256 << 10]) << (6 * u8::from(large));
+        options.memory_bytes = match self.plan.scenario {
+            Scenario::FullDisks | Scenario::TornOnFullDisk => SMALL_DISK_MEMORY_BYTES,
+            Scenario::FlipAfterSplit => options.memory_bytes,
+            _ => tiny,
+        };
         options.cache_bytes =
             self.dice.pick(&[1 << 10, options.cache_bytes]) << (6 * u8::from(large));
         options.verify_bytes = self.dice.pick(&[0, 0, 0, options.verify_bytes]);
@@ -51,7 +52,8 @@ impl World {
     /// So seldom that some disks are filled before their stores hold a spare.
     fn tend_room(&mut self, node: NodeId) -> Result<DiskSpace, DiskError> {
         let space = self.process(node).store.space()?;
-        if self.dice.percent(5) {
+        // There, a spare would leave a gap that takes every manifest.
+        if self.dice.percent(5) && self.plan.scenario != Scenario::TornOnFullDisk {
             self.process(node).store.hold_spare()?;
             if space.is_tight() {
                 self.process(node).store.reclaim()?;

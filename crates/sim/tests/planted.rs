@@ -14,6 +14,8 @@ fn assert_caught(bug: Bug) {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
         Bug::ActWithoutClaim | Bug::ActWithoutPatience | Bug::FireWithoutClaim => Scenario::GivenUp,
         Bug::Impatient | Bug::HastyVerdict | Bug::ReadPastWrite => Scenario::GivenUp,
+        Bug::RootOnOnePage => Scenario::FlipAfterSplit,
+        Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::CollectWhileBehind => Scenario::SlowCollector,

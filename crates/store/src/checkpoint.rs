@@ -1,8 +1,7 @@
 //! The whole state as of one place in the journal, with nothing of it left in memory alone.
 //!
-//! Its manifest names every blob that it needs, and a root names the manifest. Roots alternate
-//! between two pages, so that a torn one leaves the checkpoint before it, whose blobs are kept until
-//! the new root is durable.
+//! Its manifest names every blob that it needs, and a [`Root`] names the manifest. The blobs of the
+//! checkpoint before it are kept until the new root is durable.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,18 +12,16 @@ use torpor_core::disk::LogEntry;
 use torpor_core::map::GroupId;
 use torpor_core::state::DiskError;
 
-use crate::codec::{compress, decode, encode, expand, seal, unseal};
+use crate::codec::{compress, decode, encode, expand};
 use crate::disk::lock;
 use crate::group::{Group, Record, Unsaved};
 use crate::journal::{Journal, Position};
+use crate::root::Root;
 use crate::space::Span;
 use crate::state::{Facts, State};
 use crate::table::Place;
 use crate::tree::{Keys, Memtable, Run, RunWriter, Sequence, TreeId};
-use crate::volume::{Address, Blob, Extent, FIXED_BYTES, ROOT_OFFSETS, Volume};
-
-const ROOT_BYTES: usize = 64;
-const ROOT_SEAL: &[u8] = b"torpor root";
+use crate::volume::{Address, Blob, Extent, FIXED_BYTES, Volume};
 
 /// In memory with its blobs and runs, and as a manifest with their addresses.
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,12 +48,6 @@ pub(crate) struct SavedTree<R = Arc<Run>> {
     pub place: Place,
     floor: Bytes,
     pub runs: Vec<R>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Root {
-    number: u64,
-    manifest: Address,
 }
 
 /// The durable checkpoint. While it lives, no blob of it is overwritten.
@@ -172,15 +163,13 @@ impl Saved {
         let manifest = Blob::write(volume, encode(&manifest))?;
         volume.sync()?;
         let number = before.map_or(0, |before| before.number + 1);
-        let root = seal(ROOT_SEAL, &Root { number, manifest: manifest.address }, ROOT_BYTES);
-        let offset = ROOT_OFFSETS[number as usize % ROOT_OFFSETS.len()];
-        volume.change(|file| file.write_durably(offset, &root))?;
+        Root { number, manifest: manifest.address }.write(volume)?;
         Ok(Saved { number, manifest, checkpoint })
     }
 
     /// Reads the logs and the runs' directories, but no row.
-    pub fn load(volume: &Arc<Volume>) -> Result<(Saved, State), DiskError> {
-        let Root { number, manifest } = newest_root(volume)?;
+    pub fn load(volume: &Arc<Volume>, root: Root) -> Result<(Saved, State), DiskError> {
+        let Root { number, manifest } = root;
         let manifest = Blob::claim(volume, manifest)?;
         let mut checkpoint = decode::<Manifest>(&manifest.read()?)?
             .convert(|it| Blob::claim(volume, *it), |it| Run::load(volume, *it))?;
@@ -201,16 +190,6 @@ impl Saved {
         let directories = trees.iter().flat_map(|tree| &tree.runs).map(|run| &run.directory);
         logs.chain(directories).chain([&self.manifest])
     }
-}
-
-fn newest_root(volume: &Volume) -> Result<Root, DiskError> {
-    let mut roots = Vec::new();
-    for offset in ROOT_OFFSETS {
-        let sealed = volume.read_unchecked(Span { offset, bytes: ROOT_BYTES as u64 })?;
-        roots.extend(unseal(ROOT_SEAL, &sealed).map(decode::<Root>).transpose()?);
-    }
-    let newest = roots.into_iter().max_by_key(|root| root.number);
-    newest.ok_or_else(|| volume.found_damage("it has no checkpoint"))
 }
 
 impl SavedGroup<Arc<Blob>> {

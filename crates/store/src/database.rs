@@ -14,10 +14,12 @@ use torpor_core::wire::size_of;
 
 use crate::checkpoint::{Checkpoint, Frozen, Saved};
 use crate::codec::{decode, encode};
-use crate::disk::{File, PAGE_BYTES, failed, lock};
+use crate::disk::{Disk, File, PAGE_BYTES, Part, failed, lock};
+use crate::fallback::Fallback;
 use crate::journal::Journal;
-use crate::label::Label;
+use crate::label::{Label, TWIN_ROOTS_FORMAT};
 use crate::open::Options;
+use crate::root::Roots;
 use crate::scrub::Scrub;
 use crate::state::{State, Step};
 use crate::table::Tables;
@@ -63,37 +65,51 @@ fn journal_extent_bytes(options: &Options) -> u64 {
 }
 
 impl Database {
-    /// The file is empty.
-    pub fn create(file: Box<dyn File>, options: &Options) -> Result<Database, DiskError> {
+    /// An empty database in the draft. It becomes the node's with [`Disk::adopt_draft`], so no failure
+    /// leaves half of one to be taken for damage.
+    pub fn draft(disk: &dyn Disk, options: &Options) -> Result<Database, DiskError> {
+        let file = disk.open(Part::Draft).map_err(failed)?;
+        file.resize(0).and_then(|()| file.sync()).map_err(failed)?;
         file.resize(FIXED_BYTES).map_err(failed)?;
+        if !file.reserve(0, FIXED_BYTES).map_err(failed)? {
+            return Err(DiskError::Full);
+        }
         Label::new(options).write(&*file, 0)?;
-        let volume = Volume::new(file, options.cache_bytes)?;
+        let volume = Volume::new(file, options)?;
         let mut journal = Journal::create(&volume, journal_extent_bytes(options), options.entropy)?;
         let saved = Saved::write(&volume, Checkpoint::empty(journal.cut().0), None)?;
         let state = State { planted: options.planted, ..State::default() };
         Ok(Database::new(volume, options, journal, saved, state))
     }
 
-    /// Writes nothing.
-    pub fn open(file: Box<dyn File>, options: &Options) -> Result<Database, DiskError> {
-        let volume = Volume::new(file, options.cache_bytes)?;
-        Database::recover(volume.clone(), options).map_err(|error| match error {
+    /// Writes nothing but a root that one of its two pages lacks.
+    pub fn open(file: Box<dyn File>, format: u32, options: &Options) -> Result<Self, DiskError> {
+        let volume = Volume::new(file, options)?;
+        Database::recover(volume.clone(), format, options).map_err(|error| match error {
             // Every replica would fail alike on a row or an entry that this build cannot read.
             DiskError::Damaged(cause) if volume.damage().is_none() => failed(cause),
             error => error,
         })
     }
 
-    fn recover(volume: Arc<Volume>, options: &Options) -> Result<Database, DiskError> {
+    fn recover(volume: Arc<Volume>, format: u32, options: &Options) -> Result<Self, DiskError> {
         volume.check_verdict()?;
-        let (saved, mut state) = Saved::load(&volume)?;
+        let roots = Roots::read(&volume)?;
+        let (saved, mut state) = Saved::load(&volume, roots.newest(&volume)?)?;
+        let is_fallback = format < TWIN_ROOTS_FORMAT && !roots.are_readable();
+        let mut fallback =
+            is_fallback.then(|| Fallback::to(&volume, &saved.checkpoint)).transpose()?;
         state.planted = options.planted;
         let (extent_bytes, start) = (journal_extent_bytes(options), saved.checkpoint.journal);
         let journal = Journal::replay(&volume, extent_bytes, start, |record| {
             let steps: Vec<Step>;
             (state.facts.commits, steps) = decode(record)?;
-            steps.iter().try_for_each(|step| state.carry_out(step))
+            steps.iter().try_for_each(|step| {
+                fallback.iter_mut().try_for_each(|fallback| fallback.check(step, &state))?;
+                state.carry_out(step)
+            })
         })?;
+        roots.level(&volume)?;
         Ok(Database::new(volume, options, journal, saved, state))
     }
 
@@ -205,6 +221,16 @@ impl Database {
 
     pub fn is_frozen(&self) -> bool {
         lock(&self.frozen).is_some()
+    }
+
+    pub fn while_still<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _held = (lock(&self.journal), lock(&self.upkeep));
+        work()
+    }
+
+    /// Lets a checkpoint that did not fit be tried again, although the disk shows no more room.
+    pub fn hope_for_room(&self) {
+        lock(&self.upkeep).hope_for_room();
     }
 
     pub fn compact(&self) {

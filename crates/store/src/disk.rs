@@ -15,7 +15,7 @@ pub enum Part {
     Database,
     /// Kept apart from the database, so that it stays when that is emptied or replaced.
     Witness,
-    /// A database of an earlier format is converted into this.
+    /// A database is created or converted in this, until it is whole.
     Draft,
 }
 
@@ -33,7 +33,7 @@ pub trait Disk: Send + Sync {
     /// whatever an earlier process left unsynced or failed to sync.
     fn open(&self, part: Part) -> io::Result<Box<dyn File>>;
 
-    /// Moves the database out of the way, atomically and durably, over any moved there before.
+    /// Moves the database out of the way, atomically and durably, and never over one that was moved before.
     fn set_aside(&self) -> io::Result<()>;
 
     /// Makes the draft the database, atomically and durably.

@@ -32,6 +32,10 @@ impl Succession {
         Succession { parent, heirs: heirs.collect() }
     }
 
+    pub fn takes_staged_rows(&self) -> bool {
+        self.heirs.iter().any(|(_, rows)| matches!(rows, Some((_, Name::Staged(_)))))
+    }
+
     pub fn carry_out(&self, state: &mut State) {
         let trust = state.groups.remove(&self.parent).unwrap_or_default().record.trust;
         for &(heir, inheritance) in &self.heirs {

@@ -11,13 +11,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_core::planted::Bug;
 use torpor_core::state::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::codec::{decode, encode};
 use crate::disk::{PAGE_BYTES, failed};
 use crate::space::Span;
-use crate::volume::{Extent, Volume};
+use crate::volume::{Extent, FIXED_BYTES, Volume};
 
 /// A frame is its checksum, the length of the rest, a header of this size, and its data.
 const HEADER_BYTES: usize = 36;
@@ -38,6 +39,11 @@ pub(crate) struct Position {
 }
 
 impl Position {
+    /// Whether a new database's journal starts here.
+    pub fn is_first(self) -> bool {
+        (self.extent.offset, self.used) == (FIXED_BYTES, 0)
+    }
+
     fn pass(&mut self, frame_bytes: u64, checksum: u64, next_extent: Option<Span>) {
         (self.used, self.checksum) =
             (self.used + frame_bytes.next_multiple_of(PAGE_BYTES), checksum);
@@ -72,6 +78,9 @@ impl Journal {
     }
 
     /// Gives `take` each whole record from `start` on. Nothing may be allocated until it returns.
+    ///
+    /// The extents that an unfinished record names are not claimed: an earlier recovery has taken them
+    /// for free, and may have put a checkpoint there.
     pub fn replay(
         volume: &Arc<Volume>,
         extent_bytes: u64,
@@ -87,13 +96,19 @@ impl Journal {
             record.extend_from_slice(data);
             position.pass(OVERHEAD_BYTES + data.len() as u64, checksum, next_extent);
             if let Some(span) = next_extent {
-                entered.push(volume.claim(span)?);
+                if volume.planted.has(Bug::ClaimForTornRecord) {
+                    volume.claim(span)?;
+                }
+                volume.check_within(span)?;
+                entered.push(span);
                 content = volume.read_unchecked(span)?;
             }
             if ends_record {
                 take(&std::mem::take(&mut record))?;
                 journal.position = position;
-                journal.extents.append(&mut entered);
+                for span in entered.drain(..) {
+                    journal.extents.push(volume.claim(span)?);
+                }
             }
         }
         Ok(journal)

@@ -13,9 +13,13 @@ use crate::codec::{decode, seal, unseal};
 use crate::disk::{File, Part, failed};
 use crate::open::{OpenError, Options};
 
-/// Covers the label, the volume, and the rows and log entries of `torpor_core::state`. Format 2 has the
-/// same layout, and fewer kinds of rows and entries.
-pub(crate) const FORMAT: u32 = 3;
+/// Covers the label, the volume, and the rows and log entries of `torpor_core::state`. Formats 2 and 3 have
+/// the same layout, and fewer kinds of rows and entries.
+pub(crate) const FORMAT: u32 = 4;
+/// From this format on, each commit raises the witness in memory.
+pub(crate) const REMEMBERING_FORMAT: u32 = 3;
+/// From this format on, each root is on both of its pages.
+pub(crate) const TWIN_ROOTS_FORMAT: u32 = 4;
 
 /// With padding and checksum.
 const LABEL_BYTES: usize = 64;

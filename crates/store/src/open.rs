@@ -17,7 +17,7 @@ use torpor_model::Digest;
 
 use crate::database::Database;
 use crate::disk::{Disk, File, Part, damaged, failed};
-use crate::label::{FORMAT, Label};
+use crate::label::{FORMAT, Label, REMEMBERING_FORMAT};
 use crate::state::Step;
 use crate::store::Store;
 use crate::witness::Witness;
@@ -142,16 +142,22 @@ impl Store {
         let attempt = |file: Box<dyn File>, label: Option<Label>| {
             let witness = Witness::open(&*disk, options)?;
             // The release that wrote it did not raise the witness in memory.
-            if label.is_some_and(|label| label.format < FORMAT) {
+            if label.is_some_and(|label| label.format < REMEMBERING_FORMAT) {
                 disk.remember(0).map_err(failed)?;
             }
             let database = match (file.size().map_err(failed)?, label.map(|label| label.format)) {
-                (0, _) => Database::create(file, options)?,
+                (0, _) => {
+                    let database = Database::draft(&*disk, options)?;
+                    disk.adopt_draft().map_err(failed)?;
+                    database
+                }
                 (_, None) => return Err(damaged("its label is unreadable").into()),
                 (_, Some(released::FORMAT)) => released::convert(&*disk, file, options)?,
-                (_, Some(_)) => {
-                    Label::new(options).upgrade(&*file)?;
-                    Database::open(file, options)?
+                (_, Some(format)) => {
+                    let database = Database::open(file, format, options)?;
+                    // Only now do both pages have the root, as the new label says.
+                    database.volume.relabel(Label::new(options))?;
+                    database
                 }
             };
             Ok(Store::start(disk.clone(), database, witness, options)?)

@@ -91,7 +91,12 @@ impl Disk for RealDisk {
     }
 
     fn set_aside(&self) -> io::Result<()> {
-        rename(&self.data.join(DATABASE_NAME), &self.data.join(SET_ASIDE_NAME))
+        let (mut aside, mut count) = (self.data.join(SET_ASIDE_NAME), 1);
+        while aside.try_exists().map_err(|error| at(&aside, error))? {
+            count += 1;
+            aside = self.data.join(format!("{SET_ASIDE_NAME}.{count}"));
+        }
+        rename(&self.data.join(DATABASE_NAME), &aside)
     }
 
     fn adopt_draft(&self) -> io::Result<()> {

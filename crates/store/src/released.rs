@@ -14,7 +14,7 @@ use torpor_core::state::{DiskError, Row};
 
 use crate::codec::{decode, unreadable, unseal};
 use crate::database::Database;
-use crate::disk::{Disk, File, PAGE_BYTES, Part, damaged, failed};
+use crate::disk::{Disk, File, PAGE_BYTES, damaged, failed};
 use crate::group::{Group, Record};
 use crate::open::Options;
 use crate::state::State;
@@ -38,9 +38,7 @@ pub(crate) fn convert(
     closed.store(true, Ordering::Relaxed);
     let old = old.map_err(|_| damaged("it cannot be parsed"))?.map_err(classify)?;
 
-    let draft = disk.open(Part::Draft).map_err(failed)?;
-    draft.resize(0).and_then(|()| draft.sync()).map_err(failed)?;
-    let new = Database::create(draft, options)?;
+    let new = Database::draft(disk, options)?;
     copy(&old.begin_read().map_err(classify)?, &new, disk)?;
     drop(old);
     new.checkpoint()?;

@@ -45,7 +45,7 @@ impl Store {
         let Some(label) = label.filter(|_| !is_enough(available)) else { return Ok(()) };
         label.check(Part::Database, options)?;
         // Opening deals with damage.
-        let Ok(database) = Database::open(file, options) else { return Ok(()) };
+        let Ok(database) = Database::open(file, label.format, options) else { return Ok(()) };
         // The first checkpoint writes the logs again.
         let logs =
             database.recovered().groups.into_values().map(|group| size_of(&group.log) as u64);

@@ -107,6 +107,11 @@ impl Store {
         })
     }
 
+    /// No commit, checkpoint or merge runs during `work`, so a copy of the file is one that a crash could leave.
+    pub fn while_still<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.database.while_still(work)
+    }
+
     /// Ends what [`Read::Snapshot`] began for this reader, if anything.
     pub fn release_snapshot(&self, group: GroupId, reader: NodeId) {
         self.pins.release(group, reader);
@@ -135,6 +140,7 @@ impl Store {
     /// a restart.
     pub fn rest(&self) -> Result<(), DiskError> {
         self.witness.sync().inspect_err(|error| self.database.volume.stop(error))?;
+        self.database.hope_for_room();
         let bytes = self.database.memory_bytes;
         if self.database.volume.has_freed_much() {
             self.database.volume.discard_gaps(bytes as u64)?;

@@ -64,6 +64,11 @@ impl Upkeep {
         self.too_little.is_some()
     }
 
+    /// A quota can be raised without any change to what the file system calls free.
+    pub fn hope_for_room(&mut self) {
+        self.too_little = self.too_little.map(|_| 0);
+    }
+
     /// Returns whether the disk had room for it.
     pub fn checkpoint(&mut self, frozen: &Frozen) -> Result<bool, DiskError> {
         if self.too_little.is_some() && Some(self.volume.free_bytes()?) <= self.too_little {

@@ -12,11 +12,14 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_core::planted::Planted;
 use torpor_core::state::DiskError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{decode, seal, unseal};
 use crate::disk::{File, PAGE_BYTES, damaged, failed, lock};
+use crate::label::Label;
+use crate::open::Options;
 use crate::space::{Space, Span};
 use crate::tree::SummaryCache;
 
@@ -39,6 +42,7 @@ pub(crate) struct Volume {
     failure: OnceLock<String>,
     damage: OnceLock<String>,
     pub summaries: SummaryCache,
+    pub planted: Planted,
 }
 
 struct Layout {
@@ -74,12 +78,16 @@ pub(crate) struct Blob {
 }
 
 impl Volume {
-    pub fn new(file: Box<dyn File>, cache_bytes: usize) -> Result<Arc<Volume>, DiskError> {
+    pub fn new(file: Box<dyn File>, options: &Options) -> Result<Arc<Volume>, DiskError> {
         let (space, size) = (Space::after(FIXED_BYTES), file.size().map_err(failed)?);
         let layout = Mutex::new(Layout { space, size, spare: Vec::new(), spare_piece_bytes: 0 });
         let (failure, damage) = Default::default();
-        let summaries = SummaryCache::new(cache_bytes);
-        Ok(Arc::new(Volume { file, layout, failure, damage, summaries }))
+        let summaries = SummaryCache::new(options.cache_bytes);
+        Ok(Arc::new(Volume { file, layout, failure, damage, summaries, planted: options.planted }))
+    }
+
+    pub fn relabel(&self, label: Label) -> Result<(), DiskError> {
+        label.upgrade(&*self.file)
     }
 
     pub fn check_running(&self) -> Result<(), DiskError> {
@@ -123,7 +131,7 @@ impl Volume {
         }
     }
 
-    fn check_within(&self, span: Span) -> Result<(), DiskError> {
+    pub fn check_within(&self, span: Span) -> Result<(), DiskError> {
         let fits = span.end() <= lock(&self.layout).size;
         fits.then_some(()).ok_or_else(|| self.found_damage("the file is cut short"))
     }

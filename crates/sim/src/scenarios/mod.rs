@@ -4,6 +4,7 @@ mod activity;
 mod backup;
 mod catalog;
 pub mod code;
+mod damage;
 mod fleet;
 mod full_disks;
 mod given_up;
@@ -62,6 +63,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
         Scenario::FullDisks => full_disks::setup(calm(&[3, 3, 5])),
+        Scenario::FlipAfterSplit => calm(&[3]),
+        Scenario::TornOnFullDisk => calm(&[1, 3]),
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
         Scenario::FrozenTimeout | Scenario::DeletedKey => calm(&[10]),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
@@ -141,6 +144,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Collection => code::collection(world)?,
         Scenario::SlowCollector => code::slow_collector(world)?,
         Scenario::FullDisks => full_disks::play(world)?,
+        Scenario::FlipAfterSplit => damage::after_split(world)?,
+        Scenario::TornOnFullDisk => damage::torn_on_full_disk(world)?,
         Scenario::NoRoomForCode => code::no_room(world)?,
         Scenario::HotService => hot::play(world)?,
         Scenario::FrozenTimeout => paused_holder::timeout(world)?,

@@ -125,6 +125,7 @@ fn a_flipped_bit_in_a_real_file_gives_the_right_rows_or_a_lost_disk() {
         if let Condition::Damaged(_) = opened.condition {
             assert!(fs::read(data.join("store.damaged")).unwrap().ends_with(&flipped[offset..]));
             assert_eq!(fs::read_dir(&data).unwrap().count(), 2);
+            fs::remove_file(data.join("store.damaged")).unwrap();
         }
     }
     drop(disk);

@@ -102,6 +102,8 @@ pub struct State {
     pub code_needs_check: bool,
     /// What other files take of the disk.
     pub filled_bytes: u64,
+    /// The same, but the file system does not show it, as with a user's quota.
+    pub hidden_bytes: u64,
     adoptions: u32,
     pub calls: u64,
     pub syncs: u64,
@@ -121,10 +123,11 @@ impl State {
         DISK_BYTES - self.filled_bytes - self.database.held_bytes()
     }
 
-    /// Only the database counts.
+    /// Only the database counts, with a draft's blocks as its own.
     fn reserve(&mut self, offset: u64, bytes: u64) -> bool {
         let lacking = pages(offset, bytes).filter(|page| !self.database.reserved.contains(page));
-        let fits = lacking.count() as u64 * PAGE_BYTES <= self.available_bytes();
+        let fits = lacking.count() as u64 * PAGE_BYTES
+            <= self.available_bytes().saturating_sub(self.hidden_bytes);
         self.database.reserved.extend(pages(offset, bytes).filter(|_| fits));
         fits
     }
@@ -212,13 +215,15 @@ impl Disk for FaultyDisk {
 
     fn set_aside(&self) -> io::Result<()> {
         let mut state = self.call()?;
+        assert!(state.aside.is_none(), "one damage sets one file aside");
         state.aside = Some(std::mem::take(&mut state.database));
         Ok(())
     }
 
     fn adopt_draft(&self) -> io::Result<()> {
         let state = &mut *self.call()?;
-        state.database = std::mem::take(&mut state.draft);
+        let reserved = std::mem::take(&mut state.database.reserved);
+        state.database = File { reserved, ..std::mem::take(&mut state.draft) };
         state.adoptions += 1;
         Ok(())
     }
@@ -308,7 +313,7 @@ impl torpor_store::File for Handle {
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut state = self.0.call()?;
-        if self.1 == Part::Database && !state.reserve(offset, data.len() as u64) {
+        if self.1 != Part::Witness && !state.reserve(offset, data.len() as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         state.trace.push((offset, Digest::of(data)));

@@ -175,3 +175,17 @@ fn a_start_removes_the_witnesses_of_folders_that_are_gone_but_not_of_lost_disks(
     Home::founded();
     assert_eq!([gone.memory_files(), emptied.memory_files()], [0, 1]);
 }
+
+#[test]
+fn a_store_that_was_set_aside_is_never_overwritten() {
+    let (home, _) = Home::founded();
+    let asides = ["data/store.damaged", "data/store.damaged.2", "data/store.damaged.3"];
+    let damaged = asides.map(|_| {
+        let mut bytes = home.bytes();
+        bytes[0][20] ^= 1;
+        home.put(bytes.clone());
+        assert!(matches!(home.open(options()).unwrap().condition, Condition::Damaged(_)));
+        bytes[0].clone()
+    });
+    assert!(asides.map(|name| fs::read(home.path(name)).unwrap()) == damaged);
+}

@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod faulty;
 mod files;
+mod flips;
 mod handover;
 mod model;
 mod released;

@@ -9,12 +9,12 @@ use crate::faults::at_every_call;
 use crate::faulty::{Fault, FaultyDisk};
 use crate::model::*;
 
-const FORMAT_1: &[u8] = include_bytes!("../../../cli/tests/releases/0.1.0.tar.zst");
+pub const FORMAT_1: &[u8] = include_bytes!("../../../cli/tests/releases/0.1.0.tar.zst");
 const FORMAT_2: &[u8] = include_bytes!("../../../cli/tests/releases/0.3.0.tar.zst");
 /// Where a label has its cluster.
 const CLUSTER: std::ops::Range<usize> = 1..33;
 
-fn released(archive: &[u8]) -> (FaultyDisk, Options) {
+pub fn released(archive: &[u8]) -> (FaultyDisk, Options) {
     let disk = FaultyDisk::default();
     let mut archive = tar::Archive::new(ruzstd::decoding::StreamingDecoder::new(archive).unwrap());
     for mut entry in archive.entries().unwrap().map(Result::unwrap) {

@@ -6,9 +6,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use torpor_core::state::{self, Begin, Command, DiskError};
 use torpor_model::Code;
-use torpor_store::{Condition, Options, Store};
+use torpor_store::{Condition, OpenError, Options, Store};
 
-use crate::faulty::{FaultyDisk, Unsynced};
+use crate::faulty::{Fault, FaultyDisk, Unsynced};
 use crate::model::*;
 use crate::rows::{any_command, batch, begin};
 
@@ -139,4 +139,52 @@ fn merges_that_pause_and_are_cut_off_lose_no_row_and_revive_none() {
         }
     }
     assert!(ledger.next > 5000, "most writes fitted");
+}
+
+#[test]
+fn a_crash_within_a_record_of_several_extents_loses_nothing_on_a_full_disk() {
+    for earlier_writes in 0..12 {
+        for calls in 0.. {
+            let mut ledger = Ledger::new(256 << 10);
+            (0..earlier_writes).for_each(|_| assert!(ledger.write(|it| bulky(it, 9999))));
+            let mut write = batch(ledger.next, (0..50).map(|it| bulky(1000 + it, 9999)));
+            write.apply.clear();
+            ledger.disk.fail_after(calls, Fault::Crash);
+            if ledger.store.write(&to(SHARD, write)).is_ok() {
+                break;
+            }
+            ledger.disk.power_cycle(Unsynced::Kept);
+            ledger.disk.state().fill_up_to(0);
+            Store::make_room(&ledger.disk, &ledger.options).unwrap();
+            ledger.disk.state().filled_bytes = 0;
+            ledger.restart();
+        }
+    }
+}
+
+#[test]
+fn a_damaged_store_on_a_full_disk_is_set_aside_once_and_the_next_waits_for_room() {
+    let (disk, _) = FaultyDisk::founded();
+    disk.state().database.bytes[20] ^= 1;
+    let damaged = disk.copy_database().bytes;
+    disk.state().hidden_bytes = u64::MAX;
+    for _ in 0..3 {
+        let opened = Store::open(disk.shared(), &options());
+        assert!(matches!(opened, Err(OpenError::Disk(DiskError::Full))));
+    }
+    disk.state().hidden_bytes = 0;
+    assert_eq!(disk.reopen().condition, Condition::Fresh);
+    assert!(disk.state().aside.as_ref().unwrap().bytes == damaged);
+}
+
+#[test]
+fn writes_go_on_once_a_quota_that_the_file_system_does_not_show_is_raised() {
+    let mut ledger = Ledger::new(256 << 10);
+    ledger.disk.state().fill_up_to(10 << 20);
+    ledger.disk.state().hidden_bytes = 9 << 20;
+    while ledger.write(|number| bulky(number, 9999)) {}
+    ledger.disk.state().hidden_bytes = 0;
+    ledger.store.rest().and_then(|()| settle(&ledger.store)).unwrap();
+    (0..20).for_each(|_| assert!(ledger.write(|number| bulky(number, 9999))));
+    ledger.restart();
 }
