@@ -1,6 +1,7 @@
 //! Promise 1, for calls and reads: whatever starts after an acknowledgment sees that generation
 //! or a newer one. A delete is a generation too. Any answer of the control API is an acknowledgment
-//! of what it shows, be that a generation or that there is no such service.
+//! of what it shows, be that a generation or that there is no such service. A read is also no older
+//! than a generation that a call has shown.
 
 use torpor_model::{Code, Generation, Instant, OutcomeKind};
 
@@ -28,8 +29,15 @@ pub fn check(service: &Service, catalog: &Catalog, findings: &mut Findings) {
             }
         }
     }
-    for read in service.reads.iter().filter(|it| it.asked.is_none() && it.generation.is_some()) {
-        judge(None, (read.start, read.end), read.generation, catalog, findings);
+    for read in service.reads.iter().filter(|it| it.asked.is_none()) {
+        let floor = catalog.sighted.before(read.start);
+        if let Some(saw) = read.generation.filter(|saw| *saw < floor) {
+            let detail = format_args!(
+                "read generation {saw}, though {floor} was seen by {}",
+                At(read.start)
+            );
+            findings.add(Rule::StaleGeneration, detail);
+        }
     }
     absences(service).for_each(|times| judge(None, times, None, catalog, findings));
 }
@@ -108,6 +116,13 @@ mod tests {
     fn a_read_is_never_stale() {
         assert_eq!(broken![first(), second(), read(21, 22, Some(1))], STALE);
         assert_eq!(broken![first(), read(2, 3, None)], STALE);
+    }
+
+    #[test]
+    fn a_read_is_no_older_than_a_call_before_it() {
+        let new = || call(1, 11, 12).success(2, 2);
+        assert_eq!(broken![first(), second(), new(), read(12, 14, Some(1))], []);
+        assert_eq!(broken![first(), second(), new(), read(13, 14, Some(1))], STALE);
     }
 
     #[test]

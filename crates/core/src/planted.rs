@@ -32,6 +32,8 @@ bugs! {
     GrantBeforeIndex,
     /// A leader grants leases and answers reads without asking a quorum whether it still leads.
     NoLeadershipCheck,
+    /// A leader answers a read before it has applied what its followers already run.
+    ReadBeforeApply,
     /// A route change leaves the old route in the cache.
     StaleRouteCache,
     /// An entry returns a result however late it arrives.

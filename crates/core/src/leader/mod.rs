@@ -8,6 +8,7 @@ mod claims;
 mod clock;
 mod demands;
 mod handover;
+mod reads;
 mod requests;
 mod storage;
 
@@ -21,6 +22,7 @@ use self::claims::Claims;
 use self::clock::LeaderClock;
 use self::demands::Demands;
 use self::handover::Handover;
+use self::reads::Reads;
 pub(crate) use self::requests::Requester;
 use self::requests::Requests;
 use self::storage::Storage;
@@ -49,6 +51,7 @@ pub(crate) struct Leader {
     claims: Claims,
     demands: Demands,
     requests: Requests,
+    reads: Reads,
     storage: Storage,
     pub scheduler: Scheduler,
     /// Only the root's leader has one.
@@ -98,7 +101,6 @@ enum Confirmable {
     Grant { holder: NodeId, boot: Boot, asked: Instant },
     Lingering { holder: NodeId, boot: Boot, ancestor: GroupId, asked: Instant },
     Claims { holder: NodeId, boot: Boot, claims: Vec<Claim>, asked: Instant },
-    Query(Requester, Query),
 }
 
 impl Leader {
@@ -126,6 +128,7 @@ impl Leader {
             claims: Claims::new(io.now),
             demands: Demands::new(first.limited),
             requests: Requests::default(),
+            reads: Reads::new(position.index),
             storage: Storage::new(group),
             scheduler: Scheduler::new(group),
             planner: group.is_root().then(Planner::default),
@@ -279,9 +282,12 @@ impl Leader {
                 None => purposes.into_iter().for_each(|purpose| self.drop_proposal(purpose)),
             }
         }
-        if let Some(waiting) = self.unconfirmed.remove(&NEXT) {
+        let waiting = self.unconfirmed.remove(&NEXT);
+        if waiting.is_some() || self.reads.need_round() {
             let round = io.number();
-            self.unconfirmed.insert(round, waiting);
+            self.unconfirmed.extend(waiting.map(|waiting| (round, waiting)));
+            let committed = if io.planted(Bug::ReadBeforeApply) { 0 } else { replica.committed() };
+            self.reads.begin_round(round, committed);
             match io.planted(Bug::NoLeadershipCheck) {
                 false => replica.confirm_leadership(round),
                 true => self.confirmed(round, io),
@@ -316,10 +322,11 @@ impl Leader {
     /// A quorum took this replica for its leader after all requests up to `round` had arrived.
     pub fn confirmed(&mut self, round: u64, io: &mut Io) {
         if self.has_released() {
+            self.reads = Reads::default();
             return self.unconfirmed.clear();
         }
         let later = self.unconfirmed.split_off(&(round + 1));
-        let (group, term) = (self.group, self.term);
+        let group = self.group;
         for confirmable in std::mem::replace(&mut self.unconfirmed, later).into_values().flatten() {
             match confirmable {
                 // `asked` means something only to the boot that asked.
@@ -346,17 +353,25 @@ impl Leader {
                 Confirmable::Grant { .. }
                 | Confirmable::Lingering { .. }
                 | Confirmable::Claims { .. } => {}
-                Confirmable::Query(requester, Query::Page(cursor)) => {
-                    match io.begin_page(group, cursor) {
-                        Ok(read) => _ = io.read(read, Reader::Leader { group, term, requester }),
-                        Err(problem) => self.found(requester, state::Found::Rejected(problem), io),
-                    }
-                }
-                Confirmable::Query(requester, query) => {
-                    io.read(
-                        Read::Query { group, query },
-                        Reader::Leader { group, term, requester },
-                    );
+            }
+        }
+        self.reads.confirmed(round);
+        self.start_reads(io);
+    }
+
+    fn start_reads(&mut self, io: &mut Io) {
+        let (group, term) = (self.group, self.term);
+        while !self.has_released()
+            && let Some(queries) = self.reads.pop_ready()
+        {
+            for (requester, query) in queries {
+                let read = match query {
+                    Query::Page(cursor) => io.begin_page(group, cursor),
+                    query => Ok(Read::Query { group, query }),
+                };
+                match read {
+                    Ok(read) => _ = io.read(read, Reader::Leader { group, term, requester }),
+                    Err(problem) => self.found(requester, state::Found::Rejected(problem), io),
                 }
             }
         }
@@ -387,9 +402,7 @@ impl Leader {
             Purpose::Request(requester) => {
                 self.found_at(position.index, requester, applied.found, io);
             }
-            Purpose::Query(requester, query) => {
-                self.confirm_first(Confirmable::Query(requester, *query));
-            }
+            Purpose::Query(requester, query) => self.reads.push(requester, *query),
             Purpose::Chore(chore) => {
                 self.chores.remove(&chore);
                 if chore == Chore::GiveUp {
@@ -402,6 +415,8 @@ impl Leader {
                 }
             }
         }
+        self.reads.applied(position.index);
+        self.start_reads(io);
     }
 
     pub fn requests(&self) -> usize {

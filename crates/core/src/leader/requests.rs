@@ -6,7 +6,7 @@ use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
 use super::barrier::{Answer, Scope};
 use super::storage::{Promise, Storage};
-use super::{Confirmable, Leader, Purpose};
+use super::{Leader, Purpose};
 use crate::accounts::Demand;
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
@@ -206,7 +206,7 @@ impl Leader {
                 io.note(Note::ReadBehindWrite, self.group);
                 self.propose(&Command::Mark, Purpose::Query(requester, Box::new(query)), io);
             }
-            Op::Query(query) => self.confirm_first(Confirmable::Query(requester, query)),
+            Op::Query(query) => self.reads.push(requester, query),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {
                 Ok(()) => {
                     let limit = self.storage.admit(&command, io);

@@ -29,6 +29,10 @@ pub(crate) struct Progress {
 }
 
 impl Replica {
+    pub fn committed(&self) -> u64 {
+        self.raft.raft.raft_log.committed
+    }
+
     /// Carries out what Raft has ready. Returns the latest round that a quorum confirmed.
     /// `wanted` counts the components that this node has yet to fetch.
     pub fn poll(&mut self, wanted: u64, io: &mut Io) -> Option<u64> {
