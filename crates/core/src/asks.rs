@@ -3,17 +3,20 @@
 //! Each attempt is bound to one term, terms only rise, and only an answer from the latest term
 //! counts. So once a rejection is believed, no attempt that is still on its way can take effect.
 
+mod large_outcomes;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::Instant;
 
+use self::large_outcomes::LargeOutcomes;
 use crate::call::CallId;
 use crate::control::Warrants;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, GroupId, NodeId};
 use crate::peers::Peers;
-use crate::state::{CodeCommand, Command};
+use crate::state::{Begin, CodeCommand, Command, Finish, Query};
 use crate::wire::{Ask, AskId, Guard, Op};
 
 const RESEND_AFTER: Duration = Duration::from_millis(400);
@@ -32,6 +35,7 @@ pub(crate) enum Asker {
 #[derive(Default)]
 pub(crate) struct Asks {
     pending: BTreeMap<AskId, Pending>,
+    large_outcomes: LargeOutcomes,
     pub warrants: Warrants,
 }
 
@@ -90,7 +94,9 @@ impl Asks {
     /// Ends an ask that was about the whole of a shard which has since been split.
     pub fn take_stranded(&mut self, map: &ClusterMap) -> Option<(AskId, Asker)> {
         let mut stranded = self.pending.extract_if(.., |_, it| map.group(it.group).is_none());
-        stranded.next().map(|(id, pending)| (id, pending.asker))
+        let (id, pending) = stranded.next()?;
+        self.large_outcomes.end(id);
+        Some((id, pending.asker))
     }
 
     /// The next attempt, if one is due.
@@ -108,7 +114,8 @@ impl Asks {
             (Asker::Control(request), Op::Command(..)) => self.warrants.until(request, id, now),
             _ => Instant::NEVER,
         });
-        if now >= expires || !pending.attempts.is_none_or(due) {
+        if now >= expires || !pending.attempts.is_none_or(due) || self.large_outcomes.is_waiting(id)
+        {
             return None;
         }
         let first = pending.attempts.filter(|it| it.term == term).map_or(now, |it| it.first);
@@ -145,11 +152,44 @@ impl Asks {
     /// term's leader was first asked.
     pub fn answer(&mut self, id: AskId, term: u64) -> Option<(Asker, Instant)> {
         let attempts = self.pending.get(&id)?.attempts.filter(|it| it.term == term)?;
-        self.pending.remove(&id).map(|pending| (pending.asker, attempts.first))
+        self.remove(id).map(|pending| (pending.asker, attempts.first))
+    }
+
+    /// Takes a leader's word that the record of a key has `bytes`. Returns false for any other ask.
+    pub fn ask_for_large_outcome(&mut self, id: AskId, term: u64, bytes: usize) -> bool {
+        let Some(pending) = self.pending.get_mut(&id) else { return false };
+        let (Op::Command(
+            Command::Begin(Begin { service, key, .. })
+            | Command::Finish(Finish { service, key, .. }),
+            _,
+        )
+        | Op::Query(Query::Call { service, key } | Query::LargeCall { service, key, .. })) =
+            &pending.op
+        else {
+            return false;
+        };
+        if let Some(attempts) = pending.attempts.as_mut().filter(|it| it.term == term)
+            && self.large_outcomes.want(id, &service.tenant, bytes)
+        {
+            let (service, key) = (service.clone(), key.clone());
+            pending.op = Op::Query(Query::LargeCall { service, key, bytes_max: bytes });
+            attempts.next = Instant(0);
+        }
+        true
+    }
+
+    /// The next ask that has found room for its answer, and can be sent.
+    pub fn admit_large_outcome(&mut self) -> Option<AskId> {
+        self.large_outcomes.admit()
+    }
+
+    fn remove(&mut self, id: AskId) -> Option<Pending> {
+        self.large_outcomes.end(id);
+        self.pending.remove(&id)
     }
 
     /// Returns whether the ask was ever sent, and so may still take effect.
     pub fn cancel(&mut self, id: AskId) -> bool {
-        self.pending.remove(&id).is_some_and(|pending| pending.attempts.is_some())
+        self.remove(id).is_some_and(|pending| pending.attempts.is_some())
     }
 }

@@ -121,6 +121,8 @@ pub struct GroupWrite {
     pub vote: Option<Vote>,
     /// Committed entries, each to be given to [`state::apply`].
     pub apply: Vec<LogEntry>,
+    /// Once their [`Applied::work_bytes`] add up to this, the rest of `apply` is left undone.
+    pub work_bytes_max: Option<usize>,
     /// Drops the log up to and including this applied entry.
     pub compact: Option<LogPosition>,
     /// The replica has caught up, and is trusted again.
@@ -209,7 +211,7 @@ pub struct Written {
     pub track: Track,
     /// Higher for a write that took effect later.
     pub order: u64,
-    /// What [`state::apply`] returned for each entry of each group's `apply`, in order.
+    /// What [`state::apply`] returned for each entry that was applied, in order.
     pub applied: BTreeMap<GroupId, Vec<Applied>>,
     /// A component is wanted from the moment that a row names it ([`state::code_named_by`]), staged
     /// rows included, while its code is not on this disk.

@@ -229,7 +229,15 @@ impl Io {
 
     /// Sends the asks whose leader changed, or whose last attempt may have been lost.
     pub fn resend_asks(&mut self) {
+        self.send_large_asks();
         for id in self.asks.ids() {
+            self.send_ask(id);
+        }
+    }
+
+    /// Sends the asks for large outcomes that this node has room for by now.
+    pub fn send_large_asks(&mut self) {
+        while let Some(id) = self.asks.admit_large_outcome() {
             self.send_ask(id);
         }
     }

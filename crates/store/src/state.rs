@@ -68,7 +68,10 @@ pub(crate) struct State {
 /// What steps led to.
 #[derive(Default)]
 struct Outcome {
-    applied: Vec<Applied>,
+    /// None where nobody wants the results, as when the journal is repeated.
+    applied: Option<Vec<Applied>>,
+    /// Applying stops once this is used up.
+    work_bytes_left: Option<usize>,
     namings: Vec<Naming>,
 }
 
@@ -77,13 +80,19 @@ impl State {
         let (track, order) = (write.track(), self.live.tables.sequence.0);
         let mut written = Written { track, order, ..Written::default() };
         for (&group, write) in &write.groups {
-            let mut outcome = Outcome::default();
-            for step in steps_of(write) {
+            let (applied, work_bytes_left) = (Some(Vec::new()), write.work_bytes_max);
+            let mut outcome = Outcome { applied, work_bytes_left, namings: Vec::new() };
+            for mut step in steps_of(write) {
                 self.carry_out_in(group, &step, &mut outcome)?;
+                if let GroupStep::ApplyUpTo(last) = &mut step {
+                    *last = self.groups[&group].record.applied;
+                }
                 self.unjournaled.push(Step::Group(group, step));
             }
-            assert_eq!(outcome.applied.len(), write.apply.len(), "entries apply in order");
-            written.applied.insert(group, outcome.applied);
+            let applied = outcome.applied.unwrap_or_default();
+            let is_done = applied.len() == write.apply.len();
+            assert!(is_done || outcome.work_bytes_left == Some(0), "entries apply in order");
+            written.applied.insert(group, applied);
             let mut wants = outcome.namings.iter().filter_map(|naming| naming.want(disk));
             wants.try_for_each(|step| self.take(step))?;
         }
@@ -117,7 +126,7 @@ impl State {
         &mut self,
         id: GroupId,
         step: &GroupStep,
-        Outcome { applied, namings }: &mut Outcome,
+        Outcome { applied, work_bytes_left, namings }: &mut Outcome,
     ) -> Result<(), DiskError> {
         let (group, live) = (self.groups.entry(id).or_default(), &mut self.live);
         match step {
@@ -143,8 +152,15 @@ impl State {
             GroupStep::ApplyUpTo(last) => {
                 let (table, split) = (Writer(live, Name::Rows(id)), self.splits.get(&id));
                 let mut rows = Watched { table, group: id, namings, split };
-                while let Some(entry) = group.next_to_apply(*last) {
-                    applied.push(state::apply(&mut rows, entry, self.planted)?);
+                while *work_bytes_left != Some(0)
+                    && let Some(entry) = group.next_to_apply(*last)
+                {
+                    let result = state::apply(&mut rows, entry, self.planted)?;
+                    *work_bytes_left =
+                        work_bytes_left.map(|it| it.saturating_sub(result.work_bytes));
+                    if let Some(applied) = applied {
+                        applied.push(result);
+                    }
                 }
             }
             GroupStep::Compact(position) => group.compact(*position),
@@ -155,7 +171,8 @@ impl State {
 }
 
 fn steps_of(write: &GroupWrite) -> impl Iterator<Item = GroupStep> {
-    let GroupWrite { stage, install, append, vote, apply, compact, whole } = write;
+    let GroupWrite { stage, install, append, vote, apply, work_bytes_max: _, compact, whole } =
+        write;
     let steps = [
         stage.as_ref().map(|it| GroupStep::Stage { first: it.first, rows: it.rows.clone() }),
         install.map(GroupStep::Install),

@@ -22,7 +22,7 @@ fn under_new_keys<T>(stem: &str, attempt: impl Fn(&str) -> Option<T>) -> (String
     })
 }
 
-fn first_run(ask: Ask, stem: &str) -> (String, Answer) {
+pub fn first_run(ask: Ask, stem: &str) -> (String, Answer) {
     under_new_keys(stem, |key| {
         Some(ask.clone().key(key).send()).filter(|it| it.outcome() != "refusal")
     })

@@ -7,6 +7,7 @@ use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 
 use crate::compilers::begin_upload;
 use crate::harness::{Cluster, PROBE, process};
+use crate::keys::first_run;
 
 const MEMORY_MIB: u64 = 512;
 const CLIENTS: usize = 60;
@@ -36,6 +37,32 @@ fn forwarded_bodies_and_recorded_answers_count() {
     let peak_mib = process::peak_kib(cluster.pid(0)) >> 10;
     assert!(peak_mib < MEMORY_MIB * 5 / 8, "the node's own process took {peak_mib} MiB");
     assert_eq!(cluster.call(0, "probe", "/bytes/3").send().text(), "xxx");
+}
+
+#[test]
+fn a_replica_catches_up_with_many_replays_of_a_large_outcome() {
+    let mut cluster = Cluster::start_with(3, &["--cores", "2"]);
+    cluster.configure(2, "memory", format!("{MEMORY_MIB}MiB"));
+    cluster.deploy("probe", PROBE, "");
+    let path = &format!("/bytes/{}", KEYED_BODY_BYTES_MAX / 10 * 9);
+    let (key, first) = first_run(cluster.call(0, "probe", path), "large");
+    cluster.kill(2);
+    let replay = |cluster: &Cluster, node| {
+        let again = cluster.call(node, "probe", path).key(&key).send();
+        assert!(again.replayed() && again.body == first.body, "{}", again.status);
+    };
+    // More of them at once than a node has room for.
+    std::thread::scope(|scope| {
+        let client = || (0..15).for_each(|_| replay(&cluster, 0));
+        (0..40).for_each(|_| _ = scope.spawn(client));
+    });
+
+    cluster.restart(2);
+    // It serves a deploy only once it has applied all that came before.
+    cluster.deploy("probe", PROBE, "");
+    replay(&cluster, 2);
+    let peak_mib = process::peak_kib(cluster.pid(2)) >> 10;
+    assert!(peak_mib < MEMORY_MIB * 5 / 8, "the node's own process took {peak_mib} MiB");
 }
 
 #[test]

@@ -9,6 +9,10 @@ use crate::disk::{GroupWrite, LogEntry, LogPosition, Stage, Track};
 
 /// Beyond it, messages are dropped, which Raft takes for loss.
 const HELD_MESSAGES_MAX: usize = 1024;
+/// What one write applies of one group. So its results fit in memory however far the replica is
+/// behind, and the other groups get their turns.
+const APPLY_ENTRIES_MAX: usize = 1024;
+const APPLY_WORK_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Writer {
@@ -35,7 +39,7 @@ pub(super) struct InFlight {
     pub term: Option<u64>,
     pub staged: bool,
     pub install: Option<LogPosition>,
-    pub apply: Vec<LogPosition>,
+    pub apply: Vec<LogEntry>,
 }
 
 impl Writer {
@@ -132,21 +136,30 @@ impl Writer {
         let in_flight = self.logging.as_ref().and_then(|write| write.first_appended);
         let unwritten = in_flight.into_iter().chain(first_index(&self.next.append)).min();
         let is_written = |entry: &LogEntry| unwritten.is_none_or(|it| entry.position.index < it);
-        let apply: Vec<_> =
-            self.next.apply.drain(..self.next.apply.partition_point(is_written)).collect();
+        let count = self.next.apply.partition_point(is_written).min(APPLY_ENTRIES_MAX);
+        let apply: Vec<_> = self.next.apply.drain(..count).collect();
         let compact = compact();
         if apply.is_empty() && compact.is_none() {
             return None;
         }
-        let positions = apply.iter().map(|entry| entry.position).collect();
-        self.applying = Some(InFlight { apply: positions, ..InFlight::default() });
-        Some(GroupWrite { apply, compact, ..GroupWrite::default() })
+        self.applying = Some(InFlight { apply: apply.clone(), ..InFlight::default() });
+        let work_bytes_max = Some(APPLY_WORK_BYTES_MAX);
+        Some(GroupWrite { apply, work_bytes_max, compact, ..GroupWrite::default() })
     }
 
-    pub fn finish(&mut self, track: Track) -> Option<InFlight> {
+    /// The write has applied only its first `applied` entries. The others are the next to be applied.
+    pub fn finish(&mut self, track: Track, applied: usize) -> Option<InFlight> {
         match track {
             Track::Log => self.logging.take(),
-            Track::Apply => self.applying.take(),
+            Track::Apply => {
+                let mut write = self.applying.take()?;
+                assert!(applied > 0 || write.apply.is_empty(), "each write applies something");
+                let undone = write.apply.split_off(applied);
+                if self.next.install.is_none() {
+                    self.next.apply.splice(..0, undone);
+                }
+                Some(write)
+            }
             Track::Map => None,
         }
     }

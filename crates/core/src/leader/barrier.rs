@@ -55,6 +55,7 @@ impl Scope {
             Op::Query(Query::Page(cursor)) if cursor.after.is_some() => None,
             Op::Query(
                 Query::Call { .. }
+                | Query::LargeCall { .. }
                 | Query::KeyValue { .. }
                 | Query::Token { .. }
                 | Query::Tenant { .. }

@@ -125,7 +125,9 @@ impl Subject {
             }
             Op::Command(Command::Begin(it), _) => call(&it.service, &it.key, Some(it.token)),
             Op::Command(Command::Finish(it), _) => call(&it.service, &it.key, None),
-            Op::Query(Query::Call { service, key }) => call(service, key, None),
+            Op::Query(Query::Call { service, key } | Query::LargeCall { service, key, .. }) => {
+                call(service, key, None)
+            }
             Op::Query(Query::Tenant { tenant, query: TenantQuery::Standing { calls } }) => {
                 Subject::Standing { tenant: tenant.clone(), calls: *calls }
             }

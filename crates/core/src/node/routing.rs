@@ -116,8 +116,14 @@ impl Node {
             Message::Order(round, order) => self.obey(from, round, order),
             Message::Report(round, report) => self.hear_report(from, round, report),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
+            Message::Answer { ask, term, found: Found::Larger { bytes } }
+                if io.asks.ask_for_large_outcome(ask, term, bytes) =>
+            {
+                io.send_large_asks();
+            }
             Message::Answer { ask, term, found } => {
                 if let Some((asker, asked)) = io.asks.answer(ask, term) {
+                    io.send_large_asks();
                     self.answered(asker, ask, found, asked);
                 }
             }

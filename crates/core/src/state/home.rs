@@ -48,7 +48,9 @@ impl Query {
             Query::Generations { service, .. }
             | Query::Code { service, .. }
             | Query::Schedules { service } => Hash::of_service(service),
-            Query::Call { service, key } => Hash::of_call(service, key),
+            Query::Call { service, key } | Query::LargeCall { service, key, .. } => {
+                Hash::of_call(service, key)
+            }
             Query::KeyValue { access, .. } => access.hash(),
             Query::Page(cursor) => cursor.start,
             Query::Upload(upload) => Hash::of_service(&upload.service),

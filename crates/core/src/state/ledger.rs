@@ -1,7 +1,8 @@
 //! The ledger: at most one run and exactly one outcome for each call key.
 //!
 //! `Begin` inserts only if the key is absent, and `Finish` closes only the open claim with its
-//! token. Both leave the key's record as their result, whoever wrote it.
+//! token. Both leave the key's record as their result, whoever wrote it. If that is much larger than
+//! their entry, they leave only its size, and their asker reads it once it has room.
 
 use std::time::Duration;
 
@@ -12,13 +13,16 @@ use torpor_model::{CallKey, Code, Generation, Outcome, Problem, ServiceId};
 
 use super::Found;
 use super::expiry::{self, GroupClock, GroupTime};
-use super::rows::{self, DiskError, Key, RowsMut, Space};
+use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::config::{Boot, LEASE};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
 /// Covers the time from recording an outcome to the client's reading it.
 const RETENTION_EXTRA: Duration = Duration::from_millis(500);
+
+/// An answer may have a record that is this much larger than its ask.
+pub(super) const RECORD_BYTES_USUAL: usize = 8 << 10;
 
 /// Names one request's attempt to claim a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,15 +98,33 @@ pub(super) fn account(service: &ServiceId) -> Key {
     Key::new(Space::Usage).service(service)
 }
 
+pub(super) fn find(
+    rows: &impl Rows,
+    service: &ServiceId,
+    key: &CallKey,
+    bytes_max: usize,
+) -> Result<Found, DiskError> {
+    rows.get(&call_key(service, key).0)?.map_or(Ok(Found::Nothing), |it| within(&it, bytes_max))
+}
+
+/// A stored record, or else its size.
+fn within(stored: &[u8], bytes_max: usize) -> Result<Found, DiskError> {
+    match stored.len() {
+        bytes if bytes > bytes_max => Ok(Found::Larger { bytes }),
+        _ => rows::decode(stored).map(Found::Call),
+    }
+}
+
 impl Begin {
     pub(super) fn apply(
         self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
+        bytes_max: usize,
     ) -> Result<Found, DiskError> {
         let key = call_key(&self.service, &self.key);
-        if let Some(record) = key.get(rows)? {
-            return Ok(Found::Call(record));
+        if let Some(stored) = rows.get(&key.0)? {
+            return within(&stored, bytes_max);
         }
         let account = account(&self.service);
         if expiry::usage(rows, &account)? >= self.quota_bytes {
@@ -130,18 +152,20 @@ impl Finish {
         self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
+        bytes_max: usize,
         planted: Planted,
     ) -> Result<Found, DiskError> {
         let key = call_key(&self.service, &self.key);
         let Some(claim) = rows.get(&key.0)? else { return Ok(Found::Nothing) };
         let mut record: CallRecord = rows::decode(&claim)?;
         let open = record.recorded.is_none() || planted.has(Bug::FinishOverwrites);
-        if open && record.token == self.token {
-            let (before, account) = ((record.kept_until, &claim[..]), account(&self.service));
-            record.recorded = Some(self.recorded);
-            record.kept_until = clock.now + record.retention + RETENTION_EXTRA;
-            clock.keep_instead(rows, key, before, &record, record.kept_until, account)?;
+        if !open || record.token != self.token {
+            return within(&claim, bytes_max);
         }
+        let (before, account) = ((record.kept_until, &claim[..]), account(&self.service));
+        record.recorded = Some(self.recorded);
+        record.kept_until = clock.now + record.retention + RETENTION_EXTRA;
+        clock.keep_instead(rows, key, before, &record, record.kept_until, account)?;
         Ok(Found::Call(record))
     }
 }

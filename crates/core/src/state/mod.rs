@@ -27,6 +27,7 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod unsettled;
+mod work;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -64,6 +65,7 @@ pub use self::tenants::{
 };
 pub use self::unsettled::Unsettled;
 pub(crate) use self::unsettled::without_outcome;
+use self::work::Measured;
 use crate::accounts::Standing;
 use crate::backup::{Cursor, Page};
 use crate::disk::LogEntry;
@@ -162,6 +164,12 @@ pub enum Query {
         bytes_max: usize,
     },
     Upload(UploadQuery),
+    /// As `Call`, from an asker that has taken room for a record of `bytes_max`.
+    LargeCall {
+        service: ServiceId,
+        key: CallKey,
+        bytes_max: usize,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -228,6 +236,8 @@ pub struct Applied {
     /// Of what tenants store here. Their books have yet to hear of it, unless it `is_booked`.
     pub(crate) growth: Steps,
     pub(crate) is_booked: bool,
+    /// Of the entry, and of the rows that it read and wrote. Its time and this result grow with them.
+    pub work_bytes: usize,
 }
 
 /// The data of a log entry.
@@ -247,6 +257,9 @@ pub fn apply(
         true => ((GroupTime::default(), Command::Mark), None),
         false => rows::decode_extended(&entry.data)?,
     };
+    let mut measured = Measured::new(rows);
+    let rows = &mut measured;
+    let record_bytes_max = entry.data.len() + ledger::RECORD_BYTES_USUAL;
     let held = limit.map_or(Ok(Held::Free), |limit| limit.hold(&mut command, rows))?;
     let is_booked = command.is_booked_by_sender();
     if entry.data.is_empty() {
@@ -290,8 +303,8 @@ pub fn apply(
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant(command) => command.apply(rows, &mut clock)?,
         Command::Rescue(command) => command.apply(rows, planted).map(|()| Found::Nothing)?,
-        Command::Begin(begin) => begin.apply(rows, &mut clock)?,
-        Command::Finish(finish) => finish.apply(rows, &mut clock, planted)?,
+        Command::Begin(begin) => begin.apply(rows, &mut clock, record_bytes_max)?,
+        Command::Finish(finish) => finish.apply(rows, &mut clock, record_bytes_max, planted)?,
         Command::PutTenant { tenant } => Found::Stored { created: roster::create(rows, &tenant)? },
         Command::AddToken { tenant, token } => {
             put_new(rows, tenants::token_key(&tenant, token), &())?
@@ -313,6 +326,7 @@ pub fn apply(
     Ok(Applied {
         found: held.explain(found),
         growth: charged.settle_entry()?,
+        work_bytes: entry.data.len() + measured.bytes(),
         is_booked,
         limited,
         route,
@@ -332,7 +346,10 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
             Found::Services(catalog::services(rows, tenant, after.as_ref(), *limit)?)
         }
         Query::Call { service, key } => {
-            ledger::call_key(service, key).get(rows)?.map_or(Found::Nothing, Found::Call)
+            ledger::find(rows, service, key, ledger::RECORD_BYTES_USUAL)?
+        }
+        Query::LargeCall { service, key, bytes_max } => {
+            ledger::find(rows, service, key, *bytes_max)?
         }
         Query::Token { tenant, token } => match tenants::is_valid(rows, tenant, *token)? {
             true => Found::Stored { created: false },

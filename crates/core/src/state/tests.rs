@@ -3,6 +3,7 @@ mod schedules;
 mod storage;
 mod tenancy;
 mod ways_back;
+mod work;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

@@ -165,6 +165,7 @@ fn tenant_of(query: &Query) -> Option<&Name> {
     match query {
         Query::Generations { service, .. }
         | Query::Call { service, .. }
+        | Query::LargeCall { service, .. }
         | Query::Schedules { service }
         | Query::Code { service, .. } => Some(&service.tenant),
         Query::KeyValue { access, .. } => Some(&access.service.tenant),

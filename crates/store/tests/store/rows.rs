@@ -92,6 +92,26 @@ fn a_churning_ledger_always_matches_a_plain_map() {
     }
 }
 
+#[test]
+fn a_write_stops_applying_at_its_bound_and_a_restart_repeats_only_that_much() {
+    let disk = FaultyDisk::default();
+    let store = Store::open(disk.shared(), &options()).unwrap().store;
+    let all = batch(1, (0..100).map(|number| begin(number, Duration::from_secs(9999))));
+    let bounded = GroupWrite { work_bytes_max: Some(10_000), ..all.clone() };
+    let results = store.write(&to(SHARD, bounded)).unwrap().applied.remove(&SHARD).unwrap();
+    let work: Vec<usize> = results.iter().map(|it| it.work_bytes).collect();
+    assert!(work[1..].iter().sum::<usize>() < 10_000 && work.iter().sum::<usize>() >= 10_000);
+
+    disk.power_cycle(Unsynced::Mixed(1));
+    let opened = Store::open(disk.shared(), &options()).unwrap();
+    assert_eq!(opened.recovered.groups[&SHARD].applied.index, results.len() as u64);
+    let rest = GroupWrite { apply: all.apply[results.len()..].to_vec(), ..GroupWrite::default() };
+    opened.store.write(&to(SHARD, rest)).unwrap();
+    let mut model = MapRows::default();
+    all.apply.iter().for_each(|it| _ = state::apply(&mut model, it, Default::default()).unwrap());
+    assert_eq!(rows_of(&opened.store, SHARD).unwrap(), model);
+}
+
 /// The bytes that opening reads, and the calls to the disk for 200 lookups after it.
 fn costs_with(records: u64) -> (usize, u64) {
     let (disk, options) = (FaultyDisk::default(), Options { verify_bytes: 0, ..options() });

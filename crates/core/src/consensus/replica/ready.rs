@@ -135,7 +135,10 @@ impl Replica {
     }
 
     pub fn written(&mut self, written: &mut Written, io: &mut Io) -> Progress {
-        let Some(write) = self.writer.finish(written.track) else { return Progress::default() };
+        let results = written.applied.remove(&self.group).unwrap_or_default();
+        let Some(write) = self.writer.finish(written.track, results.len()) else {
+            return Progress::default();
+        };
         self.durable_term = write.term.unwrap_or(self.durable_term);
         self.release(write.held, io);
         if write.staged
@@ -147,13 +150,11 @@ impl Replica {
         if write.install.is_some() {
             io.note(Note::SnapshotInstalled, self.group);
         }
-        if let Some(position) = write.apply.last().copied().or(write.install) {
+        if let Some(position) = write.apply.last().map(|entry| entry.position).or(write.install) {
             self.applied = position;
             self.raft.advance_apply_to(position.index);
         }
-        let results = written.applied.remove(&self.group).unwrap_or_default();
-        assert_eq!(results.len(), write.apply.len(), "each applied entry has a result");
-        let applied = write.apply.into_iter().zip(results).collect();
+        let applied = write.apply.iter().map(|entry| entry.position).zip(results).collect();
         Progress { installed: write.install.is_some(), applied }
     }
 }
