@@ -28,7 +28,7 @@ Counting, pacing and [dating](unread-time.md) take 1.5 to 2% of the node's CPU i
 
 - **One budget, divided at the start.** In one pool, invented tenant names would leave nothing for connections, and a flood of calls nothing for deploys.
 - **A seat covers a small call**, so a plain call takes no further lock. There are only as many seats as there is memory for.
-- **Evict, do not refuse.** A bound alone gives all room to whoever came first and does nothing. The order is by what the client loses, and then by bytes times the stall.
+- **Evict, do not refuse.** A bound alone gives all room to whoever came first and does nothing. The order is in [`edge/eviction.rs`](bugs/flood-cuts-a-transfer.md).
 - **Pace what hyper reads.** It takes all that a socket has before it hands out a request. With 32 requests and 256 frames a poll, no connection holds a thread
   for long. That also keeps small frames of a body under the 2,048 at which hyper ends a connection, and for which it has no setting.
 - **The core's own thread reads the hosts' beats.** Only call threads did, so one that was 5 s behind made healthy hosts look dead.

@@ -11,7 +11,10 @@ use http::HeaderMap;
 use http::request::Parts;
 use tokio::time::Instant;
 
+use super::arrival::Lookout;
+use super::eviction::{Candidate, Pace, STALLED_AFTER};
 use super::headers;
+use crate::shares::Tenant;
 
 /// The task, the socket and hyper's first buffers.
 pub(super) const CONNECTION_BYTES: usize = 20 << 10;
@@ -46,11 +49,15 @@ pub(super) struct Activity {
     stages: [usize; 5],
     idle_since: Instant,
     /// When its client last helped an upload or an answer along.
-    moved_at: Instant,
+    moved_at: Option<Instant>,
     /// When each large answer was ready, oldest first. Its `Exchange` keeps the other half alive.
     untaken: Vec<(Instant, Weak<()>)>,
 
+    /// That of its latest request.
+    pub tenant: Tenant,
     pub is_http2: bool,
+    /// It is HTTP/1, and its last request was answered before the end of its body.
+    pub is_draining: bool,
     /// This is not HTTP/2, and all requests had their answers at the last flush.
     pub is_quiet: bool,
     /// This poll of the connection has taken an HTTP/2 request, and may take many more.
@@ -74,8 +81,8 @@ pub(super) struct Activity {
     pub charged_bytes: usize,
 
     pub polls: u64,
-    /// None until its first poll.
-    waker: Option<Waker>,
+    /// Its task and that task's thread. None until its first poll.
+    task: Option<(Waker, Arc<Lookout>)>,
     /// It is to close, to make room.
     is_evicted: bool,
 }
@@ -108,24 +115,16 @@ pub(super) enum Stage {
     Lingering,
 }
 
-/// What closing a connection would cost its client, least first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Loss {
-    Nothing,
-    /// Uploads or answers, which wait for that client.
-    Transfers,
-    /// Also calls that are running. Only a backlog justifies that.
-    Calls,
-}
-
 impl Shared {
     pub fn new() -> Shared {
         Shared(Arc::new(Mutex::new(Activity {
             stages: Default::default(),
             idle_since: Instant::now(),
-            moved_at: Instant::now(),
+            moved_at: None,
             untaken: Vec::new(),
+            tenant: None,
             is_http2: false,
+            is_draining: false,
             is_quiet: true,
             is_corked: false,
             output: Output::Flushed,
@@ -140,7 +139,7 @@ impl Shared {
             output_growth: 0,
             charged_bytes: 0,
             polls: 0,
-            waker: None,
+            task: None,
             is_evicted: false,
         })))
     }
@@ -246,18 +245,16 @@ impl Activity {
         self.backlog_since = (self.backlog_bytes() > BACKLOG_BYTES).then(since);
     }
 
-    /// How much of its wait it has done nothing. A transfer that moves is only slow.
-    pub fn stalled_for(&self, now: Instant) -> Duration {
-        now - self.backlog_since.unwrap_or(self.idle_since.max(self.moved_at))
+    /// Its client has sent some of a body, or taken some of an answer.
+    pub fn note_progress(&mut self) {
+        self.moved_at = Some(Instant::now());
     }
 
     /// The connection's task must be the same every time.
     pub fn begin_poll(&mut self, waker: &Waker) {
-        if self.waker.is_none() {
-            (self.waker, self.idle_since) = (Some(waker.clone()), Instant::now());
-        }
-        if self.count(Stage::Uploading) + self.count(Stage::Answered) > 0 {
-            self.moved_at = Instant::now();
+        if self.task.is_none() {
+            self.task = Some((waker.clone(), Lookout::of_this_thread()));
+            self.idle_since = Instant::now();
         }
         (self.polls, self.is_corked) = (self.polls + 1, false);
     }
@@ -287,18 +284,34 @@ impl Activity {
     }
 
     fn wake(&self) {
-        self.waker.iter().for_each(Waker::wake_by_ref);
+        self.task.iter().for_each(|(waker, _)| waker.wake_by_ref());
     }
 
-    /// What closing it would cost, and for how long it has kept the node waiting. None if it must stay.
-    pub fn if_closed(&self, now: Instant) -> Option<(Loss, Duration)> {
-        let since = self.backlog_since.map_or(self.idle_since, |it| it.min(self.idle_since));
-        Some(match self.waker {
-            None => (Loss::Nothing, Duration::ZERO),
-            Some(_) if self.is_working() => (Loss::Calls, now - self.backlog_since?),
-            Some(_) if self.is_idle() && self.unsent_bytes == 0 => (Loss::Nothing, now - since),
-            Some(_) => (Loss::Transfers, now - since),
-        })
+    /// None if it must stay. Only a backlog justifies closing one whose calls are running.
+    pub fn candidate(&self, now: Instant) -> Option<Candidate> {
+        if self.is_working() && self.backlog_since.is_none() {
+            return None;
+        }
+        // What its client did since its thread last looked at the sockets is not known yet.
+        let lag = self.task.as_ref().map_or(Duration::MAX, |(_, lookout)| lookout.lag());
+        let since = |then: Instant| (now - then).saturating_sub(lag);
+        let is_idle = self.is_idle() && self.unsent_bytes == 0 && !self.is_draining;
+        let waited = match self.backlog_since {
+            Some(backlog) if is_idle => since(backlog.min(self.idle_since)),
+            backlog => since(backlog.unwrap_or(self.idle_since)),
+        };
+        let unmoved = self.moved_at.filter(|_| !is_idle).map_or(Duration::MAX, since);
+        let stalled_for = waited.min(unmoved);
+        // A transfer counts as moving from its start. A backlog has to show that it moves.
+        let quiet_for = if self.backlog_since.is_some() { unmoved } else { stalled_for };
+        let pace = match quiet_for < STALLED_AFTER {
+            _ if is_idle => Pace::Idle,
+            true => Pace::Moving,
+            false => Pace::Stalled,
+        };
+        let tenant = self.tenant.clone().filter(|_| !is_idle);
+        let (bytes, is_young) = (self.charged_bytes, waited < STALLED_AFTER);
+        Some(Candidate { tenant, bytes, pace, stalled_for, is_young })
     }
 
     /// Since when the client has owed a request, or the taking of an answer. An upload has its own limit.
@@ -332,6 +345,10 @@ impl Exchange {
     /// For the rest of its body, which outlasts it.
     pub fn linger(&self) -> Exchange {
         self.activity.count(&mut self.activity.lock(), Stage::Lingering, 2 * STREAM_BYTES)
+    }
+
+    pub fn activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity.lock()
     }
 
     pub fn enter(&mut self, stage: Stage) {

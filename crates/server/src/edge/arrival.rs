@@ -24,10 +24,10 @@ const TLS_BUFFER_BYTES: u64 = 32 << 10;
 
 /// When this thread last served all its ready sockets. An idle thread and a frozen one both sleep
 /// in `epoll_wait`, and only a timer that is late tells them apart.
-struct Lookout(AtomicU64);
+pub(super) struct Lookout(AtomicU64);
 
 impl Lookout {
-    fn of_this_thread() -> Arc<Lookout> {
+    pub fn of_this_thread() -> Arc<Lookout> {
         thread_local!(static CURRENT: RefCell<Weak<Lookout>> = const { RefCell::new(Weak::new()) });
         CURRENT.with_borrow(Weak::upgrade).unwrap_or_else(|| {
             let lookout = Arc::new(Lookout(now().0.into()));
@@ -46,6 +46,12 @@ impl Lookout {
             self.0.store(began.0, Relaxed);
             next.await;
         }
+    }
+
+    /// For how long the thread may have left its sockets unread.
+    pub fn lag(&self) -> Duration {
+        let now = now();
+        now - self.earliest(now)
     }
 
     /// The earliest that bytes can have come to a socket that was being waited for.

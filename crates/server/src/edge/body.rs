@@ -47,7 +47,9 @@ impl Body {
     /// clients then throw away the answer.
     pub(super) fn end(self, version: Version) -> Exchange {
         let Body { mut incoming, read, exchange, .. } = self;
-        if !read && version == Version::HTTP_2 {
+        if !read && version != Version::HTTP_2 {
+            exchange.activity().is_draining = true;
+        } else if !read {
             let lingering = exchange.linger();
             spawn_unless_done(tokio::time::timeout(LINGER_MAX, async move {
                 let _counted = lingering;
@@ -97,6 +99,14 @@ impl Body {
             poll_again().await;
         }
         exchange.enter(Stage::Uploading);
+        let mut was_polled = false;
+        let collect = poll_fn(|context| {
+            // Only more of the body wakes it, and its deadline.
+            if std::mem::replace(&mut was_polled, true) {
+                exchange.activity().note_progress();
+            }
+            collect.as_mut().poll(context)
+        });
         let body = tokio::time::timeout(*arrived + time_max - now(), collect).await;
         exchange.enter(Stage::Running);
         body.map_err(late)?

@@ -35,7 +35,7 @@ use super::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
-/// How long an unwelcome connection has to send its request, and any other to close.
+/// How long a connection has to close, and an unwelcome one of HTTP/2 before it is asked to.
 const GRACE: Duration = Duration::from_secs(1);
 const STREAMS_MAX: u32 = 4096;
 /// What TLS holds for a connection, and what a client's first message can add to that.
@@ -80,7 +80,7 @@ pub(super) async fn serve(
     http: &Builder<Eager>,
     edge: Arc<impl Edge>,
 ) {
-    let opened_by = Instant::now() + if occupant.is_unwelcome() { GRACE } else { PATIENCE };
+    let opened_by = Instant::now() + PATIENCE;
     let Ok(peer) = socket.peer_addr().map(|peer| peer.ip()) else { return };
     let mut arrivals = Arrivals::new(&socket);
     let start = proxy_protocol::open(&mut socket, peer, &proxies);
@@ -136,22 +136,29 @@ impl<E: Edge> Connection<E> {
         let service = service_fn(|request| self.clone().respond(request));
         let socket = TokioIo::new(Outlet::new(socket, Inlet::new(arrivals), self.clone()));
         let (occupant, mut served) = (&self.occupant, pin!(http.serve_connection(socket, service)));
-        let overstayed = async || match occupant.is_unwelcome() {
-            true => tokio::time::sleep(GRACE).await,
-            false => self.dawdled().await,
-        };
         tokio::select! {
             biased;
             _ = occupant.unless_evicted(served.as_mut()) => return,
-            () = overstayed() => served.as_mut().graceful_shutdown(),
+            () = self.dawdled() => served.as_mut().graceful_shutdown(),
+            () = self.overstayed(), if occupant.is_unwelcome() => served.as_mut().graceful_shutdown(),
             () = dismissed(occupant) => served.as_mut().graceful_shutdown(),
         }
         let mut served = occupant.unless_evicted(served);
         if tokio::time::timeout(GRACE, &mut served).await.is_err() {
             tokio::select! {
                 _ = served => {}
-                () = overstayed() => {}
+                () = self.dawdled() => {}
                 () = self.finished() => {}
+            }
+        }
+    }
+
+    /// Over HTTP/1, an unwelcome connection ends with its first answer.
+    async fn overstayed(&self) {
+        loop {
+            tokio::time::sleep(GRACE).await;
+            if self.occupant.activity.lock().is_http2 {
+                return;
             }
         }
     }

@@ -8,6 +8,7 @@ mod client;
 mod closing;
 mod connection;
 mod control;
+mod eviction;
 mod frames;
 mod inlet;
 mod linger;

@@ -1,14 +1,13 @@
 //! How many connections a listener has, how much memory they hold, and whose they are.
 //!
-//! Near either bound it closes connections that keep it waiting: first those that are idle, and among
-//! equals those that have held the most for longest. So doing nothing takes no room from others. Only
-//! while the rest all have calls running is a newcomer unwelcome: it may check the node's health, and
-//! is refused anything else. At a bound itself, nothing is accepted and nothing grows.
+//! Near either bound it closes connections that keep it waiting, as `eviction.rs` chooses. So doing
+//! nothing takes no room from others. Only while the rest all have calls running is a newcomer
+//! unwelcome: it may check the node's health, and is refused anything else. At a bound itself, nothing
+//! is accepted and nothing grows.
 //!
 //! An HTTP/1 connection also counts for the tenant of its latest request, because it carries only one
 //! request at a time.
 
-use std::cmp::Reverse;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -23,15 +22,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use torpor_model::{Code, Name, Problem};
 
-use super::Client;
 use super::activity::{CONNECTION_BYTES, Shared};
 use super::closing::Closing;
+use super::{Client, eviction};
 use crate::metrics::Level;
 use crate::net::Backlog;
 use crate::shares::{Claim, Shares, no_room_for};
 
-/// A client has this long to send its request, or to take its answer, however full the listener is.
-const EVICTED_AFTER_MIN: Duration = Duration::from_millis(100);
 /// Choosing looks at every connection, so it is done in batches, at most this often.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(5);
 /// Bytes are counted in these steps, so that a plain call changes nothing that threads share.
@@ -45,16 +42,25 @@ pub(crate) struct Crowd {
 }
 
 impl Crowd {
-    fn sixteenths(self, parts: usize) -> Crowd {
+    pub(super) fn sixteenths(self, parts: usize) -> Crowd {
         Crowd { connections: self.connections * parts / 16, bytes: self.bytes / 16 * parts }
     }
 
-    fn reaches(self, bound: Crowd) -> bool {
+    pub(super) fn reaches(self, bound: Crowd) -> bool {
         self.connections >= bound.connections || self.bytes >= bound.bytes
     }
 
-    fn with(self, bytes: usize) -> Crowd {
-        Crowd { connections: self.connections + 1, bytes: self.bytes + bytes }
+    pub(super) fn with(self, bytes: usize) -> Crowd {
+        self.plus(Crowd { connections: 1, bytes })
+    }
+
+    pub(super) fn plus(self, more: Crowd) -> Crowd {
+        Crowd { connections: self.connections + more.connections, bytes: self.bytes + more.bytes }
+    }
+
+    pub(super) fn within(self, least: Crowd, most: Crowd) -> Crowd {
+        let connections = self.connections.clamp(least.connections, most.connections);
+        Crowd { connections, bytes: self.bytes.clamp(least.bytes, most.bytes) }
     }
 }
 
@@ -177,27 +183,14 @@ impl Occupancy {
         let (mut staying, mut candidates) = (Crowd::default(), Vec::new());
         for shared in present {
             let activity = shared.lock();
-            match activity.if_closed(now) {
+            match activity.candidate(now) {
                 _ if activity.is_evicted() => {}
                 None => staying = staying.with(activity.charged_bytes),
-                Some((loss, waited)) => {
-                    let bytes = activity.charged_bytes;
-                    let waste = bytes as u128 * activity.stalled_for(now).as_micros();
-                    candidates.push(((Reverse(loss), waste), bytes, waited, shared));
-                }
+                Some(candidate) => candidates.push((candidate, shared)),
             }
         }
-        let has_room = !staying.reaches(self.crowded);
-        // Those with the best claim to stay come first.
-        candidates.sort_unstable_by_key(|(rank, ..)| *rank);
-        for (_, bytes, waited, shared) in candidates {
-            if !staying.with(bytes).reaches(self.bound.sixteenths(13)) {
-                staying = staying.with(bytes);
-            } else if waited >= EVICTED_AFTER_MIN {
-                shared.lock().evict();
-            }
-        }
-        has_room
+        eviction::choose(candidates, staying, self.bound).for_each(|it| it.lock().evict());
+        !staying.reaches(self.crowded)
     }
 
     fn register(&self) -> MutexGuard<'_, Register> {
@@ -212,6 +205,7 @@ fn stepped(bytes: usize) -> usize {
 impl Occupant {
     /// Counts the connection for the tenant of this request.
     pub(super) fn serve(&self, head: &Parts, tenant: Option<&Name>) -> Result<(), Problem> {
+        self.activity.lock().tenant = tenant.cloned();
         if self.unwelcome {
             return Err(Code::Overloaded.because("this node has too many connections"));
         }

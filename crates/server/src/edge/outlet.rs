@@ -126,6 +126,8 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        // From here on, only input that is discarded wakes the connection, and its eviction.
+        self.answering.occupant().activity.lock().note_progress();
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

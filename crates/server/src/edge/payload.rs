@@ -13,12 +13,12 @@ pub(super) struct Payload(Option<Unwritten>);
 
 pub(super) struct Unwritten {
     bytes: Bytes,
-    _exchange: Exchange,
+    exchange: Exchange,
 }
 
 impl Payload {
-    pub fn new(bytes: Bytes, _exchange: Exchange) -> Payload {
-        Payload((!bytes.is_empty()).then_some(Unwritten { bytes, _exchange }))
+    pub fn new(bytes: Bytes, exchange: Exchange) -> Payload {
+        Payload((!bytes.is_empty()).then_some(Unwritten { bytes, exchange }))
     }
 }
 
@@ -53,5 +53,6 @@ impl Buf for Unwritten {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
+        self.exchange.activity().note_progress();
     }
 }

@@ -1,5 +1,7 @@
 //! The connection rules, against an edge that only measures bodies.
 
+mod crowds;
+
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -48,9 +50,12 @@ impl Edge for Measuring {
 }
 
 async fn bind(connections_max: usize) -> (Listener, SocketAddr) {
+    bind_within(Crowd { connections: connections_max, bytes: 64 * MIB }).await
+}
+
+async fn bind_within(bound: Crowd) -> (Listener, SocketAddr) {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = socket.local_addr().unwrap();
-    let bound = Crowd { connections: connections_max, bytes: 64 * MIB };
     (Listener::new(socket, bound).unwrap(), address)
 }
 
@@ -110,11 +115,9 @@ async fn without_room_a_large_body_is_refused_and_a_small_one_is_not() {
     assert_eq!(budget.level("").depth, 0);
 }
 
-#[tokio::test]
-async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
-    let address = start(8, &Shares::new(MIB)).await;
+async fn put_to_work(address: SocketAddr, connections: usize) -> Vec<TcpStream> {
     let mut working = Vec::new();
-    for _ in 0..7 {
+    for _ in 0..connections {
         let mut stream = TcpStream::connect(address).await.unwrap();
         // Once the first is answered, the second has begun.
         stream
@@ -126,6 +129,13 @@ async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
     }
     // The listener goes by its last count for 5 ms. A longer pause changes nothing.
     tokio::time::sleep(Duration::from_millis(20)).await;
+    working
+}
+
+#[tokio::test]
+async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
+    let address = start(8, &Shares::new(MIB)).await;
+    let _working = put_to_work(address, 7).await;
     for _ in 0..8 {
         let answer = post(address, "", 0).await;
         assert!(answer.contains("too many connections"), "{answer}");

@@ -1,0 +1,58 @@
+//! Who may stay on a crowded listener.
+
+use tokio::task::JoinSet;
+
+use super::*;
+
+/// Opens an HTTP/2 connection with a call that runs, and answers that it has no window for.
+async fn hoard(address: SocketAddr, connections: &mut JoinSet<()>) {
+    let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    let (mut sender, connection) =
+        builder.initial_stream_window_size(0).handshake(stream).await.unwrap();
+    let mut send = |path: &str| {
+        let request = Request::get(format!("http://node{path}")).body(String::new());
+        sender.send_request(request.unwrap())
+    };
+    let asked: Vec<_> =
+        ["/flood?forever"].into_iter().chain(["/flood"; 20]).map(&mut send).collect();
+    connections.spawn(async move {
+        let _closed = connection.await;
+        drop((sender, asked));
+    });
+}
+
+#[tokio::test]
+async fn a_flood_of_untaken_answers_closes_no_connection_of_others() {
+    let (listener, address) = bind_within(Crowd { connections: 1024, bytes: 4 * MIB }).await;
+    let edge = Measuring(Shares::new(MIB));
+    tokio::spawn(listener.serve(edge, Workers::of([Handle::current()])));
+    let mut silent = TcpStream::connect(address).await.unwrap();
+    let mut uploading = TcpStream::connect(address).await.unwrap();
+    let head = "POST /acme HTTP/1.1\r\nconnection: close\r\ncontent-length: 1\r\n";
+    uploading.write_all(format!("{head}expect: 100-continue\r\n\r\n").as_bytes()).await.unwrap();
+    uploading.read_exact(&mut [0]).await.unwrap();
+
+    let mut flood = JoinSet::new();
+    while flood.try_join_next().is_none() {
+        hoard(address, &mut flood).await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    for (stream, rest) in [(&mut uploading, "x"), (&mut silent, &format!("{head}\r\nx"))] {
+        let mut answer = String::new();
+        stream.write_all(rest.as_bytes()).await.unwrap();
+        stream.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.ends_with("got 1"), "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn an_unwelcome_client_that_is_slow_gets_its_refusal() {
+    let address = start(8, &Shares::new(MIB)).await;
+    let _working = put_to_work(address, 7).await;
+    let (mut slow, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    slow.write_all(b"GET /acme HTTP/1.1\r\n\r\n").await.unwrap();
+    slow.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.contains("too many connections"), "{answer}");
+}
