@@ -13,8 +13,9 @@ use crate::harness::{Ask, Cluster, repo, wait_until};
 use crate::key_value::guest;
 use crate::members;
 
-/// A build after 0.3.0, by its commit. Its archive has the most kinds of stored things.
+/// Builds after 0.3.0, by their commits. Each archive has more kinds of stored things than the one before.
 const LATE_0_3: &str = "0.3.0-78c7112";
+const STORE_3: &str = "0.3.0-5cd6a74";
 const NODES: [&str; 3] = ["n1", "n2", "n3"];
 const LISTENERS: [&str; 3] = ["calls_listen", "control_listen", "peer_listen"];
 
@@ -128,7 +129,7 @@ fn assert_data(cluster: &Cluster, node: usize) {
     }
 }
 
-/// What only the archive of [`LATE_0_3`] has.
+/// What the archives before [`LATE_0_3`] lack.
 fn assert_late_data(cluster: &Cluster, node: usize) {
     let call = |service| cluster.call(node, service, "/");
     let signed_in = cluster.call(node, "probe", "/nonce").key("signed-in");
@@ -159,6 +160,49 @@ fn assert_late_data(cluster: &Cluster, node: usize) {
 fn assert_all_of_late_0_3(cluster: &Cluster) {
     assert_all_since_0_2(cluster);
     cluster.nodes().for_each(|node| assert_late_data(cluster, node));
+}
+
+/// What only the archive of [`STORE_3`] has.
+fn assert_data_of_store_3(cluster: &Cluster, node: usize) {
+    let named = |user| cluster.call(node, "named", "/nonce").key("named").header("x-user", user);
+    let renewed = named("ann").header("cookie", "second").send();
+    assert_eq!(renewed.text(), recorded(cluster, "named-nonce"));
+    named("bob").send().problem(422, "key_reused");
+    let stranger = cluster.call(node, "probe", "/nonce").key("signed-in").token("bob");
+    stranger.send().problem(422, "key_reused");
+    assert_eq!(cluster.call(node, "pruned", "/").send().text().trim(), "three");
+}
+
+fn assert_all_of_store_3(cluster: &Cluster) {
+    assert_all_of_late_0_3(cluster);
+    cluster.nodes().for_each(|node| assert_data_of_store_3(cluster, node));
+}
+
+fn assert_only_the_purge_erased(cluster: &Cluster) {
+    for (service, value) in [("kept", "past a delete"), ("erased", "absent")] {
+        cluster.change(&["rollback", service, "--to", "1"]);
+        assert_eq!(guest(cluster, 2, service, "kv default get k"), value);
+    }
+}
+
+#[test]
+fn a_cluster_of_store_3_opens_whole_and_takes_changes() {
+    assert_only_the_purge_erased(&opens_whole_and_takes_changes(STORE_3, assert_all_of_store_3));
+}
+
+#[test]
+fn a_backup_of_store_3_is_restored() {
+    let cluster = restores(STORE_3);
+    for node in cluster.nodes() {
+        assert_late_data(&cluster, node);
+        assert_data_of_store_3(&cluster, node);
+    }
+    assert_only_the_purge_erased(&cluster);
+}
+
+#[test]
+fn a_join_token_of_store_3_joins_and_its_log_rebuilds_a_node() {
+    assert_all_of_store_3(&joined_and_rebuilt(STORE_3));
 }
 
 #[test]
@@ -205,7 +249,11 @@ fn a_backup_of_late_0_3_is_restored() {
 
 #[test]
 fn a_join_token_of_late_0_3_joins_and_its_log_rebuilds_a_node() {
-    let mut cluster = unpack(LATE_0_3);
+    assert_all_of_late_0_3(&joined_and_rebuilt(LATE_0_3));
+}
+
+fn joined_and_rebuilt(release: &str) -> Cluster {
+    let mut cluster = unpack(release);
     fs::remove_dir_all(cluster.path(".torpor/n3")).unwrap();
     cluster.up(&[]);
     cluster.cli(&["node", "join", "answers/n4.token"]).ok();
@@ -224,7 +272,7 @@ fn a_join_token_of_late_0_3_joins_and_its_log_rebuilds_a_node() {
     let joined = members::start_joined(&mut cluster, "n4");
     wait_until("the new member to get replicas", || members::groups_of(&cluster, "n4") > Some(0));
     cluster.wait_ready(joined);
-    assert_all_of_late_0_3(&cluster);
+    cluster
 }
 
 fn restores(release: &str) -> Cluster {
