@@ -8,7 +8,7 @@ use http_body_util::Empty;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::CertificateDer;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto, version};
 
 use crate::harness::{Cluster, run, wait_until};
 use crate::members::{invite, join};
@@ -30,11 +30,18 @@ fn install_pair(cluster: &Cluster, file: &str, cert: &rcgen::Certificate, key: &
 }
 
 pub fn trusting(authority: CertificateDer<'static>) -> ClientConfig {
+    speaking(&version::TLS13, authority)
+}
+
+fn speaking(
+    version: &'static rustls::SupportedProtocolVersion,
+    authority: CertificateDer<'static>,
+) -> ClientConfig {
     let mut roots = RootCertStore::empty();
     roots.add(authority).unwrap();
     #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
     let config = ClientConfig::builder_with_provider(crypto::ring::default_provider().into());
-    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_protocol_versions(&[version]).unwrap();
     config.with_root_certificates(roots).with_no_client_auth()
 }
 
@@ -52,6 +59,19 @@ async fn call(cluster: &Cluster, certificate: &rcgen::Certificate) -> anyhow::Re
     tokio::spawn(connection);
     let request = http::Request::get(format!("https://{HOST}/")).body(Empty::<Bytes>::new())?;
     Ok(sender.send_request(request).await?.status().into())
+}
+
+#[test]
+fn both_listeners_take_tls_1_2() {
+    let cluster = Cluster::start(1);
+    let certificate = install(&cluster, "default.pem", HOST);
+    let config = Arc::new(speaking(&version::TLS12, certificate.der().clone()));
+    for address in [&cluster.file.nodes[0].calls, &cluster.file.nodes[0].control] {
+        wait_until("a handshake", || {
+            let client = rustls::ClientConnection::new(config.clone(), HOST.try_into().unwrap());
+            client.unwrap().complete_io(&mut std::net::TcpStream::connect(address).unwrap()).is_ok()
+        });
+    }
 }
 
 #[test]
