@@ -107,6 +107,17 @@ paths:
     post:
       operationId: trustDisks
       summary: Let groups go on that wait for silent members after a reboot (operator only)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                boots:
+                  description: The members that the order is for, each with its `boot`. Without it, all that run when a node reads the request.
+                  type: object
+                  additionalProperties: {type: string}
       responses:
         "200":
           description: What changed
@@ -199,6 +210,8 @@ paths:
     put:
       operationId: putTenant
       summary: Create a tenant, or change its quotas (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Quotas"}}}
@@ -227,6 +240,8 @@ paths:
     post:
       operationId: addToken
       summary: Make a token for this tenant alone (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
@@ -242,6 +257,8 @@ paths:
     delete:
       operationId: revokeToken
       summary: Revoke a token (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200":
           description: It is revoked
@@ -254,6 +271,8 @@ paths:
     post:
       operationId: reinstateToken
       summary: Make a token good again that a recovery has suspended (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200":
           description: It is good
@@ -445,6 +464,8 @@ paths:
     post:
       operationId: prune
       summary: Drop all but the newest generations, and every upload that those do not name
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Prune"}}}
       responses:
@@ -627,6 +648,7 @@ components:
         alive: {type: boolean}
         ready: {type: boolean}
         membership: {enum: [joining, active, dead, draining, leaving]}
+        boot: {type: [string, "null"], description: Differs after each start of its process. Null if it has not been heard.}
         groups: {type: integer, minimum: 0}
     Group:
       type: object
@@ -733,6 +755,7 @@ components:
       additionalProperties: false
       properties:
         label: {type: string, maxLength: 128}
+        secret: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: "The token's random part, so that a repeat with the same key gets the same token"}
     NewToken:
       type: object
       required: [token, id]

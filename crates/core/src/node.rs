@@ -125,7 +125,9 @@ impl Node {
             Event::Control { id, request: ControlRequest::Recover { body, unix_ms } } => {
                 self.recover(id, body, unix_ms);
             }
-            Event::Control { id, request: ControlRequest::TrustDisks } => self.start_overruling(id),
+            Event::Control { id, request: ControlRequest::TrustDisks(body) } => {
+                self.start_overruling(id, body)
+            }
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
             Event::LinkBroke { peer } => {

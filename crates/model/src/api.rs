@@ -254,6 +254,8 @@ pub struct MemberStatus {
     pub membership: Membership,
     /// The groups that it replicates, or is about to. A drain is done at zero.
     pub groups: u32,
+    /// Differs after each start of its process. None if it has not been heard.
+    pub boot: Option<String>,
 }
 
 /// What the root has decided about a member. Only an active one is given replicas.
@@ -309,7 +311,15 @@ pub struct GroupStatus {
     pub waits_for: Vec<Name>,
 }
 
-/// The answer to `POST /v1/cluster/trust-disks`.
+/// The body of `POST /v1/cluster/trust-disks`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrustDisksBody {
+    /// The members that the order is for, each with its [`MemberStatus::boot`]. None for all that run.
+    pub boots: Option<std::collections::BTreeMap<Name, String>>,
+}
+
+/// The answer to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DisksTrusted {
     /// For each member that stopped waiting, the groups in which it did.

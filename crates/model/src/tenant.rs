@@ -166,11 +166,21 @@ pub struct TokenSummary {
 #[serde(default, deny_unknown_fields)]
 pub struct TokenBody {
     pub label: String,
+    /// The token's random part, in hex. A client that draws it has the same token in each attempt.
+    pub secret: Option<String>,
 }
 
 impl TokenBody {
+    pub const SECRET_BYTES: usize = 32;
+
     pub fn validate(&self) -> Result<(), Invalid> {
         const BYTES_MAX: usize = 128;
+        let digits = 2 * Self::SECRET_BYTES;
+        let is_secret =
+            |it: &String| it.len() == digits && it.bytes().all(|it| it.is_ascii_hexdigit());
+        if !self.secret.as_ref().is_none_or(is_secret) {
+            return Err(Invalid(format!("the secret must be {digits} random hex digits")));
+        }
         if self.label.len() <= BYTES_MAX && !self.label.contains(char::is_control) {
             return Ok(());
         }

@@ -49,6 +49,7 @@ struct Ask {
     meter: Meter,
     wait: Duration,
     /// What to tell the user if it stays unknown whether this took effect. None if that is harmless.
+    /// With one, all attempts carry the same fresh key.
     doubt: Option<String>,
 }
 
@@ -157,7 +158,6 @@ impl Client {
         mut ask: Ask,
         if_generation: Option<Generation>,
     ) -> anyhow::Result<Acknowledgment> {
-        ask.headers.insert(IDEMPOTENCY_KEY, format!("{:032x}", rand::random::<u128>()).parse()?);
         if let Some(generation) = if_generation {
             ask.headers.insert(IF_MATCH, format!("\"{generation}\"").parse()?);
         }
@@ -209,7 +209,11 @@ impl Client {
         }
     }
 
-    async fn send(&self, ask: Ask) -> Result<Response<Bytes>, Stop> {
+    async fn send(&self, mut ask: Ask) -> Result<Response<Bytes>, Stop> {
+        if ask.doubt.is_some() {
+            let key = format!("{:032x}", rand::random::<u128>());
+            ask.headers.insert(IDEMPOTENCY_KEY, key.parse().expect("it is digits"));
+        }
         let (mut reached, mut unknown) = (false, false);
         let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
         let last = loop {

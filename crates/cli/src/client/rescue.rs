@@ -1,5 +1,6 @@
 //! Requests for a backup or a recovery. Each can be repeated, at any node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use http::Method;
 
 use tokio::task::JoinSet;
 use torpor_model::Name;
-use torpor_model::api::DisksTrusted;
+use torpor_model::api::{ClusterStatus, DisksTrusted, TrustDisksBody};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 
 use super::{Address, Ask, Client, parse, probe};
@@ -26,9 +27,17 @@ impl Client {
         parse(&self.send(ask.with_body("application/json", serde_json::to_vec(body)?)).await?)
     }
 
-    pub async fn trust_disks(&self) -> anyhow::Result<DisksTrusted> {
+    /// Each member that has been heard, and the start of its process that it was last heard in.
+    pub async fn boots(&self) -> anyhow::Result<BTreeMap<Name, String>> {
+        let status: ClusterStatus = self.get("/v1/cluster".into()).await?;
+        Ok(status.members.into_iter().filter_map(|it| Some((it.name, it.boot?))).collect())
+    }
+
+    pub async fn trust_disks(&self, boots: BTreeMap<Name, String>) -> anyhow::Result<DisksTrusted> {
+        let body = serde_json::to_vec(&TrustDisksBody { boots: Some(boots) })?;
         let doubt = "Some groups may have stopped waiting. `torpor cluster status` shows the rest.";
         let ask = Ask::new(Method::POST, "/v1/cluster/trust-disks".into());
+        let ask = ask.with_body("application/json", body);
         parse(&self.send(Ask { doubt: Some(doubt.into()), ..ask }).await?)
     }
 

@@ -22,14 +22,20 @@ impl Client {
         Ok(self.send(Ask { doubt, ..ask }).await?.status() == StatusCode::CREATED)
     }
 
-    /// A token whose answer was lost is known to nobody, so its fate is never in doubt.
+    /// The token is drawn here, so that every attempt asks for the same one.
     pub async fn add_token(
         &self,
         tenant: &Name,
-        body: &TokenBody,
+        label: String,
     ) -> anyhow::Result<serde_json::Value> {
         let ask = Ask::new(Method::POST, format!("{}/tokens", tenant_path(tenant)));
-        parse(&self.send(ask.with_body(JSON, serde_json::to_vec(body)?)).await?)
+        let secret = rand::random::<[u8; TokenBody::SECRET_BYTES]>();
+        let secret = Some(secret.iter().map(|byte| format!("{byte:02x}")).collect());
+        let ask = ask.with_body(JSON, serde_json::to_vec(&TokenBody { label, secret })?);
+        let doubt = format!(
+            "A token may have been made. Find it with `torpor tenant tokens {tenant}`, and revoke it."
+        );
+        parse(&self.send(Ask { doubt: Some(doubt), ..ask }).await?)
     }
 
     pub async fn revoke_token(&self, tenant: &Name, id: TokenId) -> anyhow::Result<()> {

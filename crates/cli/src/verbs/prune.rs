@@ -19,9 +19,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let id = arguments.service.id(settings)?;
     settings.client()?.prune(&id, arguments.keep).await?;
-    output::progress(format_args!(
-        "{id} keeps at most {} generations, and the code that they name",
-        arguments.keep
-    ));
-    Ok(())
+    let keep = arguments.keep;
+    let text = format_args!("{id} keeps at most {keep} generations, and the code that they name");
+    let value = serde_json::json!({"tenant": id.tenant, "service": id.service, "keep": keep});
+    output::result(settings, &value, text)
 }

@@ -8,7 +8,7 @@ use torpor_model::api::Page;
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::tenant::{
     AuditEntry, KEY_VALUE_BYTES_DEFAULT, Quota, QuotaChanges, ServiceUsage, TenantStatus,
-    TenantSummary, TokenBody, TokenId, TokenSummary, Usage,
+    TenantSummary, TokenId, TokenSummary, Usage,
 };
 use torpor_model::{Invalid, Name, Size};
 
@@ -137,7 +137,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             output::result(settings, &status, describe(&status))
         }
         Verb::Token { tenant, label } => {
-            let value = client.add_token(&named(tenant), &TokenBody { label }).await?;
+            let value = client.add_token(&named(tenant), label).await?;
             let token = value["token"].as_str().context("the server's answer holds no token")?;
             output::result(settings, &value, token)
         }

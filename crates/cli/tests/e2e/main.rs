@@ -24,6 +24,7 @@ mod guests;
 mod harness;
 mod key_value;
 mod keys;
+mod late_orders;
 mod logging;
 mod main_job;
 mod members;

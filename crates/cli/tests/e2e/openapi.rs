@@ -163,7 +163,7 @@ impl Described {
         for read in ["/healthz", "/readyz", "/metrics", "/v1/node", "/v1/cluster"] {
             self.send(&format!("get {read}"), "");
         }
-        self.send("post /v1/cluster/trust-disks", "");
+        self.ok("post /v1/cluster/trust-disks", json!({"boots": {"n2": "0"}}));
         self.ok("post /v1/cluster/recover", json!({"without_survivor": "empty"}));
         // The first page of the first shard, and the code of the service.
         self.send("post /v1/cluster/backup/rows", [1, 0, 0, 0, 0]);

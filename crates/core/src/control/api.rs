@@ -6,6 +6,7 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::activity::{Activity, Window};
 use torpor_model::api::{
     Acknowledgment, Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary,
+    TrustDisksBody,
 };
 use torpor_model::call::Reply;
 use torpor_model::logs::{Cursor, LogPage};
@@ -46,6 +47,7 @@ pub enum ControlRequest {
     Prune {
         service: ServiceId,
         keep: u32,
+        key: Option<CallKey>,
     },
     /// `Stored`. The driver has checked the digest and compiled the component, and holds its code
     /// for `Effect::PushCode` until the reply.
@@ -128,7 +130,7 @@ pub enum ControlRequest {
         unix_ms: u64,
     },
     /// `DisksTrusted`.
-    TrustDisks,
+    TrustDisks(TrustDisksBody),
     /// `Page`.
     Backup(backup::Cursor),
     /// `Replicas`: of the shard with this hash, as far as this node knows.

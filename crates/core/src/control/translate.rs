@@ -12,16 +12,14 @@ use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
 use super::listing::page;
 use super::{ControlReply, ControlRequest};
 use crate::call::in_progress;
-use crate::config::CONTROL_TIMEOUT;
+use crate::config::{Boot, CONTROL_TIMEOUT};
 use crate::io::Io;
 use crate::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use crate::planted::Bug;
 use crate::state::placement::PlacementCommand;
-use crate::state::{self, ChangeCommand, Command, Found, PruneCommand, Query, Receipt};
+use crate::state::{self, ChangeCommand, Command, Found, PruneCommand, Query, Receipt, Token};
 use crate::wire::{self, Guard, Op};
 
-/// For how long a change that is repeated with its `Idempotency-Key` does nothing.
-const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// A change without a key is repeated only by this node, and only until it times out.
 const OWN_RECEIPT_RETENTION: Duration = CONTROL_TIMEOUT.saturating_mul(6);
 const MAP_WAIT: Duration = Duration::from_millis(500);
@@ -50,8 +48,10 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             };
             (hash, Op::Command(Command::Change(change), Guard::None))
         }
-        ControlRequest::Prune { service, keep } => {
-            let (hash, token) = (Hash::of_service(&service), io.token());
+        ControlRequest::Prune { service, keep, key } => {
+            let token =
+                key.map_or_else(|| io.token(), |key| Token::of_client(&key, &(&service, keep)));
+            let hash = Hash::of_service(&service);
             (hash, Op::Command(Command::Prune(PruneCommand { service, keep, token }), Guard::None))
         }
         ControlRequest::Service { service } => generations(&service, Generation(u64::MAX), 1),
@@ -89,7 +89,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         | ControlRequest::Warranted(..)
         | ControlRequest::Replicas(_)
         | ControlRequest::Recover { .. }
-        | ControlRequest::TrustDisks
+        | ControlRequest::TrustDisks(_)
         | ControlRequest::Node
         | ControlRequest::Activity { .. }
         | ControlRequest::Logs { .. } => {
@@ -103,7 +103,7 @@ fn receipt(key: Option<CallKey>, io: &mut Io) -> Receipt {
     match key.filter(|_| !io.planted(Bug::NoReceipts)) {
         Some(key) => Receipt {
             name: Digest::of_parts(&[key.as_str().as_bytes()]),
-            retention: CLIENT_RECEIPT_RETENTION,
+            retention: Token::CLIENT_RETENTION,
         },
         None => Receipt {
             name: Digest::of_parts(&[&io.config.boot.0.to_be_bytes(), &io.number().to_be_bytes()]),
@@ -203,7 +203,8 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
         let alive = io.peers.is_linked(id, io.now);
         let ready = alive && io.peers.advert(id, io.now).is_some_and(|advert| advert.ready);
         let (membership, groups) = (map.seats[&id].membership, groups.get(&id).map_or(0, |it| *it));
-        MemberStatus { name, zone, peer, alive, ready, membership, groups }
+        let boot = io.peers.boot(id).map(Boot::name);
+        MemberStatus { name, zone, peer, alive, ready, membership, groups, boot }
     };
     let group = |group: GroupId| GroupStatus {
         group: group.0,

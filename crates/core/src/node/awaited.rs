@@ -3,29 +3,52 @@
 //!
 //! The order goes straight to every member, so it needs no quorum. It ends only the waits that it finds,
 //! and changes no log, no map and no later roll call.
+//!
+//! The operator vouches for the disks that members run on now. A disk can be put back only between two
+//! boots, and a message reaches only the boot that it was sent to. So the order names the boots that it
+//! is for, and however late it comes, it covers no other. One that names none is for those of the next 3 s.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use torpor_model::api::DisksTrusted;
-use torpor_model::{Code, Name, Problem};
+use torpor_model::api::{DisksTrusted, TrustDisksBody};
+use torpor_model::{Code, Instant, Name, Problem};
 
 use super::Node;
+use crate::config::Boot;
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, Member, NodeId};
 use crate::wire::Message;
 
 /// The order is repeated for this long, which lets a member that has just started begin its wait.
-const ORDER_TICKS: u32 = 30;
+const ORDER_LASTS: Duration = Duration::from_secs(3);
 const RESEND_TICKS: u32 = 3;
 
 /// An order that this node is passing on.
 pub(super) struct Overruling {
     id: RequestId,
+    order: TrustDisksBody,
+    /// By the clock, because ticks stop while a node is frozen.
+    until: Instant,
     ticks: u32,
     /// Each member that has answered, with the groups in which it stopped waiting.
     answers: BTreeMap<NodeId, BTreeSet<GroupId>>,
+}
+
+impl Boot {
+    /// As the control API spells it.
+    pub(crate) fn name(self) -> String {
+        format!("{:016x}", self.0)
+    }
+}
+
+impl Overruling {
+    fn covers(&self, member: &Member, io: &Io) -> bool {
+        let present = io.peers.boot(member.id).map(Boot::name);
+        self.order.boots.as_ref().is_none_or(|boots| boots.get(&member.name) == present.as_ref())
+    }
 }
 
 impl Io {
@@ -65,20 +88,25 @@ impl Node {
         awaits.collect()
     }
 
-    pub(super) fn start_overruling(&mut self, id: RequestId) {
+    pub(super) fn start_overruling(&mut self, id: RequestId, order: TrustDisksBody) {
         if self.overruling.is_some() {
             let reply = Err(Code::Overloaded.because("this node is passing that order on already"));
             return self.io.effects.push(Effect::ControlReply { id, reply });
         }
-        self.overruling = Some(Overruling { id, ticks: 0, answers: BTreeMap::new() });
+        let until = self.io.now + ORDER_LASTS;
+        self.overruling = Some(Overruling { id, order, until, ticks: 0, answers: BTreeMap::new() });
     }
 
     pub(super) fn tick_overruling(&mut self) {
         let (Some(overruling), io) = (&mut self.overruling, &mut self.io) else { return };
         let map = io.config.map.clone();
-        if overruling.ticks < ORDER_TICKS {
+        if io.now < overruling.until {
             if overruling.ticks.is_multiple_of(RESEND_TICKS) {
-                map.members.iter().for_each(|member| io.send(member.id, Message::TrustDisks));
+                for member in &map.members {
+                    if overruling.covers(member, io) {
+                        io.send(member.id, Message::TrustDisks);
+                    }
+                }
             }
             overruling.ticks += 1;
             return;

@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{Digest, ServiceId};
+use torpor_model::{Code, Digest, ServiceId};
 
 use super::expiry::GroupClock;
-use super::once::once;
+use super::once::{is_one_too_many, once_for_client};
 use super::rows::{self, DiskError, Key, RowsMut, Space};
 use super::{Found, Token, code};
 use crate::map::Hash;
 
 /// For one entry. A service with more uploads than this takes several.
 const UPLOADS_MAX: usize = 16_384;
+/// The prunes of one service that are remembered by their keys. No quota counts those.
+const KEYS_MAX: usize = 2000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PruneCommand {
@@ -30,7 +32,12 @@ impl PruneCommand {
     ) -> Result<Found, DiskError> {
         let mut inner = *clock;
         let name = (Hash::of_service(&self.service), self.token);
-        let exists = once(rows, clock, name, |rows| self.prune(rows, &mut inner))?;
+        if is_one_too_many(rows, name, KEYS_MAX)? {
+            let detail = format_args!("{} was pruned {KEYS_MAX} times in 24 hours", self.service);
+            return Ok(Found::Rejected(Code::QuotaExceeded.because(detail)));
+        }
+        let prune = |rows: &mut _| self.prune(rows, &mut inner);
+        let exists = once_for_client(rows, clock, name, prune, |exists| *exists)?;
         clock.due = clock.due.into_iter().chain(inner.due).min();
         Ok(match exists {
             true => Found::Stored { created: false },

@@ -3,9 +3,10 @@
 //! A tenant's token names its tenant, because that says which shard can check it.
 
 use subtle::ConstantTimeEq;
+use torpor_model::tenant::TokenBody;
 use torpor_model::{Digest, Name};
 
-const SECRET_BYTES: usize = 32;
+const SECRET_BYTES: usize = TokenBody::SECRET_BYTES;
 
 pub(crate) fn random<const BYTES: usize>() -> [u8; BYTES] {
     let mut bytes = [0; BYTES];
@@ -17,8 +18,10 @@ pub(crate) fn for_operator() -> String {
     format!("torpor_{}", hex::encode(random::<SECRET_BYTES>()))
 }
 
-pub(crate) fn for_tenant(tenant: &Name) -> String {
-    format!("torpor_{tenant}_{}", hex::encode(random::<SECRET_BYTES>()))
+/// `secret` is the random part, if the operator has drawn it.
+pub(crate) fn for_tenant(tenant: &Name, secret: Option<String>) -> String {
+    let secret = secret.unwrap_or_else(|| hex::encode(random::<SECRET_BYTES>()));
+    format!("torpor_{tenant}_{secret}")
 }
 
 /// The tenant that a token claims to be good for.
@@ -42,11 +45,11 @@ mod tests {
     #[test]
     fn only_a_tenants_token_names_a_tenant() {
         let tenant: Name = "a-1".parse().unwrap();
-        let token = for_tenant(&tenant);
+        let token = for_tenant(&tenant, None);
         assert_eq!(tenant_of(&token), Some(tenant.clone()));
         assert_eq!(tenant_of(&token[..token.len() - 1]), None);
         assert_eq!(tenant_of(&for_operator()), None);
         assert!(matches(&token, digest(&token)));
-        assert!(!matches(&for_tenant(&tenant), digest(&token)));
+        assert!(!matches(&for_tenant(&tenant, None), digest(&token)));
     }
 }

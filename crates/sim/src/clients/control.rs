@@ -147,7 +147,7 @@ impl World {
             | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Recover { .. }, Ok(Reply::Recovery(_)))
-            | (Request::TrustDisks, Ok(Reply::DisksTrusted(_)))
+            | (Request::TrustDisks(_), Ok(Reply::DisksTrusted(_)))
             | (Request::Node, Ok(Reply::Node(_)))
             | (Request::Logs { .. }, Ok(Reply::Logs(_)))
             | (Request::Activity { .. }, Ok(Reply::Activity(_)))

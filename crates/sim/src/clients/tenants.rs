@@ -37,7 +37,7 @@ impl Token {
 }
 
 pub fn act(tenant: Name, action: TenantAction) -> ControlRequest {
-    ControlRequest::Tenant(TenantRequest::Act { tenant, action })
+    ControlRequest::Tenant(TenantRequest::Act { tenant, action, key: None })
 }
 
 impl World {

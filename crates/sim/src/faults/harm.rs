@@ -87,7 +87,7 @@ impl World {
         }
         self.faults.overrulings += 1;
         let done = Box::new(|world: &mut World, _| world.faults.overrulings -= 1);
-        self.control(entry, ControlRequest::TrustDisks, done);
+        self.control(entry, ControlRequest::TrustDisks(Default::default()), done);
         true
     }
 

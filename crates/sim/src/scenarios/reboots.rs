@@ -99,7 +99,7 @@ pub fn power_cut(world: &mut World) -> Script {
         forbid_successes(world, &service, since)?;
         expect_named(world, back[0], &service, &gone)?;
         let entry = world.dice.pick(&back);
-        match world.ask(Some(entry), &ControlRequest::TrustDisks)? {
+        match world.ask(Some(entry), &ControlRequest::TrustDisks(Default::default()))? {
             Ok(ControlReply::DisksTrusted(report)) if report.silent.len() == gone.len() => {}
             other => return Err(failure("Scenario", format_args!("the operator got {other:?}"))),
         }
@@ -141,4 +141,54 @@ pub fn forgotten_ack(world: &mut World) -> Script {
     [leader, late].into_iter().for_each(|node| world.stop(node, FOR_GOOD));
     world.run_for(LEASE * 3);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::api::TrustDisksBody;
+
+    use super::*;
+    use crate::dice::Dice;
+    use crate::{Plan, Scenario, scenarios};
+
+    /// One order lies in a frozen node, and another on its way there, while a disk is put back.
+    fn late_trust(world: &mut World) -> Script {
+        let (service, replicas) = cast(world)?;
+        let [restored, informed, frozen] = replicas[..] else { unreachable!("there are three") };
+        let Ok(ControlReply::Cluster(status)) =
+            world.ask(Some(frozen), &ControlRequest::Cluster)?
+        else {
+            unreachable!("a node always has a status");
+        };
+        let boots = status.members.into_iter().map(|it| (it.name, it.boot.unwrap())).collect();
+        world.control(frozen, ControlRequest::TrustDisks(Default::default()), Box::new(|_, _| {}));
+        world.run_for(ms(500));
+        world.freeze(frozen, FOR_GOOD, false);
+
+        world.copy_disk(restored);
+        world.deploy(&service, Some(restored))?;
+        world.stop(informed, FOR_GOOD);
+        world.strike(Fault::OldVolume, restored, ms(10));
+        world.run_for(secs(3));
+        world.thaw(frozen);
+        world.run_for(secs(10));
+        expect_named(world, restored, &service, &[informed])?;
+
+        let late = ControlRequest::TrustDisks(TrustDisksBody { boots: Some(boots) });
+        world.ask(Some(frozen), &late)?.map_err(|problem| failure("Scenario", problem))?;
+        world.run_for(secs(10));
+        expect_named(world, restored, &service, &[informed])
+    }
+
+    #[test]
+    fn a_late_order_to_trust_disks_covers_no_later_boot() {
+        for seed in 0..10 {
+            let plan =
+                Plan { scenario: Scenario::OldVolume, nodes: Some(3), seed, ..Plan::default() };
+            let mut dice = Dice::new(seed);
+            let mut world = World::new(plan, scenarios::setup(&plan, &mut dice), dice, None);
+            world.nodes().for_each(|node| world.start(node));
+            late_trust(&mut world).unwrap_or_else(|failure| panic!("seed {seed}: {failure:?}"));
+        }
+    }
 }

@@ -21,7 +21,7 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
 }
 
 fn member(member: &MemberStatus) -> [String; 6] {
-    let MemberStatus { name, zone, peer, alive, ready, membership, groups } = member;
+    let MemberStatus { name, zone, peer, alive, ready, membership, groups, .. } = member;
     let state = match (alive, ready) {
         (false, _) => "silent",
         (true, false) => "catching up",

@@ -94,7 +94,7 @@ impl Admission {
     }
 
     fn pay(&self) -> Step {
-        Step::Act(self.tenant.clone(), TenantAction::Charge(self.charge))
+        Step::Act(self.tenant.clone(), TenantAction::Charge(self.charge), None)
     }
 
     fn end(&mut self) -> Step {

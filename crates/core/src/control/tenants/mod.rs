@@ -5,7 +5,7 @@ mod gathering;
 mod requests;
 
 use torpor_model::tenant::Quota;
-use torpor_model::{Instant, Name, Problem};
+use torpor_model::{CallKey, Instant, Name, Problem};
 
 use self::admission::Admission;
 use self::gathering::Gathering;
@@ -20,7 +20,7 @@ use crate::io::Io;
 use crate::map::Hash;
 use crate::planted::Bug;
 use crate::state::{ChangeCommand, Command, Found, Query, Survey, TenantAction};
-use crate::state::{TenantCommand, TenantQuery};
+use crate::state::{TenantCommand, TenantQuery, Token};
 use crate::timed::Timed;
 use crate::wire::{AskId, Guard, Op};
 
@@ -53,7 +53,7 @@ enum Work {
 /// What an errand does next.
 enum Step {
     Query(Hash, Query),
-    Act(Name, TenantAction),
+    Act(Name, TenantAction, Option<CallKey>),
     Survey(Survey),
     End(Result<Ending, Problem>),
 }
@@ -126,12 +126,16 @@ impl Errands {
         let ops = match step {
             Step::End(ending) => return errand.end(id, ending),
             Step::Query(hash, query) => vec![(map.shard_of(hash), Op::Query(query))],
-            Step::Act(tenant, action) => {
+            Step::Act(tenant, action, key) => {
                 if let TenantAction::Put { quotas, .. } = &action {
                     errand.quotas = quotas.keys().copied().collect();
                 }
                 let shard = map.shard_of(Hash::of_tenant(&tenant));
-                let command = Command::Tenant(TenantCommand { tenant, token: io.token(), action });
+                let token = match key {
+                    Some(key) => Token::of_client(&key, &(&tenant, action.as_asked())),
+                    None => io.token(),
+                };
+                let command = Command::Tenant(TenantCommand { tenant, token, action });
                 vec![(shard, Op::Command(command, Guard::None))]
             }
             Step::Survey(survey) => {

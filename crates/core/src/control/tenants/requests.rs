@@ -6,7 +6,7 @@ use torpor_model::api::Page;
 use torpor_model::tenant::{
     AuditEntry, Holdings, ServiceUsage, TenantStatus, TenantSummary, TokenId, TokenSummary,
 };
-use torpor_model::{Code, Name};
+use torpor_model::{CallKey, Code, Name};
 
 use super::gathering::{Gathering, count};
 use super::{Ending, Heard, Step};
@@ -21,6 +21,7 @@ pub enum TenantRequest {
     Act {
         tenant: Name,
         action: TenantAction,
+        key: Option<CallKey>,
     },
     Tenants {
         after: Option<Name>,
@@ -69,7 +70,7 @@ impl Serving {
             Step::Survey(Survey { topic, after: after.unwrap_or_default(), limit: limit + 1 })
         };
         let step = match request.clone() {
-            TenantRequest::Act { tenant, action } => Step::Act(tenant, action),
+            TenantRequest::Act { tenant, action, key } => Step::Act(tenant, action, key),
             TenantRequest::Tenants { after, limit } => {
                 survey(Topic::Tenants, after.map(|name| name.to_string().into()), limit)
             }

@@ -6,14 +6,14 @@ mod tokens;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usage};
-use torpor_model::{Digest, Name, Problem};
+use torpor_model::{Code, Digest, Name, Problem};
 
 pub use self::book::{Book, Census, Charge, LISTED_BOOKS_MAX};
 pub(super) use self::tokens::{
     is_valid, summary as token_summary, suspend as suspend_token, token_key,
 };
 use super::expiry::{GroupClock, GroupTime};
-use super::once::once;
+use super::once::once_for_client;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::{Found, Token, audit};
 use crate::accounts::Demand;
@@ -84,6 +84,21 @@ pub enum TenantQuery {
 }
 
 impl TenantAction {
+    /// Without what each node adds to a client's request: the time, and the token that it draws.
+    pub(crate) fn as_asked(&self) -> TenantAction {
+        let mut asked = self.clone();
+        match &mut asked {
+            TenantAction::AddToken { token, unix_ms, .. } => {
+                (*token, *unix_ms) = (Digest([0; 32]), 0);
+            }
+            TenantAction::Put { unix_ms, .. }
+            | TenantAction::RevokeToken { unix_ms, .. }
+            | TenantAction::ReinstateToken { unix_ms, .. } => *unix_ms = 0,
+            _ => {}
+        }
+        asked
+    }
+
     /// The time of its entry in the audit trail.
     pub(crate) fn unix_ms(&mut self) -> Option<&mut u64> {
         match self {
@@ -106,11 +121,23 @@ impl TenantCommand {
         clock: &mut GroupClock,
     ) -> Result<Found, DiskError> {
         let now = clock.now;
-        Ok(match once(rows, clock, (self.hash(), self.token), |rows| self.act(rows, now))? {
+        let (name, act) = ((self.hash(), self.token), |rows: &mut _| self.act(rows, now));
+        let was_done = |verdict: &_| matches!(verdict, Verdict::Done { .. });
+        Ok(match once_for_client(rows, clock, name, act, was_done)? {
+            Verdict::Done { .. } if self.shows_no_token(rows)? => {
+                let detail = "this key has made a token already, and a token is shown only once";
+                Found::Rejected(Code::KeyReused.because(detail))
+            }
             Verdict::Done { created } => Found::Stored { created },
             Verdict::Rejected(problem) => Found::Rejected(problem),
             Verdict::Uncounted => Found::Nothing,
         })
+    }
+
+    /// Whether it repeats a request for a token, and the first attempt made another one than this.
+    fn shows_no_token(&self, rows: &impl Rows) -> Result<bool, DiskError> {
+        let TenantAction::AddToken { token, .. } = self.action else { return Ok(false) };
+        Ok(self.token.is_a_clients() && rows.get(&token_key(&self.tenant, token).0)?.is_none())
     }
 
     fn act(&self, rows: &mut impl RowsMut, now: GroupTime) -> Result<Verdict, DiskError> {

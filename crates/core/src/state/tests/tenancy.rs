@@ -225,3 +225,27 @@ fn each_heir_lists_its_own_tenants_whether_or_not_its_parent_had_a_roster() {
         parent.elect();
     }
 }
+
+#[test]
+fn a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many() {
+    let prune = |group: &mut Group, name, key: u64| {
+        let token = Token::of_client(&key.to_string().parse().unwrap(), &name);
+        match group.run(Command::Prune(PruneCommand { service: service(name), keep: 1, token })) {
+            Found::Rejected(problem) => Err(problem.code),
+            _ => Ok(()),
+        }
+    };
+    let mut group = Group::with_keys(0);
+    assert_eq!(prune(&mut group, "s", 0), Ok(()));
+    assert_eq!(prune(&mut group, "absent", 0), Err(Code::ServiceNotFound));
+    group.change(deploy("code", 100)).unwrap();
+    group.sweep_at(23 * 3_600_000);
+    assert_eq!(group.rows_in(Space::Once), 1, "a rejection is not kept");
+    assert_eq!((prune(&mut group, "s", 0), group.history().len()), (Ok(()), 2));
+
+    (1..2000).for_each(|key| prune(&mut group, "s", key).unwrap());
+    assert_eq!(prune(&mut group, "s", 2000), Err(Code::QuotaExceeded));
+    assert_eq!(prune(&mut group, "s", 0), Ok(()));
+    group.sweep_at(25 * 3_600_000);
+    assert_eq!(prune(&mut group, "s", 2000), Ok(()));
+}

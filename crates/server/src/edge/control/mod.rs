@@ -13,6 +13,7 @@ mod rescue;
 mod route;
 mod secrets;
 mod tenants;
+mod terms;
 mod vitals;
 mod watch;
 
@@ -133,6 +134,11 @@ impl ControlEdge {
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
+        route.refuse_unread(head)?;
+        if !head.method.is_safe() && !route.reads_body() {
+            let room = self.uploads.open(seat.tenant());
+            parse::nothing(&body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, room).await?)?;
+        }
         let service = route.service().cloned();
         let request = match route {
             Route::Health | Route::Ready | Route::Metrics | Route::Console(_) => {
@@ -145,7 +151,8 @@ impl ControlEdge {
             Route::Prune(service) => {
                 let PruneBody { keep } = parse::settings(&self.read_json(&seat, body).await?)?;
                 let keep = keep.unwrap_or(PRUNE_KEEP_DEFAULT).get();
-                let reply = seat.ask(ControlRequest::Prune { service, keep }, None).await?;
+                let key = headers::key(&head.headers)?;
+                let reply = seat.ask(ControlRequest::Prune { service, keep, key }, None).await?;
                 return Ok(render::stored(reply, &json!({ "keep": keep })));
             }
             Route::Tenants => tenants::list(head)?,
@@ -186,7 +193,11 @@ impl ControlEdge {
                 ControlRequest::Generation { service, generation }
             }
             Route::Outcome(service, key) => ControlRequest::Outcome { service, key },
-            Route::Schedules(service) => ControlRequest::Schedules { service },
+            Route::Schedules(service) => {
+                // All fit in one page, so there is never a cursor.
+                parse::page(head, |_| None::<()>)?;
+                ControlRequest::Schedules { service }
+            }
             Route::Change(service) => {
                 let body = self.read_json(&seat, body).await?;
                 let asked = parse::change(&body, |name, value| self.seal(&service, name, value))?;

@@ -47,6 +47,14 @@ pub(super) fn settings<T: DeserializeOwned + Default>(body: &[u8]) -> Result<T, 
     if without_bom(body).is_empty() { Ok(T::default()) } else { object(body) }
 }
 
+/// The body of a request that has no settings.
+pub(super) fn nothing(body: &[u8]) -> Result<(), Problem> {
+    match settings::<serde_json::Map<_, _>>(body) {
+        Ok(fields) if fields.is_empty() => Ok(()),
+        _ => Err(invalid("this request takes no body")),
+    }
+}
+
 pub(super) fn generation(text: &str) -> Option<Generation> {
     headers::whole_number(text).map(Generation)
 }

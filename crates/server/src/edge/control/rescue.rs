@@ -39,7 +39,8 @@ impl ControlEdge {
                 Ok(render::reply(seat.ask(request, None).await?, None, &http::Method::POST))
             }
             RescueRoute::TrustDisks => {
-                let reply = seat.ask(ControlRequest::TrustDisks, None).await?;
+                let request = ControlRequest::TrustDisks(parse::settings(&body)?);
+                let reply = seat.ask(request, None).await?;
                 Ok(render::reply(reply, None, &http::Method::POST))
             }
             RescueRoute::Rows => {

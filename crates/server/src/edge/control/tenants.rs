@@ -10,7 +10,7 @@ use torpor_model::{Invalid, Name, Problem};
 
 use super::{ControlEdge, parse, render, unix_ms};
 use crate::driver::ControlSeat;
-use crate::edge::{Answer, Body, invalid};
+use crate::edge::{Answer, Body, headers, invalid};
 use crate::setup::token;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -52,8 +52,9 @@ pub(super) fn list(head: &Parts) -> Result<ControlRequest, Problem> {
     Ok(ControlRequest::Tenant(TenantRequest::Tenants { after, limit }))
 }
 
-fn act(tenant: Name, action: TenantAction) -> ControlRequest {
-    ControlRequest::Tenant(TenantRequest::Act { tenant, action })
+fn act(head: &Parts, tenant: Name, action: TenantAction) -> Result<ControlRequest, Problem> {
+    let key = headers::key(&head.headers)?;
+    Ok(ControlRequest::Tenant(TenantRequest::Act { tenant, action, key }))
 }
 
 impl ControlEdge {
@@ -66,8 +67,8 @@ impl ControlEdge {
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let request = match route {
-            TenantRoute::Put => return self.put_tenant(tenant, seat, body).await,
-            TenantRoute::AddToken => return self.add_token(tenant, seat, body).await,
+            TenantRoute::Put => return self.put_tenant(tenant, seat, head, body).await,
+            TenantRoute::AddToken => return self.add_token(tenant, seat, head, body).await,
             TenantRoute::RevokeToken(id) | TenantRoute::ReinstateToken(id) => {
                 let action = match route {
                     TenantRoute::RevokeToken(_) => {
@@ -75,7 +76,7 @@ impl ControlEdge {
                     }
                     _ => TenantAction::ReinstateToken { id, unix_ms: unix_ms() },
                 };
-                let reply = seat.ask(act(tenant, action), None).await?;
+                let reply = seat.ask(act(head, tenant, action)?, None).await?;
                 return Ok(render::stored(reply, &json!({ "id": id })));
             }
             TenantRoute::Status => TenantRequest::Status { tenant },
@@ -100,12 +101,13 @@ impl ControlEdge {
         &self,
         tenant: Name,
         seat: ControlSeat<'_>,
+        head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let quotas = parse::settings(&self.read_json(&seat, body).await?)?;
         tenant::validate(&quotas).map_err(invalid)?;
         let stored = json!({ "tenant": tenant });
-        let put = act(tenant, TenantAction::Put { quotas, unix_ms: unix_ms() });
+        let put = act(head, tenant, TenantAction::Put { quotas, unix_ms: unix_ms() })?;
         Ok(render::stored(seat.ask(put, None).await?, &stored))
     }
 
@@ -113,14 +115,15 @@ impl ControlEdge {
         &self,
         tenant: Name,
         seat: ControlSeat<'_>,
+        head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let asked: TokenBody = parse::settings(&self.read_json(&seat, body).await?)?;
         asked.validate().map_err(invalid)?;
-        let token = token::for_tenant(&tenant);
+        let token = token::for_tenant(&tenant, asked.secret);
         let digest = token::digest(&token);
         let add = TenantAction::AddToken { token: digest, label: asked.label, unix_ms: unix_ms() };
-        seat.ask(act(tenant, add), None).await?;
+        seat.ask(act(head, tenant, add)?, None).await?;
         Ok(render::json(StatusCode::CREATED, &json!({ "token": token, "id": TokenId::of(digest) })))
     }
 }

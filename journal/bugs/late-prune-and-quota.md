@@ -1,0 +1,20 @@
+# A prune or a quota acted again after its command had ended
+
+**Found by** an independent tester of the clients. The first attempts of `torpor prune` and `torpor tenant quota` lay unread in a
+frozen node. Both commands went on at another node and exited 0. When the first thawed, it put back a quota that had been raised since, and
+pruned a service that had been deleted since, which erased its data.
+
+**Cause.** The command repeated these requests without a key, and a node would not have read one. Their receipts were named by the
+node that took them, and lasted 12 s.
+
+**Fix.** The command gives a fresh key to every request that changes anything. For a prune and for a tenant's quotas and tokens, the
+receipt is named by that key and the request, and lasts 24 hours (`state/once.rs`). No stored format changed: clients share one reserved boot number.
+`edge/control/terms.rs` lists what makes each other request safe to repeat.
+
+A guard by generation was considered for the prune. It would still have let a late one drop the upload of a deploy under way.
+
+**Cost.** About 100 bytes for a day for each such request. No quota counts them, so a service takes at most 2,000 prunes with a key in 24 hours.
+As for changes, a request that is delayed for over 24 hours acts again.
+
+**Tests.** `late_orders::a_request_that_comes_again_after_its_command_does_nothing`, and
+`a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many` in the core.
