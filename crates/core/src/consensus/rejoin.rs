@@ -16,6 +16,10 @@
 //!   leader commit, and no forgotten vote lies beyond it, since a candidate stands only after a quorum
 //!   has entered the term before its own (`replica/rejoining.rs`).
 //! - The operator overrules the wait.
+//!
+//! The only replica of a group has nobody to ask, and goes on with what it has. That proves nothing: the
+//! group may have been handed over since the time of its disk. So its disk stays unwitnessed, and its
+//! heirs inherit that, unless it releases the group itself (`replica/succession.rs`).
 
 #[cfg(test)]
 mod tests;

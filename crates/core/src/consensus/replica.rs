@@ -47,6 +47,8 @@ pub(crate) struct Replica {
     applied: LogPosition,
     /// None once this replica is a full voter.
     rejoin: Option<Rejoin>,
+    /// It is its group's only replica, and has nothing but its own word that its disk is current.
+    self_cleared: bool,
     /// Why it cannot rejoin, as last noted.
     obstacle: Option<Note>,
     /// It also follows each start, as the last boot may have ended within it.
@@ -109,6 +111,7 @@ impl Replica {
             durable_term: recovered.vote.term,
             applied: recovered.applied,
             rejoin: (!is_proven).then_some(rejoin),
+            self_cleared: false,
             obstacle: None,
             code_wait: Some(CodeWait::START),
             pull: None,
@@ -147,7 +150,9 @@ impl Replica {
 
     /// Whether it votes, and would still count as whole after a crash. Only then may the next disk go.
     pub fn is_ready(&self) -> bool {
-        self.votes() && self.code_wait.is_none() && !self.writer.is_marking_whole()
+        // The only replica of a group clears itself after a crash.
+        let is_marking = self.writer.is_marking_whole() && !self.is_alone();
+        self.votes() && self.code_wait.is_none() && !is_marking
     }
 
     pub fn last(&self) -> LogPosition {

@@ -21,7 +21,7 @@ use crate::map::{GroupId, Move, NodeId, Shard};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::state::Command;
-use crate::state::placement::{self, PlacementCommand};
+use crate::state::placement::PlacementCommand;
 use crate::wire::HeirReport;
 
 /// A replica is close enough for the pause if it has what the leader had this long ago.
@@ -115,7 +115,7 @@ impl Leader {
         let present = |node| io.peers.is_present(node, io.now);
         let able = map.learners(self.group).all(present) && has_quorums(planned, present);
         handover.absent_ticks = if able { 0 } else { handover.absent_ticks + 1 };
-        let unwanted = |node| map.seats[&node].membership != Membership::Active;
+        let unwanted = |node| map.membership(node) != Some(Membership::Active);
         if handover.absent_ticks > ABSENT_TICKS_MAX || map.learners(self.group).any(unwanted) {
             handover.phase = Phase::Copying { until: Instant::NEVER };
             let command = Command::Placement(PlacementCommand::GiveUp(planned.attempt()));
@@ -144,9 +144,7 @@ impl Leader {
             Phase::Paused { since }
                 if done
                     && (all_level || now - since > STRAGGLER_WAIT)
-                    && replica
-                        .propose(vec![placement::release(planned.heirs.clone())])
-                        .is_some() =>
+                    && replica.propose_release(planned.heirs.clone()) =>
             {
                 Phase::Released
             }

@@ -6,6 +6,7 @@
 //!
 //! A whole disk has stored each map under which it reported. Any other, as after a reboot, asks the
 //! root, which has planned every group. Its peers' word would not do: they may be as stale as it is.
+//! Where it is the root's only replica, it goes by its own word, and asks again once the root has moved.
 
 use std::sync::Arc;
 
@@ -35,6 +36,8 @@ enum Source {
     Nobody,
     RootAsked,
     Root,
+    /// The root, which is this node alone.
+    Itself,
     Disk,
 }
 
@@ -48,6 +51,13 @@ impl Bearings {
     /// Whether the disk has yet to be told that its map can be trusted.
     pub fn is_unstored(&self) -> bool {
         self.found && self.source == Source::Root
+    }
+
+    /// A root that ends `unawares` was put back in time, and its word was stale.
+    pub fn root_ended(&mut self, unawares: bool) {
+        if self.source == Source::Itself {
+            (self.source, self.found) = (Source::Nobody, self.found && !unawares);
+        }
     }
 
     /// `write` stores the map in force, or a later one.
@@ -75,10 +85,12 @@ impl Node {
     }
 
     pub(super) fn root_answered(&mut self, found: Found) {
+        let root = self.groups.get(&self.io.config.map.root.group);
+        let is_own_word = root.is_some_and(|it| it.replica.is_self_cleared());
         self.bearings.source = match found {
             Found::Map(map) => {
                 self.io.gossip.learn(&map);
-                Source::Root
+                if is_own_word { Source::Itself } else { Source::Root }
             }
             _ => Source::Nobody,
         };
@@ -102,7 +114,7 @@ impl Node {
         let none_released = || self.groups.values().all(|group| !group.replica.is_silent());
         let vouched = match self.bearings.source {
             Source::Nobody | Source::RootAsked => false,
-            Source::Root => none_released(),
+            Source::Root | Source::Itself => none_released(),
             Source::Disk => true,
         };
         (vouched || io.planted(Bug::TrustStalePeers))

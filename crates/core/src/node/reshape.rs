@@ -4,7 +4,8 @@
 //! into force. So the groups in memory, those on disk and the map always agree.
 //!
 //! A heir inherits its parent's trust. That is right because a replica becomes whole or ready only
-//! by applying all that was committed before its boot, and no replica ever applies a release.
+//! by applying all that was committed before its boot, and no replica ever applies a release. The
+//! only replica of a group cannot know what was committed, and so does not become whole that way.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -137,8 +138,7 @@ impl Node {
         map: &ClusterMap,
         followed: &BTreeSet<GroupId>,
     ) -> Handover {
-        let (range, applied) =
-            (self.io.config.map.range(parent), self.groups[&parent].replica.applied());
+        let (range, replica) = (self.io.config.map.range(parent), &self.groups[&parent].replica);
         let descends = |heir: &&Shard| {
             heir.group != parent
                 && heir.group.is_root() == parent.is_root()
@@ -149,7 +149,7 @@ impl Node {
             group: heir.group,
             base: heir
                 .origin
-                .filter(|origin| origin.parent == parent && origin.base.index == applied)
+                .filter(|origin| origin.parent == parent && replica.has_rows_at(origin.base))
                 .map(|origin| origin.base),
             part: Some(map.range(heir.group)).filter(|part| *part != range),
         };
@@ -166,6 +166,9 @@ impl Node {
         for Handover { parent, heirs } in handovers {
             let ended = self.groups.remove(&parent).expect("it was closed");
             ended.replica.release_snapshots(&mut self.io);
+            if parent.is_root() {
+                self.bearings.root_ended(ended.replica.is_self_cleared());
+            }
             for Heir { group, base, part } in heirs {
                 let note = match (base, part) {
                     (None, _) => Note::HeirBehind,

@@ -35,6 +35,14 @@ impl CodeWait {
 }
 
 impl Replica {
+    pub fn is_self_cleared(&self) -> bool {
+        self.self_cleared
+    }
+
+    pub(super) fn is_alone(&self) -> bool {
+        self.raft.raft.prs().is_singleton() && !self.learns
+    }
+
     /// The replicas that it must hear from before it votes, as there is no leader to clear it.
     pub fn awaited(&self, io: &Io) -> Vec<NodeId> {
         let waits = self.leader().is_none() && !self.learns && !self.closed;
@@ -118,7 +126,8 @@ impl Replica {
     /// Makes it a full voter once it has caught up. Its node has yet to fetch `wanted` components.
     pub(super) fn finish_rejoin(&mut self, wanted: u64, io: &mut Io) {
         if let Some(done) = self.rejoin.take_if(|it| it.is_done(self.applied, wanted == 0)) {
-            (self.writer.next.whole, self.code_wait) = (true, Some(CodeWait::START));
+            self.self_cleared = self.is_alone();
+            (self.writer.next.whole, self.code_wait) = (!self.self_cleared, Some(CodeWait::START));
             if done.trust() == Trust::Lost && !self.learns {
                 io.note(Note::Rebuilt, self.group);
             }

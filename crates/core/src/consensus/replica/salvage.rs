@@ -13,7 +13,8 @@ use crate::state::{self, Command, RescueCommand};
 
 impl Replica {
     pub fn trust(&self) -> Trust {
-        self.rejoin.as_ref().map_or(Trust::Whole, Rejoin::trust)
+        let cleared = if self.self_cleared { Trust::Unwitnessed } else { Trust::Whole };
+        self.rejoin.as_ref().map_or(cleared, Rejoin::trust)
     }
 
     /// Ends its log with `command`, takes all of it for committed, and counts as whole from then on. Any
@@ -36,5 +37,6 @@ impl Replica {
         log.maybe_append(before, log.term(before).expect("it is kept"), end, &entries)
             .expect("they follow that entry");
         (self.rejoin, self.code_wait, self.pull, self.writer.next.whole) = (None, None, None, true);
+        self.self_cleared = false;
     }
 }

@@ -5,17 +5,17 @@
 
 use std::collections::BTreeSet;
 
-use raft::StateRole;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry, MessageType};
+use raft::{GetEntriesContext, StateRole};
 
 use super::{ELECTION_TICKS, Replica};
 use crate::consensus::node_of;
 use crate::consensus::rejoin::Rejoin;
-use crate::disk::{LogEntry, LogPosition, RecoveredGroup};
+use crate::disk::{LogEntry, LogPosition, RecoveredGroup, Trust};
 use crate::io::Io;
-use crate::map::{GroupId, Origin, Verdict};
+use crate::map::{GroupId, Origin, Shard, Verdict};
 use crate::node::is_much_slower;
-use crate::state::placement::released_to;
+use crate::state::placement::{self, released_to};
 use crate::wire::{Advert, GroupMessage, Message, Present};
 
 /// For how long a heir's other replicas leave the election to the first.
@@ -100,6 +100,25 @@ impl Replica {
         true
     }
 
+    /// Returns whether it was proposed. The heirs' replicas have just reported as this group's, so they
+    /// have begun nothing that this disk could have forgotten.
+    pub fn propose_release(&mut self, heirs: Vec<Shard>) -> bool {
+        let is_proposed = self.propose(vec![placement::release(heirs)]).is_some();
+        if is_proposed && std::mem::take(&mut self.self_cleared) {
+            self.writer.next.whole = true;
+        }
+        is_proposed
+    }
+
+    /// Whether its rows are those that a heir with this `base` starts from. A lone replica with an old disk
+    /// may have come to the same position with other entries, and then lacks the release that follows.
+    pub fn has_rows_at(&self, base: LogPosition) -> bool {
+        let log = &self.raft.raft.raft_log;
+        let next = log.entries(base.index + 1, Some(0), GetEntriesContext::empty(false));
+        let has_release = next.is_ok_and(|it| it.iter().any(|it| released_to(&it.data).is_some()));
+        self.applied == base && (has_release || !self.is_alone() || self.trust() == Trust::Whole)
+    }
+
     pub(super) fn apply_up_to_release(&mut self, committed: &[Entry], io: &mut Io) {
         for entry in committed.iter().map(LogEntry::from) {
             if self.released {
@@ -139,7 +158,7 @@ impl Replica {
     /// This node's replica of a heir, which has this one's rows if it has a `base`.
     pub fn heir(&self, group: GroupId, base: Option<LogPosition>, io: &mut Io) -> Replica {
         let mut heir = Replica::new(group, RecoveredGroup::of_heir(self.trust(), base), io);
-        if let Some(base) = base.filter(|_| self.is_ready()) {
+        if let Some(base) = base.filter(|_| self.is_ready() && !self.self_cleared) {
             heir.code_wait = None;
             heir.raft.raft.election_elapsed = ELECTION_TICKS - FIRST_HEIR_TICKS;
             let first = io.config.map.replicas(group)[0];
