@@ -185,7 +185,7 @@ impl Group {
                 routes_changed = true;
             }
             if let Some(learned) = &applied.placement {
-                learned.map.iter().for_each(|map| io.gossip.learn(map));
+                learned.map.iter().for_each(|map| io.gossip.learn_decided(map));
                 let given_up = learned.given_up.map(Verdict::GivenUp);
                 given_up.into_iter().for_each(|it| io.gossip.learn_verdict(self.id, it));
             }

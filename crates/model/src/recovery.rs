@@ -27,6 +27,8 @@ pub enum Refill {
 pub struct RecoveryPlan {
     pub code: String,
     pub done: bool,
+    /// The members that take part. Any other node that runs may belong to a quorum that they do not know.
+    pub answered: Vec<Name>,
     /// The members that did not answer.
     pub silent: Vec<Name>,
     /// The groups that cannot get a quorum without those.

@@ -108,11 +108,16 @@ impl World {
         self.observer.sealed.extend(merged.groups().filter(|group| merged.is_sealed(*group)));
         self.map = merged;
         self.observe_heirs();
-        while self.machines.0.len() < usize::from(self.map.last_node().0) {
+        let last = self.map.members.last().expect("a cluster has a member").id;
+        while self.machines.0.len() < usize::from(last.0) {
             self.machines.0.push(Machine::new(&mut self.dice, self.setup.drifts, self.map.clone()));
             let bounds = self.dice.pick(&self.setup.bounds);
             self.setup.bounds.push(bounds);
             let node = NodeId(self.machines.0.len() as u16);
+            // A recovery skips numbers, whose machines never start.
+            if self.map.member(node).is_none() {
+                continue;
+            }
             trace!(self, "n{} joins", node.0);
             self.record_cuts();
             let delay = self.dice.scale(ms(1), secs(1));
@@ -143,7 +148,9 @@ impl World {
 
     /// Removed nodes run on, and no load balancer may take them for members.
     pub fn audit_removed(&mut self) -> Script {
-        let is_ready = |world: &World| world.map.removed.iter().any(|it| world.is_ready(it.id));
+        let is_ready = |world: &World| {
+            world.all_machines().any(|it| world.map.is_removed(it) && world.is_ready(it))
+        };
         let unready = self.wait_for("them", LEASE * 2, |world| (!is_ready(world)).then_some(()));
         unready.map_err(|_| failure("RemovedButReady", format_args!("{:?}", self.map.removed)))
     }

@@ -1,15 +1,20 @@
 //! How maps that know different things become one.
 //!
-//! The root's decisions are ordered by epoch. The groups' verdicts need no order: for each hash, the
-//! group with the higher ID is the later. So any two maps merge, in any order, with no root.
+//! The root's decisions are ordered by epoch, but members and removals only add up (`roster.rs`). The
+//! groups' verdicts need no order: for each hash, the group with the higher ID is the later. So any two
+//! maps merge, in any order, with no root.
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, GroupId, Shard};
+use super::{ClusterMap, GroupId, Hash, Member, Shard};
 
-/// Higher for a map that knows all that another does, and more.
+/// Higher for a map that knows all that another does, and more. Two maps that know different things
+/// have different versions, so one of their nodes pulls the other's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MapVersion(u128);
+pub struct MapVersion {
+    progress: u128,
+    fingerprint: u64,
+}
 
 /// What a group has committed about its move.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,12 +30,21 @@ fn later<'a>(one: &'a Shard, other: &'a Shard) -> &'a Shard {
 
 impl ClusterMap {
     pub fn version(&self) -> MapVersion {
+        let stage = |shard: &Shard| u64::from(shard.group.0) << 31 | u64::from(shard.given_up.0);
         let weight = |shard: &Shard| {
             let range = self.range(shard.group);
-            let progress = u128::from(shard.group.0) << 31 | u128::from(shard.given_up.0);
-            (u128::from(range.end().0 - range.start().0) + 1) * progress
+            (u128::from(range.end().0 - range.start().0) + 1) * u128::from(stage(shard))
         };
-        MapVersion(self.all().map(weight).sum::<u128>() + u128::from(self.epoch))
+        let roster = self.members.len() + 2 * self.removed.len();
+        let progress = self.all().map(weight).sum::<u128>() + u128::from(self.epoch);
+        let mark = |salt| move |member: &Member| Hash(member.id.0.into()).mix(salt);
+        let marks = self.all().map(|shard| Hash(stage(shard)).mix(0));
+        let marks =
+            marks.chain(self.members.iter().map(mark(1))).chain(self.removed.iter().map(mark(2)));
+        MapVersion {
+            progress: progress + roster as u128,
+            fingerprint: marks.fold(self.epoch, u64::wrapping_add),
+        }
     }
 
     pub fn merged(&self, other: &ClusterMap) -> ClusterMap {
@@ -40,11 +54,15 @@ impl ClusterMap {
         let mut shards: Vec<_> = self.shards.iter().chain(&*other.shards).filter(stands).collect();
         shards.sort_by_key(|shard| shard.start);
         shards.dedup();
-        ClusterMap {
+        let (newer, older) = if self.epoch >= other.epoch { (self, other) } else { (other, self) };
+        let mut map = ClusterMap {
+            groups_named: newer.groups_named.max(older.groups_named),
             root: later(&self.root, &other.root).clone(),
             shards: shards.into_iter().cloned().collect::<Vec<_>>().into(),
-            ..if self.epoch >= other.epoch { self } else { other }.clone()
-        }
+            ..newer.clone()
+        };
+        map.add_roster(older);
+        map
     }
 
     /// None if the map has gone past that verdict of `group`.
@@ -71,7 +89,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::{Hash, map_of};
+    use crate::map::map_of;
 
     fn split(map: &ClusterMap, group: u32, first: u32) -> ClusterMap {
         let (range, replicas) = (map.range(GroupId(group)), map.root.replicas.clone());
@@ -95,5 +113,18 @@ mod tests {
             assert!(founded.version() < part.version() && part.version() < all.version());
             assert_eq!(all.merged(part), all);
         }
+    }
+
+    #[test]
+    fn maps_that_have_come_equally_far_in_different_shards_differ_in_version() {
+        let moved = |group: u32, heir: u32| {
+            let (map, group) = (map_of(4), GroupId(group));
+            let heir = Shard { group: GroupId(heir), ..map.group(group).unwrap().clone() };
+            map.with_verdict(group, Verdict::Released(vec![heir])).unwrap()
+        };
+        let (one, other) = (moved(1, 5), moved(2, 6));
+        assert_eq!(one.version().progress, other.version().progress);
+        assert_ne!(one.version(), other.version());
+        assert!(one.merged(&other).version() > one.version().max(other.version()));
     }
 }

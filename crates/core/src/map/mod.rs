@@ -7,6 +7,7 @@
 mod eras;
 mod founding;
 mod merge;
+mod roster;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -25,7 +26,7 @@ use crate::disk::LogPosition;
 /// Replicas per group in a cluster too large for every node to hold everything.
 pub(crate) const REPLICAS: usize = 5;
 
-/// Starts at 1, and is never given twice.
+/// Starts at 1, and is never given twice. A recovery of the root skips some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u16);
 
@@ -303,12 +304,6 @@ impl ClusterMap {
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         let place = self.members.binary_search_by_key(&node, |member| member.id).ok()?;
         Some(&self.members[place])
-    }
-
-    /// The highest ID that was ever given. Any above it belongs to a member that this map lacks.
-    pub fn last_node(&self) -> NodeId {
-        let ids = self.members.last().into_iter().chain(&self.removed).map(|member| member.id);
-        ids.max().expect("a cluster has a member")
     }
 }
 

@@ -41,8 +41,8 @@ pub(crate) struct Peers {
     boot: Boot,
     advert: Advert,
     peers: BTreeMap<NodeId, Peer>,
-    /// Any higher ID is of a member that this node has yet to hear of.
-    last_node: NodeId,
+    /// Any other ID is of a member, although this node may have yet to hear of it.
+    shut_out: BTreeSet<NodeId>,
     /// The peers that beat, or may still be present. No periodic work looks at any other.
     in_touch: BTreeSet<NodeId>,
     /// The peers that have something to be sent.
@@ -78,7 +78,7 @@ impl Peers {
             boot: config.boot,
             advert: Advert::default(),
             peers: BTreeMap::new(),
-            last_node: config.node,
+            shut_out: BTreeSet::new(),
             in_touch: BTreeSet::new(),
             unsent: Vec::new(),
             ticks: 0,
@@ -104,8 +104,8 @@ impl Peers {
                 peer.advertise(id, &mut self.unsent);
             }
         }
-        self.last_node = map.last_node();
         let removed = map.removed.iter().map(|member| member.id);
+        self.shut_out = removed.clone().chain([self.node]).collect();
         let removed: Vec<_> = removed.filter(|id| self.peers.remove(id).is_some()).collect();
         self.in_touch.retain(|id| !removed.contains(id));
         self.unsent.retain(|id| !removed.contains(id));
@@ -114,10 +114,10 @@ impl Peers {
 
     pub fn receive(&mut self, from: NodeId, envelope: Envelope, now: Instant) -> Received {
         let mut received = Received::default();
-        if from > self.last_node {
-            self.peers.entry(from).or_default();
+        if self.shut_out.contains(&from) {
+            return received;
         }
-        let Some(peer) = self.peers.get_mut(&from) else { return received };
+        let peer = self.peers.entry(from).or_default();
         let Envelope { sent, echo, to, eager, pace, .. } = envelope;
         if peer.to_echo.is_none_or(|last| last.boot != sent.boot || last.at < sent.at) {
             peer.to_echo = Some(sent);

@@ -18,6 +18,8 @@ pub(crate) struct Gossip {
     /// Ahead of the map in force for as long as this node's store has yet to follow it.
     known: Arc<ClusterMap>,
     version: MapVersion,
+    /// What the root's rows had, when this node last applied an entry of the root that told of it.
+    decided: Option<Arc<ClusterMap>>,
     /// Since the last tick.
     pulled: bool,
     chased: BTreeSet<GroupId>,
@@ -27,7 +29,7 @@ pub(crate) struct Gossip {
 impl Gossip {
     pub fn new(known: Arc<ClusterMap>) -> Gossip {
         let (version, chased) = (known.version(), BTreeSet::new());
-        Gossip { version, known, pulled: false, chased, served: 0 }
+        Gossip { version, known, decided: None, pulled: false, chased, served: 0 }
     }
 
     pub fn known(&self) -> &Arc<ClusterMap> {
@@ -45,6 +47,19 @@ impl Gossip {
 
     pub fn learn(&mut self, map: &ClusterMap) {
         self.raise(self.known.merged(map));
+    }
+
+    pub fn learn_decided(&mut self, map: &Arc<ClusterMap>) {
+        self.decided = Some(map.clone());
+        self.learn(map);
+    }
+
+    /// For the root's leader: the next map, if its rows lack what has come from a root that was lost or
+    /// put back in time. That map decides nothing.
+    pub fn catch_up(&self) -> Option<Arc<ClusterMap>> {
+        let extent = |map: &ClusterMap| (map.epoch, map.members.len(), map.removed.len());
+        let decided = self.decided.as_ref().filter(|it| extent(it) != extent(&self.known))?;
+        Some(Arc::new(ClusterMap { epoch: decided.epoch + 1, ..ClusterMap::clone(&self.known) }))
     }
 
     pub fn learn_verdict(&mut self, group: GroupId, verdict: Verdict) {

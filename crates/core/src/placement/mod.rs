@@ -44,6 +44,9 @@ impl Planner {
 
     /// The map of the next epoch, if there is anything to decide. It comes right after a tick.
     pub fn next(&mut self, io: &mut Io) -> Option<Arc<ClusterMap>> {
+        if let Some(map) = io.gossip.catch_up() {
+            return Some(map);
+        }
         // To plan a move would open the era, which says that the muster is done.
         if self.muster.as_ref().is_some_and(|muster| !muster.is_over()) {
             return None;
@@ -61,8 +64,7 @@ impl Planner {
         for (node, membership) in judged {
             next.seats.get_mut(&node).expect("it is a member").membership = membership;
         }
-        next.removed.extend(next.members.extract_if(.., |member| left.contains(&member.id)));
-        next.seats.retain(|node, _| !left.contains(node));
+        next.remove(|node| left.contains(&node));
         plan(&mut next, &inputs.1, io.config.planted);
         if next == *known {
             self.settled = Some(inputs);

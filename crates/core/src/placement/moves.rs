@@ -106,7 +106,8 @@ type Sets = Vec<Vec<NodeId>>;
 impl Board<'_> {
     /// The pool with most of these nodes, and how many it has.
     fn pool_of(&self, nodes: &[NodeId]) -> (u16, usize) {
-        let pools = || nodes.iter().map(|node| self.map.seats[node].pool).filter(|pool| *pool != 0);
+        let seats = || nodes.iter().filter_map(|node| self.map.seats.get(node));
+        let pools = || seats().map(|seat| seat.pool).filter(|pool| *pool != 0);
         let counted = pools().map(|pool| (pool, pools().filter(|other| *other == pool).count()));
         counted.max_by_key(|(_, count)| *count).unwrap_or_default()
     }

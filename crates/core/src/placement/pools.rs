@@ -41,6 +41,7 @@ pub(super) fn regroup(map: &mut ClusterMap, spread: &Spread) -> Pools {
 fn cores(map: &ClusterMap, spread: &Spread) -> (VecDeque<(u16, Vec<NodeId>)>, Vec<NodeId>) {
     // Those who share a shard come first, so that a pool which divides keeps them together.
     let holders = map.shards.iter().flat_map(|shard| &shard.replicas);
+    let holders = holders.filter(|node| spread.sites.contains_key(node));
     let mut cores = Pools::new();
     for node in holders.chain(spread.sites.keys()).filter(|node| map.seats[node].pool != 0) {
         let core = cores.entry(map.seats[node].pool).or_default();

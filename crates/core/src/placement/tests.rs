@@ -130,6 +130,14 @@ fn a_dead_node_costs_about_its_own_replicas_and_stays_where_none_can_replace_it(
 }
 
 #[test]
+fn groups_leave_a_replica_whose_removal_a_recovery_had_missed() {
+    let mut map = map_of(5);
+    map.remove(|node| node == NodeId(2));
+    run(&mut map);
+    assert!(!map.nodes_in_use().contains(&NodeId(2)));
+}
+
+#[test]
 fn many_nodes_per_machine_and_uneven_zones_are_founded_apart() {
     let crowded = (0..60).map(|id| member(id + 1, id / 20, id / 10));
     let crowded = ClusterMap::found(crowded.collect());

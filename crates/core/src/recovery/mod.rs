@@ -156,7 +156,13 @@ impl Recovery {
             }
             Report::Surveyed(survey) => {
                 io.gossip.learn(&survey.map);
-                self.surveys.insert(from, Survey { map: io.gossip.known().clone(), ..survey });
+                let map = io.gossip.known().clone();
+                // The survey may tell of members that this node had not heard of.
+                let order = self.awaited[&from].0.clone();
+                for member in map.members.iter().filter(|it| !self.surveys.contains_key(&it.id)) {
+                    self.awaited.entry(member.id).or_insert_with(|| (order.clone(), 0));
+                }
+                self.surveys.insert(from, Survey { map, ..survey });
             }
             Report::Stored => {}
             Report::Salvaged { bases, components_lost } => {
@@ -222,7 +228,12 @@ impl Recovery {
         let steps = plan.steps.iter_mut().zip(0..);
         let stage = match self.round.stage {
             Stage::Survey => {
+                let root = map.root.group;
+                let was_sealed = map.is_sealed(root);
                 steps.for_each(|(step, _)| map.seal(step.group, era));
+                if map.is_sealed(root) && !was_sealed {
+                    map.skip_numbers();
+                }
                 Stage::Seal
             }
             Stage::Seal => {

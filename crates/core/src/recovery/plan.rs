@@ -50,7 +50,7 @@ fn disk(remains: Option<&Remains>) -> Disk {
 }
 
 pub(super) fn name(map: &ClusterMap, node: NodeId) -> Name {
-    let mut members = map.members.iter().chain(&map.removed);
+    let mut members = map.ever_members();
     // A group's log can tell of a new member before the root's word has come.
     let unknown = || format!("member-{}", node.0).parse().expect("it is a name");
     members.find(|it| it.id == node).map_or_else(unknown, |member| member.name.clone())
@@ -99,10 +99,10 @@ impl Plan {
         let essence: Vec<_> = groups.iter().map(|it| (it.group, it.source, &it.node)).collect();
         let essence = postcard::to_stdvec(&(&silent, essence)).expect("our types encode");
         let code = Digest::of(&essence).hex()[..CODE_DIGITS].into();
-        Ok(Plan {
-            shown: RecoveryPlan { code, done: false, silent, groups, components_lost: 0 },
-            steps,
-        })
+        let answered = surveys.keys().map(|node| name(map, *node)).collect();
+        let shown =
+            RecoveryPlan { code, done: false, answered, silent, groups, components_lost: 0 };
+        Ok(Plan { shown, steps })
     }
 
     pub fn confirm(&self, code: &str) -> Result<(), Problem> {

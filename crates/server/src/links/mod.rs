@@ -18,14 +18,14 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 use torpor_core::config::LEASE;
@@ -75,7 +75,7 @@ struct Peer {
 pub(crate) struct Links {
     credentials: Credentials,
     addresses: BTreeMap<Name, String>,
-    map: Mutex<Arc<ClusterMap>>,
+    map: watch::Sender<Arc<ClusterMap>>,
     peers: RwLock<BTreeMap<NodeId, Linked>>,
     unsent: Arc<Unsent>,
     runtime: Handle,
@@ -115,7 +115,7 @@ impl Links {
         let links = Arc::new(Links {
             credentials,
             addresses: addresses.clone(),
-            map: map.into(),
+            map: watch::Sender::new(map),
             peers: RwLock::default(),
             unsent: Unsent::new(unsent_bytes_max),
             runtime: Handle::current(),
@@ -134,7 +134,7 @@ impl Links {
     /// Dials the members that are new, and shuts out those that are removed. Never blocks for long.
     pub fn follow(self: &Arc<Self>, map: Arc<ClusterMap>) {
         let mut peers = self.peers.write().expect(UNPOISONED);
-        let earlier = std::mem::replace(&mut *self.map.lock().expect(UNPOISONED), map.clone());
+        let earlier = self.map.send_replace(map.clone());
         let me = self.credentials.node;
         if map.member(me).is_none() && earlier.member(me).is_some() {
             tracing::warn!(
@@ -148,6 +148,9 @@ impl Links {
             gone.task.abort();
         }
         for member in map.members.iter().take_while(|member| member.id < me) {
+            if earlier.member(member.id).is_some_and(|known| known != member) {
+                peers.remove(&member.id).inspect(|other| other.task.abort());
+            }
             peers.entry(member.id).or_insert_with(|| {
                 let peer = Arc::new(Peer { id: member.id, outboxes: Default::default() });
                 let address = self.addresses.get(&member.name).unwrap_or(&member.peer).clone();
@@ -160,7 +163,7 @@ impl Links {
     /// Where the connections of a peer that dials go. None if it was removed during its handshake.
     fn answer(self: &Arc<Self>, id: NodeId) -> Option<mpsc::Sender<Accepted>> {
         let mut peers = self.peers.write().expect(UNPOISONED);
-        if self.map().removed.iter().any(|member| member.id == id) {
+        if self.map().is_removed(id) {
             return None;
         }
         let linked = peers.entry(id).or_insert_with(|| {
@@ -173,7 +176,7 @@ impl Links {
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.map.lock().expect(UNPOISONED).clone()
+        self.map.borrow().clone()
     }
 
     fn name_of(&self, id: NodeId) -> String {

@@ -4,6 +4,7 @@
 //! credentials change. A proof shows the sender's present certificate, and its record of the
 //! operator's token. So a node has a peer's token before it hears anything else from it. And a session
 //! lasts only while its peer can show a trusted certificate, without being dialled again for that.
+//! That certificate must also fit each later map, which may give the peer's number another name.
 
 use std::convert::Infallible;
 use std::io;
@@ -86,17 +87,24 @@ impl<'a> Prover<'a> {
         Ok(prover)
     }
 
-    /// Ends once the peer has no certificate that this node trusts.
+    /// Ends once the peer has no certificate that this node trusts, or its number is another's.
     pub async fn keep(
         mut self,
         control: &Queue,
         mut proofs: mpsc::Receiver<Vec<u8>>,
     ) -> io::Result<Infallible> {
+        let mut maps = self.links.map.subscribe();
         loop {
+            let (charter, map) =
+                (&self.links.credentials.charter, maps.borrow_and_update().clone());
+            if !self.certificate.as_ref().is_some_and(|it| charter.proves(it, self.peer, &map)) {
+                return Err(io::Error::other("its number belongs to another member"));
+            }
             let keys = self.links.credentials.keyring.keys();
             let is_trusted = self.certificate.as_ref().is_some_and(|it| keys.trust(it).is_ok());
             tokio::select! {
                 Ok(()) = self.keys.changed() => control.push_proof(self.prove()?),
+                Ok(()) = maps.changed() => {}
                 Some(proof) = proofs.recv() => self.check(&proof).await?,
                 // A newer proof may be on its way.
                 () = tokio::time::sleep(LEASE), if !is_trusted => {

@@ -217,6 +217,16 @@ async fn every_lane_carries_envelopes_both_ways_in_order() {
 }
 
 #[tokio::test]
+async fn a_link_ends_when_the_map_gives_its_peers_number_to_another_member() {
+    let dir = issue(&charter_of(2));
+    let (_dialer, mut answerer) = pair(dir.path()).await;
+    let mut map = ClusterMap::clone(&answerer.links.map());
+    map.members[1].name = "other".parse().unwrap();
+    answerer.links.follow(Arc::new(map));
+    assert_eq!(answerer.next(DIALER).await, None);
+}
+
+#[tokio::test]
 async fn an_overflow_is_reported_at_both_ends() {
     let dir = issue(&charter_of(2));
     let (dialer, mut answerer) = pair(dir.path()).await;

@@ -137,8 +137,8 @@ impl Charter {
     pub fn proves(&self, certificate: &CertificateDer, node: NodeId, map: &ClusterMap) -> bool {
         let name = match map.member(node) {
             Some(member) => self.tls_name(&member.name),
-            None if node > map.last_node() => self.tls_number(node),
-            None => return false,
+            None if map.is_removed(node) => return false,
+            None => self.tls_number(node),
         };
         let parsed = ParsedCertificate::try_from(certificate);
         parsed.is_ok_and(|parsed| rustls::client::verify_server_name(&parsed, &name).is_ok())

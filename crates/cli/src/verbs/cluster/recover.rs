@@ -2,6 +2,7 @@
 
 use anyhow::bail;
 use torpor_model::Name;
+use torpor_model::cluster_file::ClusterFileNode;
 use torpor_model::recovery::{
     Disk, LostGroup, LostReplica, RecoverBody, RecoveryPlan, Refill, Source,
 };
@@ -41,13 +42,16 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     };
     let client = settings.client()?;
     let body = |confirm| RecoverBody { confirm, without_survivor, unix_ms: Some(super::unix_ms()) };
-    let plan = client.recover(&body(None)).await?;
+    let mut plan = client.recover(&body(None)).await?;
+    let listed = settings.cluster_file()?.map(|file| file.nodes).unwrap_or_default();
     if !plan.groups.is_empty() {
-        refuse_running(&plan.silent, &client, settings).await?;
+        refuse_running(&plan, &listed, &client, settings).await?;
     }
+    add_unknown(&mut plan, &listed)?;
     if confirm.is_some() {
         let body = body(confirm);
-        let plan = output::waiting(|| "recovering".into(), client.recover(&body)).await?;
+        let mut plan = output::waiting(|| "recovering".into(), client.recover(&body)).await?;
+        add_unknown(&mut plan, &listed)?;
         return output::result(
             settings,
             &plan,
@@ -74,16 +78,28 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     )))
 }
 
-/// A member that its peers cannot reach may still be part of a quorum.
+/// Those who made the plan may have missed the joining of members, which are then silent too.
+fn add_unknown(plan: &mut RecoveryPlan, listed: &[ClusterFileNode]) -> anyhow::Result<()> {
+    for node in listed {
+        let name = node.name.parse()?;
+        if !plan.answered.contains(&name) && !plan.silent.contains(&name) {
+            plan.silent.push(name);
+        }
+    }
+    Ok(())
+}
+
+/// A node that runs and takes no part may belong to a quorum, whether or not the plan knows of it.
 async fn refuse_running(
-    silent: &[Name],
+    plan: &RecoveryPlan,
+    listed: &[ClusterFileNode],
     client: &Client,
     settings: &Settings,
 ) -> anyhow::Result<()> {
-    let listed = settings.cluster_file()?.map(|file| file.nodes).unwrap_or_default();
-    let listed = listed.iter().filter(|node| silent.iter().any(|it| it.as_str() == node.name));
-    let addresses = listed.map(|node| node.control.parse()).collect::<Result<_, _>>()?;
-    if let Some(name) = client.running(addresses).await.into_iter().find(|it| silent.contains(it)) {
+    let listed = listed.iter().map(|node| node.control.parse());
+    let addresses = listed.chain(settings.server.iter().cloned().map(Ok));
+    let running = client.running(addresses.collect::<Result<_, _>>()?).await;
+    if let Some(name) = running.into_iter().filter(|it| !plan.answered.contains(it)).min() {
         bail!(Exit::Conflict.because(format_args!(
             "{name} is running, but the others do not reach it: mend the network, or stop {name}"
         )));
