@@ -8,7 +8,8 @@
 //!
 //! A key and the data that its guest writes lie in different shards, which are read at different
 //! moments. But a key that had ended at its mark has all its writes in the rows, and a key with any write
-//! there is known to the third pass. So those that the third pass finds are restored as `lease_lost`.
+//! there is known to the third pass. So all other keys of the second and the third pass are restored as
+//! `lease_lost`. The third alone would not do, as a key of the second may have expired by then.
 //!
 //! Each page is a query like any other, so it comes from a confirmed leader and holds all that was
 //! acknowledged before it was asked for. For rows, that leader pins its state, and later pages count only
@@ -145,8 +146,8 @@ impl Walk {
                     self.parts.extend(part);
                     self.pass_over(&range);
                 }
-                let began_ms = self.mark_at(start).unix_ms;
-                Step::Rows(rows.into_iter().map(|row| row.backed_up(began_ms)).collect(), part)
+                let Mark { time, unix_ms } = self.mark_at(start);
+                Step::Rows(rows.into_iter().map(|row| row.backed_up(time, unix_ms)).collect(), part)
             }
             Content::Keys { keys, unix_ms } => {
                 match keys.next() {

@@ -6,6 +6,7 @@
 use std::ops::Add;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
@@ -118,6 +119,16 @@ fn forget(rows: &mut impl RowsMut, expired: &Row) -> Result<(), DiskError> {
     rows.delete(&expired.key)?;
     rows.delete(&expiry.row.0)?;
     discharge(rows, expiry)
+}
+
+/// Forgets a row that is kept until `until`, ahead of that time.
+pub(super) fn forget_now(
+    rows: &mut impl RowsMut,
+    row: &Key,
+    until: GroupTime,
+) -> Result<(), DiskError> {
+    let key = Bytes::from(expiry_key(until, row).0);
+    rows.get(&key)?.map_or(Ok(()), |value| forget(rows, &Row { key, value }))
 }
 
 /// Undoes [`charge_again`].

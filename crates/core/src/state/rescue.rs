@@ -10,7 +10,7 @@ use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 
 use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
-use super::{home, placement, schedules, tenants, unsettled};
+use super::{GroupTime, home, placement, schedules, tenants, unsettled};
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
 
@@ -132,9 +132,10 @@ pub fn restore_row(
 }
 
 impl Row {
-    /// What a backup keeps of a row, if its shard was marked at `began_ms`.
-    pub(crate) fn backed_up(self, began_ms: u64) -> Row {
+    /// What a backup keeps of a row, if its shard was marked at `mark`, which was `began_ms`.
+    pub(crate) fn backed_up(self, mark: GroupTime, began_ms: u64) -> Row {
         schedules::doubt_firings(&self, began_ms)
+            .or_else(|| unsettled::doubt_outcome(&self, mark))
             .map_or(self.clone(), |value| Row { value, ..self })
     }
 

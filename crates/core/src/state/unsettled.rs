@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::{Code, Problem};
 
-use super::expiry::{GroupClock, GroupTime};
+use super::expiry::{self, GroupClock, GroupTime};
 use super::ledger::{self, CallRecord};
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 use super::{Command, home};
@@ -31,6 +31,20 @@ pub(super) fn lost_in_backup() -> Problem {
     Code::LeaseLost.because("it ran during the backup that was restored, which may lack its writes")
 }
 
+/// What a backup keeps in place of a record that had no outcome at `mark`.
+fn doubted(mut record: CallRecord, mark: GroupTime) -> Option<Bytes> {
+    (!record.had_ended_by(mark)).then(|| {
+        record.recorded = Some(lost_in_backup().into());
+        rows::encode(&record).into()
+    })
+}
+
+/// The same for any row of a backup. Its key may expire before [`Unsettled::read`] could find it.
+pub(super) fn doubt_outcome(row: &Row, mark: GroupTime) -> Option<Bytes> {
+    row.key.strip_prefix(&[Space::Call as u8])?;
+    doubted(rows::decode(&row.value).ok()?, mark)
+}
+
 impl Unsettled {
     /// Where the next page is to be asked for.
     pub fn next(&self) -> Option<Hash> {
@@ -51,11 +65,7 @@ impl Unsettled {
             after = scanned.get(SCAN_ROWS - 1).map(|row| row.key.clone());
             for Row { key, value } in scanned {
                 bytes += key.len() + value.len();
-                let mut record: CallRecord = rows::decode(&value)?;
-                if !record.had_ended_by(mark) {
-                    record.recorded = Some(lost_in_backup().into());
-                    found.push(Row { key, value: rows::encode(&record).into() });
-                }
+                found.extend(doubted(rows::decode(&value)?, mark).map(|value| Row { key, value }));
             }
             if after.is_none() {
                 break;
@@ -70,14 +80,12 @@ pub(super) fn restore(rows: &mut impl RowsMut, key: &[u8], value: &[u8]) -> Resu
     let service = key.get(1 + size_of::<Hash>()..).and_then(home::service_named);
     let service = service.ok_or_else(|| DiskError::Damaged("a key has no service".into()))?;
     let (record, mut clock): (CallRecord, _) = (rows::decode(value)?, GroupClock::load(rows)?);
-    let (account, until) = (ledger::account(&service), record.kept_until);
-    match rows.get(key)? {
-        Some(earlier) => {
-            let before = (rows::decode::<CallRecord>(&earlier)?.kept_until, &earlier[..]);
-            clock.keep_instead(rows, Key(key.into()), before, &record, until, account)?;
-        }
-        None => clock.keep(rows, Key(key.into()), &record, until, Some(account))?,
+    let key = Key(key.into());
+    // Only its expiry row knows what it was charged, as the backup may have rewritten it.
+    if let Some(earlier) = key.get::<CallRecord>(rows)? {
+        expiry::forget_now(rows, &key, earlier.kept_until)?;
     }
+    clock.keep(rows, key, &record, record.kept_until, Some(ledger::account(&service)))?;
     clock.store(rows)
 }
 

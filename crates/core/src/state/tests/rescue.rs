@@ -26,6 +26,33 @@ fn numbers_skip_ahead_and_the_history_keeps_its_length() {
 }
 
 #[test]
+fn a_key_that_ends_during_a_backup_is_lost_even_if_it_expires_before_the_last_pass() {
+    let mut group = Group::default();
+    let mark = GroupTime(1000);
+    for (time, key) in [(500, "before"), (2000, "expired"), (9000, "kept")] {
+        group.time = GroupTime(time);
+        group.begin(key, 1, u64::MAX);
+        group.finish(key, 1, Code::Overloaded);
+    }
+    let rows = group.scan(&[0], &[u8::MAX], usize::MAX).unwrap();
+    group.time = GroupTime(15_000);
+    group.run(Command::Sweep);
+    let keys = Unsettled::read(&group, None, mark, usize::MAX).unwrap().rows;
+    assert_eq!(keys.len(), 1);
+
+    let mut restored = Group::default();
+    let rows = rows.into_iter().map(|row| row.backed_up(mark, 0));
+    for row in rows.chain(Row::amendments(keys.into_iter(), 0)) {
+        restore_row(&row, &mut restored, &(Hash(0)..=Hash(u64::MAX))).unwrap();
+    }
+    let outcomes = ["before", "expired", "kept"].map(|key| restored.finish(key, 2, Code::Conflict));
+    assert_eq!(outcomes, [Code::Overloaded, Code::LeaseLost, Code::LeaseLost].map(Some));
+    restored.time = GroupTime(60_000);
+    restored.run(Command::Sweep);
+    assert_eq!(expiry::usage(&restored, &ledger::account(&service("s"))).unwrap(), 0);
+}
+
+#[test]
 fn no_change_brings_back_code_that_was_lost_until_it_is_uploaded_again() {
     let mut group = Group::default();
     for code in ["lost", "kept"] {
