@@ -96,7 +96,8 @@ impl Plan {
             steps.extend((step.source != Source::Nothing).then_some(step));
         }
         let silent: Vec<_> = silent.into_iter().map(|node| name(map, node)).collect();
-        let essence: Vec<_> = groups.iter().map(|it| (it.group, it.source, &it.node)).collect();
+        let essence = groups.iter().map(|it| (it.group, it.source, &it.node, it.may_lose));
+        let essence: Vec<_> = essence.collect();
         let essence = postcard::to_stdvec(&(&silent, essence)).expect("our types encode");
         let code = Digest::of(&essence).hex()[..CODE_DIGITS].into();
         let answered = surveys.keys().map(|node| name(map, *node)).collect();
@@ -179,6 +180,22 @@ mod tests {
         };
         let plan = Plan::make(&map, &answers.iter().zip(1..).map(survey).collect(), None).unwrap();
         plan.shown.groups.get(1).map(|it| (it.source, it.node.to_string(), it.may_lose))
+    }
+
+    #[test]
+    fn the_code_of_a_plan_that_loses_nothing_confirms_none_that_may() {
+        let plan = |map: &ClusterMap, trust| {
+            let remains = Remains { trust, leads: false, log: LogPosition { term: 2, index: 9 } };
+            let replicas = map.groups().map(|group| (group, remains)).collect();
+            let survey = Survey { map: Arc::new(map.clone()), hears: Default::default(), replicas };
+            Plan::make(map, &[(NodeId(1), survey)].into(), None).unwrap()
+        };
+        let mut map = map_of(2);
+        let code = plan(&map, Trust::Whole).shown.code;
+        assert!(plan(&map, Trust::Whole).confirm(&code).is_ok());
+        assert!(plan(&map, Trust::Unwitnessed).confirm(&code).is_err());
+        map.seal(GroupId(1), map.next_era().unwrap());
+        assert!(plan(&map, Trust::Whole).confirm(&code).is_err());
     }
 
     #[test]
