@@ -7,6 +7,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use torpor_model::api::Membership;
+
 use super::pools::Pools;
 use super::spread::Spread;
 use crate::map::{ClusterMap, Hash, Move, NodeId, Shard};
@@ -193,8 +195,13 @@ impl Board<'_> {
 
     fn mend(&self, part: &Part) -> Option<Sets> {
         let replicas = &part.shard.replicas;
-        // A dead replica that nobody can replace stays, as it may come back.
-        if self.spread.sites.len() < replicas.len().min(self.spread.replicas_wanted) {
+        let stays = |node: &NodeId| {
+            matches!(self.map.membership(*node), Some(Membership::Active | Membership::Dead))
+        };
+        // A dead replica that nobody can replace may come back, so it is no reason to move.
+        if self.spread.sites.len() < replicas.len().min(self.spread.replicas_wanted)
+            && replicas.iter().all(stays)
+        {
             return None;
         }
         let nodes = match self.pool_of(replicas) {

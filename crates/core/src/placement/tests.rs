@@ -130,6 +130,20 @@ fn a_dead_node_costs_about_its_own_replicas_and_stays_where_none_can_replace_it(
 }
 
 #[test]
+fn a_member_is_drained_or_removed_although_another_is_dead() {
+    for members in 3..=12 {
+        for membership in [Membership::Draining, Membership::Leaving] {
+            let mut map = map_of(members);
+            set(&mut map, 2, Membership::Dead);
+            run(&mut map);
+            set(&mut map, 3, membership);
+            run(&mut map);
+            assert!(!map.nodes_in_use().contains(&NodeId(3)), "{membership:?} of {members}");
+        }
+    }
+}
+
+#[test]
 fn groups_leave_a_replica_whose_removal_a_recovery_had_missed() {
     let mut map = map_of(5);
     map.remove(|node| node == NodeId(2));
