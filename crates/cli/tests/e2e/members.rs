@@ -78,6 +78,7 @@ fn a_new_member_takes_over_everything_from_the_founder() {
     cluster.deploy_hello("later");
     cluster.assert_hello(1..2, 2, "later");
     cluster.cli(&["node", "invite", "n1=127.0.0.3"]).fails(4, "never used again");
+    invite(&cluster, "successor", "127.0.0.1");
 }
 
 #[test]

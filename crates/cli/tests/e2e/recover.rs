@@ -1,6 +1,7 @@
 //! `torpor cluster recover` and `torpor node seed`.
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 
 use serde_json::Value;
@@ -8,7 +9,7 @@ use serde_json::Value;
 use crate::backup::{assert_none_fired_again, deploy_ticking, deploy_with_secret, wait_ticking};
 use crate::harness::{Cluster, Link, Network, PROBE, wait_for, wait_until};
 use crate::key_value::guest;
-use crate::members::wrong_clock;
+use crate::members::{groups_of, invite, join, wrong_clock};
 
 /// Looks at the plan, and carries it out.
 fn recover(cluster: &Cluster, flags: &[&str]) -> Value {
@@ -49,6 +50,17 @@ fn wait_caught_up(cluster: &Cluster) {
 fn start_again(cluster: &mut Cluster, node: usize) {
     cluster.restart(node);
     wait_for("a node to answer", || cluster.control(node, "/v1/node").once().ok());
+}
+
+/// Restarts a node with a file in which `peer` has an address that never answers.
+fn mislead(cluster: &mut Cluster, (node, file): (usize, &str), peer: &str) -> TcpListener {
+    let (dead_end, path) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.path(file));
+    let mut config = torpor_server::NodeConfig::load(&path).unwrap();
+    config.peers.insert(peer.parse().unwrap(), dead_end.local_addr().unwrap().to_string());
+    cluster.kill(node);
+    config.save(&path).unwrap();
+    start_again(cluster, node);
+    dead_end
 }
 
 #[test]
@@ -133,14 +145,35 @@ fn a_lone_node_goes_on_from_an_old_disk_a_backup_or_nothing() {
 #[test]
 fn nothing_is_recovered_while_a_silent_member_is_only_cut_off() {
     let mut cluster = Cluster::start(2);
-    let dead_end = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let path = cluster.path(".torpor/n2.toml");
-    let mut config = torpor_server::NodeConfig::load(&path).unwrap();
-    config.peers.insert("n1".parse().unwrap(), dead_end.local_addr().unwrap().to_string());
-    cluster.kill(1);
-    config.save(&path).unwrap();
-    start_again(&mut cluster, 1);
+    let _dead_end = mislead(&mut cluster, (1, ".torpor/n2.toml"), "n1");
     cluster.cli(&["cluster", "recover"]).fails(4, "is running, but the others do not reach it");
+}
+
+#[test]
+fn a_member_that_the_survivor_never_knew_stops_a_recovery_or_returns_after_it() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("kept");
+    wait_caught_up(&cluster);
+    cluster.kill(2);
+    let token = invite(&cluster, "n4", "127.0.0.2");
+    let late = join(&mut cluster, "n4", &token);
+    cluster.wait_ready(late);
+    (0..2).for_each(|node| cluster.kill(node));
+    let (file, right) = ("n4/node.toml", fs::read(cluster.path("n4/node.toml")).unwrap());
+    let _dead_end = mislead(&mut cluster, (late, file), "n3");
+    start_again(&mut cluster, 2);
+    let at_stale = ["--server", &cluster.file.nodes[2].control.clone(), "cluster", "recover"];
+    cluster.cli(&at_stale).fails(4, "n4 is running");
+
+    cluster.kill(late);
+    assert_eq!(recover(&cluster, &[])["silent"], serde_json::json!(["n1", "n2", "n4"]));
+    invite(&cluster, "n5", "127.0.0.3");
+    fs::write(cluster.path(file), right).unwrap();
+    start_again(&mut cluster, late);
+    wait_until("the root to list n4", || groups_of(&cluster, "n4").is_some());
+    cluster.wait_ready(late);
+    assert_eq!(cluster.control(late, "/v1/node").send().json(200)["name"], "n4");
+    cluster.assert_hello(2..4, 1, "kept");
 }
 
 /// The last node misses what `meanwhile` does, and is then the only one left. It is not started.
