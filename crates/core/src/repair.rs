@@ -63,6 +63,8 @@ pub enum CodeEvent {
     Full(bool),
     /// It has just refused some. Unlike `Full`, this cannot outlast its cause.
     Refused,
+    /// A peer has just failed to say whether it has some, as when its disk hangs.
+    Unanswered,
 }
 
 pub(crate) struct Repair {
@@ -191,6 +193,8 @@ impl Repair {
             }
             CodeEvent::Damaged => self.census.damaged(io.now),
             CodeEvent::Refused => self.failures.iter_mut().for_each(|it| it.had_no_room = true),
+            // That peer may have any of it, so none is closer to being hopeless.
+            CodeEvent::Unanswered => self.failures.iter_mut().for_each(|it| it.passes.clear()),
             CodeEvent::Full(full) => {
                 self.full = full;
                 if full {

@@ -22,6 +22,12 @@ const MOVE_BYTES: usize = 4 << 20;
 /// The slots that one walk of the index gathers for moving, but for those of one pack.
 const MOVE_SLOTS_MAX: u64 = 1 << 18;
 
+/// More than a checkpoint takes, or the blocks that a file system needs to add a file.
+const MARGIN_BYTES: u64 = 1 << 20;
+
+/// Frees so many bytes of a disk that is full, if it can.
+type Lender<'a> = &'a dyn Fn(u64) -> bool;
+
 /// The names that are in use. It takes eight bytes for each.
 pub struct Marks {
     table: Table,
@@ -38,6 +44,11 @@ impl Marks {
     pub fn add(&mut self, name: Digest) {
         self.keys.push(self.table.key(name).high);
     }
+
+    /// They must be in order.
+    fn has(&self, key: u64) -> bool {
+        self.keys.binary_search(&key).is_ok()
+    }
 }
 
 impl Packs {
@@ -50,10 +61,17 @@ impl Packs {
         })
     }
 
-    pub fn collect(&self, mut marks: Marks) -> io::Result<Collected> {
+    pub fn collect(&self, marks: Marks) -> io::Result<Collected> {
+        self.collect_with(marks, &|_| false)
+    }
+
+    /// It takes some room to free room. On a full disk `lend` is asked for so many bytes.
+    pub fn collect_with(&self, mut marks: Marks, lend: Lender) -> io::Result<Collected> {
+        let _alone = lock(&self.collecting);
         marks.keys.sort_unstable();
+        marks.keys.dedup();
         let (mut records, mut shared) = (0, HashMap::new());
-        let unmarked = |slot: &&Slot| marks.keys.binary_search(&slot.key.high).is_err();
+        let unmarked = |slot: &&Slot| !marks.has(slot.key.high);
         self.index().walk(|slots| {
             for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)).filter(unmarked) {
                 match slot.is(Slot::SHARED) {
@@ -63,15 +81,14 @@ impl Packs {
             }
             Ok(())
         })?;
-        drop(marks);
         // A record must not come back after a crash without what it needs.
-        self.checkpoint()?;
+        with_room(lend, 0, || self.checkpoint())?;
         self.spare_needed(&mut shared)?;
         for slot in shared.into_values() {
             records += u64::from(self.drop_unclaimed(slot)?);
         }
         *lock(&self.claimed) = None;
-        Ok(Collected { records, freed_bytes: self.compact()? })
+        Ok(Collected { records, freed_bytes: self.compact(&marks, lend)? })
     }
 
     fn drop_unclaimed(&self, slot: Slot) -> io::Result<bool> {
@@ -92,7 +109,7 @@ impl Packs {
     }
 
     /// Takes out of `shared` all that some record needs.
-    fn spare_needed(&self, shared: &mut HashMap<u64, Slot>) -> io::Result<()> {
+    pub(crate) fn spare_needed<T>(&self, shared: &mut HashMap<u64, T>) -> io::Result<()> {
         let index = self.index();
         index.walk(|slots| {
             for slot in slots.iter().filter(|slot| slot.is(Slot::NEEDS)) {
@@ -113,13 +130,16 @@ impl Packs {
     }
 
     /// Moves what is in use out of the packs that are wasteful or broken, and deletes those.
-    fn compact(&self) -> io::Result<u64> {
+    fn compact(&self, marks: &Marks, lend: Lender) -> io::Result<u64> {
         let (lengths, broken, pack_bytes) = self.write(|writer| {
             Ok((writer.packs.clone(), writer.broken.clone(), u64::from(writer.options.pack_bytes)))
         })?;
         let mut live: BTreeMap<u32, (u64, u64)> = BTreeMap::new();
+        let (mut marked, mut lacks_shared) = (0, false);
         self.index().walk(|slots| {
             for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)) {
+                marked += usize::from(marks.has(slot.key.high));
+                lacks_shared |= *slot == Slot::of_absent(slot.key);
                 let (count, bytes) = live.entry(slot.pack).or_default();
                 (*count, *bytes) = (*count + 1, *bytes + u64::from(slot.record_bytes));
             }
@@ -128,32 +148,39 @@ impl Packs {
         let is_short = |length: u64| length < pack_bytes / SHORT_PACKS_MAX as u64;
         let joining =
             lengths.values().filter(|length| is_short(**length)).count() > SHORT_PACKS_MAX;
+        let of = |pack: &u32| live.get(pack).copied().unwrap_or_default();
+        let is_due = |&(pack, &length): &(&u32, &u64)| {
+            let is_wasteful = of(pack).1 * 100 < length * LIVE_PERCENT_MIN;
+            is_wasteful || (joining && is_short(length)) || broken.contains(pack)
+        };
+        let mut due: Vec<_> = lengths.iter().filter(is_due).map(|(pack, _)| *pack).collect();
+        self.write(|writer| {
+            writer.tail.take_if(|_| due.contains(&writer.newest));
+            Ok(())
+        })?;
+        // What is missing may lie where nothing can find it, and an operator may.
+        let with_gaps = self.rescue(&due, |key| marks.has(key))?;
+        let lacks_any = marked < marks.keys.len() || lacks_shared;
+        due.retain(|pack| !(lacks_any && with_gaps.contains(pack)));
         let (mut freed_bytes, mut batch, mut batch_slots) = (0, Vec::new(), 0);
-        for (&pack, &length) in &lengths {
-            let (count, bytes) = live.get(&pack).copied().unwrap_or_default();
-            let is_wasteful = bytes * 100 < length * LIVE_PERCENT_MIN;
-            if is_wasteful || (joining && is_short(length)) || broken.contains(&pack) {
-                batch.push(pack);
-                batch_slots += count;
-                freed_bytes += length.saturating_sub(bytes);
-            }
+        for pack in due {
+            let (count, bytes) = of(&pack);
+            batch.push(pack);
+            batch_slots += count;
+            freed_bytes += lengths[&pack].saturating_sub(bytes);
             if batch_slots >= MOVE_SLOTS_MAX {
-                self.empty(&std::mem::take(&mut batch))?;
+                self.empty(&std::mem::take(&mut batch), lend)?;
                 batch_slots = 0;
             }
         }
-        self.empty(&batch).map(|()| freed_bytes)
+        self.empty(&batch, lend).map(|()| freed_bytes)
     }
 
-    /// `packs` are in order.
-    fn empty(&self, packs: &[u32]) -> io::Result<()> {
+    /// `packs` take no more records.
+    fn empty(&self, packs: &[u32], lend: Lender) -> io::Result<()> {
         if packs.is_empty() {
             return Ok(());
         }
-        self.write(|writer| {
-            writer.tail.take_if(|_| packs.contains(&writer.newest));
-            Ok(())
-        })?;
         let mut held: BTreeMap<_, _> = packs.iter().map(|pack| (*pack, Vec::new())).collect();
         self.index().walk(|slots| {
             slots.iter().for_each(|slot| _ = held.get_mut(&slot.pack).map(|it| it.push(*slot)));
@@ -161,20 +188,22 @@ impl Packs {
         })?;
         // The emptiest first, because a full disk has room for nothing else.
         let mut held: Vec<_> = held.into_iter().collect();
-        held.sort_by_key(|(_, slots)| {
-            slots.iter().map(|it| u64::from(it.record_bytes)).sum::<u64>()
-        });
+        let bytes = |slots: &[Slot]| slots.iter().map(|it| u64::from(it.record_bytes)).sum::<u64>();
+        held.sort_by_key(|(_, slots)| bytes(slots));
         for (pack, mut slots) in held {
             slots.sort_by_key(|slot| (slot.is(Slot::SHAPE), slot.offset));
-            if !self.move_out(pack, slots)? {
+            if !with_room(lend, bytes(&slots), || self.move_out(pack, &slots))? {
                 continue;
             }
-            self.write(|writer| {
+            let length = self.write(|writer| {
                 writer.changed = true;
                 writer.broken.remove(&pack);
                 Ok(writer.packs.remove(&pack))
             })?;
-            self.checkpoint()?;
+            with_room(lend, 0, || self.checkpoint()).inspect_err(|_| {
+                // The next collection must find it again, or its room would be lost until a restart.
+                _ = self.write(|writer| Ok(length.map(|it| writer.packs.insert(pack, it))));
+            })?;
             fs::remove_file(layout::pack_path(&self.dir, pack))?;
         }
         Ok(())
@@ -182,9 +211,9 @@ impl Packs {
 
     /// Returns whether the pack may go. A failure to read may pass, so a record that was thought sound
     /// stays where it is until the next collection, for a repair to start from.
-    fn move_out(&self, pack: u32, slots: Vec<Slot>) -> io::Result<bool> {
+    fn move_out(&self, pack: u32, slots: &[Slot]) -> io::Result<bool> {
         let file = fs::File::open(layout::pack_path(&self.dir, pack))?;
-        let (mut slots, mut is_emptied) = (slots.into_iter().peekable(), true);
+        let (mut slots, mut is_emptied) = (slots.iter().copied().peekable(), true);
         while slots.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::<(Slot, Option<Record>)>::new(), 0);
             while let Some(slot) = slots.next_if(|_| bytes < MOVE_BYTES) {
@@ -211,5 +240,13 @@ impl Packs {
             })?;
         }
         Ok(is_emptied)
+    }
+}
+
+/// Tries `work` once more if it found the disk full, and room for `bytes` can be had.
+fn with_room<T>(lend: Lender, bytes: u64, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    match work() {
+        Err(error) if layout::is_full(&error) && lend(bytes + MARGIN_BYTES) => work(),
+        done => done,
     }
 }

@@ -66,6 +66,12 @@ impl Slot {
     /// It is damaged or for another engine. What is left of it may help to make it again.
     pub const UNUSABLE: u8 = 8;
 
+    /// Stands for a shared record that others need, and that is in no pack.
+    pub fn of_absent(key: Key) -> Slot {
+        let flags = Slot::SHARED | Slot::UNUSABLE;
+        Slot { key, pack: 0, offset: 0, head_bytes: 0, record_bytes: 0, flags }
+    }
+
     pub fn is(self, flag: u8) -> bool {
         self.flags & flag != 0
     }
@@ -90,7 +96,7 @@ impl Slot {
         [first | 1, second, third]
     }
 
-    /// A damaged slot counts as empty.
+    /// A damaged slot counts as empty, until a [search](crate::search) finds its record.
     fn decode(mut slot: &[u8]) -> Option<Slot> {
         if slot[SLOT_BYTES - 3] == 0 || !slot.ends_with(&Slot::check(slot)) {
             return None;

@@ -4,9 +4,9 @@
 //! its start or from a checkpoint, never searched, because a tenant's bytes may look like a record.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::codec::Codec;
@@ -40,8 +40,18 @@ pub(crate) fn list_packs(dir: &Path) -> io::Result<BTreeMap<u32, u64>> {
     Ok(packs)
 }
 
+/// Durably, unless they exist.
+pub(crate) fn create_folders(dir: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(packs_dir(dir))?;
+    dir.ancestors().take(2).filter(|it| it.exists()).try_for_each(sync_folder)
+}
+
 pub(crate) fn create(path: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 pub(crate) fn is_deleted(file: &File) -> bool {
@@ -68,7 +78,7 @@ pub(crate) fn place(header: &Header, end: u64) -> u64 {
     if mappable { aligned(end) } else { end }
 }
 
-fn aligned(end: u64) -> u64 {
+pub(crate) fn aligned(end: u64) -> u64 {
     (end + HEADER_BYTES as u64).next_multiple_of(PAGE_BYTES as u64) - HEADER_BYTES as u64
 }
 

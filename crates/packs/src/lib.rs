@@ -4,7 +4,7 @@
 //! right to write. Neither keeps anything in memory for a record, or visits one when it starts.
 //!
 //! The packs are the truth. The index names only what is durable in them, and can be made again from
-//! them. A pack's bytes never change, and a pack's number is never used twice.
+//! them. So no pack is deleted on the index's word alone. A pack's bytes never change, and a pack's number is never used twice.
 
 mod codec;
 mod collect;
@@ -16,6 +16,8 @@ mod put;
 mod reader;
 mod record;
 mod scrub;
+mod search;
+mod walk;
 mod writer;
 
 pub use self::codec::Codec;

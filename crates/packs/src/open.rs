@@ -4,9 +4,9 @@
 //! written after it. If it does not fit the files or the engine, the index is made again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::index::{Index, Slot};
 use crate::layout;
 use crate::packs::Options;
+use crate::walk::Walk;
 use crate::writer::Writer;
 
 /// The last byte is the version of the whole folder.
@@ -72,14 +73,20 @@ impl Checkpoint {
     }
 }
 
-pub(crate) fn open(dir: &Path, options: Options, seed: u64) -> io::Result<(Writer, Notes)> {
-    DirBuilder::new().recursive(true).mode(0o700).create(layout::packs_dir(dir))?;
-    dir.ancestors().take(2).filter(|it| it.exists()).try_for_each(layout::sync_folder)?;
+/// With `afresh`, the index is made again in any case.
+pub(crate) fn open(
+    dir: &Path,
+    options: Options,
+    seed: u64,
+    afresh: bool,
+) -> io::Result<(Writer, Notes)> {
+    layout::create_folders(dir)?;
     let lengths = layout::list_packs(dir)?;
     let last = Checkpoint::load(dir)?.unwrap_or_default();
     let covered = |(pack, end): (&u32, &u64)| lengths.get(pack).is_some_and(|length| length >= end);
-    let fits = last.engine == options.engine && last.packs.iter().all(covered);
-    let kept = Index::open(dir).filter(|index| fits && index.table.seed == last.seed);
+    let fits = !afresh && last.engine == options.engine && last.packs.iter().all(covered);
+    let mut guide = Index::open(dir);
+    let kept = guide.take_if(|index| fits && index.table.seed == last.seed);
     let (index, known, notes) = match kept {
         Some(index) => (index, last.packs.clone(), last.notes),
         None => {
@@ -99,18 +106,19 @@ pub(crate) fn open(dir: &Path, options: Options, seed: u64) -> io::Result<(Write
         tail: None,
         changed: rebuilt,
         doubts_index: false,
+        lacks_pack: false,
         broken: BTreeSet::new(),
     };
     for (&pack, &length) in &lengths {
         if !rebuilt && pack <= last.newest && !known.contains_key(&pack) {
-            // Compaction had emptied it.
-            fs::remove_file(layout::pack_path(&writer.dir, pack))?;
+            // Compaction had emptied it, or somebody has put it back. The next collection will see.
+            writer.packs.insert(pack, length);
             continue;
         }
         let start = known.get(&pack).copied().unwrap_or(0);
         if start < length {
             let synced = last.packs.get(&pack).copied().unwrap_or(0).min(length);
-            replay(&mut writer, pack, start, synced)?;
+            replay(&mut writer, pack, start..synced, guide.as_ref())?;
         }
         writer.packs.insert(pack, length);
     }
@@ -123,29 +131,41 @@ pub(crate) fn index_again(writer: &mut Writer) -> io::Result<()> {
     for (pack, length) in writer.packs.clone() {
         let start = known.get(&pack).copied().unwrap_or(0);
         if start < length {
-            replay(writer, pack, start, start)?;
+            replay(writer, pack, start..start, None)?;
         }
     }
     Ok(())
 }
 
-/// Indexes the records of a pack from `end` on. Those that end after `synced` may be torn.
-fn replay(writer: &mut Writer, pack: u32, mut end: u64, synced: u64) -> io::Result<()> {
+/// Indexes the records of a pack from the start of `synced` on. Those that end after it may be torn.
+fn replay(
+    writer: &mut Writer,
+    pack: u32,
+    synced: Range<u64>,
+    guide: Option<&Index>,
+) -> io::Result<()> {
     let file = File::open(layout::pack_path(&writer.dir, pack))?;
     // The last process may have died between its write and its sync. If that sync failed, the page
     // cache holds what the disk lacks.
     file.sync_data()?;
     fadvise(&file, 0, None, Advice::DontNeed)?;
-    while let Some((offset, header)) = layout::next_header(&file, end) {
-        end = offset + header.record_bytes() as u64;
+    for (offset, header) in Walk::new(&file, pack, synced.start, guide)? {
+        let end = offset + header.record_bytes() as u64;
         let read = || layout::read_record(&file, offset, header.record_bytes());
-        let sound = end <= synced || read().is_some_and(|record| record.verify().is_ok());
+        let sound = end <= synced.end || read().is_some_and(|record| record.verify().is_ok());
         let usable = sound && writer.options.runs(&header);
         let slots = writer.index.table.slots(&header, pack, offset, usable);
         let earlier = writer.index.get(slots[0].key);
         let elsewhere = |it: &Slot| (it.pack, it.offset) != (pack, slots[0].offset);
         if usable || earlier.filter(elsewhere).is_none_or(|it| sound && it.is(Slot::UNUSABLE)) {
             slots.into_iter().try_for_each(|slot| writer.set(slot))?;
+        }
+        // So that a missing shared record is found out as a damaged one is. A later copy replaces this.
+        for need in header.needs {
+            let key = writer.index.table.key(need);
+            if writer.index.get(key).is_none() {
+                writer.set(Slot::of_absent(key))?;
+            }
         }
     }
     Ok(())

@@ -55,6 +55,8 @@ pub struct Holding {
 pub struct Packs {
     pub(crate) dir: PathBuf,
     pub(crate) options: Options,
+    /// Held by a collection, and by a search.
+    pub(crate) collecting: Mutex<()>,
     /// As the last checkpoint has them. Held while one is written.
     stored_notes: Mutex<Notes>,
     writer: Mutex<Writer>,
@@ -77,10 +79,11 @@ impl Packs {
     pub fn open(dir: &Path, options: Options) -> io::Result<Packs> {
         let mut seed = [0; 8];
         getrandom(&mut seed, GetRandomFlags::empty())?;
-        let (writer, notes) = open::open(dir, options, u64::from_le_bytes(seed))?;
+        let (writer, notes) = open::open(dir, options, u64::from_le_bytes(seed), false)?;
         Ok(Packs {
             dir: dir.to_owned(),
             options,
+            collecting: Mutex::default(),
             stored_notes: Mutex::new(notes),
             waiting: Mutex::default(),
             claimed: Mutex::default(),
@@ -155,9 +158,11 @@ impl Packs {
         names.filter(|name| self.has(*name)).collect()
     }
 
-    /// Syncs the index, so that the next start has less to read. Does nothing if nothing changed.
+    /// Syncs the index, so that the next start has less to read. Writes nothing if nothing changed.
+    /// It also notices a pack that is gone.
     pub fn checkpoint(&self) -> io::Result<()> {
         let mut stored_notes = lock(&self.stored_notes);
+        lock(&self.writer).look_for_packs();
         let (checkpoint, index, changed) = self.write(|writer| {
             if writer.doubts_index {
                 open::index_again(writer)?;
@@ -167,8 +172,13 @@ impl Packs {
             Ok((checkpoint, writer.index.clone(), std::mem::take(&mut writer.changed)))
         })?;
         if changed || checkpoint.notes != *stored_notes {
-            let stored = index.file.sync_data().and_then(|()| checkpoint.store(&self.dir));
-            stored.inspect_err(|_| lock(&self.writer).doubts_index = true)?;
+            index.file.sync_data().inspect_err(|_| lock(&self.writer).doubts_index = true)?;
+            checkpoint.store(&self.dir).inspect_err(|error| {
+                let writer = &mut *lock(&self.writer);
+                writer.changed = true;
+                // Writing slots again would bring back what a collection has dropped to make room.
+                writer.doubts_index |= !layout::is_full(error);
+            })?;
             *stored_notes = checkpoint.notes;
         }
         Ok(())
@@ -191,9 +201,8 @@ impl Packs {
         let writer = &mut *lock(&self.writer);
         if writer.is_orphaned() {
             // The seed stays, because a collection that is under way holds keys.
-            _ = std::fs::remove_file(layout::index_path(&self.dir));
             let (newest, seed) = (writer.newest, writer.index.table.seed);
-            (*writer, *lock(&self.notes)) = open::open(&self.dir, self.options, seed)?;
+            (*writer, *lock(&self.notes)) = open::open(&self.dir, self.options, seed, true)?;
             writer.newest = writer.newest.max(newest);
             *lock(&self.index) = writer.index.clone();
             self.found_damage.store(true, Ordering::Relaxed);

@@ -31,14 +31,23 @@ pub(crate) struct Writer {
     /// A checkpoint failed. Linux may have dropped the slots that it could not write, and a later sync
     /// would not say so.
     pub doubts_index: bool,
+    /// A pack was found deleted.
+    pub lacks_pack: bool,
     /// Packs with records behind a damaged header. A new index would miss those, so they must move.
     pub broken: BTreeSet<u32>,
 }
 
 impl Writer {
-    /// Whether somebody deleted the files that are being written.
+    /// Whether somebody deleted files that it relies on.
     pub fn is_orphaned(&self) -> bool {
-        layout::is_deleted(&self.index.file) || self.tail.as_ref().is_some_and(layout::is_deleted)
+        let mut open = self.tail.iter().chain([&self.index.file]);
+        self.lacks_pack || open.any(layout::is_deleted)
+    }
+
+    pub fn look_for_packs(&mut self) {
+        let is_gone =
+            |pack: &u32| layout::pack_path(&self.dir, *pack).try_exists().is_ok_and(|it| !it);
+        self.lacks_pack = self.packs.keys().any(is_gone);
     }
 
     /// Stores all the records with one sync.
@@ -91,6 +100,7 @@ impl Writer {
             return Ok(tail);
         }
         self.newest += 1;
+        layout::create_folders(&self.dir)?;
         let tail = layout::create(&layout::pack_path(&self.dir, self.newest))?;
         self.packs.insert(self.newest, 0);
         layout::sync_folder(&layout::packs_dir(&self.dir))?;

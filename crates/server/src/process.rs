@@ -99,12 +99,11 @@ fn serve(
     let (host_events, host_lives) = tokio::sync::mpsc::channel(sizing.hosts.into());
     let hosts = Hosts::start(hosts_config(sizing, &files), host_events)?;
     let read_ahead = ReadAhead::start(files.dir())?;
-    let transfer_bytes = sizing.memory.code_in_passing / 4;
     let code = Arc::new(CodeService::new(
         credentials.node,
         files,
         compiles,
-        transfer_bytes,
+        sizing.memory.code_in_passing / 2,
         control.handle(),
     )?);
     control.spawn(code.clone().watch(inputs.clone()));

@@ -67,6 +67,20 @@ impl Blocks {
         memory
     }
 
+    /// Writes the blocks that lie there over `out`, which stands for the memory from `start` on.
+    pub fn copy_to(&self, start: usize, out: &mut [u8]) {
+        let first = self.numbers.partition_point(|it| (*it as usize) < start / BLOCK_BYTES);
+        let end = start.saturating_add(out.len());
+        for (number, block) in self.numbers[first..].iter().zip(&self.contents[first..]) {
+            let address = *number as usize * BLOCK_BYTES;
+            let (from, to) = (address.max(start), end.min(address + BLOCK_BYTES));
+            if from >= to {
+                return;
+            }
+            out[from - start..to - start].copy_from_slice(&block[from - address..to - address]);
+        }
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (u32, &Block)> {
         self.numbers.iter().copied().zip(&self.contents)
     }
@@ -94,7 +108,8 @@ impl Blocks {
         selected
     }
 
-    fn push(&mut self, number: u32, block: &Block) {
+    /// It must come after all others.
+    pub(crate) fn push(&mut self, number: u32, block: &Block) {
         self.numbers.push(number);
         self.contents.push(*block);
     }

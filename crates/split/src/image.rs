@@ -9,8 +9,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::blocks::{BLOCK_BYTES, Blocks};
-use crate::{BaseMemory, Damaged, Split, decode_front, encode};
+use crate::blocks::{BLOCK_BYTES, Block, Blocks};
+use crate::{BaseMemory, Damaged, IMAGE_BYTES_MAX, Split, decode_front, encode};
 
 const BLOCKS_PER_CHUNK: usize = 1024;
 const STEP_BYTES: usize = size_of::<u32>();
@@ -91,6 +91,18 @@ impl Patch {
         self.chunks.iter().map(|chunk| usize::from(chunk.blocks) * BLOCK_BYTES).sum()
     }
 
+    /// All that it writes.
+    pub fn blocks(&self) -> Result<Blocks, Damaged> {
+        let (mut blocks, mut scratch) = (Blocks::default(), Vec::new());
+        for chunk in 0..self.chunks() {
+            for (number, block) in self.read(chunk, &mut scratch)? {
+                let free = blocks.end() / BLOCK_BYTES..IMAGE_BYTES_MAX as usize / BLOCK_BYTES;
+                blocks.push(free.contains(&number).then_some(number as u32).ok_or(Damaged)?, block);
+            }
+        }
+        Ok(blocks)
+    }
+
     /// Writes one chunk over a memory that started as the base.
     pub fn write(
         &self,
@@ -98,6 +110,19 @@ impl Patch {
         memory: &mut [u8],
         scratch: &mut Vec<u8>,
     ) -> Result<(), Damaged> {
+        let places = memory.as_chunks_mut::<BLOCK_BYTES>().0;
+        for (number, block) in self.read(chunk, scratch)? {
+            *places.get_mut(number).ok_or(Damaged)? = *block;
+        }
+        Ok(())
+    }
+
+    /// One chunk's blocks, with their numbers.
+    fn read<'a>(
+        &self,
+        chunk: usize,
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<impl Iterator<Item = (usize, &'a Block)> + use<'a>, Damaged> {
         let Chunk { blocks, place } = self.chunks.get(chunk).ok_or(Damaged)?;
         let compressed = self.compressed.get(place.clone()).ok_or(Damaged)?;
         let count = usize::from(*blocks);
@@ -108,11 +133,10 @@ impl Patch {
             return Err(Damaged);
         }
         let (steps, blocks) = scratch.split_at(count * STEP_BYTES);
-        let (places, mut number) = (memory.as_chunks_mut::<BLOCK_BYTES>().0, 0);
-        for (step, block) in steps.as_chunks().0.iter().zip(blocks.as_chunks().0) {
+        let mut number = 0;
+        Ok(steps.as_chunks().0.iter().zip(blocks.as_chunks().0).map(move |(step, block)| {
             number += u32::from_le_bytes(*step) as usize;
-            *places.get_mut(number).ok_or(Damaged)? = *block;
-        }
-        Ok(())
+            (number, block)
+        }))
     }
 }

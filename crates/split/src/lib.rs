@@ -28,7 +28,7 @@ pub use blocks::Blocks;
 pub use image::{Image, Patch};
 pub use recipe::Recipe;
 pub use rewrite::engine;
-pub use scan::{Split, has_large_images};
+pub use scan::{Split, has_large_images, packing_bytes};
 
 pub const PAGE_BYTES: u64 = 64 << 10;
 /// No data may lie above this address, which bounds the images that hosts expand.

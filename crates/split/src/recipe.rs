@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::limits::COMPONENT_BYTES_MAX;
 
 use crate::scan::Stretch;
-use crate::{BaseNotes, Damaged, Split, Stored};
+use crate::{BaseNotes, Blocks, Damaged, Split, Stored};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recipe {
@@ -46,33 +46,34 @@ impl Recipe {
         Recipe { steps: steps.collect(), own: own.into() }
     }
 
-    /// `memory` is the expanded image, after whose end all is zero.
+    /// `memory` is the base's blocks, and then the image's. It is never expanded, as a few bytes may span much.
     pub fn follow(
         &self,
         skeleton: &[u8],
-        memory: &[u8],
+        memory: [&Blocks; 2],
         notes: &BaseNotes,
     ) -> Result<Vec<u8>, Damaged> {
         let (mut upload, mut own) = (Vec::with_capacity(skeleton.len()), &self.own[..]);
+        let end = |done: usize, more| {
+            done.checked_add(more).filter(|end| *end <= COMPONENT_BYTES_MAX).ok_or(Damaged)
+        };
         for step in &self.steps {
-            let mut zeros = 0;
             let bytes = match *step {
                 Step::Skeleton { start, bytes } => {
                     skeleton.get(start..).and_then(|it| it.get(..bytes))
                 }
                 Step::Memory { start, bytes } => {
-                    let data = memory.get(start..).unwrap_or_default();
-                    zeros = bytes.saturating_sub(data.len());
-                    Some(&data[..bytes - zeros])
+                    let done = upload.len();
+                    upload.resize(end(done, bytes)?, 0);
+                    memory.iter().for_each(|blocks| blocks.copy_to(start, &mut upload[done..]));
+                    continue;
                 }
                 Step::Note(index) => notes.sections.get(index).map(|section| &section[..]),
                 Step::Own { bytes } => own.split_off(..bytes),
             };
-            let fits = |bytes: &&[u8]| {
-                zeros.saturating_add(upload.len() + bytes.len()) <= COMPONENT_BYTES_MAX
-            };
-            upload.extend_from_slice(bytes.filter(fits).ok_or(Damaged)?);
-            upload.resize(upload.len() + zeros, 0);
+            let bytes = bytes.ok_or(Damaged)?;
+            end(upload.len(), bytes.len())?;
+            upload.extend_from_slice(bytes);
         }
         Ok(upload)
     }

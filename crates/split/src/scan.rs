@@ -14,16 +14,22 @@ use crate::sections::{
     CUSTOM, PREAMBLE_BYTES, Section, component, constant, module, only_memory, own_globals,
     sections,
 };
-use crate::{IMAGE_BYTES_MAX, PAGE_BYTES, Whole, glue};
+use crate::{BaseMemory, IMAGE_BYTES_MAX, PAGE_BYTES, Whole, glue};
 
 const DEPTH_MAX: u32 = 8;
 const SECTIONS_MAX: u32 = 20_000;
 /// The limit of Wasmtime's validator.
 const SEGMENTS_MAX: u32 = 100_000;
+const BASE_FACTOR_MAX: usize = 4;
 const GLOBALS_MAX: usize = 64;
 const PAGES_MAX: u64 = 1 << 16;
 /// A size in a skeleton is padded to this, so that it can be filled in afterwards.
 const SIZE_BYTES: usize = 5;
+
+/// Of an upload's bytes, while it is packed and read back.
+const COPIES: usize = 3;
+/// For a section or a segment meanwhile: its stretches, its steps and the copies of its block.
+const PIECE_BYTES: usize = 640;
 
 /// Up to this, a host copies an image faster than it maps one.
 const SMALL_IMAGE_BYTES_MAX: usize = 512 << 10;
@@ -33,6 +39,19 @@ const LARGE_IMAGES: &[u8] = b"\x00\x06\x05large";
 /// Whether the uploads with this skeleton have images that should be mapped.
 pub fn has_large_images(skeleton: &[u8]) -> bool {
     sections(skeleton).map_while(Result::ok).any(|section| section.bytes == LARGE_IMAGES)
+}
+
+/// About the most memory that packing an upload takes: copies of its bytes, and much more for each section
+/// and segment, however short. It reads only the headers of sections.
+pub fn packing_bytes(upload: &[u8]) -> usize {
+    let sections = |binary| sections(binary).map_while(Result::ok).take(SECTIONS_MAX as usize);
+    let modules = sections(upload).filter(|it| it.id == component::MODULE);
+    let inner = modules.flat_map(|it| sections(it.content)).take(SECTIONS_MAX as usize);
+    let pieces = inner.chain(sections(upload)).map(|section| match section.id {
+        module::DATA => section.reader().read_var_u32().unwrap_or(0).min(SEGMENTS_MAX) as usize,
+        _ => 1,
+    });
+    COPIES * upload.len() + PIECE_BYTES * pieces.sum::<usize>()
 }
 
 pub struct Split<'a> {
@@ -84,6 +103,12 @@ impl<'a> Split<'a> {
         })
     }
 
+    /// Whether an image on this base is in proportion to the upload. It holds zeros for all that only the
+    /// base has.
+    pub fn is_like(&self, base: &BaseMemory) -> bool {
+        base.blocks.bytes() <= BASE_FACTOR_MAX * self.memory.bytes() + SMALL_IMAGE_BYTES_MAX
+    }
+
     pub(crate) fn notes(&self) -> impl Iterator<Item = &'a [u8]> {
         self.stretches.iter().filter_map(|stretch| match stretch {
             Stretch::Custom(bytes) => Some(*bytes),
@@ -103,6 +128,8 @@ struct Scan<'a> {
     pages_min: u64,
     globals: Vec<u32>,
     table_elements: u64,
+    /// The limit on segments is for one section, and no valid module has two.
+    has_data: bool,
 }
 
 /// What is known of a module from the sections so far.
@@ -144,6 +171,7 @@ impl<'a> Scan<'a> {
                 (module::MEMORIES, _) => known.pages = Some(self.memory(&section)?),
                 (module::GLOBALS, None) if depth == 0 => self.globals(&section)?,
                 (module::DATA_COUNT, Some(_)) => known.segments = Some(self.data_count(&section)?),
+                (module::DATA, Some(_)) if self.has_data => return Err(Whole::Invalid),
                 (module::DATA, Some(pages)) => self.data(&section, pages, known.segments.take())?,
                 _ => self.keep(section.bytes),
             }
@@ -257,6 +285,7 @@ impl<'a> Scan<'a> {
     }
 
     fn data(&mut self, section: &Section<'a>, pages: u64, count: Option<u32>) -> Result<(), Whole> {
+        self.has_data = true;
         self.empty(section.id);
         let offset = section.header().len();
         let reader = wasmparser::BinaryReader::new(section.content, offset);

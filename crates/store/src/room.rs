@@ -61,6 +61,11 @@ impl Store {
         self.database.volume.hold_spare(WORKING_FACTOR * self.database.memory_bytes as u64)
     }
 
+    /// Frees `bytes` of the spare for work that will free more, unless the store would keep too little.
+    pub fn lend_spare(&self, bytes: u64) -> bool {
+        self.database.volume.lend_spare(bytes)
+    }
+
     pub fn space(&self) -> Result<DiskSpace, DiskError> {
         let (total_bytes, free_bytes) = self.database.volume.total_and_free()?;
         let view = self.database.view();

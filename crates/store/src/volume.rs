@@ -204,10 +204,24 @@ impl Volume {
         self.discard(layout, 0);
         while !self.has_blocks(span)? {
             let piece = layout.spare.pop().ok_or(DiskError::Full)?;
-            self.file.discard(piece.offset, piece.bytes);
-            layout.space.release(piece);
+            self.give_up(layout, piece);
         }
         self.fill_spare(layout)
+    }
+
+    fn give_up(&self, layout: &mut Layout, piece: Span) {
+        self.file.discard(piece.offset, piece.bytes);
+        layout.space.release(piece);
+    }
+
+    /// Gives the file system `bytes` of the spare, if that leaves a quarter of a whole one.
+    pub fn lend_spare(&self, bytes: u64) -> bool {
+        let layout = &mut *lock(&self.layout);
+        let pieces = bytes.div_ceil(layout.spare_piece_bytes.max(1));
+        let kept = (layout.spare.len() as u64).checked_sub(pieces);
+        let Some(kept) = kept.filter(|kept| *kept >= SPARE_PIECES / 4) else { return false };
+        layout.spare.split_off(kept as usize).into_iter().for_each(|it| self.give_up(layout, it));
+        true
     }
 
     /// Holds `bytes` spare from now on, or as much of that as the disk has.

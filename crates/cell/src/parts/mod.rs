@@ -16,6 +16,8 @@ use torpor_model::Digest;
 use torpor_packs::{Codec, Draft, Header, Record};
 use torpor_split::{Base, BaseMemory, BaseNotes, Image, Recipe, Stored};
 
+pub use torpor_split::packing_bytes;
+
 pub use self::packer::{Packed, Packer, Plan};
 use crate::artifact::fingerprint;
 
@@ -94,6 +96,6 @@ pub fn original(name: Digest, read: impl Fn(Digest) -> Option<Record>) -> anyhow
 }
 
 fn rebuild(service: &Record, skeleton: &[u8], base: &Base) -> anyhow::Result<Bytes> {
-    let memory = Image::decode(service.run()?)?.expand(&base.memory)?;
-    Ok(Recipe::decode(&service.rest()?)?.follow(skeleton, &memory, &base.notes)?.into())
+    let memory = [&base.memory.blocks, &Image::decode(service.run()?)?.patch.blocks()?];
+    Ok(Recipe::decode(&service.rest()?)?.follow(skeleton, memory, &base.notes)?.into())
 }

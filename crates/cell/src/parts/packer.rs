@@ -46,20 +46,28 @@ pub struct Packer {
     bases: Mutex<Cache<Arc<Base>>>,
     /// So that a burst of uploads makes one base, not one each.
     making_base: Mutex<()>,
+    /// So that it holds the copies of one, which is not in proportion to any upload.
+    reading_base: Mutex<()>,
 }
 
 impl Default for Packer {
     fn default() -> Packer {
-        Packer {
-            seen: Mutex::new(Cache::new(SKELETONS_REMEMBERED_MAX)),
-            refused: Mutex::new(Cache::new(SKELETONS_REMEMBERED_MAX)),
-            bases: Mutex::new(Cache::new(BASES_BYTES_MAX)),
-            making_base: Mutex::default(),
-        }
+        Packer::new(usize::MAX)
     }
 }
 
 impl Packer {
+    /// It keeps at most `bases_bytes` of bases in memory.
+    pub fn new(bases_bytes: usize) -> Packer {
+        Packer {
+            seen: Mutex::new(Cache::new(SKELETONS_REMEMBERED_MAX)),
+            refused: Mutex::new(Cache::new(SKELETONS_REMEMBERED_MAX)),
+            bases: Mutex::new(Cache::new(BASES_BYTES_MAX.min(bases_bytes as u64))),
+            making_base: Mutex::default(),
+            reading_base: Mutex::default(),
+        }
+    }
+
     /// `digest` must be that of `upload`. Whatever is wrong with an upload, the plan is to compile
     /// it whole, so the compiler names the cause.
     pub fn plan(
@@ -82,6 +90,9 @@ impl Packer {
             });
         }
         let (name, base) = self.base_for(packs, tenant, engine, &split)?;
+        if !split.is_like(&base.memory) {
+            return Ok(Plan::Whole);
+        }
         let (image, recipe) = (Image::new(&split, &base.memory), Recipe::new(&split, &base.notes));
         let record = service_record(digest, Needs { engine, base: name }, &image, &recipe);
         // The record is all that will be kept of the upload.
@@ -138,8 +149,13 @@ impl Packer {
     }
 
     fn base(&self, packs: &Packs, name: Digest) -> Option<Arc<Base>> {
-        if let Some(base) = lock(&self.bases).get(name) {
-            return Some(base.clone());
+        let cached = || lock(&self.bases).get(name).cloned();
+        if let Some(base) = cached() {
+            return Some(base);
+        }
+        let _alone = lock(&self.reading_base);
+        if let Some(base) = cached() {
+            return Some(base);
         }
         let base = read_base(&packs.get(name)?).ok()?;
         let bytes = BASE_BYTES_MIN.max(base.bytes() as u64);

@@ -2,4 +2,5 @@
 
 mod collection;
 mod fixture;
+mod lost_slots;
 mod recovery;

@@ -71,7 +71,7 @@ impl CodeService {
                 missing.push((component, group));
             }
         })?;
-        let collected = self.files.collect(marks)?;
+        let collected = self.files.collect_with(marks, &|bytes| store.lend_spare(bytes))?;
         if collected != Default::default() {
             let (records, freed_mib) = (collected.records, collected.freed_bytes >> 20);
             tracing::info!(event = "CodeCollected", records, freed_mib, "collected unused code");
@@ -89,6 +89,9 @@ impl CodeService {
             }
             if self.refused.swap(false, Ordering::Relaxed) {
                 inputs.complete(Event::Code(CodeEvent::Refused)).await;
+            }
+            if self.unanswered.swap(false, Ordering::Relaxed) {
+                inputs.complete(Event::Code(CodeEvent::Unanswered)).await;
             }
             if self.files.take_damage() {
                 inputs.complete(Event::Code(CodeEvent::Damaged)).await;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -67,20 +68,31 @@ impl CodeService {
 
     /// The bytes that were uploaded, from this node's disk or else from one of `replicas`.
     pub async fn original(self: &Arc<Self>, name: Digest, replicas: &[NodeId]) -> Option<Bytes> {
+        let rebuild = async || {
+            let (_turn, files) = (self.rebuilds.acquire().await, self.files.clone());
+            self.pool.run(move || files.original(name)).await
+        };
         let mut replicas = replicas.iter().filter(|replica| **replica != self.node);
         loop {
-            let files = self.files.clone();
-            if let Some(bytes) = self.pool.run(move || files.original(name)).await {
+            if let Some(bytes) = rebuild().await {
                 return Some(bytes);
             }
-            self.clone().fetch(*replicas.next()?, name).await;
+            let Some(replica) = replicas.next() else { break };
+            self.clone().fetch(*replica, name).await;
         }
+        self.search_for(name).await;
+        rebuild().await
     }
 
     /// For a backup: the first of `names` and a few more, end to end. None of them is stored here.
     pub async fn lend(&self, names: &[Digest], mut replicas: Vec<NodeId>) -> Option<Bytes> {
         replicas.sort_by_key(|replica| *replica != self.node);
-        for from in replicas {
+        let (first, last) = (replicas.first().copied(), replicas.len());
+        replicas.extend(first.filter(|first| *first == self.node));
+        for (place, from) in replicas.into_iter().enumerate() {
+            if place == last {
+                self.search_for(names[0]).await;
+            }
             let began = Instant::now();
             let records = attempt("lend", names[0], LEND_TIMEOUT, async {
                 match self.client(from) {
@@ -119,7 +131,7 @@ impl CodeService {
 
     /// Stores the first few of `names` that the peer has, and returns their names and sizes.
     async fn copy(&self, peer: &Client, names: &[Digest]) -> anyhow::Result<Vec<(Digest, usize)>> {
-        let records = peer.get(names, &self.incoming).await?;
+        let records = self.get_from(peer, names).await?;
         let mut copied: Vec<_> = records.iter().map(|it| (it.name(), it.bytes().len())).collect();
         let mut records = self.without_foreign(records).await?;
         if let Err(error) = self.store(records.clone()).await {
@@ -128,7 +140,7 @@ impl CodeService {
             records = records.iter().map(unheld).collect();
             let mut absent = BTreeSet::new();
             for need in needs {
-                let shared = peer.get(&[need], &self.incoming).await?;
+                let shared = self.get_from(peer, &[need]).await?;
                 absent.extend(shared.is_empty().then_some(need));
                 self.store(self.without_foreign(shared).await?).await?;
             }
@@ -140,7 +152,21 @@ impl CodeService {
         Ok(copied)
     }
 
+    async fn get_from(&self, peer: &Client, names: &[Digest]) -> anyhow::Result<Vec<Record>> {
+        let records = peer.get(names, &self.incoming).await;
+        records.inspect_err(|_| self.unanswered.store(true, Ordering::Relaxed))
+    }
+
+    async fn search_for(&self, name: Digest) {
+        let (_alone, files) = (self.searching.lock().await, self.files.clone());
+        self.pool.run(move || files.search_for(name)).await;
+    }
+
     async fn compile_again(&self, name: Digest) -> anyhow::Result<bool> {
+        self.search_for(name).await;
+        if self.is_whole(name).await {
+            return Ok(true);
+        }
         let files = self.files.clone();
         let Some(record) = self.pool.run(move || files.salvage(name)).await else {
             return Ok(false);

@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use torpor_cell::{artifact, parts};
@@ -15,6 +16,10 @@ use torpor_packs::{Codec, Draft, Options, Packs, Record};
 use super::{lock, released};
 use crate::driver::disk::disk_bytes;
 
+/// Code may be gone for good, so searches for it take at most one part in this many of the time.
+const SEARCH_PAUSE_FACTOR: u32 = 100;
+const SEARCH_PAUSE_MIN: Duration = Duration::from_secs(5);
+
 type Lacks = Box<dyn FnMut(&Packs, Digest) -> bool + Send>;
 
 pub(crate) struct CodeFiles {
@@ -23,11 +28,15 @@ pub(crate) struct CodeFiles {
     /// While the store compares its rows with the packs. After a change of engine, only this finds that
     /// a service which has just an image lacks its shared native code.
     check: Mutex<Option<Lacks>>,
+    /// Held during a search.
+    next_search: Mutex<Instant>,
 }
 
 impl CodeFiles {
     pub fn new(data: &Path) -> CodeFiles {
-        CodeFiles { dir: data.join("code"), packs: OnceLock::new(), check: Mutex::default() }
+        let (packs, check, next_search) =
+            (OnceLock::new(), Mutex::default(), Instant::now().into());
+        CodeFiles { dir: data.join("code"), packs, check, next_search }
     }
 
     pub fn dir(&self) -> &Path {
@@ -56,6 +65,24 @@ impl CodeFiles {
     pub fn checked(&self) {
         *lock(&self.check) = None;
         self.set_complete();
+    }
+
+    /// The last resort for code that no peer gave: if the index lacks part of it, the packs may not.
+    pub(super) fn search_for(&self, component: Digest) {
+        let is_indexed =
+            |record: Record| record.header().needs.iter().all(|need| self.salvage(*need).is_some());
+        let (mut next_search, began) = (lock(&self.next_search), Instant::now());
+        if began < *next_search || self.salvage(component).is_some_and(is_indexed) {
+            return;
+        }
+        match self.search() {
+            Ok(0) => {}
+            Ok(records) => tracing::info!(event = "CodeFound", records, "indexed code again"),
+            Err(cause) => {
+                tracing::warn!(event = "CodeSearchFailed", %cause, "cannot read the packs")
+            }
+        }
+        *next_search = Instant::now() + SEARCH_PAUSE_MIN.max(began.elapsed() * SEARCH_PAUSE_FACTOR);
     }
 
     /// The bytes that were uploaded, if enough is left of them. They do not depend on the engine.

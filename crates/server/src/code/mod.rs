@@ -10,9 +10,12 @@ mod fetch;
 mod files;
 mod foreign;
 pub(crate) mod line;
+mod loads;
 mod read_ahead;
 mod released;
 mod sharing;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod upkeep;
 
@@ -25,6 +28,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
 use torpor_cell::Source;
 use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_core::map::NodeId;
@@ -45,11 +49,35 @@ use crate::shares::Tenant;
 
 /// Half of them may be waiting for a sync.
 const FILE_THREADS: usize = 8;
-/// A load takes no further record once it has this much.
-const LOAD_BYTES: usize = 8 << 20;
+const READ_THREADS: usize = 4;
+/// Putting an upload together takes copies of its base, which no request's claim covers.
+const REBUILDS_MAX: usize = 2;
 
 /// The code of an upload. The shared records that it needs are on this node's disk.
-pub(crate) type Bundle = Record;
+#[derive(Clone)]
+pub(crate) struct Bundle {
+    record: Record,
+    /// Its pushes end with its last clone.
+    upload: watch::Sender<()>,
+}
+
+impl Bundle {
+    fn new(record: Record) -> Bundle {
+        Bundle { record, upload: watch::Sender::new(()) }
+    }
+
+    /// Whether it is now durable on `to`. Once the upload is answered, a replica that is slow or hung costs
+    /// this node no memory: repair brings it the code.
+    pub fn push(self, code: Arc<CodeService>, to: NodeId) -> impl Future<Output = bool> {
+        let (record, mut upload) = (self.record, self.upload.subscribe());
+        async move {
+            tokio::select! {
+                durable = code.push(to, record) => durable,
+                _ = upload.changed() => false,
+            }
+        }
+    }
+}
 
 pub(crate) struct CodeService {
     node: NodeId,
@@ -57,6 +85,10 @@ pub(crate) struct CodeService {
     compiles: Compiles,
     sharing: Sharing,
     pool: Pool,
+    readers: Pool,
+    rebuilds: Semaphore,
+    /// Those who need a search wait here for one that is under way, and not on a thread.
+    searching: tokio::sync::Mutex<()>,
     pub runtime: Handle,
     /// One for each peer that has a session.
     clients: Mutex<BTreeMap<NodeId, Client>>,
@@ -69,17 +101,19 @@ pub(crate) struct CodeService {
     full: AtomicBool,
     /// Whether it has refused any since the core was last told.
     refused: AtomicBool,
+    /// Whether a peer has failed to say what code it has, since the core was last told.
+    unanswered: AtomicBool,
     /// Of the collection that has begun.
     marks: Mutex<Option<io::Result<Marks>>>,
 }
 
 impl CodeService {
-    /// Beyond `transfer_bytes` in memory, each way, a transfer waits.
+    /// A quarter of `bytes` is for bases. Transfers have the rest, half each way, and wait beyond that.
     pub fn new(
         node: NodeId,
         files: Arc<CodeFiles>,
         compiles: Compiles,
-        transfer_bytes: usize,
+        bytes: usize,
         runtime: &Handle,
     ) -> io::Result<CodeService> {
         upkeep::start(Arc::downgrade(&files))?;
@@ -87,15 +121,19 @@ impl CodeService {
             node,
             files,
             compiles,
-            sharing: Sharing::default(),
+            sharing: Sharing::new(bytes / 4),
             pool: Pool::start("code-files", FILE_THREADS)?,
+            readers: Pool::start("code-reads", READ_THREADS)?,
+            searching: Default::default(),
+            rebuilds: Semaphore::new(REBUILDS_MAX),
             runtime: runtime.clone(),
             clients: Mutex::default(),
             batches: Mutex::default(),
-            incoming: Budget::new(transfer_bytes),
-            outgoing: Budget::new(transfer_bytes),
+            incoming: Budget::new(bytes / 8 * 3),
+            outgoing: Budget::new(bytes / 8 * 3),
             full: AtomicBool::new(false),
             refused: AtomicBool::new(false),
+            unanswered: AtomicBool::new(false),
             marks: Mutex::default(),
         })
     }
@@ -120,7 +158,10 @@ impl CodeService {
             None => self.build(tenant, digest, component).await?,
         };
         let memory_bytes_min = record.header().note - 1;
-        Ok((record, ComponentFacts { size_bytes: size_bytes as u64, memory_bytes_min }))
+        Ok((
+            Bundle::new(record),
+            ComponentFacts { size_bytes: size_bytes as u64, memory_bytes_min },
+        ))
     }
 
     /// The record's note is one more than the memory that the component needs to start.
@@ -151,14 +192,14 @@ impl CodeService {
         ])
     }
 
-    /// Whether the bundle is now durable on `to`.
-    pub async fn push(self: Arc<Self>, to: NodeId, bundle: Bundle) -> bool {
+    /// Whether the record is now durable on `to`.
+    pub async fn push(self: Arc<Self>, to: NodeId, record: Record) -> bool {
         let start = || {
             let code = Arc::downgrade(&self);
             Batches::start(&self.runtime, move |records| deliver(code.clone(), to, records))
         };
         let batches = lock(&self.batches).entry(to).or_insert_with(start).clone();
-        tokio::time::timeout(UPLOAD_TIMEOUT, batches.push(bundle)).await.unwrap_or(false)
+        tokio::time::timeout(UPLOAD_TIMEOUT, batches.push(record)).await.unwrap_or(false)
     }
 
     /// Sends the records, and before them any shared ones that the peer lacks.
@@ -185,26 +226,6 @@ impl CodeService {
             self.refused.fetch_or(stored.is_err(), Ordering::Relaxed);
         }
         stored
-    }
-
-    /// This node's sound copies of the first few of `names`, in order.
-    async fn load(&self, names: Vec<Digest>) -> Vec<Record> {
-        let (files, same_files) = (self.files.clone(), self.files.clone());
-        let choose = move || {
-            let (mut chosen, mut total) = (Vec::new(), 0);
-            let sizes = names.into_iter().filter_map(|name| Some((name, files.size_bytes(name)?)));
-            for (name, bytes) in sizes {
-                if total < LOAD_BYTES && files.claim(name) {
-                    chosen.push(name);
-                    total += bytes;
-                }
-            }
-            (chosen, total)
-        };
-        let (chosen, bytes) = self.pool.run(choose).await;
-        let claim = Arc::new(self.outgoing.claim(bytes).await);
-        let get = move |name| Some(held(same_files.get(name)?, claim.clone()));
-        self.pool.run(move || chosen.into_iter().filter_map(get).collect()).await
     }
 
     fn client(&self, peer: NodeId) -> Option<Client> {

@@ -21,7 +21,6 @@ const PEERS_ASKED_MAX: usize = 8;
 /// About as long as compiling an interpreter takes.
 const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(super) struct Sharing {
     packer: Arc<Packer>,
     /// At most one for each upload or repair under way.
@@ -36,10 +35,11 @@ impl CodeService {
         digest: Digest,
         upload: &Bytes,
     ) -> Result<Option<Packed>, Problem> {
+        let bytes = parts::packing_bytes(upload);
         let plan = async || {
             let (packer, files) = (self.sharing.packer.clone(), self.files.clone());
             let (tenant, upload) = (tenant.clone(), upload.clone());
-            let room = self.compiles.room(Some(tenant.clone()), upload.len()).await?;
+            let room = self.compiles.room(Some(tenant.clone()), bytes).await?;
             let plan = move || (packer.plan(&files, &tenant, digest, &upload), room).0;
             self.pool.run(plan).await.map_err(no_room)
         };
@@ -106,6 +106,10 @@ impl CodeService {
 }
 
 impl Sharing {
+    pub(super) fn new(bases_bytes: usize) -> Sharing {
+        Sharing { packer: Arc::new(Packer::new(bases_bytes)), obtaining: Mutex::default() }
+    }
+
     pub(super) fn turn(&self, engine: Digest) -> Arc<tokio::sync::Mutex<()>> {
         let mut obtaining = lock(&self.obtaining);
         obtaining.retain(|_, turn| turn.strong_count() > 0);

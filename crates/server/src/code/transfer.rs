@@ -119,7 +119,8 @@ impl CodeService {
     }
 
     async fn give(&self, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
-        Ok((StatusCode::OK, join_records(self.load(receive_names(body).await?).await)))
+        let loaded = self.load_for_peer(receive_names(body).await?).await;
+        Ok((StatusCode::OK, join_records(loaded.context("this node's disk does not answer")?)))
     }
 }
 

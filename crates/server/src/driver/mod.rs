@@ -199,7 +199,7 @@ impl Driver {
             Effect::ReleaseSnapshot { group, reader } => disk.release_snapshot(group, reader),
             Effect::PushCode { upload, to } => {
                 let bundle = self.controls.get(&upload).and_then(|client| client.bundle.clone());
-                let push = code.clone().push(to, bundle.expect("an upload holds its code"));
+                let push = bundle.expect("an upload holds its code").push(code.clone(), to);
                 self.report(async move { Event::CodePushed { upload, to, synced: push.await } });
             }
             Effect::FetchCode { component, from } => {

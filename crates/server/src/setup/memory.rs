@@ -32,7 +32,7 @@ pub(crate) struct Memory {
     pub to_peers: usize,
     /// Envelopes that the core has not taken.
     pub from_peers: usize,
-    /// A half for code on its way to the disks, and a quarter each for code from and to peers.
+    /// A half for code on its way to the disks, and a half for transfers and the bases of uploads.
     pub code_in_passing: usize,
     /// A quarter each for routes, guests' logs, the store's cache, and its changes.
     pub caches: usize,

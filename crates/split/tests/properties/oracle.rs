@@ -35,7 +35,12 @@ fn read_back(split: &Split, base: &Base) -> Vec<u8> {
     let notes = BaseNotes::decode(&base.notes.encode()).unwrap();
     let image = Image::decode(Image::new(split, &base.memory).encode().into()).unwrap();
     let recipe = Recipe::decode(&Recipe::new(split, &base.notes).encode()).unwrap();
-    recipe.follow(&split.skeleton, &image.expand(&memory).unwrap(), &notes).unwrap()
+    let (expanded, layers) =
+        (image.expand(&memory).unwrap(), [&memory.blocks, &image.patch.blocks().unwrap()]);
+    let mut layered = vec![0; expanded.len()];
+    layers.iter().for_each(|blocks| blocks.copy_to(0, &mut layered));
+    assert!(layered == expanded, "a host would run other data");
+    recipe.follow(&split.skeleton, layers, &notes).unwrap()
 }
 
 /// Code that names a data segment is valid only with the data.

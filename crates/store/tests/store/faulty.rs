@@ -119,7 +119,7 @@ impl State {
         self.filled_bytes = DISK_BYTES - self.database.held_bytes() - bytes;
     }
 
-    fn available_bytes(&self) -> u64 {
+    pub fn available_bytes(&self) -> u64 {
         DISK_BYTES - self.filled_bytes - self.database.held_bytes()
     }
 

@@ -188,3 +188,16 @@ fn writes_go_on_once_a_quota_that_the_file_system_does_not_show_is_raised() {
     (0..20).for_each(|_| assert!(ledger.write(|number| bulky(number, 9999))));
     ledger.restart();
 }
+
+#[test]
+fn the_spare_is_lent_in_part_and_taken_again() {
+    let ledger = Ledger::new(1 << 20);
+    ledger.store.hold_spare().unwrap();
+    ledger.disk.state().fill_up_to(0);
+    let available = || ledger.disk.state().available_bytes();
+    assert!(!ledger.store.lend_spare(4 << 20) && available() == 0);
+    assert!(ledger.store.lend_spare(2 << 20) && available() == 2 << 20);
+    assert!(!ledger.store.lend_spare(2 << 20));
+    ledger.store.hold_spare().unwrap();
+    assert_eq!(available(), 0);
+}

@@ -1,0 +1,182 @@
+//! The index alone never decides that a record is gone, and a start notices what is.
+
+use std::fs;
+use std::path::Path;
+
+use torpor_packs::{HEADER_BYTES, Packs, Reader, Wait};
+
+use crate::fixture::*;
+
+const PAGE_BYTES: usize = 4096;
+const ENGINE_RECORD: u64 = 1000;
+const SERVICES: std::ops::Range<u64> = 90..110;
+
+/// Services on one engine, among records that nothing names.
+fn filled(dir: &Path) {
+    let packs = open(dir);
+    packs.put(&[shared(ENGINE_RECORD)]).unwrap();
+    packs.put(&SERVICES.map(|it| needing(it, ENGINE_RECORD)).collect::<Vec<_>>()).unwrap();
+    put(&packs, 200..260);
+    packs.set_complete();
+    packs.checkpoint().unwrap();
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut [u8])) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn collect(packs: &Packs, kept: impl IntoIterator<Item = u64>) {
+    let mut marks = packs.begin_collection().unwrap();
+    kept.into_iter().for_each(|number| marks.add(name(number)));
+    packs.collect(marks).unwrap();
+}
+
+fn lost(dir: &Path) -> Vec<u64> {
+    SERVICES.chain([ENGINE_RECORD]).filter(|number| !loads(dir, *number)).collect()
+}
+
+/// Gives `check` a folder in which a bit of each slot in turn is flipped, and each page of the index zeroed.
+fn with_each_damage_to_the_index(check: impl Fn(&Path)) {
+    let first = tempfile::tempdir().unwrap();
+    filled(first.path());
+    let index = fs::read(first.path().join("index")).unwrap();
+    let slots = (0..index.len()).step_by(32).filter(|at| index[*at..][..32] != [0; 32]);
+    let pages = (0..index.len()).step_by(PAGE_BYTES);
+    for (at, is_page) in slots.map(|at| (at, false)).chain(pages.map(|at| (at, true))) {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("packs")).unwrap();
+        let others = ["index", "checkpoint"].map(|it| first.path().join(it));
+        for file in pack_files(first.path()).into_iter().chain(others) {
+            fs::copy(&file, dir.path().join(file.strip_prefix(first.path()).unwrap())).unwrap();
+        }
+        edit(&dir.path().join("index"), |bytes| match is_page {
+            true => bytes[at..][..PAGE_BYTES].fill(0),
+            false => bytes[at + at / 32 % 32] ^= 1,
+        });
+        check(dir.path());
+    }
+}
+
+#[test]
+fn a_collection_keeps_every_named_or_needed_record_whose_slot_is_lost() {
+    with_each_damage_to_the_index(|dir| {
+        let packs = open(dir);
+        collect(&packs, SERVICES);
+        assert!(!packs.has(name(200)));
+        packs.search().unwrap();
+        assert_eq!(lost(dir), [0; 0]);
+    });
+}
+
+#[test]
+fn a_search_finds_every_record_whose_slot_is_lost() {
+    with_each_damage_to_the_index(|dir| {
+        let packs = open(dir);
+        packs.search().unwrap();
+        assert_eq!((lost(dir), packs.search().unwrap()), (Vec::new(), 0));
+    });
+}
+
+fn spoil_header(dir: &Path, number: u64, spoil: impl FnOnce(&mut [u8])) {
+    let reader = Reader::new(dir);
+    let found = reader.find(name(number), Wait::Yes).unwrap();
+    edit(&reader.pack_path(found.pack), |it| {
+        spoil(&mut it[found.offset as usize..][..HEADER_BYTES])
+    });
+}
+
+#[test]
+fn a_new_index_has_the_records_behind_a_damaged_header() {
+    // The second is aligned.
+    for (number, byte) in [95, 99].into_iter().flat_map(|it| [(it, 0), (it, 150), (it, 191)]) {
+        let dir = tempfile::tempdir().unwrap();
+        filled(dir.path());
+        spoil_header(dir.path(), number, |header| header[byte] ^= 4);
+        fs::remove_file(dir.path().join("index")).unwrap();
+        collect(&open(dir.path()), SERVICES);
+        assert_eq!(lost(dir.path()), [number]);
+    }
+    let dir = tempfile::tempdir().unwrap();
+    filled(dir.path());
+    spoil_header(dir.path(), 95, |header| header.fill(0));
+    fs::remove_file(dir.path().join("checkpoint")).unwrap();
+    collect(&open(dir.path()), SERVICES);
+    assert_eq!(lost(dir.path()), [95]);
+}
+
+#[test]
+fn a_pack_that_cannot_be_walked_stays_while_named_records_are_missing() {
+    let dir = tempfile::tempdir().unwrap();
+    filled(dir.path());
+    spoil_header(dir.path(), 92, |header| header.fill(0xff));
+    fs::remove_file(dir.path().join("index")).unwrap();
+    let (packs, pack) = (open(dir.path()), pack_files(dir.path()).remove(0));
+    collect(&packs, SERVICES);
+    assert!(pack.exists());
+    collect(&packs, [90, 91]);
+    assert!(!pack.exists() && loads(dir.path(), 91));
+}
+
+#[test]
+fn one_record_that_needs_a_shared_one_whose_pack_is_gone_counts_as_lacking() {
+    for restarts in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        open(dir.path()).put(&[shared(1)]).unwrap();
+        let mut packs = open(dir.path());
+        packs.put(&[needing(2, 1), needing(3, 1)]).unwrap();
+        packs.checkpoint().unwrap();
+        fs::remove_file(&pack_files(dir.path())[0]).unwrap();
+        if restarts {
+            packs = open(dir.path());
+        } else {
+            packs.checkpoint().unwrap();
+            assert!(packs.take_damage());
+        }
+        let lacking = || [2, 3].map(name).map(packs.lacking().unwrap());
+        assert_eq!(lacking(), [true, false]);
+        packs.put(&[shared(1), needing(2, 1)]).unwrap();
+        assert_eq!(lacking(), [false, false]);
+        collect(&packs, [3]);
+        assert!(loads(dir.path(), 1) && loads(dir.path(), 3));
+    }
+}
+
+#[test]
+fn a_folder_of_packs_that_is_deleted_before_the_first_write_is_made_again() {
+    let dir = tempfile::tempdir().unwrap();
+    put(&open(dir.path()), 0..2);
+    let packs = open(dir.path());
+    fs::remove_dir_all(dir.path().join("packs")).unwrap();
+    put(&packs, 2..3);
+    packs.checkpoint().unwrap();
+    assert!(packs.take_damage() && !packs.has(name(0)) && loads(dir.path(), 2));
+}
+
+#[test]
+fn a_collection_on_a_full_disk_borrows_the_room_that_it_needs() {
+    let dir = tempfile::tempdir().unwrap();
+    filled(dir.path());
+    let (packs, draft) = (open(dir.path()), dir.path().join("checkpoint.new"));
+    let before = packs.holding().bytes;
+    let collect = |lends: bool| {
+        // Every write to this device finds it full.
+        std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+        packs.collect_with(packs.begin_collection().unwrap(), &|_| lends)
+    };
+    assert_eq!(collect(false).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    assert_eq!(collect(true).unwrap().freed_bytes, before);
+}
+
+#[test]
+fn a_lost_pack_that_is_put_back_is_not_taken_for_an_emptied_one() {
+    let dir = tempfile::tempdir().unwrap();
+    filled(dir.path());
+    let (pack, away) = (pack_files(dir.path()).remove(0), dir.path().join("away"));
+    fs::rename(&pack, &away).unwrap();
+    open(dir.path()).checkpoint().unwrap();
+    fs::rename(&away, &pack).unwrap();
+    collect(&open(dir.path()), SERVICES);
+    assert_eq!(lost(dir.path()), [0; 0]);
+}

@@ -1,0 +1,56 @@
+//! Reading records from this node's disk, on threads that no write and no upload can hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::error::Elapsed;
+use torpor_model::Digest;
+use torpor_packs::Record;
+
+use super::{CodeService, held};
+
+/// A load takes no further record once it has this much.
+const LOAD_BYTES: usize = 8 << 20;
+/// A disk that takes longer than these together counts as hung, and a peer does better to ask another.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_PER_RECORD: Duration = Duration::from_millis(20);
+const BYTES_PER_SECOND_MIN: f64 = 2e6;
+
+impl CodeService {
+    /// This node's sound copies of the first few of `names`, in order.
+    pub(super) async fn load(&self, names: Vec<Digest>) -> Vec<Record> {
+        self.load_within(names, Duration::MAX).await.unwrap_or_default()
+    }
+
+    /// The same, unless the disk hangs. It may still wait for room, which only transfers hold.
+    pub(super) async fn load_for_peer(&self, names: Vec<Digest>) -> Result<Vec<Record>, Elapsed> {
+        self.load_within(names, PATIENCE).await
+    }
+
+    async fn load_within(
+        &self,
+        names: Vec<Digest>,
+        patience: Duration,
+    ) -> Result<Vec<Record>, Elapsed> {
+        let (files, same_files) = (self.files.clone(), self.files.clone());
+        let choose = move || {
+            let (mut chosen, mut total) = (Vec::new(), 0);
+            let sizes = names.into_iter().filter_map(|name| Some((name, files.size_bytes(name)?)));
+            for (name, bytes) in sizes {
+                if total < LOAD_BYTES && files.claim(name) {
+                    chosen.push(name);
+                    total += bytes;
+                }
+            }
+            (chosen, total)
+        };
+        let (chosen, bytes) = tokio::time::timeout(patience, self.readers.run(choose)).await?;
+        // A thread that hangs must not hold it.
+        let claim = Arc::new(self.outgoing.claim(bytes).await);
+        let reading = PATIENCE_PER_RECORD * chosen.len() as u32
+            + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let get = move || Vec::from_iter(chosen.into_iter().filter_map(|it| same_files.get(it)));
+        let read = tokio::time::timeout(patience.saturating_add(reading), self.readers.run(get));
+        Ok(read.await?.into_iter().map(|record| held(record, claim.clone())).collect())
+    }
+}

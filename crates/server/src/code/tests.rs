@@ -1,0 +1,92 @@
+//! What a disk that hangs, or an index that is damaged, does to a node's work on code.
+
+use std::sync::Barrier;
+
+use tempfile::TempDir;
+use torpor_cell::{ChildCommand, Compiler, CompilerConfig, artifact};
+
+use super::line::tests::capacity;
+use super::*;
+
+const NODE: NodeId = NodeId(1);
+const PEER: NodeId = NodeId(2);
+const BYTES: usize = 64 << 20;
+
+fn start() -> (TempDir, Arc<CodeService>) {
+    let dir = tempfile::tempdir().unwrap();
+    let files = Arc::new(CodeFiles::new(dir.path()));
+    files.open().unwrap();
+    let idle = CompilerConfig::new(ChildCommand::new("/bin/sleep", ["60"]), 1);
+    let compiles = Compiles::new(Compiler::start(idle).unwrap(), capacity(1), BYTES);
+    (dir, Arc::new(CodeService::new(NODE, files, compiles, BYTES, &Handle::current()).unwrap()))
+}
+
+fn record(component: &[u8]) -> Record {
+    seal_whole(Digest::of(component), component, b"native", artifact::fingerprint())
+}
+
+/// Takes every thread of `pool`, until the barrier is waited for.
+async fn hang(pool: &Pool, threads: usize) -> Arc<Barrier> {
+    let barrier = Arc::new(Barrier::new(threads + 1));
+    for _ in 0..threads {
+        let (pool, barrier) = (pool.clone(), barrier.clone());
+        tokio::spawn(async move { pool.run(move || barrier.wait()).await });
+    }
+    while pool.level("").depth < threads {
+        tokio::task::yield_now().await;
+    }
+    barrier
+}
+
+#[tokio::test]
+async fn a_peer_that_never_stores_holds_no_code_of_uploads_that_were_answered() {
+    let (_dir, code) = start();
+    let hung = Batches::start(&code.runtime, |records| async move {
+        std::future::pending::<()>().await;
+        records.is_empty()
+    });
+    lock(&code.batches).insert(PEER, hung);
+    let (memory, mut bundles) = (Arc::new(()), Vec::new());
+    for number in 0..10_u8 {
+        bundles.push(Bundle::new(held(record(&[number]), memory.clone())));
+        tokio::spawn(bundles[usize::from(number)].clone().push(code.clone(), PEER));
+        // So that some are under way, and some wait.
+        tokio::task::yield_now().await;
+    }
+    drop(bundles);
+    // All tasks run on this thread, and none waits for a clock.
+    for _ in 0..100 {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(Arc::strong_count(&memory), 1);
+}
+
+#[tokio::test]
+async fn code_is_read_while_writes_hang_and_a_peer_is_refused_while_reads_do() {
+    let ((_dir, code), record) = (start(), record(b"component"));
+    code.store(vec![record.clone()]).await.unwrap();
+    let writes = hang(&code.pool, FILE_THREADS).await;
+    assert_eq!(code.load(vec![record.name()]).await, std::slice::from_ref(&record));
+    let reads = hang(&code.readers, READ_THREADS).await;
+    assert!(code.load_for_peer(vec![record.name()]).await.is_err());
+    for barrier in [writes, reads] {
+        barrier.wait();
+    }
+}
+
+#[tokio::test]
+async fn code_whose_slot_is_lost_is_found_for_a_call_a_read_and_a_backup() {
+    for purpose in ["call", "read", "backup"] {
+        let ((dir, code), name) = (start(), Digest::of(b"component"));
+        code.store(vec![record(b"component")]).await.unwrap();
+        let index = std::fs::File::options().write(true).open(dir.path().join("code/index"));
+        std::os::unix::fs::FileExt::write_all_at(&index.unwrap(), &[0; 4 * 4096], 4096).unwrap();
+        assert!(!code.files.has(name));
+        let found = match purpose {
+            "call" => code.clone().fetch(NODE, name).await,
+            "read" => code.original(name, &[NODE]).await.is_some(),
+            _ => code.lend(&[name], vec![NODE]).await.is_some(),
+        };
+        assert!(found, "{purpose}");
+    }
+}

@@ -1,0 +1,16 @@
+# A node with no free block could not free its own garbage
+
+**Found by** an independent tester of the store.
+
+**How it showed.** On a full ext4, every collection after `torpor prune` failed with "No space left on device", and 95 MiB stayed.
+
+**Cause.** A pack goes only after a new checkpoint is written, and after what is in use has moved. Both need room. A failed checkpoint
+also wrote recent slots again, which brought back what had just been dropped.
+
+**Fix.** A collection that finds the disk full borrows what it needs from the store's spare, of which the store keeps a quarter. A
+checkpoint that fails for lack of room casts no doubt on the index.
+
+**Cost.** The spare is smaller for up to 2 s. A pack whose records in use exceed what can be lent still waits for room.
+
+**Tests.** `a_collection_on_a_full_disk_borrows_the_room_that_it_needs` in the packs, and
+`the_spare_is_lent_in_part_and_taken_again` in the store.
