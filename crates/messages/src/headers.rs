@@ -7,7 +7,7 @@ use http::header::{CONNECTION, CONTENT_LENGTH, COOKIE, HOST, TRANSFER_ENCODING};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Version};
 use torpor_model::call::{Headers, header};
-use torpor_model::limits::{HEADER_BYTES_MAX, TIMEOUT_MAX};
+use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX, TIMEOUT_MAX};
 use torpor_model::{CallKey, Problem, Size};
 
 use crate::invalid;
@@ -19,8 +19,8 @@ pub const REDIRECTS: HeaderName = HeaderName::from_static("torpor-redirects");
 pub(crate) const SERVER_TIMING: HeaderName = HeaderName::from_static(header::SERVER_TIMING);
 pub const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 
-/// Hyper refuses a head with more, in either direction. Its own default is 100.
-pub const HEADERS_PARSED_MAX: usize = 1024;
+/// For hyper, whose own default is 100.
+pub const HEADERS_PARSED_MAX: usize = HEADERS_MAX;
 /// The colon, the space and the line end.
 const HEADER_FRAMING_BYTES: usize = 4;
 
@@ -65,6 +65,9 @@ pub fn size(headers: &HeaderMap) -> usize {
 }
 
 pub fn check_size(head: &Parts) -> Result<(), Problem> {
+    if head.headers.len() > HEADERS_MAX {
+        return Err(invalid(format!("there are over {HEADERS_MAX} headers")));
+    }
     let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
     let bytes = target_bytes + size(&head.headers);
     if bytes <= HEADER_BYTES_MAX {

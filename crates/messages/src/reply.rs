@@ -9,11 +9,15 @@ use http::header::CONTENT_LENGTH;
 use http::{HeaderName, HeaderValue, Method, StatusCode};
 use torpor_model::Outcome;
 use torpor_model::call::{Reply, Response, Standing, Timing, header};
+use torpor_model::limits::HEADERS_MAX;
 
 use crate::{Answer, headers, problem_answer};
 
 /// Enough for all three spans.
 const SERVER_TIMING_BYTES: usize = 64;
+/// Outcomes that were recorded before there was a `HEADERS_MAX` may have more, and are replayed with
+/// up to this many names. From 6,554 chosen ones on, adding another to a `HeaderMap` can panic.
+const RECORDED_NAMES_MAX: usize = 5 * HEADERS_MAX;
 
 /// It still lacks [`frame`].
 pub fn render(reply: Reply, method: &Method) -> Answer {
@@ -73,7 +77,10 @@ pub fn pass_on(mut response: Response, method: &Method) -> Answer {
     for (name, value) in response.headers {
         let value = HeaderValue::from_maybe_shared(value);
         if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), value) {
-            let _too_many = answer.headers_mut().try_append(name, value);
+            answer.headers_mut().append(name, value);
+        }
+        if answer.headers().keys_len() == RECORDED_NAMES_MAX {
+            break;
         }
     }
     if let Some(length) = declared.filter(|_| !matches!(response.status, 204 | 205 | 304)) {
@@ -173,6 +180,18 @@ mod tests {
         let mut response = Response { status: 204, headers, body: "body".into() };
         censor(&mut response);
         assert_eq!((response.headers, response.body), (vec![("a".into(), "1".into())], "".into()));
+    }
+
+    #[test]
+    fn a_recorded_outcome_keeps_all_the_names_that_a_guest_could_add_and_never_fills_a_table() {
+        let names_of = |count: usize| {
+            let headers = (0..count).map(|number| (format!("x{number}"), Bytes::new())).collect();
+            let response = Response { status: 200, headers, body: Bytes::new() };
+            let reply = Reply { outcome: Outcome::Success(response), ..success(200, &[], "") };
+            let answer = render(Reply { standing: Standing::Replayed, ..reply }, &Method::GET);
+            answer.headers().keys().filter(|name| name.as_str().starts_with('x')).count()
+        };
+        assert_eq!([4096, 7000, 40_000].map(names_of), [4096, 5120, 5120]);
     }
 
     #[test]

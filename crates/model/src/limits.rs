@@ -14,6 +14,8 @@ pub const BODY_BYTES_MAX: usize = 16 * MIB;
 /// A keyed response is replicated and kept, so it is smaller than others.
 pub const KEYED_BODY_BYTES_MAX: usize = MIB;
 pub const HEADER_BYTES_MAX: usize = 64 * KIB;
+/// In any head, whichever way it goes. A table of some thousand chosen names is slow, or cannot grow.
+pub const HEADERS_MAX: usize = 1024;
 pub const KEY_BYTES_MAX: usize = 255;
 /// The JSON of one change, which bounds a revision.
 pub const CHANGE_BYTES_MAX: usize = 64 * KIB;

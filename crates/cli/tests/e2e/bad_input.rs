@@ -6,9 +6,10 @@ use std::net::TcpStream;
 
 use serde_json::json;
 use torpor_model::Digest;
-use torpor_model::limits::{BODY_BYTES_MAX, COMPONENT_BYTES_MAX, HEADER_BYTES_MAX};
+use torpor_model::limits::{BODY_BYTES_MAX, COMPONENT_BYTES_MAX, HEADER_BYTES_MAX, HEADERS_MAX};
 
 use crate::harness::{Cluster, HELLO, PATIENCE, PROBE, repo};
+use crate::key_value::{CAPABLE, guest};
 
 /// Runs `attempts` against a cluster with one service, which must then be as it was.
 fn changes_nothing(attempts: impl FnOnce(&Cluster)) {
@@ -156,4 +157,26 @@ fn bad_calls() {
             assert!(answer.starts_with("HTTP/1.1 400"), "{answer}");
         }
     });
+}
+
+#[test]
+fn a_head_has_one_bound_on_its_headers_whichever_way_it_goes() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "");
+    cluster.deploy("front", CAPABLE, "capabilities.allowed_services = ['probe']");
+    let names = |count: usize| (0..count).map(|number| format!("x{number}"));
+    let over_http2 = |count, value: &str| {
+        let ask = cluster.call(0, "probe", "/nonce").version(http::Version::HTTP_2);
+        names(count).fold(ask, |ask, name| ask.another_header(&name, value)).send()
+    };
+    assert_eq!(over_http2(HEADERS_MAX, &"v".repeat(55)).status, 200);
+    let detail = over_http2(HEADERS_MAX + 1, "").problem(400, "invalid_request");
+    assert!(detail.contains("over 1024 headers"), "{detail}");
+    // These are never put into a table.
+    assert_eq!(over_http2(3 * HEADERS_MAX, "").status, 431);
+
+    let settings: String = names(HEADERS_MAX + 1).map(|name| format!(" {name}=1")).collect();
+    let command = format!("fetch http://probe.torpor.internal/nonce{settings}");
+    let told = guest(&cluster, 0, "front", &command);
+    assert!(told.contains("HttpRequestHeaderSectionSize"), "{told}");
 }

@@ -21,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 use torpor_model::Problem;
 use torpor_model::call::Scheme;
+use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 
 use super::activity::{request_weight, weight};
 use super::arrival::Arrivals;
@@ -38,6 +39,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a connection has to close, and an unwelcome one of HTTP/2 before it is asked to.
 const GRACE: Duration = Duration::from_secs(1);
 const STREAMS_MAX: u32 = 4096;
+/// The largest legal head, as HTTP/2 counts it: with 32 bytes for each field. Nothing else bounds the
+/// fields that hyper puts into its table, at a cost that can grow with the square of their number.
+const HEADER_LIST_BYTES_MAX: u32 = (HEADER_BYTES_MAX + 32 * HEADERS_MAX) as u32;
 /// What TLS holds for a connection, and what a client's first message can add to that.
 const TLS_BYTES: usize = 24 << 10;
 const HANDSHAKE_BYTES: usize = 64 << 10;
@@ -65,7 +69,7 @@ pub(super) fn protocols() -> Builder<Eager> {
     let mut http = Builder::new(Eager);
     http.http1().max_buf_size(HEAD_BYTES_PARSED_MAX).max_headers(headers::HEADERS_PARSED_MAX);
     http.http2()
-        .max_header_list_size(HEAD_BYTES_PARSED_MAX as u32)
+        .max_header_list_size(HEADER_LIST_BYTES_MAX)
         .max_concurrent_streams(STREAMS_MAX)
         // A proxy whose own clients leave cancels many streams at once.
         .max_pending_accept_reset_streams(STREAMS_MAX as usize);

@@ -28,11 +28,13 @@ pub(super) struct Frames {
 pub(super) struct Allowance {
     pub frames: usize,
     pub heads: usize,
+    /// No further frame begins once heads have taken this many.
+    pub head_bytes: usize,
 }
 
 impl Allowance {
     pub fn is_spent(self) -> bool {
-        self.frames == 0 || self.heads == 0
+        self.frames == 0 || self.heads == 0 || self.head_bytes == 0
     }
 }
 
@@ -73,6 +75,9 @@ impl Frames {
             let [high, middle, low, kind, ..] = self.header;
             self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
             allowance.frames = allowance.frames.saturating_sub(1);
+            if matches!(kind, HEADERS | CONTINUATION) {
+                allowance.head_bytes = allowance.head_bytes.saturating_sub(self.payload_left);
+            }
             if kind == HEADERS {
                 allowance.heads = allowance.heads.saturating_sub(1);
                 self.head_stream = self.stream();
@@ -103,7 +108,8 @@ impl Frames {
     /// count too many: trailers, or the blank lines of an HTTP/1 body.
     pub fn requests_ending(mut self, bytes: &[u8]) -> Option<usize> {
         let begun = usize::from(self.unfinished_bytes > 0);
-        let mut allowance = Allowance { frames: usize::MAX, heads: usize::MAX };
+        let mut allowance =
+            Allowance { frames: usize::MAX, heads: usize::MAX, head_bytes: usize::MAX };
         self.pass(bytes, &mut allowance);
         if !self.is_http2() {
             let lines = bytes.split_inclusive(|byte| *byte == b'\n');
@@ -133,10 +139,18 @@ mod tests {
         let bytes = [allowed.clone(), frame(CONTINUATION, END_HEADERS, 3, 1)].concat();
         for size in 1..=bytes.len() {
             let (mut frames, mut allowance) =
-                (Frames::default(), Allowance { frames: 9, heads: 2 });
+                (Frames::default(), Allowance { frames: 9, heads: 2, head_bytes: 99 });
             let passed = bytes.chunks(size).map(|chunk| frames.pass(chunk, &mut allowance));
             assert_eq!((passed.sum::<usize>(), frames.unfinished_bytes), (allowed.len(), 5));
         }
+    }
+
+    #[test]
+    fn long_heads_spend_an_allowance_sooner() {
+        let head = frame(HEADERS, END_HEADERS, 1, 60);
+        let mut allowance = Allowance { frames: 9, heads: 9, head_bytes: 99 };
+        let passed = Frames::default().pass(&[PREFACE, &head.repeat(3)].concat(), &mut allowance);
+        assert_eq!(passed, PREFACE.len() + 2 * head.len());
     }
 
     #[test]

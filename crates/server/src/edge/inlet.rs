@@ -20,12 +20,12 @@ use super::arrival::{Arrivals, Arrived};
 use super::frames::{Allowance, Frames};
 use super::occupancy::Occupant;
 
-/// Hyper refuses a larger head unread. Below this, we can say exactly what is wrong.
+/// Hyper refuses a larger HTTP/1 head unread. Below this, we can say exactly what is wrong.
 pub(super) const HEAD_BYTES_PARSED_MAX: usize = 8 * torpor_model::limits::HEADER_BYTES_MAX;
 /// Hyper ends a connection that has 2,048 small frames of bodies waiting.
-const ALLOWANCE: Allowance = Allowance { frames: 256, heads: 32 };
+const ALLOWANCE: Allowance = Allowance { frames: 256, heads: 32, head_bytes: 16 << 10 };
 /// While the listener's memory is used up.
-const ALLOWANCE_WHEN_FULL: Allowance = Allowance { frames: 4, heads: 1 };
+const ALLOWANCE_WHEN_FULL: Allowance = Allowance { frames: 4, heads: 1, ..ALLOWANCE };
 /// Just short of filling a buffer, which would double it again.
 const HTTP1_READ_BYTES_MAX: usize = 8 * BUFFER_BYTES - 1;
 /// For HTTP/2, and for what a late read takes ahead.
