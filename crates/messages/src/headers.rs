@@ -8,6 +8,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, Version};
 use torpor_model::call::{Headers, header};
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX, TIMEOUT_MAX};
+use torpor_model::removed_headers::crosses;
 use torpor_model::{CallKey, Problem, Size};
 
 use crate::invalid;
@@ -23,23 +24,6 @@ pub const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 pub const HEADERS_PARSED_MAX: usize = HEADERS_MAX;
 /// The colon, the space and the line end.
 const HEADER_FRAMING_BYTES: usize = 4;
-
-/// Also those that describe a transfer which Torpor has finished, or will frame itself.
-const HOP_BY_HOP: [&str; 13] = [
-    "connection",
-    "content-length",
-    "expect",
-    "host",
-    "http2-settings",
-    "keep-alive",
-    "proxy-authenticate",
-    "proxy-authorization",
-    "proxy-connection",
-    "te",
-    "trailer",
-    "transfer-encoding",
-    "upgrade",
-];
 
 /// What hyper lets through, and no request may have.
 pub fn check(head: &Parts) -> Result<(), Problem> {
@@ -113,11 +97,6 @@ pub fn strip(headers: &mut Headers) {
     let named: std::collections::HashSet<Vec<u8>> =
         options.map(|option| option.trim_ascii().to_ascii_lowercase()).collect();
     headers.retain(|(name, _)| crosses(name) && !named.contains(name.as_bytes()));
-}
-
-/// False for a header that never passes, whatever `Connection` says.
-fn crosses(name: &str) -> bool {
-    !(name.starts_with("torpor-") || HOP_BY_HOP.contains(&name))
 }
 
 /// The text of a header that may come at most once.

@@ -20,6 +20,7 @@ pub mod logs;
 mod name;
 mod outcome;
 pub mod recovery;
+pub mod removed_headers;
 mod revision_format;
 pub mod schedule;
 pub mod secret;

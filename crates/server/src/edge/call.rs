@@ -290,6 +290,8 @@ mod tests {
             ("x-hop", "1"),
             ("te", "trailers"),
             ("torpor-outcome", "success"),
+            ("torpor_caller", "billing"),
+            ("torpor.caller", "billing"),
             ("cookie", "a=1"),
             ("accept", "*/*"),
             ("cookie", "b=2"),

@@ -11,39 +11,7 @@ use bytes::Bytes;
 use http::HeaderMap;
 use ipnet::IpNet;
 use torpor_model::call::{Headers, Scheme};
-
-const FORWARDED_FOR: &str = "x-forwarded-for";
-const FORWARDED_PROTO: &str = "x-forwarded-proto";
-
-/// Where libraries look for a client's address or scheme. A proxy that sets one of these passes on
-/// the others as its client sent them, so none is kept, whoever it comes from.
-const CLAIMS: [&str; 25] = [
-    FORWARDED_FOR,
-    FORWARDED_PROTO,
-    "cf-connecting-ip",
-    "cf-connecting-ipv6",
-    "cf-pseudo-ipv4",
-    "cf-visitor",
-    "client-ip",
-    "fastly-client-ip",
-    "fly-client-ip",
-    "forwarded",
-    "forwarded-for",
-    "front-end-https",
-    "true-client-ip",
-    "x-appengine-user-ip",
-    "x-client-ip",
-    "x-cluster-client-ip",
-    "x-envoy-external-address",
-    "x-forwarded",
-    "x-forwarded-protocol",
-    "x-forwarded-scheme",
-    "x-forwarded-ssl",
-    "x-original-forwarded-for",
-    "x-real-ip",
-    "x-scheme",
-    "x-url-scheme",
-];
+use torpor_model::removed_headers::{FORWARDED_FOR, FORWARDED_PROTO, client_may_say};
 
 /// The node's `trusted_proxies`.
 #[derive(Clone, Default)]
@@ -82,20 +50,10 @@ impl Client {
         };
         let address = address.map_or_else(|| self.address.clone(), text);
         let scheme = scheme.unwrap_or(self.scheme);
-        guest.retain(|(name, _)| self.may_say(name));
+        guest.retain(|(name, _)| client_may_say(name, self.proxies.is_some()));
         guest.push((FORWARDED_FOR.into(), address));
         guest.push((FORWARDED_PROTO.into(), scheme.as_str().into()));
         scheme
-    }
-
-    fn may_say(&self, name: &str) -> bool {
-        let is_proxys = |name: &str| name.starts_with("x-forwarded-");
-        if name.contains('_') {
-            // WSGI and its like take an underscore for a dash, and proxies do not.
-            let name = name.replace('_', "-");
-            return !is_proxys(&name) && !CLAIMS.contains(&name.as_str());
-        }
-        !CLAIMS.contains(&name) && (self.proxies.is_some() || !is_proxys(name))
     }
 }
 
@@ -178,6 +136,7 @@ mod tests {
             "x-forwarded-host: bank",
             "forwarded: for=10.0.0.1",
             "x-real-ip: 10.0.0.1",
+            "x.real.ip: 10.0.0.1",
             "x_own: kept",
         ];
         assert_eq!(told("::ffff:192.0.2.1", &claims), "kept 192.0.2.1 http");
