@@ -16,11 +16,11 @@ The choices below were made by argument.
 
 ## Which headers
 
-All headers would refuse honest repeats, since trace IDs and timeouts differ. So the default goes by names, and a manifest can replace it.
+All headers would refuse honest repeats, since trace IDs and timeouts differ. So the default [leaves those out](bugs/key-replays-across-users.md), and a manifest can replace it.
 
 The list can change between two attempts, and a deleted service has none. Judging by the present list would let a recreated service
 open its predecessor's outcomes, and looking up the generation that ran fails once that has left the history. So each record holds its list.
-The default takes one byte.
+The default takes four bytes.
 
 ## The hash
 

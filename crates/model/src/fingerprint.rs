@@ -6,19 +6,73 @@
 //! A fingerprint names the headers that it took for credentials. So a duplicate is judged as the
 //! revision that ran would have judged it, whatever has become of the service since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::call::{Headers, Request, Response, header};
+use crate::removed_headers::{FORWARDED_FOR, FORWARDED_PROTO, reaches_guest, replacement};
 use crate::revision_format::next;
 use crate::secret::SecretKey;
 use crate::{CallKey, Code, Digest, Outcome, Problem, ServiceId};
 
-/// Unless a revision names its own, the credentials are `Cookie` and the headers whose names hold one
-/// of these.
+/// In a stored list of names, it stands for every header but those that differ between attempts.
+/// Stored hashes depend on the three lists below, so a change to them needs another marker.
+const NEARLY_ALL: &str = "*";
+/// What clients, proxies and tracers set anew for each attempt. None of it says who is asking.
+const PER_ATTEMPT: [&str; 36] = [
+    "accept",
+    "accept-encoding",
+    "akamai-grn",
+    "amz-sdk-invocation-id",
+    "amz-sdk-request",
+    "b3",
+    "baggage",
+    "cache-control",
+    "cdn-loop",
+    "cf-ray",
+    "content-length",
+    "date",
+    "elastic-apm-traceparent",
+    "grpc-timeout",
+    "newrelic",
+    "pragma",
+    "priority",
+    "request-context",
+    "sentry-trace",
+    header::DEPTH,
+    header::TRACEPARENT,
+    header::TRACESTATE,
+    "user-agent",
+    "via",
+    "x-amz-cf-id",
+    "x-azure-ref",
+    "x-cloud-trace-context",
+    "x-envoy-expected-rq-timeout-ms",
+    FORWARDED_FOR,
+    "x-forwarded-port",
+    FORWARDED_PROTO,
+    "x-forwarded-server",
+    "x-queue-start",
+    "x-request-start",
+    "x-timer",
+    "x-varnish",
+];
+const PER_ATTEMPT_STARTS: [&str; 2] = ["x-b3-", "x-datadog-"];
+const PER_ATTEMPT_ENDS: [&str; 7] = [
+    "request-id",
+    "correlation-id",
+    "trace-id",
+    "attempt",
+    "attempt-count",
+    "retry",
+    "retry-count",
+];
+
+/// A record that names no headers is of an earlier version. Its credentials are `Cookie` and the
+/// headers whose names hold one of these.
 const CREDENTIAL_WORDS: [&str; 4] = ["auth", "token", "key", "session"];
 
 /// For a node without a key, as in a cluster that version 0.1.0 founded.
@@ -33,7 +87,7 @@ pub struct Fingerprint {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Credentials {
-    /// The revision's `credential_headers`.
+    /// Which headers count. None in what earlier versions stored by default.
     headers: Option<Vec<String>>,
     hash: [u8; 16],
 }
@@ -56,9 +110,22 @@ impl KeyedRequest {
     }
 
     pub fn fingerprint(&self, named: Option<&[String]>, secret: Option<&SecretKey>) -> Fingerprint {
-        let hash = self.hash(named, secret.unwrap_or(&NO_KEY));
-        let credentials = Some(Credentials { headers: named.map(<[_]>::to_vec), hash });
+        let headers = self.credential_names(named);
+        let hash = self.hash(Some(&headers), secret.unwrap_or(&NO_KEY));
+        let credentials = Some(Credentials { headers: Some(headers), hash });
         Fingerprint { request: self.request, credentials }
+    }
+
+    /// A named header that the node may have removed tells nobody apart, so others count in its place.
+    fn credential_names(&self, named: Option<&[String]>) -> Vec<String> {
+        let Some(named) = named else { return vec![NEARLY_ALL.into()] };
+        let is_lost = |name: &&String| {
+            !reaches_guest(name, false) && !self.headers.iter().any(|(sent, _)| sent == *name)
+        };
+        let others =
+            named.iter().filter(is_lost).flat_map(|it| [Some(NEARLY_ALL), replacement(it)]);
+        let others: BTreeSet<&str> = others.flatten().collect();
+        named.iter().cloned().chain(others.into_iter().map(String::from)).collect()
     }
 
     /// Whether this may wait for, and be given, the `outcome` of the request that left `first`.
@@ -74,8 +141,8 @@ impl KeyedRequest {
         // Credentials come first, so that no stranger learns whether they guessed the body.
         let detail = match (&first.credentials, outcome) {
             (Some(credentials), _) if !is_same(credentials) => {
-                "this key already ran under other credentials: if that call was yours, \
-                 a new key would run it a second time"
+                "this key already ran under other credentials, as which most headers count by \
+                 default: if that call was yours, a new key would run it a second time"
             }
             _ if first.request != self.request => {
                 "this key was used with another method, path, query or body"
@@ -120,9 +187,18 @@ fn is_credential(name: &str, named: Option<&[String]>) -> bool {
     match (name, named) {
         (header::IDEMPOTENCY_KEY, _) => false,
         (header::CALLER, _) => true,
-        (_, Some(named)) => named.iter().any(|it| it == name),
+        (_, Some(named)) => {
+            named.iter().any(|it| it == name || (it == NEARLY_ALL && !is_per_attempt(name)))
+        }
         (_, None) => name == "cookie" || CREDENTIAL_WORDS.iter().any(|word| name.contains(word)),
     }
+}
+
+fn is_per_attempt(name: &str) -> bool {
+    let is_listed = PER_ATTEMPT.contains(&name)
+        || PER_ATTEMPT_STARTS.iter().any(|start| name.starts_with(start))
+        || PER_ATTEMPT_ENDS.iter().any(|end| name.ends_with(end));
+    is_listed && !is_credential(name, None)
 }
 
 /// Whether a response hands out credentials, or says that it is for one user alone.
@@ -220,6 +296,42 @@ mod tests {
         {
             assert!(!is_same("cookie: a=1; a=2", other), "{other}");
         }
+    }
+
+    #[test]
+    fn by_default_only_what_differs_between_attempts_is_no_credential() {
+        for name in ["x-user", "cf-access-jwt-assertion", "x-forwarded-user", "x-auth-request-id"] {
+            let ann = format!("{name}: ann");
+            assert!(!is_same(&ann, &format!("{name}: bob")) && !is_same(&ann, ""), "{name}");
+        }
+        for name in ["traceparent", "x-request-id", "x-b3-spanid", "x-forwarded-for", "date"] {
+            assert!(is_same(&format!("x-user: ann\n{name}: 1"), "x-user: ann"), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_record_of_the_earlier_default_is_judged_as_it_was() {
+        let first = request("authorization: ann\nx-nonce: 1");
+        let hash = request("authorization: ann").hash(Some(&["authorization".into()]), &KEY);
+        let credentials = Some(Credentials { headers: None, hash });
+        let stored = Fingerprint { request: first.request, credentials };
+        let passes = |text| request(text).check(&stored, None, Some(&KEY)).is_ok();
+        assert!(passes("authorization: ann\nx-nonce: 2") && !passes("authorization: bob"));
+    }
+
+    #[test]
+    fn a_named_header_that_the_node_removed_opens_an_outcome_to_nobody() {
+        let is_same = |name: &str, first: &str, second: &str| {
+            let first = request(first).fingerprint(Some(&[name.into()]), Some(&KEY));
+            request(second).check(&first, None, Some(&KEY)).is_ok()
+        };
+        for name in ["x-real-ip", "proxy-authorization", "x-forwarded-user"] {
+            assert!(is_same(name, "authorization: ann", "authorization: ann"));
+            assert!(!is_same(name, "authorization: ann", "authorization: bob"), "{name}");
+        }
+        assert!(!is_same("x-real-ip", "x-forwarded-for: ::1", "x-forwarded-for: ::2"));
+        let proxied = "x-forwarded-user: ann";
+        assert!(is_same("x-forwarded-user", &format!("{proxied}\ncookie: a=1"), proxied));
     }
 
     #[test]

@@ -5,8 +5,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call::Request;
+use crate::call::{Request, header};
 use crate::limits::{CREDENTIAL_HEADERS_MAX, ROUTES_MAX, VARIABLES_MAX};
+use crate::removed_headers::{reaches_guest, replacement};
 use crate::secret::SealedSecrets;
 use crate::text::{Invalid, quote};
 use crate::{Digest, Limits, Name, Schedule};
@@ -93,7 +94,9 @@ impl Release {
     /// rollouts, and differs between canaries, so that the same users do not always go first.
     pub fn sticky_lot(&self, request: &Request) -> Option<u64> {
         let canary = &self.canary.as_ref()?.revision;
-        let value = request.header(canary.sticky_header.as_ref()?)?;
+        let name = canary.sticky_header.as_ref()?;
+        // Earlier versions accepted the name of a header that the node replaces.
+        let value = request.header(name).or_else(|| request.header(replacement(name)?))?;
         Some(Digest::of_parts(&[&canary.routes[0].component.0, value]).prefix())
     }
 }
@@ -187,6 +190,9 @@ impl Revision {
                 "credential_headers names up to {CREDENTIAL_HEADERS_MAX}"
             )));
         }
+        if credentials.iter().any(|name| name == header::IDEMPOTENCY_KEY) {
+            return Err(Invalid("credential_headers has the key, which tells nobody apart".into()));
+        }
         credentials.iter().try_for_each(|name| validate_header("credential_headers has", name))?;
         self.sticky_header.iter().try_for_each(|name| validate_header("sticky_header is", name))
     }
@@ -216,17 +222,45 @@ impl Revision {
 fn validate_header(setting: &str, name: &str) -> Result<(), Invalid> {
     const BYTES_MAX: usize = 128;
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-    let reaches_guest = name != "host" && !name.starts_with(crate::call::header::PREFIX);
-    if (1..=BYTES_MAX).contains(&name.len()) && name.bytes().all(plain) && reaches_guest {
+    if (1..=BYTES_MAX).contains(&name.len()) && name.bytes().all(plain) && reaches_guest(name, true)
+    {
         return Ok(());
     }
-    let name = quote(name);
-    Err(Invalid(format!("{setting} {name}, but must name a header that a guest is given")))
+    let advice = replacement(name).map(|it| format!(": the node puts that into {it}"));
+    let (name, advice) = (quote(name), advice.unwrap_or_default());
+    Err(Invalid(format!("{setting} {name}, but must name a header that a guest is given{advice}")))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_setting_cannot_name_a_header_that_the_node_removes() {
+        let check = |name: &str| {
+            let plain = Revision::of(Digest::of(b""));
+            let sticky = Revision { sticky_header: Some(name.into()), ..plain.clone() };
+            let named = Revision { credential_headers: Some(vec![name.into()]), ..plain };
+            [sticky, named].map(|it| it.validate().err().map(|error| error.0))
+        };
+        for name in ["x-user", "x-forwarded-for", "x-forwarded-user"] {
+            assert_eq!(check(name), [None, None]);
+        }
+        for name in ["host", "proxy-authorization", "torpor_caller", "x_forwarded_user"] {
+            assert!(check(name).iter().all(Option::is_some), "{name}");
+        }
+        assert!(check("x-real-ip").into_iter().all(|it| it.unwrap().ends_with("x-forwarded-for")));
+        assert!(matches!(check("idempotency-key"), [None, Some(_)]));
+    }
+
+    #[test]
+    fn a_stored_sticky_header_that_the_node_replaces_goes_by_the_replacement() {
+        let stable = Revision::of(Digest::of(b""));
+        let revision = Revision { sticky_header: Some("x-real-ip".into()), ..stable.clone() };
+        let release = Release { stable, canary: Some(Canary { revision, percent: 50 }) };
+        let headers = vec![("x-forwarded-for".into(), "192.0.2.1".into())];
+        assert!(release.sticky_lot(&Request { headers, ..Request::default() }).is_some());
+    }
 
     #[test]
     fn the_longest_prefix_of_whole_segments_wins() {

@@ -23,9 +23,9 @@ use crate::trace::trace;
 use crate::world::World;
 
 /// The request header with the client's number for the request.
-pub const CALL_HEADER: &str = "x-call";
+pub const CALL_HEADER: &str = "x-request-id";
 /// The request header with its credentials.
-pub const USER_HEADER: &str = "authorization";
+pub const USER_HEADER: &str = "x-user";
 const RUN_HEADER: &str = "x-run";
 
 /// The variable in which a revision repeats the version of its component.

@@ -27,7 +27,7 @@ fn other_credentials_or_none_never_get_an_outcome_whatever_becomes_of_the_servic
     let order = |cluster: &Cluster, node, headers: Headers| {
         with(cluster.call(node, "probe", "/headers").post("set-cookie: user=ann"), headers)
     };
-    let names = ["Cookie", "Authorization", "X-Api-Key", "X-CSRF-Token", "Session-Id"];
+    let names = ["Cookie", "Authorization", "X-Api-Key", "X-CSRF-Token", "Session-Id", "X-User"];
     let keys = names.map(|name| first_run(order(&cluster, 0, &[(name, "hunter2")]), name).0);
     let (anonymous, _) = first_run(order(&cluster, 0, &[]), "anonymous");
     let check = |cluster: &Cluster| {
