@@ -180,3 +180,15 @@ fn a_head_has_one_bound_on_its_headers_whichever_way_it_goes() {
     let told = guest(&cluster, 0, "front", &command);
     assert!(told.contains("HttpRequestHeaderSectionSize"), "{told}");
 }
+
+#[test]
+fn a_head_that_cannot_be_read_decides_nothing_for_its_key() {
+    let cluster = Cluster::start(1);
+    let rest = "HTTP/1.1\r\nHost: hello.default.localhost\r\nIdempotency-Key: k";
+    let many = "\r\nx: 1".repeat(HEADERS_MAX);
+    for (target, more) in [("/?q=\"x\"", ""), ("/", "\r\nContent-Length: x"), ("/", &many)] {
+        let answer = raw(&cluster.file.nodes[0].calls, &format!("GET {target} {rest}{more}"));
+        assert!(answer.starts_with("HTTP/1.1 400"), "{answer}");
+        assert!(answer.contains("torpor-outcome: undecided"), "{answer}");
+    }
+}

@@ -227,6 +227,9 @@ impl<E: Edge> Answering for Arc<Connection<E>> {
     }
 
     fn refuse(&self, problem: Problem) -> Answer {
-        self.edge.refuse(&Request::new(()).into_parts().0, problem)
+        // A head that cannot be read may have had a key, so its answer must decide nothing.
+        let mut head = Request::new(()).into_parts().0;
+        head.headers.insert(headers::IDEMPOTENCY_KEY, HeaderValue::from_static("unknown"));
+        self.edge.refuse(&head, problem)
     }
 }
