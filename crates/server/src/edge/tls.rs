@@ -32,14 +32,37 @@ const FOLDER: &str = "certificates";
 const DEFAULT_NAME: &str = "default";
 /// How long a file, or its absence, is remembered.
 const REREAD_AFTER: Duration = Duration::from_secs(2);
-/// Beyond it, all files are forgotten and read again.
-const FILES_MAX: usize = 16_384;
+/// Beyond it, the names that have no certificate are forgotten. Clients choose those.
+const LACKING_MAX: usize = 16_384;
 
 pub(crate) struct Certificates {
     pub folder: PathBuf,
     member: Arc<ServerConfig>,
-    files: Mutex<HashMap<String, File>>,
+    files: Mutex<Files>,
     reader: Pool,
+}
+
+#[derive(Default)]
+struct Files {
+    /// Each may be the only good copy that is left. The folder bounds their number.
+    usable: HashMap<String, File>,
+    lacking: HashMap<String, File>,
+}
+
+impl Files {
+    fn get(&self, name: &str) -> Option<&File> {
+        self.usable.get(name).or_else(|| self.lacking.get(name))
+    }
+
+    fn insert(&mut self, name: String, file: File) {
+        let Files { usable, lacking } = self;
+        if lacking.len() >= LACKING_MAX {
+            lacking.clear();
+        }
+        let (to, other) = if file.config.is_some() { (usable, lacking) } else { (lacking, usable) };
+        other.remove(&name);
+        to.insert(name, file);
+    }
 }
 
 #[derive(Clone)]
@@ -116,11 +139,7 @@ impl Certificates {
                 (pem.unwrap_or_default().into(), config.ok().or(last.and_then(|it| it.config)))
             }
         };
-        let mut files = self.files();
-        if files.len() >= FILES_MAX {
-            files.clear();
-        }
-        files.insert(name, File { read: Instant::now(), pem, config: config.clone() });
+        self.files().insert(name, File { read: Instant::now(), pem, config: config.clone() });
         config
     }
 
@@ -130,7 +149,7 @@ impl Certificates {
         Ok(config.into())
     }
 
-    fn files(&self) -> MutexGuard<'_, HashMap<String, File>> {
+    fn files(&self) -> MutexGuard<'_, Files> {
         self.files.lock().expect("a panic ends the process")
     }
 }
@@ -146,4 +165,36 @@ fn certified(pem: &[u8], provider: &CryptoProvider) -> anyhow::Result<Arc<Single
     let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
     let key = key.context("it must hold the private key, after the chain of certificates")?;
     Ok(Arc::new(CertifiedKey::from_der(chain, key, provider)?.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_good_certificate_outlasts_any_number_of_other_names() {
+        let folder = tempfile::tempdir().unwrap();
+        let own = rcgen::generate_simple_self_signed(["acme".to_owned()]).unwrap();
+        let pem = own.cert.pem() + &own.signing_key.serialize_pem();
+        let member = ServerConfig::builder_with_provider(provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_cert_resolver(certified(pem.as_bytes(), &provider()).unwrap());
+        let certificates = Certificates {
+            folder: folder.path().into(),
+            member: member.into(),
+            files: Mutex::default(),
+            reader: Pool::start("certificates", 1).unwrap(),
+        };
+        let (path, is_shown) =
+            (folder.path().join("acme.pem"), || certificates.read("acme".into()).is_some());
+        std::fs::write(&path, pem).unwrap();
+        assert!(is_shown());
+        std::fs::write(&path, own.cert.pem()).unwrap();
+        assert!((0..20_000).all(|number| certificates.read(number.to_string()).is_none()));
+        assert!(is_shown());
+        std::fs::remove_file(&path).unwrap();
+        assert!(!is_shown());
+    }
 }
