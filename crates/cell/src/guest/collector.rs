@@ -8,7 +8,7 @@ use http_body::Body as _;
 use http_body_util::BodyExt;
 use torpor_messages::headers;
 use torpor_model::call::{Headers, Response};
-use torpor_model::limits::HEADER_BYTES_MAX;
+use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure, format_err};
@@ -101,11 +101,13 @@ pub(super) fn error_code(code: impl std::fmt::Debug) -> wasmtime::Error {
 
 pub(super) fn headers_too_large() -> Problem {
     let limit = Size(HEADER_BYTES_MAX as u64);
-    Code::ResponseTooLarge.because(format!("the guest's headers are over the limit of {limit}"))
+    Code::ResponseTooLarge.because(format!(
+        "the guest's headers are over the limit of {limit}, or there are over {HEADERS_MAX}"
+    ))
 }
 
 fn flatten(headers: &HeaderMap) -> Result<Headers, Problem> {
-    let fits = headers::size(headers) <= HEADER_BYTES_MAX;
+    let fits = headers.len() <= HEADERS_MAX && headers::size(headers) <= HEADER_BYTES_MAX;
     fits.then(|| headers::flatten(headers)).ok_or_else(headers_too_large)
 }
 

@@ -175,6 +175,10 @@ fn a_head_has_one_bound_on_its_headers_whichever_way_it_goes() {
     // These are never put into a table.
     assert_eq!(over_http2(3 * HEADERS_MAX, "").status, 431);
 
+    let lines: Vec<_> = names(HEADERS_MAX + 1).map(|name| format!("{name}: 1")).collect();
+    let answer = cluster.call(0, "probe", "/headers").post(lines.join("\n")).send();
+    assert!(answer.problem(502, "response_too_large").contains("over 1024"));
+
     let settings: String = names(HEADERS_MAX + 1).map(|name| format!(" {name}=1")).collect();
     let command = format!("fetch http://probe.torpor.internal/nonce{settings}");
     let told = guest(&cluster, 0, "front", &command);

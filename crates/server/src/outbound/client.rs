@@ -16,7 +16,7 @@ use torpor_messages::headers;
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::Origin;
 use torpor_model::host_call::{HostFailure, NetworkFailure, Outbound};
-use torpor_model::limits::BODY_BYTES_MAX;
+use torpor_model::limits::{BODY_BYTES_MAX, HEADERS_MAX};
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
@@ -126,6 +126,9 @@ fn to_http(mut request: Request) -> Option<http::Request<Full<Bytes>>> {
         builder = builder.header(CONTENT_LENGTH, request.body.len());
     }
     headers::strip(&mut request.headers);
+    if request.headers.len() > HEADERS_MAX {
+        return None;
+    }
     for (name, value) in request.headers {
         let lower = http::HeaderName::from_lowercase(name.as_bytes()).ok()?;
         builder = builder.header(lower, HeaderValue::from_maybe_shared(value).ok()?);
