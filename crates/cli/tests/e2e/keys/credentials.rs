@@ -90,7 +90,8 @@ fn a_key_is_judged_by_the_headers_that_its_own_revision_named() {
         assert_refused(nonce("bob", "a=1").key(&named));
         assert!(nonce("ann", "a=2").key(&named).send().replayed());
         assert_refused(nonce("ann", "a=2").key(&default));
-        assert!(nonce("bob", "a=1").key(&default).send().replayed());
+        assert_refused(nonce("bob", "a=1").key(&default));
+        assert!(nonce("ann", "a=1").key(&default).send().replayed());
         assert!(nonce("bob", "a=2").key(&none).send().replayed());
     }
     cluster.manifest("probe", PROBE, "credential_headers = ['x user']");
