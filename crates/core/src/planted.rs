@@ -74,6 +74,8 @@ bugs! {
     VoteWithLostDisk,
     /// A disk that nothing vouches for is trusted after 10 s.
     TrustAfterWait,
+    /// The only replica of a group counts as whole on its own word, and so do its heirs.
+    TrustLoneDisk,
     /// A replica answers a roll call's fence without leaving its term.
     NoRollCallFence,
     /// Entries count as stored before they are synced.
@@ -122,6 +124,8 @@ bugs! {
     ResumeByOneClock,
     /// Generation numbers skip by a fixed count, if they have skipped before.
     FixedGenerationSkip,
+    /// After a recovery, the root gives out the numbers of members that it has not heard of.
+    NumbersGoBack,
     /// A recovery leaves good the tokens whose revocation it may have lost.
     RecoveryRevivesTokens,
     /// A recovery keeps the outcomes that its survivor cannot know to be committed.

@@ -105,7 +105,7 @@ impl World {
         if merged.root.group != self.map.root.group {
             self.reach(Rare::RootMoved);
         }
-        self.observer.sealed.extend(merged.groups().filter(|group| merged.is_sealed(*group)));
+        self.observer.sealed.extend(map.groups().filter(|group| map.is_sealed(*group)));
         self.map = merged;
         self.observe_heirs();
         let last = self.map.members.last().expect("a cluster has a member").id;

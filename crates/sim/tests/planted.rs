@@ -27,6 +27,8 @@ fn assert_caught(bug: Bug) {
         Bug::ResumeByOneClock | Bug::FixedGenerationSkip => Scenario::Restores,
         Bug::RecoveryRevivesTokens | Bug::UncommittedOutcomes => Scenario::StaleSurvivor,
         Bug::TrustAfterWait => Scenario::OldVolume,
+        Bug::TrustLoneDisk => Scenario::LoneDisk,
+        Bug::NumbersGoBack => Scenario::ForgottenMember,
         Bug::NoRollCallFence => Scenario::ForgottenAck,
         Bug::NoWarrant | Bug::EarlyRevocation => Scenario::RevokedToken,
         Bug::NoEraFence => Scenario::Recover,

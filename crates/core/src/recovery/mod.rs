@@ -30,6 +30,7 @@ use crate::event::{Effect, RequestId};
 use crate::io::Io;
 use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::note::Note;
+use crate::planted::Bug;
 use crate::wire::Message;
 
 /// A member that has not answered by then is taken for gone.
@@ -231,7 +232,7 @@ impl Recovery {
                 let root = map.root.group;
                 let was_sealed = map.is_sealed(root);
                 steps.for_each(|(step, _)| map.seal(step.group, era));
-                if map.is_sealed(root) && !was_sealed {
+                if map.is_sealed(root) && !was_sealed && !io.planted(Bug::NumbersGoBack) {
                     map.skip_numbers();
                 }
                 Stage::Seal

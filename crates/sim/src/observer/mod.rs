@@ -4,6 +4,7 @@ mod code;
 mod effects;
 mod leases;
 mod lineage;
+mod members;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,7 +17,7 @@ use torpor_core::note::Note;
 use torpor_core::repair::CodeEffect;
 use torpor_core::wire::{Lane, Message, SubleaseMessage};
 use torpor_model::activation::Activation;
-use torpor_model::{Digest, Instant, ServiceId};
+use torpor_model::{Digest, Instant, Name, ServiceId};
 
 pub use self::effects::{Actor, Purpose};
 pub use self::leases::Heard;
@@ -58,6 +59,7 @@ pub struct Observer {
     pub dispatches: Vec<Dispatch>,
     pub effects: effects::Effects,
     pub lineage: lineage::Lineage,
+    names: BTreeMap<NodeId, Name>,
     /// Old replicas that have yet to hear of a recovery, and since when they are up again.
     pub stranded: BTreeSet<NodeId>,
     pub stranded_since: Option<Instant>,
@@ -183,7 +185,10 @@ impl World {
                 self.observe_write(node, write);
             }
             Effect::Run { activation, .. } => self.observe_order(node, activation),
-            Effect::Map(map) => self.observe_map(map),
+            Effect::Map(map) => {
+                self.observe_members(map);
+                self.observe_map(map);
+            }
             Effect::Read { .. } => work.reads += 1,
             Effect::FetchCode { component, .. } => {
                 work.fetches += 1;

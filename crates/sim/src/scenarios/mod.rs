@@ -1,11 +1,13 @@
 //! The scripts of the scenarios. Whatever one checks for itself, its history is judged as well.
 
 mod activity;
+mod alone;
 mod backup;
 mod catalog;
 pub mod code;
 mod damage;
 mod fleet;
+mod forgotten;
 mod full_disks;
 mod given_up;
 mod hindered;
@@ -59,6 +61,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Restores => calm(&[1, 3]),
         Scenario::RevokedToken => calm(&[3, 5, 10, 10]),
         Scenario::StaleSurvivor => calm(&[3, 5]),
+        Scenario::LoneDisk => calm(&[1, 3]),
+        Scenario::ForgottenMember => calm(&[3]),
         Scenario::HinderedRecovery => calm(&[5]),
         Scenario::Backup => backup::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::SlowCollector => code::slow_setup(calm(&[3])),
@@ -114,6 +118,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Recover => return recovery::play(world),
         Scenario::Restores => return rescues::restores(world),
         Scenario::StaleSurvivor => return rescues::stale_survivor(world),
+        Scenario::ForgottenMember => return forgotten::play(world),
         Scenario::HinderedRecovery => return hindered::play(world),
         Scenario::CutAfterRecovery => return placement::cut_after_recovery(world),
         Scenario::Random | Scenario::RealGuests | Scenario::HotFaults => random(world),
@@ -151,6 +156,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::FrozenTimeout => paused_holder::timeout(world)?,
         Scenario::RestartWhileDown => outages::restart_while_down(world)?,
         Scenario::OldVolume => reboots::old_volume(world)?,
+        Scenario::LoneDisk => alone::play(world)?,
         Scenario::PowerCut => reboots::power_cut(world)?,
         Scenario::ForgottenAck => reboots::forgotten_ack(world)?,
         Scenario::SlowLeader => slowness::slow_leader(world)?,

@@ -126,7 +126,7 @@ impl Replica {
     /// Makes it a full voter once it has caught up. Its node has yet to fetch `wanted` components.
     pub(super) fn finish_rejoin(&mut self, wanted: u64, io: &mut Io) {
         if let Some(done) = self.rejoin.take_if(|it| it.is_done(self.applied, wanted == 0)) {
-            self.self_cleared = self.is_alone();
+            self.self_cleared = self.is_alone() && !io.planted(Bug::TrustLoneDisk);
             (self.writer.next.whole, self.code_wait) = (!self.self_cleared, Some(CodeWait::START));
             if done.trust() == Trust::Lost && !self.learns {
                 io.note(Note::Rebuilt, self.group);
