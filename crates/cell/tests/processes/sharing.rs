@@ -84,7 +84,7 @@ async fn the_hosts_budget_bounds_starts_growth_and_responses() {
 }
 
 #[tokio::test]
-async fn a_hog_is_refused_more_and_is_evicted_for_tenants_within_their_share() {
+async fn a_newcomer_is_refused_and_no_running_call_is_ended_to_make_room() {
     let (large, small) = (holder(55), holder(7));
     let mut node =
         Node::start_with(&[PROBE, &large, &small], |config| config.memory_bytes_max = 64 * MIB)
@@ -98,9 +98,27 @@ async fn a_hog_is_refused_more_and_is_evicted_for_tenants_within_their_share() {
     assert_failed(node.call(get_as("hog", &small, "/")).await, Code::Overloaded, "memory");
     assert_eq!(text(node.call(get(PROBE, "/counter")).await), "1");
 
-    node.run(get(&small, "/"));
-    let evicted = node.finished().await;
-    assert_eq!(evicted.id, hog);
-    assert_failed(evicted.ending, Code::MemoryExceeded, "host is short");
+    let newcomers = ["one", "other"].map(|tenant| node.run(get_as(tenant, &small, "/")));
+    let refused = node.finished().await;
+    assert_failed(refused.ending, Code::Overloaded, "memory");
+    for id in newcomers.into_iter().filter(|id| *id != refused.id).chain([hog]) {
+        node.hosts.cancel(HOST, id);
+        let finished = node.finished().await;
+        assert_eq!((finished.id, finished.ending), (id, Ending::Cancelled));
+    }
     assert_eq!(text(node.call(get_as("hog", PROBE, "/counter")).await), "1");
+}
+
+#[tokio::test]
+async fn known_issue_a_guest_within_its_limit_cannot_grow_on_a_full_host() {
+    let large = holder(55);
+    let mut node = Node::start_with(&[PROBE, &large], |it| it.memory_bytes_max = 64 * MIB).await;
+    let mut loads = get_as("hog", &large, "/");
+    loads.limits.cpu.0 = Duration::from_millis(1);
+    assert_failed(node.call(loads).await, Code::CpuExceeded, "1ms");
+    node.run(get_as("hog", &large, "/"));
+    let ending = node.call(get(PROBE, "/bytes/12000000")).await;
+    torpor_check::expect_failure("it neither succeeds nor is refused", || {
+        assert!(!matches!(ending, Ending::Failed(it) if it.code == Code::MemoryExceeded));
+    });
 }
