@@ -61,6 +61,8 @@ build_javascript_and_go() (
       npx componentize-js "bundled/$app.js" -w wit -o "$large/$app$copy.wasm"
     done
   done
+  npx componentize-js bundled/guarded.js -w wit -o "$large/guarded.wasm"
+  npx componentize-js bundled/plain.js -w wit --disable stdio -o "$large/no-stdio.wasm"
   npx componentize-js echo.js -w wit -o "$large/echo-js.wasm"
   npx componentize-js relay.js -w wit -o "$large/relay-js.wasm"
   GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$tools/go.wasm"

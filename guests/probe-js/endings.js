@@ -1,6 +1,7 @@
 // Responses that end in unusual ways. The path is a behaviour, and the query a URL for it.
 
 const encoder = new TextEncoder();
+const STOPPED = "Warning: JS event loop terminated without completing the request.";
 
 /** @typedef {ReadableStreamDefaultController} Controller */
 
@@ -19,6 +20,16 @@ function halves(rest) {
   });
 }
 
+/**
+ * @param {Controller} controller
+ * @param {Uint8Array} chunk
+ * @returns {void}
+ */
+function last(controller, chunk) {
+  controller.enqueue(chunk);
+  controller.close();
+}
+
 /** @returns {Promise<void>} */
 function sleep() {
   return new Promise((resolve) => setTimeout(resolve, 5));
@@ -34,6 +45,24 @@ export const endings = {
   whole: () => new Response(halves((controller) => controller.close())),
   throws: () => new Response(halves(fail)),
   "gives-text": () => new Response(halves((controller) => controller.enqueue("no bytes"))),
+  "gives-long-text": () => new Response(halves((controller) => controller.enqueue("x".repeat(400_000)))),
+  "gives-a-view": () => new Response(halves((controller) => last(controller, encoder.encode("SECRET, public").subarray(6)))),
+  "prints-the-warning-midway": () =>
+    new Response(
+      halves((controller) => {
+        console.error(STOPPED);
+        last(controller, encoder.encode(", and the second"));
+      }),
+    ),
+  "upload-gives-text": async (_, url) => {
+    const body = halves((controller) => controller.enqueue("no bytes"));
+    await fetch(url, { method: "POST", body }).catch(() => {});
+    return fetch(url);
+  },
+  "upload-stalls": (_, url) => fetch(url, { method: "POST", body: halves(() => new Promise(() => {})) }),
+  clones: async ({ request }) => new Response(request.headers.get("x-name") + (await request.clone().text())),
+  unzips: ({ request }) => new Response(request.body?.pipeThrough(new DecompressionStream("gzip"))),
+  copies: async ({ request }) => new Response(await new Request(request).text()),
   stalls: () => new Response(halves(() => new Promise(() => {}))),
   "timer-throws": () => new Response(halves(() => new Promise(() => setTimeout(fail)))),
   "upload-throws": (_, url) => fetch(url, { method: "POST", body: halves(fail) }),
@@ -45,7 +74,7 @@ export const endings = {
     return new Response(null, { status: 202 });
   },
   "prints-the-warning": () => {
-    console.error("Warning: JS event loop terminated without completing the request.");
+    console.error(STOPPED);
     return new Response("printed");
   },
   "throws-later": (call) => {

@@ -71,6 +71,7 @@ impl Language {
                 ("wit/app.wit", template!("javascript/app.wit").into()),
                 ("package.json", package(example!("hello-js/package.json"))),
                 ("app.js", example!("hello-js/app.js").into()),
+                ("guard.js", example!("hello-js/guard.js").into()),
                 ("tsconfig.json", example!("hello-js/tsconfig.json").into()),
                 ("wasi.d.ts", example!("hello-js/wasi.d.ts").into()),
             ],

@@ -1,0 +1,69 @@
+// Works around faults of the JavaScript engine that no host can see. Import it first, and keep it.
+//
+// - Of a stream's chunk that is a view, such as `bytes.subarray(7)`, the engine sends the wrong bytes.
+// - It takes an upload's chunk that is no `Uint8Array` for the end of the body.
+// - It cannot clone or copy an incoming request.
+
+/** @type {WeakSet<ReadableStream>} */
+const checkedStreams = new WeakSet();
+
+/**
+ * The same body. If it is a stream, each chunk has a buffer of its own, and any other value is an error.
+ * @param {BodyInit | null | undefined} body
+ * @returns {BodyInit | null | undefined}
+ */
+function checked(body) {
+  if (!(body instanceof ReadableStream) || checkedStreams.has(body)) {
+    return body;
+  }
+  /** @type {ReadableStreamDefaultReader | undefined} */
+  let reader;
+  const stream = new ReadableStream(
+    {
+      async pull(controller) {
+        reader ??= body.getReader();
+        const { done, value } = await reader.read();
+        if (done) {
+          controller.close();
+        } else if (value instanceof Uint8Array) {
+          controller.enqueue(new Uint8Array(value));
+        } else {
+          throw new TypeError("a chunk of a body must be a Uint8Array");
+        }
+      },
+      cancel: (reason) => (reader ?? body).cancel(reason),
+    },
+    { highWaterMark: 0 },
+  );
+  checkedStreams.add(stream);
+  return stream;
+}
+
+/**
+ * @param {RequestInit | undefined} options
+ * @returns {RequestInit | undefined}
+ */
+function withCheckedBody(options) {
+  const body = options?.body;
+  return body instanceof ReadableStream ? Object.create(options ?? null, { body: { value: checked(body) } }) : options;
+}
+
+globalThis.Response = new Proxy(Response, {
+  construct: (own, [body, options], made) => Reflect.construct(own, [checked(body), options], made),
+});
+
+globalThis.Request = new Proxy(Request, {
+  construct: (own, [input, options], made) => Reflect.construct(own, [input, withCheckedBody(options)], made),
+});
+
+globalThis.fetch = new Proxy(fetch, {
+  apply: (own, self, [input, options]) => Reflect.apply(own, self, [input, withCheckedBody(options)]),
+});
+
+// This listener runs before the service's own.
+addEventListener("fetch", (event) => {
+  const { url, method, headers, body } = /** @type {FetchEvent} */ (event).request;
+  const hasBody = method !== "GET" && method !== "HEAD";
+  const value = new Request(url, { method, headers: [...headers], body: hasBody ? body : null });
+  Object.defineProperty(event, "request", { value });
+});

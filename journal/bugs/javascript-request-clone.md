@@ -1,0 +1,11 @@
+# JavaScript could not clone or copy a request
+
+**Found by** an independent tester, from a caveat in this journal. `request.clone()` threw once the headers had been read, and `new Request(request)` trapped.
+
+**Cause.** Both are faults of the engine with incoming requests, and show under other hosts too.
+
+**Fix.** `guard.js` gives the handler a request that is built anew, around the same body.
+
+**What is left.** A project without `guard.js` has the bug, until the engine is mended.
+
+**Tests.** `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and the same cases as expected failures on the bare engine.
