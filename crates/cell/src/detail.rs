@@ -2,7 +2,7 @@
 
 const CHARS_MAX: usize = 400;
 
-pub(crate) fn plain(error: &wasmtime::Error) -> String {
+pub(crate) fn plain(error: impl std::fmt::Display) -> String {
     let mut line = String::new();
     for (index, char) in format!("{error:#}").chars().enumerate() {
         match char {
@@ -22,7 +22,7 @@ mod tests {
 
     #[test]
     fn a_detail_is_one_bounded_line() {
-        assert_eq!(plain(&format_err!("\"é\"\n\x1b[2J")), r#""é"\n\u{1b}[2J"#);
-        assert_eq!(plain(&format_err!("{}", "x".repeat(9999))).len(), CHARS_MAX + 3);
+        assert_eq!(plain(format_err!("\"é\"\n\x1b[2J")), r#""é"\n\u{1b}[2J"#);
+        assert_eq!(plain(format_err!("{}", "x".repeat(9999))).len(), CHARS_MAX + 3);
     }
 }

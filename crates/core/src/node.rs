@@ -161,6 +161,7 @@ impl Node {
             Event::Guest(_, FromGuest::Call(id, call)) => {
                 self.host_calls.call(id, call, &mut self.cells, leases, io);
             }
+            Event::Guest(_, FromGuest::Abandoned(id)) => self.host_calls.abandon(id, io),
             Event::Guest(_, FromGuest::Output(output)) => self.logs.add(*output, io),
             Event::Outbound { id, result } => io.signal(Signal::Answer(id, result)),
             Event::OutboundFenced(id) => self.host_calls.refence(id, &mut self.cells, leases, io),

@@ -31,6 +31,8 @@ pub enum FromGuest {
     Call(HostCallId, HostCall),
     /// May come after the activation has finished.
     Output(Box<Output>),
+    /// The guest no longer waits for this request. It still gets its one answer.
+    Abandoned(HostCallId),
 }
 
 /// One variant for each capability.
@@ -71,6 +73,8 @@ pub enum HostReply {
         valid_until: Instant,
     },
     KeyValue(KeyValueReply),
+    /// A server's answer that is no success, and came before the request was all sent. The rest never is.
+    Early(Response),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,4 +117,7 @@ pub enum NetworkFailure {
     ResponseHeadTooLarge,
     /// A transfer coding other than `chunked`.
     ResponseCoded,
+    /// With these two, the server has not got all of the request.
+    RequestTimeout,
+    RequestCut,
 }

@@ -5,17 +5,20 @@
 //! | Command | Does |
 //! |---|---|
 //! | `echo` | Answers with the request's headers, an empty line and the payload |
-//! | `fetch URL [NAME=VALUE]...` | Posts the payload with these headers; answers with the status, the headers, an empty line and the body. The name `wait` sets the timeout in ms, and `method` the method. In 0.3, `transmission=` answers only with how the request's transmission ended, and `transmission=drop` does so without sending it. |
+//! | `fetch URL [NAME=VALUE]...` | Posts the payload with these headers; answers with the status, the headers, an empty line and the body. The names `wait` and `gap` set the first-byte and between-bytes timeouts in ms, and `method` the method. In 0.2, `late=` writes the body before it hands the request over, and `leave=drop` or `leave=keep` does not wait for the answer. In 0.3, `transmission=` answers only with how the request's transmission ended, and `transmission=drop` does so without sending it. |
 //! | `again URL` | The same, but posts the request's whole body |
 //! | `print`, `complain` | Writes the payload to standard output, or to standard error |
 //! | `config [NAME]`, `env NAME` | Reads settings. `leak NAME` prints one. |
 //! | `sleep MS`, `trap` | |
+//! | `fail NAME` | Gives an `internal-error` that quotes that setting, in place of a response |
+//! | `late` | Answers with the payload, which in 0.2 is written before the response is set |
 //! | `kv STORE get\|exists\|delete KEY`, `kv STORE set KEY` | The payload is the value |
 //! | `kv STORE increment KEY DELTA`, `kv STORE keys\|open` | |
 //! | `kv STORE append KEY` | Adds the payload by compare-and-swap, until that succeeds |
 //! | `kv STORE get-many\|delete-many KEY...`, `kv STORE set-many KEY=VALUE...` | |
 //! | `after MS` | Sleeps, and then runs the payload as a command |
 //! | `times N` | Runs the payload as a command N times, and answers with the last result |
+//! | `each` | Runs each line of the payload as a command, and answers with the last result |
 
 mod key_value;
 #[cfg(not(feature = "p3"))]
@@ -43,9 +46,19 @@ struct Fetch<'a> {
     headers: Headers,
     method: &'a str,
     wait_ns: Option<u64>,
+    gap_ns: Option<u64>,
+    #[cfg(not(feature = "p3"))]
+    is_late: bool,
+    #[cfg(not(feature = "p3"))]
+    leave: Option<&'a str>,
     #[cfg(feature = "p3")]
     transmission: Option<&'a str>,
     body: &'a str,
+}
+
+fn failure(body: &[u8]) -> Option<String> {
+    let value = std::env::var(str::from_utf8(body.strip_prefix(b"fail ")?).ok()?).ok()?;
+    Some(format!("cannot use {value}"))
 }
 
 async fn answer(headers: Headers, body: Vec<u8>) -> Vec<u8> {
@@ -68,6 +81,14 @@ async fn run(headers: &Headers, body: &str) -> Result<String> {
     let (command, payload) = body.split_once('\n').unwrap_or((body, ""));
     match command.split(' ').collect::<Vec<_>>()[..] {
         ["echo"] => return Ok(message(headers, payload.as_bytes())),
+        ["late"] => return Ok(payload.into()),
+        ["each"] => {
+            let mut result = String::new();
+            for line in payload.lines() {
+                result = Box::pin(run(headers, line)).await?;
+            }
+            return Ok(result);
+        }
         ["fetch", url, ref settings @ ..] => return fetch(url, settings, payload).await,
         ["again", url] => return fetch(url, &[], body).await,
         ["kv", store, ref operation @ ..] => return key_value::run(store, operation, payload),
@@ -90,12 +111,17 @@ async fn run(headers: &Headers, body: &str) -> Result<String> {
 
 async fn fetch(url: &str, settings: &[&str], body: &str) -> Result<String> {
     let (scheme, rest) = url.split_once("://").ok_or("no scheme")?;
-    let (authority, target) = rest.split_at(rest.find('/').ok_or("no path")?);
+    let (authority, target) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
     let (secure, method) = (scheme == "https", "POST");
     let mut fetch = Fetch { secure, authority, target, method, body, ..Fetch::default() };
     for (name, value) in settings.iter().filter_map(|setting| setting.split_once('=')) {
         match name {
             "wait" => fetch.wait_ns = Some(value.parse::<u64>().map_err(show)? * 1_000_000),
+            "gap" => fetch.gap_ns = Some(value.parse::<u64>().map_err(show)? * 1_000_000),
+            #[cfg(not(feature = "p3"))]
+            "late" => fetch.is_late = true,
+            #[cfg(not(feature = "p3"))]
+            "leave" => fetch.leave = Some(value),
             "method" => fetch.method = value,
             #[cfg(feature = "p3")]
             "transmission" => fetch.transmission = Some(value),

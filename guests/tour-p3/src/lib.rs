@@ -63,12 +63,22 @@ impl wasip3::exports::http::handler::Guest for Tour {
                 spawn_local(async move { drop(writer.write_all(body.collect().await).await) });
                 Response::new(Fields::new(), Some(contents), trailers).0
             }
+            "read-exactly" => {
+                let (mut body, trailers) = consume(request);
+                let mut bytes = Vec::with_capacity(rest.parse().unwrap());
+                while bytes.len() < bytes.capacity() {
+                    bytes = body.read(bytes).await.1;
+                }
+                trailers.await?;
+                answer(Fields::new(), bytes, Ok(None))
+            }
             "declare" => answer(declared(), b"four".into(), Ok(None)),
             "describe" => Response::new(declared(), None, no_trailers().1).0,
             "frame" => frame(rest),
             "then" => then(rest.into()),
             "bytes" => answer(Fields::new(), vec![b'x'; rest.parse().unwrap()], Ok(None)),
             "trailers" => answer(Fields::new(), b"whole".into(), Ok(Some(Fields::new()))),
+            "with-trailers" => answer(Fields::new(), b"accepted".into(), Ok(Some(trailer()))),
             "abandon" => {
                 answer(Fields::new(), b"half".into(), Err(ErrorCode::InternalError(Some(path))))
             }
@@ -99,6 +109,10 @@ impl wasip3::exports::http::handler::Guest for Tour {
             _ => tour(request).await,
         })
     }
+}
+
+fn trailer() -> Fields {
+    Fields::from_list(&[("grpc-status".into(), "13".into())]).unwrap()
 }
 
 fn no_trailers() -> (FutureWriter<Trailers>, FutureReader<Trailers>) {

@@ -18,6 +18,15 @@ pub fn frame(parts: &str, out: ResponseOutparam) {
     }
 }
 
+pub fn with_trailers(out: ResponseOutparam) {
+    let response = OutgoingResponse::new(Fields::new());
+    let body = response.body().unwrap();
+    ResponseOutparam::set(out, Ok(response));
+    body.write().unwrap().blocking_write_and_flush(b"accepted").unwrap();
+    let trailers = Fields::from_list(&[("grpc-status".into(), "13".into())]).unwrap();
+    OutgoingBody::finish(body, Some(trailers)).unwrap();
+}
+
 pub fn then(work: &str, out: ResponseOutparam) {
     frame("202/8/accepted", out);
     match work.split_once('/') {

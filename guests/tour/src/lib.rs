@@ -41,6 +41,7 @@ impl wasip2::exports::http::incoming_handler::Guest for Tour {
             ("frame", parts) => endings::frame(parts, out),
             ("outlive", mib) => endings::outlive(mib, out),
             ("then", work) => endings::then(work, out),
+            ("with-trailers", _) => endings::with_trailers(out),
             ("hoard", orders) => hoard::hoard(orders, out),
             ("misuse", what) => misuse(what, &request),
             ("spin", _) => loop {

@@ -11,7 +11,7 @@ use torpor_model::call::{Headers, Response};
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
-use wasmtime::{Result, bail, ensure, format_err};
+use wasmtime::{Result, bail, ensure};
 
 use super::line::Line;
 use super::memory::host_is_short;
@@ -41,7 +41,7 @@ impl Collector {
         Ok(Collecting { collector: self, status, headers, declared, body: Vec::new() })
     }
 
-    /// For a 0.2 response. Trailers are dropped.
+    /// For a 0.2 response.
     pub async fn collect(self, response: http::Response<Body>) -> Result<()> {
         let (head, mut frames) = response.into_parts();
         let mut collecting = self.begin(head.status, &head.headers)?;
@@ -51,7 +51,7 @@ impl Collector {
         }
         while let Some(frame) = frames.frame().await {
             let Ok(frame) = frame else { return collecting.end(true) };
-            collecting.push(&frame.into_data().unwrap_or_default())?;
+            collecting.push(&collecting.collector.line.data_of(frame))?;
         }
         collecting.end(false)
     }
@@ -68,9 +68,14 @@ impl Collecting {
         if !line.holding.take(data.len() as u64) {
             return Err(host_is_short());
         }
+        line.answer.set_stopped(false);
         // The body has a limit of its own, so it is left out of what the host holds for the guest.
         heap::weigh(|| self.body.extend_from_slice(data));
         Ok(())
+    }
+
+    pub fn drop_trailers(&self, trailers: &HeaderMap) {
+        self.collector.line.drop_trailers(trailers);
     }
 
     /// Gives the answer, unless the body is broken.
@@ -86,17 +91,22 @@ impl Collecting {
             }
             _ => ensure!(!is_abandoned, "the guest abandoned its response in mid-body"),
         }
-        collector.line.answer.give(Response {
-            status: status.as_u16(),
-            headers,
-            body: body.into(),
-        });
-        Ok(())
+        let response = Response { status: status.as_u16(), headers, body: body.into() };
+        Ok(collector.line.answer.give(response)?)
     }
 }
 
+/// What the guest put into its `error-code` is for its log alone.
+#[derive(Debug, thiserror::Error)]
+#[error("the guest gave an error in place of a response: {name}")]
+pub(super) struct GaveError {
+    name: String,
+    pub whole: String,
+}
+
 pub(super) fn error_code(code: impl std::fmt::Debug) -> wasmtime::Error {
-    format_err!("the guest gave an error in place of a response: {code:?}")
+    let whole = format!("{code:?}");
+    GaveError { name: whole.chars().take_while(|it| *it != '(').collect(), whole }.into()
 }
 
 pub(super) fn headers_too_large() -> Problem {

@@ -3,6 +3,7 @@
 //! Writing never blocks and never fails, so a guest behaves the same however much it prints. Secrets
 //! are masked in whole lines, so that one which is written in pieces is still found.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,15 +12,14 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use tokio::io::AsyncWrite;
 use torpor_model::Size;
-use torpor_model::activation::Secrets;
-use torpor_model::logs::{CALL_BYTES_MAX, CALL_LINES_MAX, LINE_BYTES_MAX, Stream};
+use torpor_model::logs::{CALL_BYTES_MAX, CALL_LINES_MAX, Stream};
 use wasmtime_wasi::cli::{IsTerminal, StdoutStream};
 use wasmtime_wasi::p2::{OutputStream, Pollable, StreamError, StreamResult};
 
-use super::javascript::Warnings;
+use super::javascript::{STOPPED, Warnings};
 use super::line::Line;
+use super::mask::Mask;
 
-const MASK: &str = "[secret]";
 /// These come on top of the guest's own, so that a trap is told even after a flood.
 const REMARKS_MAX: usize = 16;
 
@@ -35,38 +35,39 @@ pub(super) struct Console {
 }
 
 impl Console {
-    pub fn print(&mut self, stream: Stream, mut bytes: &[u8], secrets: &Secrets) {
+    pub fn print(&mut self, stream: Stream, mut bytes: &[u8], mask: &Mask) {
         while !bytes.is_empty() && self.dropped_bytes == 0 && self.lines < CALL_LINES_MAX {
             let room = &bytes[..bytes.len().min(CALL_BYTES_MAX - self.bytes)];
             let Some(piece) = room.split_inclusive(|byte| *byte == b'\n').next() else { break };
             self.unfinished[stream as usize].extend_from_slice(piece);
             (self.bytes, bytes) = (self.bytes + piece.len(), &bytes[piece.len()..]);
             if piece.ends_with(b"\n") {
-                self.finish(stream, secrets);
+                self.finish(stream, mask);
             }
         }
         self.dropped_bytes += bytes.len() as u64;
     }
 
-    fn finish(&mut self, stream: Stream, secrets: &Secrets) {
+    fn finish(&mut self, stream: Stream, mask: &Mask) {
         let line = std::mem::take(&mut self.unfinished[stream as usize]);
+        let is_whole = line.ends_with(b"\n");
         let line = line.strip_suffix(b"\n").unwrap_or(&line);
         let line = String::from_utf8_lossy(line.strip_suffix(b"\r").unwrap_or(line));
-        self.finished.push((stream, masked(&line, secrets)));
+        self.finished.push((stream, mask.line(&line, is_whole)));
         self.lines += 1;
     }
 
-    pub fn remark(&mut self, text: &str, secrets: &Secrets) {
+    pub fn remark(&mut self, masked: impl FnOnce() -> String) {
         if self.remarks < REMARKS_MAX {
             self.remarks += 1;
-            self.finished.push((Stream::Torpor, masked(text, secrets)));
+            self.finished.push((Stream::Torpor, masked()));
         }
     }
 
-    pub fn close(&mut self, secrets: &Secrets) {
+    pub fn close<'a>(&mut self, mask: impl Fn() -> &'a Mask) {
         for stream in [Stream::Stdout, Stream::Stderr] {
             if !self.unfinished[stream as usize].is_empty() {
-                self.finish(stream, secrets);
+                self.finish(stream, mask());
             }
         }
         if self.dropped_bytes > 0 {
@@ -85,38 +86,6 @@ impl Console {
     pub fn take_lines(&mut self) -> Vec<(Stream, String)> {
         std::mem::take(&mut self.finished)
     }
-}
-
-/// Each line of a secret is masked by itself. So is the start of one at the end of `line`, where the
-/// limit on output may have cut it.
-fn masked(line: &str, secrets: &Secrets) -> String {
-    /// A shorter start is more likely chance than a secret.
-    const START_BYTES_MIN: usize = 4;
-    let kept = &line[..line.floor_char_boundary(LINE_BYTES_MAX)];
-    let mut hidden = vec![false; if secrets.0.is_empty() { 0 } else { kept.len() }];
-    let parts = secrets.0.values().flat_map(|value| value.lines()).map(str::trim);
-    for part in parts.filter(|part| !part.is_empty()) {
-        for (start, _) in kept.match_indices(part) {
-            hidden[start..start + part.len()].fill(true);
-        }
-        let ends_with = |bytes: &usize| kept.as_bytes().ends_with(&part.as_bytes()[..*bytes]);
-        if let Some(bytes) = (START_BYTES_MIN..part.len().min(kept.len() + 1)).rfind(ends_with) {
-            hidden[kept.len() - bytes..].fill(true);
-        }
-    }
-    if !hidden.contains(&true) {
-        return kept.into();
-    }
-    let mut text = String::new();
-    for (index, char) in kept.char_indices() {
-        match hidden[index] {
-            false => text.push(char),
-            true if index == 0 || !hidden[index - 1] => text.push_str(MASK),
-            true => {}
-        }
-    }
-    text.truncate(text.floor_char_boundary(LINE_BYTES_MAX));
-    text
 }
 
 /// One of the two streams.
@@ -141,12 +110,34 @@ impl StdoutStream for Printer {
 
 struct PrinterP2(Printer, Warnings);
 
+#[async_trait::async_trait]
 impl OutputStream for PrinterP2 {
     fn write(&mut self, bytes: Bytes) -> StreamResult<()> {
         let PrinterP2(Printer(line, stream), warnings) = self;
         line.print(*stream, &bytes);
         if *stream == Stream::Stderr && line.is_sending() {
-            warnings.follow(&bytes).map_err(|gave_up| StreamError::Trap(gave_up.into()))?;
+            warnings
+                .follow(&bytes, &line.answer)
+                .map_err(|gave_up| StreamError::Trap(gave_up.into()))?;
+        }
+        Ok(())
+    }
+
+    async fn blocking_write_and_flush(&mut self, bytes: Bytes) -> StreamResult<()> {
+        self.write(bytes.clone())?;
+        let Printer(line, stream) = &self.0;
+        if *stream == Stream::Stderr && bytes == STOPPED && line.answer.is_open() {
+            // Ends the turn, so that the collector has all that the guest did before this.
+            let mut has_yielded = false;
+            poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+                true => Poll::Ready(()),
+                false => {
+                    context.waker().wake_by_ref();
+                    Poll::Pending
+                }
+            })
+            .await;
+            line.answer.set_stopped(true);
         }
         Ok(())
     }
@@ -182,13 +173,16 @@ impl AsyncWrite for Printer {
 
 #[cfg(test)]
 mod tests {
+    use torpor_model::activation::Secrets;
+    use torpor_model::logs::LINE_BYTES_MAX;
+
     use super::*;
 
     fn printed(secret: &str, writes: &[&[u8]]) -> Vec<String> {
-        let secrets = Secrets([("name".into(), secret.into())].into());
+        let mask = Mask::new(&Secrets([("name".into(), secret.into())].into()));
         let mut console = Console::default();
-        writes.iter().for_each(|bytes| console.print(Stream::Stdout, bytes, &secrets));
-        console.close(&secrets);
+        writes.iter().for_each(|bytes| console.print(Stream::Stdout, bytes, &mask));
+        console.close(|| &mask);
         console.take_lines().into_iter().map(|(_, text)| text).collect()
     }
 
@@ -201,7 +195,7 @@ mod tests {
     #[test]
     fn a_secret_is_masked_in_pieces_over_lines_and_where_it_is_cut() {
         assert_eq!(printed("hunter2", &[b"a hun", b"ter2 b\n"]), ["a [secret] b"]);
-        assert_eq!(printed("top\nsecret\n", &[b"top\nsecret\n"]), [MASK, MASK]);
+        assert_eq!(printed("top\nsecret\n", &[b"top\nsecret\n"]), ["[secret]"; 2]);
         let cut = [&vec![b' '; LINE_BYTES_MAX - 6][..], b"hunter2"].concat();
         assert!(!printed("hunter2", &[&cut])[0].contains("hunt"));
     }

@@ -4,6 +4,12 @@
 //! All that sets this apart is a warning on standard error, so the end of that line is a trap.
 //!
 //! A guest could print the same words, so they count only as one whole write, while a body is under way.
+//! JavaScript can log [`STOPPED`] in just that way, so it counts only if the body is finished next.
+
+use super::exchange::Answer;
+
+pub(super) const STOPPED: &[u8] =
+    b"Warning: JS event loop terminated without completing the request.\n";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum GaveUp {
@@ -22,15 +28,15 @@ pub(super) struct Warnings(Option<GaveUp>);
 
 impl Warnings {
     /// The cause may follow the engine's words on their line, and belongs in the log.
-    pub fn follow(&mut self, written: &[u8]) -> Result<(), GaveUp> {
+    pub fn follow(&mut self, written: &[u8], answer: &Answer) -> Result<(), GaveUp> {
         self.0 = self.0.or(match written {
             b"Warning: body ReadableStream closed during body streaming. Exception: " => {
                 Some(GaveUp::Threw)
             }
             b"Error: read operation on body ReadableStream didn't respond with a Uint8Array. \
-              Received value: " => Some(GaveUp::BadChunk),
-            b"Warning: JS event loop terminated without completing the request.\n" => {
-                Some(GaveUp::Stopped)
+              Received value: " => {
+                answer.disown();
+                Some(GaveUp::BadChunk)
             }
             _ => None,
         });

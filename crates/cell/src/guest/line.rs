@@ -6,21 +6,28 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
 
+use bytes::Bytes;
+use http::HeaderMap;
+use http_body::Frame;
 use tokio::sync::Semaphore;
 use torpor_model::activation::{Activation, ActivationId, Secrets};
 use torpor_model::call::header;
 use torpor_model::host_call::{
     FromGuest, HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure,
-    HostResult,
+    HostResult, NetworkFailure,
 };
+use torpor_model::limits::TIMEOUT_MAX;
 use torpor_model::logs::{Output, Stream, TraceId};
 use torpor_model::{Generation, Instant, ServiceId};
 
 use super::Machine;
 use super::console::Console;
 use super::exchange::Answer;
+use super::mask::Mask;
 use super::memory::Holding;
+use crate::heap;
 
 pub(super) struct Line {
     machine: Arc<dyn Machine>,
@@ -32,6 +39,8 @@ pub(super) struct Line {
     trace_id: Option<TraceId>,
     variables: BTreeMap<String, String>,
     secrets: Secrets,
+    /// Made when it is first needed.
+    mask: OnceLock<Mask>,
     hung_up: AtomicBool,
     next_number: AtomicU32,
     /// Those that the guest dropped stay counted.
@@ -58,6 +67,7 @@ impl Line {
             trace_id: activation.request.header(header::TRACEPARENT).and_then(TraceId::of),
             variables: std::mem::take(&mut activation.variables),
             secrets: std::mem::take(&mut activation.secrets),
+            mask: OnceLock::new(),
             hung_up: AtomicBool::new(false),
             next_number: AtomicU32::new(0),
             requests_unanswered: AtomicI32::new(0),
@@ -76,14 +86,28 @@ impl Line {
         unshadowed.chain(&self.secrets.0)
     }
 
-    /// A denial also goes to the log, because the guest's error has no room for its reason.
     pub async fn call(&self, call: HostCall) -> HostResult {
+        self.call_within(call, None).await
+    }
+
+    /// `patience` bounds the wait behind the guest's other host calls. A denial also goes to the log,
+    /// because the guest's error has no room for its reason.
+    pub async fn call_within(&self, call: HostCall, patience: Option<Duration>) -> HostResult {
         let no_node = || Err(HostFailure::Denied("this guest has no line to a node".into()));
         let switchboard =
             self.machine.switchboard().filter(|_| !self.hung_up.load(Ordering::Relaxed));
         let Some(switchboard) = switchboard else { return no_node() };
         let at_once = self.at_once.get_or_init(|| Semaphore::new(HOST_CALLS_AT_ONCE_MAX).into());
-        let Ok(permit) = at_once.clone().acquire_owned().await else { return no_node() };
+        let waited_out = async {
+            let Some(patience) = patience else { return std::future::pending().await };
+            self.machine.sleep_until(self.now() + patience.min(TIMEOUT_MAX.0)).await;
+        };
+        let permit = tokio::select! {
+            biased;
+            permit = at_once.clone().acquire_owned() => permit,
+            () = waited_out => return Err(NetworkFailure::ConnectTimeout.into()),
+        };
+        let Ok(permit) = permit else { return no_node() };
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let id = HostCallId { activation: self.activation, number };
         let result = switchboard.call(id, call, permit, self.holding.clone()).await;
@@ -100,11 +124,32 @@ impl Line {
     }
 
     pub fn print(&self, stream: Stream, bytes: &[u8]) {
-        self.console().print(stream, bytes, &self.secrets);
+        self.console().print(stream, bytes, self.mask());
     }
 
     pub fn remark(&self, text: impl std::fmt::Display) {
-        self.console().remark(&text.to_string(), &self.secrets);
+        self.console().remark(|| self.masked(&text.to_string()));
+    }
+
+    /// For Torpor's own words, where they quote the guest's.
+    pub fn masked(&self, text: &str) -> String {
+        self.mask().quoted(text)
+    }
+
+    /// Its size is the secrets', so it is left out of what the host holds for the guest.
+    fn mask(&self) -> &Mask {
+        self.mask.get_or_init(|| heap::weigh(|| Mask::new(&self.secrets)).0)
+    }
+
+    pub fn data_of(&self, frame: Frame<Bytes>) -> Bytes {
+        frame.trailers_ref().inspect(|trailers| self.drop_trailers(trailers));
+        frame.into_data().unwrap_or_default()
+    }
+
+    pub fn drop_trailers(&self, trailers: &HeaderMap) {
+        if !trailers.is_empty() {
+            self.remark("dropped the trailers of a body: Torpor does not carry them");
+        }
     }
 
     pub fn count_unanswered(&self, change: i32) {
@@ -153,7 +198,7 @@ pub(super) struct OpenLine(pub Arc<Line>);
 impl Drop for OpenLine {
     fn drop(&mut self) {
         let line = &self.0;
-        line.console().close(&line.secrets);
+        line.console().close(|| line.mask());
         line.send_lines();
         line.hung_up.store(true, Ordering::Relaxed);
         if let (Some(at_once), Some(switchboard)) = (line.at_once.get(), line.machine.switchboard())

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use torpor_model::activation::{Activation, ActivationId};
-use torpor_model::{Code, Problem, Size};
+use torpor_model::{Code, Instant, Problem, Size};
 use torpor_turns::Memory;
 use wasmtime::{ResourceLimiter, ResourcesRequired};
 
@@ -39,16 +39,17 @@ impl Budget {
         Budget(Arc::new(Mutex::new(Memory::new(bytes))))
     }
 
-    pub fn victim(&self) -> Option<ActivationId> {
-        self.memory().victim()
-    }
-
     /// Ends a call's part, if it has one, and says how large it grew.
     pub fn release(&self, id: ActivationId) -> u64 {
         self.memory().release(id)
     }
 
-    pub(super) fn admit(&self, call: &Activation, initial: Initial) -> Result<Holding, Problem> {
+    pub(super) fn admit(
+        &self,
+        call: &Activation,
+        initial: Initial,
+        now: Instant,
+    ) -> Result<Holding, Problem> {
         let (id, limit) = (call.lease.id, call.limits.memory);
         let (memory_bytes, host_bytes, peak_bytes, denial) = Default::default();
         let budget = self.clone();
@@ -56,7 +57,7 @@ impl Budget {
         let body_bytes = call.request.body.len() as u64;
         // Memories over the call's own limit are its own fault, and fail as they are made.
         let bytes = initial.memory_bytes.min(limit.0) + initial.table_bytes;
-        let admitted = self.memory().admit(id, &call.service.tenant, bytes + body_bytes);
+        let admitted = self.memory().admit(id, &call.service, bytes + body_bytes, now);
         if admitted && holding.take(body_bytes) {
             return Ok(holding);
         }
@@ -68,7 +69,7 @@ impl Budget {
     }
 }
 
-pub(crate) fn host_is_short() -> Problem {
+pub(super) fn host_is_short() -> Problem {
     Code::MemoryExceeded
         .because("the host is short of memory, though the guest was within its own limit")
 }

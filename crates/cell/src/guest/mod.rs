@@ -14,6 +14,7 @@ mod javascript;
 mod key_value;
 mod line;
 mod linker;
+mod mask;
 mod memory;
 mod meter;
 mod outgoing;
@@ -34,13 +35,12 @@ use wasmtime_wasi::I32Exit;
 use wasmtime_wasi_http::FieldMapError;
 
 use self::cell::Cell;
+use self::collector::GaveError;
 use self::exchange::{Exchange, NO_RESPONSE};
-use self::javascript::GaveUp;
 use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;
-pub(crate) use self::memory::{Budget, Holding, host_is_short};
-pub(crate) use self::sequel::Sequel;
+pub(crate) use self::memory::{Budget, Holding};
 pub(crate) use self::state::State;
 use crate::detail::plain;
 use crate::host::Switchboard;
@@ -73,15 +73,15 @@ pub(crate) trait Machine: Send + Sync {
 /// When this returns or is dropped, the guest has stopped and its cell is free. The caller then
 /// releases its part of the budget.
 ///
-/// `respond` gets the response of a guest that has not returned by the end of the turn that completed it.
+/// `respond` gets the response of a guest that has not returned soon after it completed it.
 pub(crate) async fn run(
     machine: Arc<dyn Machine>,
     budget: &Budget,
     handler: &Handler,
     mut activation: Activation,
-    respond: impl Fn(Response, Sequel),
+    respond: impl Fn(Response),
 ) -> Ending {
-    let holding = match budget.admit(&activation, handler.initial) {
+    let holding = match budget.admit(&activation, handler.initial, machine.now()) {
         Ok(holding) => Arc::new(holding),
         Err(problem) => return Ending::Failed(problem),
     };
@@ -105,9 +105,7 @@ pub(crate) async fn run(
     }
     let guest = async {
         let Err(error) = exchange.run(store, handler).await else { return Ok(()) };
-        if error.downcast_ref() == Some(&GaveUp::BadChunk) {
-            answer.take();
-        } else if answer.is_given() && matches!(error.downcast_ref(), Some(I32Exit(0))) {
+        if answer.is_given() && matches!(error.downcast_ref(), Some(I32Exit(0))) {
             return Ok(());
         }
         Err(failure(error, store.data()))
@@ -119,9 +117,9 @@ pub(crate) async fn run(
         let progress = metered.as_mut().poll(context);
         if progress.is_pending() {
             line.0.send_lines();
-            if let Some(response) = answer.take() {
+            if let Some(response) = answer.end_turn() {
                 has_responded = true;
-                respond(response, Sequel(line.0.clone()));
+                respond(response);
             }
         }
         progress
@@ -138,7 +136,7 @@ pub(crate) async fn run(
     };
     match ended {
         Ok(()) => line.0.remark_on_unanswered(),
-        Err(problem) => Sequel(line.0.clone()).cut_short(&problem),
+        Err(problem) => line.0.remark(format_args!("stopped after its response: {problem}")),
     }
     ending
 }
@@ -150,5 +148,10 @@ fn failure(error: wasmtime::Error, state: &State) -> Problem {
     if error.is::<FieldMapError>() {
         return collector::headers_too_large();
     }
-    state.limiter.0.denial().unwrap_or_else(|| Code::GuestTrapped.because(plain(&error)))
+    if let Some(GaveError { whole, .. }) = error.downcast_ref() {
+        state.line.remark(format_args!("the guest's error was {whole}"));
+    }
+    // The detail goes to the client and the ledger, and an error may quote the guest.
+    let cause = || plain(state.line.masked(&format!("{error:#}")));
+    state.limiter.0.denial().unwrap_or_else(|| Code::GuestTrapped.because(cause()))
 }

@@ -1,30 +1,36 @@
 //! A guest's own HTTP requests, in `wasi:http` 0.2 and 0.3: to other services, and to the outside.
 //!
 //! A request leaves once its body is complete, and its response comes back whole. Another service's
-//! reply reads as it would for any client, refusals and failures included. Each error says either that
-//! nothing was sent, or that the server may have acted: see [`may_have_been_sent`].
+//! reply reads as it would for any client, refusals and failures included. Each error says whether
+//! the server may have the whole request: see [`may_have_been_sent`].
 
 use std::sync::Arc;
 
-use http::Method;
+use http::header::CONTENT_LENGTH;
 use http::request::Parts;
+use http::uri::PathAndQuery;
+use http::{HeaderMap, Method};
 use http_body_util::BodyExt;
 use tokio::sync::oneshot;
 use torpor_messages::{Answer, headers, reply};
 use torpor_model::call::{Reply, Request, Scheme};
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
-    HostCall, HostFailure, HostReply, NetworkFailure, Outbound, ServiceCall,
+    HostCall, HostFailure, HostReply, HostResult, NetworkFailure, Outbound, ServiceCall,
 };
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 use torpor_model::{Code, Executed};
 use wasmtime::StoreContextMut;
 use wasmtime::component::{Accessor, HasData, Linker, Resource, ResourceType};
 use wasmtime_wasi::TrappableError;
+use wasmtime_wasi_http::p2::bindings::http::outgoing_handler;
+use wasmtime_wasi_http::p2::bindings::http::types::{
+    self as p2, FutureIncomingResponse, OutgoingRequest,
+};
 use wasmtime_wasi_http::p3::bindings::http::client;
 use wasmtime_wasi_http::p3::bindings::http::types::ErrorCode;
 use wasmtime_wasi_http::{
-    Error, RequestOptions, WasiHttp, WasiHttpCtxView, WasiHttpHooks, WasiHttpView, p3,
+    Error, FieldMap, RequestOptions, WasiHttp, WasiHttpCtxView, WasiHttpHooks, WasiHttpView, p3,
 };
 
 use super::State;
@@ -34,8 +40,20 @@ use super::memory::Counted;
 use super::state::Body;
 
 pub(super) const BODY_CHUNK_BYTES: usize = 64 << 10;
+/// Nothing reads a 0.2 body until the guest hands over its response or request, which it may do last.
+const UNREAD_WRITES_MAX: usize = 1 << 18;
 
-pub(super) struct Outgoing(pub Arc<Line>);
+pub(super) struct Outgoing {
+    line: Arc<Line>,
+    /// For the next request: tells the `send` of 0.3 that its answer came [early](HostReply::Early).
+    early: Option<oneshot::Sender<()>>,
+}
+
+impl Outgoing {
+    pub fn new(line: Arc<Line>) -> Outgoing {
+        Outgoing { line, early: None }
+    }
+}
 
 type Attempt<T> = Box<dyn Future<Output = Result<T, Error>> + Send>;
 
@@ -46,10 +64,10 @@ impl WasiHttpHooks for Outgoing {
         options: Option<RequestOptions>,
         _delivery: Attempt<()>,
     ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
-        let line = self.0.clone();
+        let (line, early) = (self.line.clone(), self.early.take());
         line.count_unanswered(1);
         Box::new(Counted::new(line.holding.clone(), async move {
-            let answer = send(&line, request, options.unwrap_or_default()).await;
+            let answer = send(&line, request, options.unwrap_or_default(), early).await;
             line.count_unanswered(-1);
             Ok((answer?.map(whole), Box::new(async { Ok(()) }) as Attempt<()>))
         }))
@@ -57,6 +75,10 @@ impl WasiHttpHooks for Outgoing {
 
     fn p2_outgoing_body_chunk_size(&mut self) -> usize {
         BODY_CHUNK_BYTES
+    }
+
+    fn p2_outgoing_body_buffer_chunks(&mut self) -> usize {
+        UNREAD_WRITES_MAX
     }
 
     fn p3_outgoing_body_chunk_size(&mut self) -> usize {
@@ -68,14 +90,23 @@ async fn send(
     line: &Line,
     request: http::Request<Body>,
     options: RequestOptions,
+    early: Option<oneshot::Sender<()>>,
 ) -> Result<Answer, Error> {
     let (head, body) = request.into_parts();
     let host = head.uri.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
-    let request = collect(&head, body).await?;
+    let request = collect(line, &head, body).await?;
     let (method, keyed) =
         (head.method.clone(), head.headers.contains_key(headers::IDEMPOTENCY_KEY));
     let timeout = headers::key(&head.headers).and(headers::timeout(&head.headers));
     drop(head);
+    let patience = options.connect_timeout.or(options.first_byte_timeout);
+    let ask = async |call| {
+        let result = line.call_within(call, patience).await;
+        if let (Ok(HostReply::Early(_)), Some(early)) = (&result, early) {
+            let _nobody_asks = early.send(());
+        }
+        render(line, result, &host, &method)
+    };
     let mut answer = match (host.strip_suffix(SERVICE_DOMAIN), timeout) {
         // It counts as a host call, since each 0.2 answer leaves the count of memory a little short.
         (Some(_), Err(problem)) if line.skip_call() => {
@@ -86,23 +117,25 @@ async fn send(
             let service = service.parse().map_err(|_| Error::HttpRequestUriInvalid)?;
             let timeout = timeout.into_iter().chain(options.first_byte_timeout).min();
             let call = ServiceCall { service, request, timeout };
-            ask(line, HostCall::Service(call), &host, &method).await?
+            ask(HostCall::Service(call)).await?
         }
         (None, _) => {
             let RequestOptions { connect_timeout, first_byte_timeout, between_bytes_timeout } =
                 options;
             let call =
                 Outbound { request, connect_timeout, first_byte_timeout, between_bytes_timeout };
-            ask(line, HostCall::Outbound(call), &host, &method).await?
+            ask(HostCall::Outbound(call)).await?
         }
     };
     reply::frame(&mut answer, &method);
     Ok(answer)
 }
 
-async fn ask(line: &Line, call: HostCall, host: &str, method: &Method) -> Result<Answer, Error> {
-    match line.call(call).await {
-        Ok(HostReply::Outbound(response)) => Ok(reply::pass_on(response, method)),
+fn render(line: &Line, result: HostResult, host: &str, method: &Method) -> Result<Answer, Error> {
+    match result {
+        Ok(HostReply::Outbound(response) | HostReply::Early(response)) => {
+            Ok(reply::pass_on(response, method))
+        }
         Ok(HostReply::Service { reply, valid_until }) => {
             Ok(reply::render(reply.fenced(valid_until, line.now()), method))
         }
@@ -130,21 +163,24 @@ async fn ask(line: &Line, call: HostCall, host: &str, method: &Method) -> Result
     }
 }
 
-/// Trailers are dropped.
-async fn collect(head: &Parts, mut frames: Body) -> Result<Request, Error> {
+async fn collect(line: &Line, head: &Parts, mut frames: Body) -> Result<Request, Error> {
     if head.method == Method::CONNECT || head.method.as_str().len() > HEADER_BYTES_MAX {
         return Err(Error::HttpRequestMethodInvalid);
     }
     let too_large = |_| Error::HttpRequestHeaderSectionSize(Some(HEADER_BYTES_MAX as u32));
     headers::check_size(head).map_err(too_large)?;
     let authority = head.uri.authority().ok_or(Error::HttpRequestUriInvalid)?.to_string();
+    if authority.contains('@') {
+        line.remark("denied: a request's URL may hold no user or password");
+        return Err(Error::HttpRequestDenied);
+    }
     let target = head.uri.path_and_query().map_or("/", |it| it.as_str());
     let target = format!("{}{target}", if target.starts_with('/') { "" } else { "/" });
 
     // In pieces, because the spare room of a growing buffer would count toward the memory limit.
     let (mut pieces, mut bytes) = (Vec::new(), 0);
     while let Some(frame) = frames.frame().await {
-        let data = frame?.into_data().unwrap_or_default();
+        let data = line.data_of(frame?);
         bytes += data.len();
         if bytes > BODY_BYTES_MAX {
             return Err(Error::HttpRequestBodySize(Some(BODY_BYTES_MAX as u64)));
@@ -171,6 +207,8 @@ fn from_network(failure: NetworkFailure) -> Error {
         NetworkFailure::Certificate => Error::TlsCertificateError,
         NetworkFailure::Tls => Error::TlsProtocolError,
         NetworkFailure::ClosedAtOnce => Error::ConnectionTerminated,
+        NetworkFailure::RequestTimeout => Error::ConnectionWriteTimeout,
+        NetworkFailure::RequestCut => Error::HttpProtocolError,
         NetworkFailure::ResponseCoded => Error::HttpResponseTransferCoding(None),
         NetworkFailure::ResponseHeadTooLarge => {
             Error::HttpResponseHeaderSectionSize(Some(HEADER_BYTES_MAX as u32))
@@ -194,9 +232,31 @@ fn may_have_been_sent(code: &ErrorCode) -> bool {
     )
 }
 
-/// Replaces the `send` of 0.3, and the drop of a request. Wasmtime's own tell a request's maker that
-/// it was transmitted, whatever became of it.
+/// The `handle` of 0.2. Wasmtime's own refuses a request with no path, and one with no body that has
+/// another request's `content-length`.
+pub(super) fn handle(
+    state: &mut State,
+    (request, options): (Resource<OutgoingRequest>, Option<Resource<p2::RequestOptions>>),
+) -> wasmtime::Result<Result<Resource<FutureIncomingResponse>, p2::ErrorCode>> {
+    let OutgoingRequest { path_with_query, headers, body, .. } = state.table.get_mut(&request)?;
+    path_with_query.get_or_insert_with(|| "/".into());
+    if body.is_none() && headers.contains_key(CONTENT_LENGTH) {
+        let mut kept = HeaderMap::from(std::mem::take(headers));
+        kept.remove(CONTENT_LENGTH);
+        let kept = FieldMap::new_immutable(&mut state.hooks, kept);
+        state.table.get_mut(&request)?.headers = kept;
+    }
+    match outgoing_handler::Host::handle(&mut state.http(), request, options) {
+        Ok(response) => Ok(Ok(response)),
+        Err(error) => error.downcast().map(Err),
+    }
+}
+
+/// Replaces [`handle`], the `send` of 0.3, and the drop of a 0.3 request. Wasmtime's last two tell a
+/// request's maker that it was transmitted, whatever became of it.
 pub(super) fn link(linker: &mut Linker<State>) -> wasmtime::Result<()> {
+    let mut handler = linker.instance("wasi:http/outgoing-handler@0.2.12")?;
+    handler.func_wrap("handle", |mut store, it| Ok((handle(store.data_mut(), it)?,)))?;
     if linker.engine().get_concurrency_support() {
         client::add_to_linker::<State, Client>(linker.allow_shadowing(true), State::http)?;
         let request = ResourceType::host::<p3::Request>();
@@ -225,15 +285,20 @@ impl client::HostWithStore<State> for Client {
         store: &Accessor<State, Self>,
         request: Resource<p3::Request>,
     ) -> Result<Resource<p3::Response>, SendError> {
-        let (fail, failure) = oneshot::channel::<ErrorCode>();
-        let transmission = async { failure.await.map_or(Ok(()), |code| Err(code.into())) };
+        let (report, reported) = oneshot::channel::<Result<(), ErrorCode>>();
+        let called_off = || Err(Error::InternalError(Some("the request was called off".into())));
+        let transmission =
+            async move { reported.await.map_or_else(|_| called_off(), |it| Ok(it?)) };
+        let (early, mut was_early) = oneshot::channel();
         let sending = async {
             // Wasmtime reports on a copy of the request, to nobody.
             let copy = store.with(|mut store| -> Result<_, SendError> {
-                let request = store.get().table.delete(request).map_err(SendError::trap)?;
+                let mut request = store.get().table.delete(request).map_err(SendError::trap)?;
+                request.path_with_query.get_or_insert(PathAndQuery::from_static("/"));
                 let (request, options) = request.into_http(&mut store, transmission)?;
                 let (mut copy, _transmission) = p3::Request::from_http(store.get().hooks, request);
                 copy.options = options;
+                store.data_mut().hooks.early = Some(early);
                 store.get().table.push(copy).map_err(SendError::trap)
             })?;
             let store = store.with_getter::<WasiHttp>(State::http);
@@ -241,9 +306,9 @@ impl client::HostWithStore<State> for Client {
         };
         let result = sending.await;
         let code = result.as_ref().err().and_then(SendError::downcast_ref);
-        if let Some(code) = code.filter(|code| !may_have_been_sent(code)) {
-            let _nobody_asks = fail.send(code.clone());
-        }
+        let code = code.filter(|code| !may_have_been_sent(code)).cloned();
+        let code = code.or(was_early.try_recv().ok().map(|()| ErrorCode::HttpProtocolError));
+        let _nobody_asks = report.send(code.map_or(Ok(()), Err));
         result
     }
 }

@@ -4,22 +4,12 @@
 //! deadline no longer holds, and the service's own limits do.
 
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::task::Poll;
 
 use torpor_model::{Code, Instant, Problem, Span};
 
 use super::Machine;
 use super::exchange::Answer;
-use super::line::Line;
-
-pub(crate) struct Sequel(pub(super) Arc<Line>);
-
-impl Sequel {
-    pub fn cut_short(&self, cause: &Problem) {
-        self.0.remark(format_args!("stopped after its response: {cause}"));
-    }
-}
 
 /// Ends when a guest's time is up. Poll it after each of the guest's turns, as only they give an answer.
 pub(super) async fn time_up(

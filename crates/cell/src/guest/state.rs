@@ -28,7 +28,7 @@ pub(crate) struct State {
     pub(super) table: ResourceTable,
     wasi: WasiCtx,
     http: WasiHttpCtx,
-    hooks: Outgoing,
+    pub(super) hooks: Outgoing,
     pub(super) line: Arc<Line>,
     pub(super) limiter: Limiter,
     pub(super) filling: Filling,
@@ -51,7 +51,7 @@ impl State {
             clocks,
             table: ResourceTable::new(),
             http: WasiHttpCtx::new(),
-            hooks: Outgoing(line.clone()),
+            hooks: Outgoing::new(line.clone()),
             line,
             limiter,
             filling: Filling::default(),
@@ -70,6 +70,13 @@ impl State {
         }
         machine.arm(&mut store);
         store
+    }
+}
+
+impl State {
+    /// The guest's turn is ending in the middle of its code.
+    pub(crate) fn preempt(&self) {
+        self.line.answer.preempt();
     }
 }
 

@@ -21,7 +21,7 @@ use super::machine::RealMachine;
 use super::process::Settings;
 use super::{Report, Switchboard};
 use crate::clock::Stopwatch;
-use crate::guest::{self, Budget, Handler, Machine, Sequel};
+use crate::guest::{self, Budget, Handler, Machine};
 use crate::now;
 
 pub(super) struct Calls {
@@ -39,8 +39,8 @@ struct Host {
     code: CodeCache,
     machine: Arc<RealMachine>,
     budget: Budget,
-    /// Left by a call that goes on, in the turn that completed its response. With the time of its wake.
-    response: Mutex<Option<(Response, Sequel, Option<Duration>)>>,
+    /// Left by a call that goes on, once its response is complete. With the time of its wake.
+    response: Mutex<Option<(Response, Option<Duration>)>>,
 }
 
 struct Started {
@@ -51,8 +51,6 @@ struct Started {
     waited: Duration,
     since: Instant,
     cpu: Duration,
-    /// Once it has responded.
-    sequel: Option<Sequel>,
 }
 
 impl Started {
@@ -120,6 +118,10 @@ impl Calls {
         self.host.machine.rest();
     }
 
+    pub fn responses(&mut self) -> impl Iterator<Item = Report> {
+        self.reports.extract_if(.., |report| matches!(report, Report::Responded(_)))
+    }
+
     pub fn reports(&mut self) -> impl Iterator<Item = Report> {
         self.reports.drain(..)
     }
@@ -161,7 +163,6 @@ impl Calls {
                 waited: start - arrived,
                 since: start,
                 cpu: Duration::ZERO,
-                sequel: None,
             };
             self.started.insert(id, started);
         }
@@ -176,30 +177,15 @@ impl Calls {
             Poll::Ready((ending, wake)) => self.end_started(id, ending, wake, end),
             Poll::Pending => self.report_response(id, end),
         }
-        while let Some(victim) = self.host.budget.victim() {
-            self.evict(victim, end);
-        }
         end
     }
 
     fn report_response(&mut self, id: ActivationId, now: Instant) {
         let left = self.host.response.lock().expect("a panic ends the host").take();
-        let Some((response, sequel, wake)) = left else { return };
-        let started = self.started.get_mut(&id).expect("it has had a turn");
-        started.sequel = Some(sequel);
+        let Some((response, wake)) = left else { return };
+        let started = &self.started[&id];
         let (waited, run) = (started.waited, started.run(wake, now));
         self.reports.push(Report::Responded(Responded { id, response, waited, wake, run }));
-    }
-
-    fn evict(&mut self, id: ActivationId, now: Instant) {
-        let ending = match &self.started[&id].sequel {
-            None => Ending::Failed(guest::host_is_short()),
-            Some(sequel) => {
-                sequel.cut_short(&guest::host_is_short());
-                Ending::AfterResponse
-            }
-        };
-        self.end_started(id, ending, None, now);
     }
 
     fn end_waiting(&mut self, id: ActivationId, ending: Ending) {
@@ -247,8 +233,8 @@ async fn call(
             (Box::pin(wake(&host, &activation, &mut unwanted)).await, Some(now() - start))
         }
     };
-    let respond = |response, sequel| {
-        *host.response.lock().expect("a panic ends the host") = Some((response, sequel, wake));
+    let respond = |response| {
+        *host.response.lock().expect("a panic ends the host") = Some((response, wake));
     };
     let ending = match handler {
         Err(ending) => ending,

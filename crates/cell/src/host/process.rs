@@ -69,12 +69,13 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
                 busy = true;
             }
             Some(message) = from_guests.recv(), if may_run => switchboard.forward(message, &mut wire),
+            () = switchboard.any_abandoned(), if may_run => switchboard.forward_all(&mut from_guests, &mut wire),
             () = pause(&calls, busy, may_run) => {
                 busy = calls.give_turns(now() + BATCH, may_run);
-                // The node drops what a guest says once its call has finished.
-                while let Ok(message) = from_guests.try_recv() {
-                    switchboard.forward(message, &mut wire);
-                }
+                // A response frees the host calls of its turn from the client's deadline, so it goes
+                // before them. The node drops what a guest says once its call has finished.
+                calls.responses().for_each(|report| wire.queue(&report));
+                switchboard.forward_all(&mut from_guests, &mut wire);
                 calls.reports().for_each(|report| wire.queue(&report));
                 wire.send_now();
                 if busy {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Deserializer, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use torpor_model::activation::ActivationId;
 use torpor_model::host_call::{FromGuest, HostCall, HostCallId, HostResult};
 
@@ -24,6 +24,22 @@ pub(crate) struct Switchboard {
     to_node: mpsc::Sender<FromGuest>,
     /// Bounded by the permits.
     waiting: Mutex<BTreeMap<HostCallId, Waiting>>,
+    /// Those of `waiting` that their guests have dropped, and that the node has yet to hear of.
+    abandoned: Mutex<Vec<HostCallId>>,
+    any_abandoned: Notify,
+}
+
+/// Tells the node if a guest stops waiting before it has its answer.
+struct Wait<'a>(&'a Switchboard, HostCallId);
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        let Wait(switchboard, id) = *self;
+        if switchboard.waiting().contains_key(&id) {
+            heap::weigh(|| switchboard.abandoned.lock().expect("a panic ends the host").push(id));
+            switchboard.any_abandoned.notify_one();
+        }
+    }
 }
 
 struct Waiting {
@@ -49,7 +65,8 @@ impl<'de> Deserialize<'de> for Answer {
 impl Switchboard {
     pub fn new() -> (Switchboard, mpsc::Receiver<FromGuest>) {
         let (to_node, from_guests) = mpsc::channel(MESSAGES_MAX);
-        (Switchboard { to_node, waiting: Mutex::default() }, from_guests)
+        let (waiting, abandoned, any_abandoned) = Default::default();
+        (Switchboard { to_node, waiting, abandoned, any_abandoned }, from_guests)
     }
 
     /// None once the activation has ended, which closes the permit's semaphore.
@@ -70,6 +87,7 @@ impl Switchboard {
             self.waiting().insert(id, Waiting { answer, _permit: permit, holding, sent_bytes: 0 });
             room.send(FromGuest::Call(id, call));
         });
+        let _wait = Wait(self, id);
         answered.await.ok()
     }
 
@@ -88,6 +106,24 @@ impl Switchboard {
             && let Some(waiting) = self.waiting().get_mut(&id)
         {
             waiting.sent_bytes = -bytes;
+        }
+    }
+
+    pub(super) async fn any_abandoned(&self) {
+        self.any_abandoned.notified().await;
+    }
+
+    /// Forwards all that guests have said, in its order.
+    pub(super) fn forward_all(
+        &self,
+        from_guests: &mut mpsc::Receiver<FromGuest>,
+        wire: &mut Rings,
+    ) {
+        while let Ok(message) = from_guests.try_recv() {
+            self.forward(message, wire);
+        }
+        for id in self.abandoned.lock().expect("a panic ends the host").drain(..) {
+            wire.queue(&Report::Guest(FromGuest::Abandoned(id)));
         }
     }
 

@@ -117,14 +117,11 @@ async fn a_trap_or_a_limit_is_logged_and_leaves_the_response_alone() {
 }
 
 #[tokio::test]
-async fn a_guest_that_makes_room_for_another_tenant_is_told_so() {
-    let mut node = Node::start_with(&[TOUR], |config| config.memory_bytes_max = 16 << 20).await;
-    let mut hog = get_as("hog", TOUR, LONG_SLEEP);
-    hog.request.body = vec![0; 13 << 20].into();
-    let story = Story::until_response(&mut node, hog).await;
-    node.run(get(TOUR, "/spin"));
-    let Story { ending, log, .. } = story.finish(&mut node).await;
-    assert!(ending == Some(Ending::AfterResponse) && log.contains("host is short"), "{log}");
+async fn trailers_that_are_dropped_are_logged() {
+    for (mut node, guest) in paths().await {
+        let Story { log, .. } = Story::whole(&mut node, get(guest, "/with-trailers")).await;
+        assert!(log.starts_with("dropped the trailers"), "{log}");
+    }
 }
 
 #[tokio::test]

@@ -46,6 +46,20 @@ pub async fn both_ways(guest: &'static [u8], calls: Vec<Activation>) -> Vec<(End
     direct.into_iter().zip(whole.join().unwrap()).collect()
 }
 
+pub async fn log_of(node: &mut Node, call: Activation) -> String {
+    node.run(call);
+    let mut log = String::new();
+    loop {
+        match node.events.recv().await.unwrap() {
+            HostEvent::Guest(_, FromGuest::Output(it)) => {
+                log.extend(it.lines.into_iter().map(|it| it.1))
+            }
+            HostEvent::Finished(..) => return log,
+            _ => {}
+        }
+    }
+}
+
 fn tour() -> Activation {
     let mut call = get(TOUR, "/tour?q=1");
     call.variables.insert("name".into(), "é".into());
@@ -70,7 +84,15 @@ async fn every_import_gives_what_it_gives_a_component() {
     }
     let Response { status, body, .. } = response(endings[0].0.clone());
     assert!(status == 201 && body.starts_with(b"6789environment::"), "{body:?}");
-    assert_failed(endings[3].0.clone(), Code::GuestTrapped, "Some(18446744073709551614)");
+    for (index, payload) in
+        ["65000", "200", "18446744073709551614", "4294967294"].iter().enumerate()
+    {
+        let log = log_of(&mut warm_node(TOUR).await, get(TOUR, &format!("/error/{index}"))).await;
+        assert!(
+            log.contains(&format!("Some({payload})")) && (index == 2 || log.contains('é')),
+            "{log}"
+        );
+    }
 }
 
 #[tokio::test]

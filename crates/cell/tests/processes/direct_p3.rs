@@ -7,7 +7,7 @@ use torpor_model::activation::{Activation, Ending};
 use torpor_model::{Code, Span};
 use wasmtime::{Engine, Precompiled};
 
-use crate::direct::{both_ways, warm_node};
+use crate::direct::{both_ways, log_of, warm_node};
 use crate::fixture::*;
 
 pub const TOUR: &[u8] = include_bytes!("../../../../guests/tour_p3.wasm");
@@ -45,6 +45,19 @@ async fn a_body_comes_back_whole_however_the_guest_moves_it() {
     let bodies: [&[u8]; 3] = [b"", b"small", &large];
     let calls: [_; 9] = std::array::from_fn(|it| post(targets[it / 3], bodies[it % 3]));
     for (ending, body) in alike(calls).await.into_iter().zip(bodies.iter().cycle()) {
+        assert!(response(ending).body == body);
+    }
+}
+
+#[tokio::test]
+async fn the_trailers_come_without_a_read_of_the_bodys_end() {
+    let bodies: [&[u8]; 3] = [b"", b"small", &[7; 300_000]];
+    let calls = bodies.map(|body| {
+        let mut call = post(&format!("/read-exactly/{}", body.len()), body);
+        call.lease.deadline = now() + PATIENCE / 2;
+        call
+    });
+    for (ending, body) in alike(calls).await.into_iter().zip(bodies) {
         assert!(response(ending).body == body);
     }
 }
@@ -102,7 +115,9 @@ async fn a_response_is_held_to_its_limit_and_its_own_headers() {
     assert_failed(short, Code::GuestTrapped, "content-length of 5");
     assert_failed(long, Code::GuestTrapped, "content-length of 3");
     assert_failed(abandoned, Code::GuestTrapped, "mid-body");
-    assert_failed(error, Code::GuestTrapped, "Some(18446744073709551614)");
+    assert_failed(error, Code::GuestTrapped, "HttpResponseBodySize");
+    let log = log_of(&mut warm_node(TOUR).await, get(TOUR, "/error")).await;
+    assert!(log.contains("Some(18446744073709551614)"), "{log}");
 }
 
 #[tokio::test]

@@ -6,16 +6,16 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, HOST};
 use http::{HeaderValue, Method};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
+use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_messages::headers;
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::Origin;
-use torpor_model::host_call::{HostFailure, NetworkFailure, Outbound};
+use torpor_model::host_call::{HostFailure, HostReply, NetworkFailure, Outbound};
 use torpor_model::limits::{BODY_BYTES_MAX, HEADERS_MAX};
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
@@ -54,49 +54,73 @@ impl Client {
         tenant: Name,
         outbound: Outbound,
         valid_until: Instant,
-    ) -> Failed<Option<Response>> {
-        let claim = |shares: &Shares, units, what| {
-            shares.try_claim(Some(tenant.clone()), units).ok_or_else(|| no_room_for(what))
-        };
-        let _request = claim(&self.requests, 1, "outbound requests")?;
+    ) -> Failed<Option<HostReply>> {
+        let claim = self.requests.try_claim(Some(tenant.clone()), 1);
+        let _request = claim.ok_or_else(|| no_room_for("outbound requests"))?;
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
         let place = (tenant.clone(), origin.ok_or_else(malformed)?);
-        let bytes = outbound.request.target.len() + outbound.request.body.len();
-        let mut request = to_http(outbound.request).ok_or_else(malformed)?;
-        let _sent =
-            claim(&self.bytes, bytes + headers::size(request.headers()), "outbound bodies")?;
+        let (mut request, mut sent) = (outbound.request, self.bytes.open(Some(tenant.clone())));
+        let body = std::mem::take(&mut request.body);
+        let head = to_head(request, body.len()).ok_or_else(malformed)?;
+        let bytes = size(&head) + body.len();
+        if !sent.try_raise(bytes) {
+            return Err(no_room_for("outbound bodies").into());
+        }
+        // The claim ends once the body is written, which leaves its room to the answer.
+        let mut request = head.map(|()| Full::new(tie(body, sent)));
 
-        let (mut connection, head) = loop {
+        let (mut connection, head, whole_at, first_byte_by) = loop {
             let connecting = self.connection(&place);
+            let connected_by = after(outbound.connect_timeout);
             let mut connection =
-                within(outbound.connect_timeout, NetworkFailure::ConnectTimeout, connecting)
-                    .await??;
+                by(connected_by, NetworkFailure::ConnectTimeout, connecting).await??;
             if now() >= valid_until {
                 self.keep(place, connection);
                 return Ok(None);
             }
+            let whole_at = *connection.written.borrow() + bytes as u64;
+            let first_byte_by = after(outbound.first_byte_timeout);
             let head = connection.sender.try_send_request(request);
-            match within(outbound.first_byte_timeout, NetworkFailure::ResponseTimeout, head).await?
-            {
-                Ok(head) => break (connection, head),
+            let head = by(first_byte_by, NetworkFailure::ResponseTimeout, head).await;
+            let is_whole = *connection.written.borrow() >= whole_at;
+            let failure = match head {
+                Ok(Ok(head)) => break (connection, head, whole_at, first_byte_by),
                 // Hyper gives a request back only if it has written none of it.
-                Err(mut error) => match error.take_message() {
-                    Some(unsent) if connection.has_answered => request = unsent,
-                    Some(_) => return Err(NetworkFailure::ClosedAtOnce.into()),
-                    None if error.error().is_parse_too_large() => {
-                        return Err(NetworkFailure::ResponseHeadTooLarge.into());
+                Ok(Err(mut error)) => match error.take_message() {
+                    Some(unsent) if connection.has_answered => {
+                        request = unsent;
+                        continue;
                     }
-                    None => return Err(NetworkFailure::ResponseIncomplete.into()),
+                    Some(_) => NetworkFailure::ClosedAtOnce,
+                    None if !is_whole => NetworkFailure::RequestCut,
+                    None if error.error().is_parse_too_large() => {
+                        NetworkFailure::ResponseHeadTooLarge
+                    }
+                    None => NetworkFailure::ResponseIncomplete,
                 },
-            }
+                Err(_) if !is_whole => NetworkFailure::RequestTimeout,
+                Err(timeout) => timeout,
+            };
+            return Err(failure.into());
         };
         connection.has_answered = true;
         connection.expiry = now() + reusable_for(head.headers(), connection.round_trip);
-        let received = self.bytes.open(Some(tenant));
-        let response = collect(head, received, outbound.between_bytes_timeout).await?;
+        let (is_success, received) = (head.status().is_success(), self.bytes.open(Some(tenant)));
+        let response = collect(head, received, first_byte_by, outbound.between_bytes_timeout).await;
+        // A server may accept a request by its head, and read the body afterwards.
+        if is_success && response.is_ok() {
+            let written = connection.written.wait_for(|written| *written >= whole_at);
+            let written = by(first_byte_by, NetworkFailure::RequestTimeout, written).await?;
+            written.or(Err(NetworkFailure::RequestCut))?;
+        }
+        if *connection.written.borrow() < whole_at {
+            let response = response.or(Err(NetworkFailure::RequestCut))?;
+            return Ok(Some(HostReply::Early(response)));
+        }
+        let response = response?;
         self.keep(place, connection);
-        Ok(Some(response))
+        Ok(Some(HostReply::Outbound(response)))
     }
 
     fn keep(&self, place: Place, connection: Connection) {
@@ -105,7 +129,6 @@ impl Client {
     }
 
     async fn connection(&self, place: &Place) -> Result<Connection, NetworkFailure> {
-        /// A server that answered before it had read a request's body may never read the rest.
         const READY_WAIT: Duration = Duration::from_millis(5);
         loop {
             let Some(mut kept) = self.idle().take(place, now()) else { break };
@@ -118,12 +141,12 @@ impl Client {
 }
 
 /// A cell host has parsed all of this already. One that lies must still not reach past its grant.
-fn to_http(mut request: Request) -> Option<http::Request<Full<Bytes>>> {
+fn to_head(mut request: Request, body_bytes: usize) -> Option<http::Request<()>> {
     let method = request.method.parse().ok().filter(|method| method != Method::CONNECT)?;
     let target: http::uri::PathAndQuery = request.target.parse().ok()?;
     let mut builder = http::Request::builder().uri(target).header(HOST, &request.authority);
-    if [Method::POST, Method::PUT, Method::PATCH].contains(&method) || !request.body.is_empty() {
-        builder = builder.header(CONTENT_LENGTH, request.body.len());
+    if [Method::POST, Method::PUT, Method::PATCH].contains(&method) || body_bytes > 0 {
+        builder = builder.header(CONTENT_LENGTH, body_bytes);
     }
     headers::strip(&mut request.headers);
     if request.headers.len() > HEADERS_MAX {
@@ -133,13 +156,20 @@ fn to_http(mut request: Request) -> Option<http::Request<Full<Bytes>>> {
         let lower = http::HeaderName::from_lowercase(name.as_bytes()).ok()?;
         builder = builder.header(lower, HeaderValue::from_maybe_shared(value).ok()?);
     }
-    builder.method::<Method>(method).body(Full::new(request.body)).ok()
+    builder.method::<Method>(method).body(()).ok()
+}
+
+/// As it is sent.
+fn size(head: &http::Request<()>) -> usize {
+    let line = format!("{} {} HTTP/1.1\r\n", head.method(), head.uri());
+    line.len() + headers::size(head.headers()) + "\r\n".len()
 }
 
 /// Trailers are dropped.
 async fn collect(
     response: http::Response<Incoming>,
     mut claim: Claim,
+    first_byte_by: Option<Deadline>,
     pause_max: Option<Duration>,
 ) -> Failed<Response> {
     let (head, mut frames) = response.into_parts();
@@ -160,7 +190,8 @@ async fn collect(
                 Problem { executed: Executed::Yes, ..no_room_for("outbound bodies") }.into()
             );
         }
-        let frame = within(pause_max, NetworkFailure::ResponseTimeout, frames.frame()).await?;
+        let frame_by = if body.is_empty() { first_byte_by } else { after(pause_max) };
+        let frame = by(frame_by, NetworkFailure::ResponseTimeout, frames.frame()).await?;
         let Some(frame) = frame else { break };
         let frame = frame.or(Err(NetworkFailure::ResponseIncomplete))?;
         body.extend_from_slice(&frame.into_data().unwrap_or_default());
@@ -170,13 +201,17 @@ async fn collect(
     Ok(Response { status: head.status.into(), headers, body: tie(body, claim) })
 }
 
-async fn within<T>(
-    limit: Option<Duration>,
+fn after(limit: Option<Duration>) -> Option<Deadline> {
+    Deadline::now().checked_add(limit?)
+}
+
+async fn by<T>(
+    limit: Option<Deadline>,
     failure: NetworkFailure,
     work: impl Future<Output = T>,
 ) -> Result<T, NetworkFailure> {
     match limit {
-        Some(limit) => tokio::time::timeout(limit, work).await.or(Err(failure)),
+        Some(limit) => tokio::time::timeout_at(limit, work).await.or(Err(failure)),
         None => Ok(work.await),
     }
 }

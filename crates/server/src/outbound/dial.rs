@@ -13,11 +13,13 @@ use http_body_util::Full;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use ipnet::IpNet;
+use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
 use torpor_cell::now;
@@ -29,6 +31,7 @@ use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{Instant, Name};
 
 use super::idle::IDLE_TIME_MAX;
+use super::written::Counting;
 use super::{OutboundConfig, addresses};
 use crate::shares::Shares;
 
@@ -46,6 +49,8 @@ pub(super) struct Connection {
     /// When it is no longer to be taken from the idle ones.
     pub expiry: Instant,
     pub has_answered: bool,
+    /// The bytes that it has sent in all.
+    pub written: watch::Receiver<u64>,
     task: AbortHandle,
 }
 
@@ -74,10 +79,12 @@ impl Dialer {
         }
         #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls = ClientConfig::builder_with_provider(provider)
+        let mut tls = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
+        // Sessions are kept by the server's name alone, so one tenant would resume another's.
+        tls.resumption = Resumption::disabled();
         let (opened, lookups) = (config.allowed_networks.clone(), Shares::new(LOOKUPS_MAX));
         Ok(Dialer { opened, tls: Arc::new(tls).into(), lookups })
     }
@@ -144,10 +151,18 @@ async fn speak_http(
     // The size of the buffer alone is no exact limit: one read may pass it.
     builder.max_buf_size(HEADER_BYTES_MAX).max_header_size(HEADER_BYTES_MAX);
     builder.max_headers(HEADERS_PARSED_MAX);
+    let (stream, written) = Counting::new(stream);
     let handshake = builder.handshake(TokioIo::new(stream));
     let (sender, connection) = handshake.await.or(Err(NetworkFailure::ConnectionRefused))?;
     let task = tokio::spawn(connection).abort_handle();
-    Ok(Connection { sender, round_trip, expiry: now() + IDLE_TIME_MAX, has_answered: false, task })
+    Ok(Connection {
+        sender,
+        round_trip,
+        expiry: now() + IDLE_TIME_MAX,
+        has_answered: false,
+        written,
+        task,
+    })
 }
 
 fn tls_failure(error: io::Error) -> NetworkFailure {

@@ -6,6 +6,7 @@ mod addresses;
 mod client;
 mod dial;
 mod idle;
+mod written;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use torpor_core::event::Event;
-use torpor_model::host_call::{self, HostCallId, HostReply};
+use torpor_model::host_call::{self, HostCallId};
 use torpor_model::{Instant, Name};
 
 use self::client::Client;
@@ -86,7 +87,7 @@ impl Outbound {
         let mut tasks = self.shared.tasks();
         let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {
             let event = match shared.client.send(tenant, outbound, valid_until).await.transpose() {
-                Some(result) => Event::Outbound { id, result: result.map(HostReply::Outbound) },
+                Some(result) => Event::Outbound { id, result },
                 None => Event::OutboundFenced(id),
             };
             shared.tasks().remove(&id);

@@ -17,14 +17,14 @@ use wasmtime_wasi::p2::bindings::io::{error, poll, streams};
 use wasmtime_wasi::p2::bindings::random::{insecure, insecure_seed, random};
 use wasmtime_wasi::random::WasiRandomView;
 use wasmtime_wasi_http::WasiHttpView;
-use wasmtime_wasi_http::p2::bindings::http::{outgoing_handler, types};
+use wasmtime_wasi_http::p2::bindings::http::types;
 use wasmtime_wasi_http::p2::{HeaderResult, HttpResult};
 
 use super::Exports;
 use super::abi::Value;
 use super::provider::{Outcome, Provider};
-use crate::guest::State;
 use crate::guest::exchange::open_body;
+use crate::guest::{State, outgoing};
 
 /// `$view` leads from the state to what implements the trait. `async` marks functions that wait.
 macro_rules! provide {
@@ -129,7 +129,6 @@ fn provide_io(to: &mut Provider) -> Result<()> {
 
 fn provide_http(to: &mut Provider) -> Result<()> {
     provide! { to, State::http;
-        "wasi:http/outgoing-handler" outgoing_handler::Host { handle(request, options) }
         "wasi:http/types" types::Host { http_error_code(error) }
         "wasi:http/types.fields" types::HostFields {
             new() from_list(entries) get(this, name) has(this, name) set(this, name, values)
@@ -172,6 +171,7 @@ fn provide_http(to: &mut Provider) -> Result<()> {
             subscribe(this) get(this) drop(this)
         }
     }
+    to.prompt(("wasi:http/outgoing-handler", "handle"), outgoing::handle)?;
     to.prompt(("wasi:http/types.outgoing-response", "body"), open_body)
 }
 

@@ -1,11 +1,18 @@
 //! Where a complete response lies until it leaves the host.
 //!
-//! It leaves once: at the end of the turn that completed it if the guest goes on, and otherwise
-//! with the call's ending.
+//! It leaves once: at the end of a turn if the guest goes on, and otherwise with the call's ending.
+//! The [JavaScript engine](crate::guest::javascript) can still disown it until then.
 
+use std::mem;
 use std::sync::{Mutex, MutexGuard};
 
 use torpor_model::call::Response;
+
+use crate::guest::javascript::GaveUp;
+
+/// The engine disowns a 0.2 response a few microseconds after it has finished it. So one that is found
+/// complete when a slice ends stays for this many more, unless the guest waits sooner.
+const SLICES_HELD: u8 = 2;
 
 #[derive(Default)]
 pub(in crate::guest) struct Answer(Mutex<Slot>);
@@ -15,6 +22,11 @@ struct Slot {
     /// From when a 0.2 guest opens a response's body until the response leaves.
     is_open: bool,
     is_given: bool,
+    is_disowned: bool,
+    /// The guest has said that it stopped, and has not shown otherwise since.
+    has_stopped: bool,
+    is_preempted: bool,
+    slices_held: u8,
     unsent: Option<Response>,
 }
 
@@ -27,21 +39,77 @@ impl Answer {
         self.slot().is_open
     }
 
-    pub fn give(&self, response: Response) {
+    pub fn give(&self, response: Response) -> Result<(), GaveUp> {
         let mut slot = self.slot();
-        (slot.is_given, slot.unsent) = (true, Some(response));
+        if slot.has_stopped {
+            return Err(GaveUp::Stopped);
+        }
+        if !slot.is_disowned {
+            (slot.is_given, slot.unsent) = (true, Some(response));
+        }
+        Ok(())
     }
 
     pub fn is_given(&self) -> bool {
         self.slot().is_given
     }
 
-    pub fn take(&self) -> Option<Response> {
+    /// Does nothing to a response that has left.
+    pub fn disown(&self) {
         let mut slot = self.slot();
-        slot.unsent.take().inspect(|_| slot.is_open = false)
+        if slot.is_open {
+            (slot.is_disowned, slot.is_given, slot.unsent) = (true, false, None);
+        }
+    }
+
+    /// While it has, a body that it finishes is not whole.
+    pub fn set_stopped(&self, has_stopped: bool) {
+        self.slot().has_stopped = has_stopped;
+    }
+
+    pub fn preempt(&self) {
+        self.slot().is_preempted = true;
+    }
+
+    /// The response, if it is to leave now.
+    pub fn end_turn(&self) -> Option<Response> {
+        let mut slot = self.slot();
+        if !mem::take(&mut slot.is_preempted) {
+            slot.has_stopped = false;
+        } else if slot.is_open && slot.unsent.is_some() && slot.slices_held < SLICES_HELD {
+            slot.slices_held += 1;
+            return None;
+        }
+        slot.take()
+    }
+
+    pub fn take(&self) -> Option<Response> {
+        self.slot().take()
     }
 
     fn slot(&self) -> MutexGuard<'_, Slot> {
         self.0.lock().expect("a panic ends the host")
+    }
+}
+
+impl Slot {
+    fn take(&mut self) -> Option<Response> {
+        self.unsent.take().inspect(|_| self.is_open = false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_can_be_disowned_after_a_slice_has_ended() {
+        let answer = Answer::default();
+        answer.open();
+        answer.give(Response { status: 200, headers: Vec::new(), body: "half".into() }).unwrap();
+        answer.preempt();
+        assert_eq!(answer.end_turn(), None);
+        answer.disown();
+        assert_eq!((answer.end_turn(), answer.take()), (None, None));
     }
 }

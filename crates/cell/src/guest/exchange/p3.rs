@@ -134,12 +134,15 @@ impl FutureConsumer<State> for Trailers {
     fn poll_consume(
         self: Pin<&mut Self>,
         _: &mut Context<'_>,
-        store: StoreContextMut<State>,
+        mut store: StoreContextMut<State>,
         mut source: Source<Self::Item>,
         _: bool,
     ) -> Poll<Result<()>> {
         let mut trailers = None;
-        source.read(store, &mut trailers)?;
+        source.read(&mut store, &mut trailers)?;
+        if let Some(Ok(Some(fields))) = &trailers {
+            store.data().line.drop_trailers(store.data().table.get(fields)?);
+        }
         self.0.changed.notify_one();
         let mut progress = self.0.progress();
         progress.is_abandoned = Some(!matches!(trailers, Some(Ok(_))));

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::time::ClockId;
 use torpor_model::Instant;
-use wasmtime::{Engine, Store};
+use wasmtime::{Engine, Store, UpdateDeadline};
 
 use self::reaper::Reaper;
 use super::Switchboard;
@@ -65,7 +65,10 @@ impl Machine for RealMachine {
 
     fn arm(&self, store: &mut Store<State>) {
         store.set_epoch_deadline(1);
-        store.epoch_deadline_async_yield_and_update(1);
+        store.epoch_deadline_callback(|store| {
+            store.data().preempt();
+            Ok(UpdateDeadline::Yield(1))
+        });
     }
 
     fn charge(&self, step: &mut dyn FnMut()) -> Duration {

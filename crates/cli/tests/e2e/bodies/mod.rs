@@ -1,8 +1,9 @@
 //! A client gets a guest's body whole, or a failure, from every toolchain.
 
 mod after_response;
+mod javascript;
 
-use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, wait_until};
+use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, wait_until};
 
 const PLAIN_JS: &str = "guests/target/large/plain.wasm";
 
@@ -41,35 +42,6 @@ fn a_left_over_length_does_not_reach_the_client() {
         let answer = cluster.call(0, service, "/frame/301/13").send();
         assert_eq!((answer.status, answer.header("content-length")), (301, Some("0")));
         cluster.call(0, service, "/frame/301/13/short").send().problem(502, "guest_trapped");
-    }
-}
-
-#[test]
-#[ignore = "needs the components that `guests/build.sh large` builds"]
-fn javascript_gives_a_whole_body_or_a_failure() {
-    let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
-    let call = |path: &str| cluster.call(0, "js", &format!("/{path}?{}", origin.url));
-    assert_eq!(call("whole").send().text(), "the first half");
-    assert_eq!(call("prints-the-warning").send().text(), "printed");
-    assert_eq!(call("redirects").send().status, 301);
-    for path in ["throws", "gives-text", "stalls", "timer-throws", "upload-throws"] {
-        call(path).send().problem(502, "guest_trapped");
-    }
-    wait_logged(&cluster, "js", r#"Exception: (new Error("as asked""#);
-    assert_eq!(call("proxies").post("passed on").send().text(), "passed on");
-    assert_eq!(origin.requests().len(), 1, "half an upload was sent");
-}
-
-/// The host knows a broken stream by the words of one engine, so users must get the one that is tested.
-#[test]
-fn the_javascript_template_and_examples_have_the_tested_engine() {
-    let engine = |folder: &str| {
-        let package = std::fs::read(repo(&format!("{folder}/package.json"))).unwrap();
-        let package: serde_json::Value = serde_json::from_slice(&package).unwrap();
-        package["devDependencies"]["@bytecodealliance/componentize-js"].as_str().unwrap().to_owned()
-    };
-    for folder in ["examples/hello-js", "examples/shortener/front"] {
-        assert_eq!(engine(folder), engine("guests/probe-js"), "{folder}");
     }
 }
 

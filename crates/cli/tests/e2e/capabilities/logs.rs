@@ -80,3 +80,17 @@ fn a_follower_sees_each_line_of_each_node_once_while_one_restarts() {
     }
     assert_eq!(Value::from_iter(seen().iter().map(|line| line["text"].clone())), json!(printed));
 }
+
+#[test]
+fn the_text_of_a_guests_error_goes_only_to_its_log_and_is_masked_there() {
+    let cluster = Cluster::start(1);
+    deploy_both(&cluster, "");
+    for (service, _) in GUESTS {
+        crate::secrets::set_secret(&cluster, &[service, "key"], r#"hunter"2\hunter3"#).ok();
+        let detail =
+            order(&cluster, service, "fail key").key("k").send().problem(502, "guest_trapped");
+        assert!(detail.ends_with("InternalError"), "{detail}");
+        let log = Value::from(lines(&cluster, service, 2)).to_string();
+        assert!(log.contains("cannot use [secret]") && !log.contains("hunter"), "{log}");
+    }
+}

@@ -1,10 +1,12 @@
 //! What guests can do once it is granted, and cannot do before. Each runs in WASI 0.2 and 0.3.
 
+mod abandoned;
 mod limits;
 mod logs;
 mod outbound;
 mod services;
 mod shortener;
+mod uploads;
 mod wall;
 
 use crate::harness::{Ask, Cluster};

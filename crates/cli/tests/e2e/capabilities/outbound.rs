@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::{GUESTS, TRACEPARENT, deploy_both, order, result};
-use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, wait_until};
+use crate::harness::{Ask, Cluster, OPEN_LOOPBACK, Origin, wait_until};
 
-fn granting(origins: &[&Origin]) -> Cluster {
+pub fn granting(origins: &[&Origin]) -> Cluster {
     let cluster = Cluster::start_with(1, &OPEN_LOOPBACK);
     let urls: Vec<_> = origins.iter().map(|origin| &origin.url).collect();
     deploy_both(&cluster, &format!("capabilities.allowed_outbound_hosts = {urls:?}"));
@@ -80,6 +80,56 @@ fn https_needs_a_certificate_that_the_node_trusts() {
         assert_eq!(fetch(&unknown.url), "error: ErrorCode::TlsCertificateError");
     }
     assert_eq!(unknown.requests(), [""; 0]);
+}
+
+#[test]
+fn a_server_may_have_only_tls_1_2() {
+    let origin = Origin::speaking("https", &rustls::version::TLS12);
+    let mut cluster = granting(&[&origin]);
+    origin.be_trusted_by(&mut cluster);
+    assert!(result(&cluster, "p2", &format!("fetch {}/\nold", origin.url)).ends_with("\n\nold"));
+}
+
+#[test]
+fn no_tenant_resumes_anothers_tls_session() {
+    let origin = Origin::start("https");
+    let mut cluster = granting(&[&origin]);
+    origin.be_trusted_by(&mut cluster);
+    cluster.cli(&["tenant", "create", "other"]).ok();
+    cluster.cli(&["deploy", "--tenant", "other"]).ok();
+    for tenant in ["default", "other"] {
+        let call = Ask::new(&cluster.file.nodes[0].calls, &format!("p3.{tenant}.localhost"), "/");
+        assert!(call.post(format!("fetch {}/", origin.url)).send().text().starts_with("200"));
+    }
+    assert_eq!((origin.connections_made(), origin.sessions_resumed()), (2, 0));
+}
+
+#[test]
+fn the_first_byte_timeout_lasts_until_the_body_begins() {
+    let origin = Origin::start("http");
+    let cluster = granting(&[&origin]);
+    for (service, _) in GUESTS {
+        let fetch = |rest| result(&cluster, service, &format!("fetch {}/{rest}", origin.url));
+        assert_eq!(fetch("late/900000 wait=300"), "error: ErrorCode::ConnectionReadTimeout");
+        assert!(fetch("late/1500 gap=1000").ends_with("\n\n!"));
+    }
+}
+
+#[test]
+fn a_request_needs_no_path_and_may_hold_no_password() {
+    let origin = Origin::start("http");
+    let cluster = granting(&[&origin]);
+    for (service, _) in GUESTS {
+        assert!(result(&cluster, service, &format!("fetch {}", origin.url)).starts_with("200"));
+        let url = origin.url.replace("//", "//app:hunter2@");
+        let denied = result(&cluster, service, &format!("fetch {url}/"));
+        assert_eq!(denied, "error: ErrorCode::HttpRequestDenied");
+        let log = || cluster.cli(&["logs", service]).ok();
+        wait_until("the reason", || log().contains("denied: "));
+        assert!(!log().contains("hunter2"));
+    }
+    let bodiless = format!("fetch {}/ method=GET content-length=5", origin.url);
+    assert!(result(&cluster, "p2", &bodiless).starts_with("200"));
 }
 
 #[test]

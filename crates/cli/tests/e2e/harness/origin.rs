@@ -6,11 +6,13 @@
 //! | `/silent`, `/hang-up` | None; it closes the connection |
 //! | `/raw` | The request's body is the whole answer, head and all |
 //! | `/idle/N`, `/idle/N/told` | As any other. A next request that is N s later meets the connection's close. `told` says so in `Keep-Alive`. |
+//! | `/late/MS` | The head at once, and its body that much later |
+//! | `/early/STATUS/read`, `/early/STATUS/close`, `/early/STATUS/stall` | That status before the request's body, which it then reads late, or never |
 //! | Any other | The request's body |
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -34,14 +36,20 @@ struct Seen {
     requests: Mutex<Vec<String>>,
     opened: AtomicUsize,
     closed: AtomicUsize,
+    resumed: AtomicUsize,
 }
 
 impl Origin {
     pub fn start(scheme: &str) -> Origin {
+        Origin::speaking(scheme, &rustls::version::TLS13)
+    }
+
+    pub fn speaking(scheme: &str, version: &'static rustls::SupportedProtocolVersion) -> Origin {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
         let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
         #[allow(deprecated, reason = "the provider is chosen by a feature")]
-        let tls = rustls::ServerConfig::builder().with_no_client_auth();
+        let tls =
+            rustls::ServerConfig::builder_with_protocol_versions(&[version]).with_no_client_auth();
         let tls = tls.with_single_cert(vec![identity.cert.der().clone()], key).unwrap();
         let tls = (scheme == "https").then(|| Arc::new(tls));
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -55,7 +63,7 @@ impl Origin {
                 socket.set_nodelay(true).unwrap();
                 std::thread::spawn(move || {
                     let _ended = match tls.map(|it| rustls::ServerConnection::new(it).unwrap()) {
-                        Some(tls) => serve(rustls::StreamOwned::new(tls, socket), &seen),
+                        Some(tls) => serve_tls(tls, socket, &seen),
                         None => serve(socket, &seen),
                     };
                     seen.closed.fetch_add(1, Ordering::SeqCst);
@@ -86,9 +94,24 @@ impl Origin {
         self.seen.opened.load(Ordering::SeqCst)
     }
 
+    pub fn sessions_resumed(&self) -> usize {
+        self.seen.resumed.load(Ordering::SeqCst)
+    }
+
     pub fn has_open_connections(&self) -> bool {
         self.seen.closed.load(Ordering::SeqCst) < self.connections_made()
     }
+}
+
+fn serve_tls(
+    mut tls: rustls::ServerConnection,
+    mut socket: TcpStream,
+    seen: &Seen,
+) -> io::Result<()> {
+    tls.complete_io(&mut socket)?;
+    let is_resumed = tls.handshake_kind() == Some(rustls::HandshakeKind::Resumed);
+    seen.resumed.fetch_add(is_resumed.into(), Ordering::SeqCst);
+    serve(rustls::StreamOwned::new(tls, socket), seen)
 }
 
 fn serve(stream: impl Read + Write, seen: &Seen) -> io::Result<()> {
@@ -103,15 +126,31 @@ fn serve(stream: impl Read + Write, seen: &Seen) -> io::Result<()> {
         if closes_at.take().is_some_and(|at| Instant::now() >= at) {
             return Ok(());
         }
+        let path: Vec<_> = head.split(' ').nth(1).unwrap().split('/').skip(1).collect();
+        if let ["early", status, then] = path[..] {
+            write!(stream.get_mut(), "HTTP/1.1 {status} Early\r\ncontent-length: 0\r\n\r\n")?;
+            match then {
+                // Longer than a node keeps an idle connection.
+                "read" => std::thread::sleep(Duration::from_secs(2)),
+                "close" => return Ok(()),
+                _ => std::thread::sleep(super::PATIENCE),
+            }
+        }
         let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
         let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
         stream.read_exact(&mut body)?;
         seen.requests.lock().unwrap().push(format!("{head}{}", String::from_utf8_lossy(&body)));
         let mut more = String::new();
-        match head.split(' ').nth(1).unwrap().split('/').collect::<Vec<_>>()[1..] {
+        match path[..] {
             ["bytes", count] => body = vec![b'x'; count.parse().unwrap()],
             ["headers", count] => more = "\r\nx-more: 1".repeat(count.parse().unwrap()),
-            ["silent"] => continue,
+            ["silent"] | ["early", ..] => continue,
+            ["late", ms] => {
+                write!(stream.get_mut(), "HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n")?;
+                std::thread::sleep(Duration::from_millis(ms.parse().unwrap()));
+                write!(stream.get_mut(), "!")?;
+                continue;
+            }
             ["hang-up"] => return Ok(()),
             ["raw"] => {
                 stream.get_mut().write_all(&body)?;

@@ -40,7 +40,7 @@ impl Cells {
     /// Whether a guest's message counts. One that its guest's end has overtaken is merely dropped.
     pub fn believes(&mut self, host: HostId, message: &FromGuest, io: &mut Io) -> bool {
         let (activation, named) = match message {
-            FromGuest::Call(id, _) => (id.activation, None),
+            FromGuest::Call(id, _) | FromGuest::Abandoned(id) => (id.activation, None),
             FromGuest::Output(output) => (output.activation, Some(&output.service)),
         };
         let Some((on, _, service)) = self.activations.get(&activation) else { return false };

@@ -1,7 +1,8 @@
 //! The calls that running guests make of their node. All pass the same checks here.
 //!
 //! A host call starts only with a grant. One with an effect also needs a fence, and waits here while
-//! its activation has none. It is answered at most once, and is called off when the activation ends.
+//! its activation has none. It is answered at most once, and is called off when the activation ends
+//! or its guest abandons it.
 
 mod service;
 
@@ -59,6 +60,8 @@ enum Work {
         call: Option<Box<Call>>,
         keyed: bool,
     },
+    /// A request that its guest has dropped. It is answered once it can no longer act.
+    Abandoned,
 }
 
 impl OfTenant for Pending {
@@ -153,7 +156,14 @@ impl HostCalls {
         io: &mut Io,
     ) {
         let mut due = Instant::NEVER;
-        if let Some((_, job)) = cells.running(id.activation)
+        if let Work::Abandoned = pending.work {
+            if io.now < pending.fence {
+                due = pending.fence;
+            } else {
+                let problem = Code::InvalidRequest.because("the guest dropped its request");
+                io.signal(Signal::Answer(id, Err(problem.into())));
+            }
+        } else if let Some((_, job)) = cells.running(id.activation)
             && !matches!(pending.work, Work::Read)
         {
             match job.fence(pending.fence > Instant(0), leases, io) {
@@ -240,6 +250,16 @@ impl HostCalls {
         }
     }
 
+    pub fn abandon(&mut self, id: HostCallId, io: &mut Io) {
+        let is_request = |it: &Pending| matches!(it.work, Work::Outbound(_) | Work::Service { .. });
+        if self.pending.get(id).is_some_and(is_request) {
+            let mut pending = self.pending.remove(id).expect("just found");
+            (pending.fence, pending.waits) = (pending.acts_until(), false);
+            self.call_off(id, std::mem::replace(&mut pending.work, Work::Abandoned), io);
+            self.pending.insert(id, pending.fence.max(io.now), pending);
+        }
+    }
+
     pub fn activation_ended(&mut self, activation: ActivationId, io: &mut Io) {
         self.drop_all(self.of(activation).collect(), io);
     }
@@ -251,14 +271,19 @@ impl HostCalls {
     fn drop_all(&mut self, ids: Vec<HostCallId>, io: &mut Io) {
         for id in ids {
             self.ids.remove(&id);
-            match self.pending.remove(id).expect("just found").work {
-                Work::Outbound(_) => io.effects.push(Effect::AbortOutbound(id)),
-                Work::Service { request, .. } => {
-                    self.nested.remove(&request);
-                    io.signal(Signal::HangUp(request));
-                }
-                Work::Read | Work::Write(_) => {}
+            let work = self.pending.remove(id).expect("just found").work;
+            self.call_off(id, work, io);
+        }
+    }
+
+    fn call_off(&mut self, id: HostCallId, work: Work, io: &mut Io) {
+        match work {
+            Work::Outbound(_) => io.effects.push(Effect::AbortOutbound(id)),
+            Work::Service { request, .. } => {
+                self.nested.remove(&request);
+                io.signal(Signal::HangUp(request));
             }
+            Work::Read | Work::Write(_) | Work::Abandoned => {}
         }
     }
 
@@ -277,7 +302,7 @@ impl Pending {
             io.note(Note::EffectRefenced, None);
         }
         match &mut self.work {
-            Work::Read => unreachable!("a read needs no fence"),
+            Work::Read | Work::Abandoned => unreachable!("it needs no fence"),
             Work::Write(access) => {
                 match access.take() {
                     Some(access) => key_value::write(id, *access, fence, job.stops_at, io),
@@ -306,7 +331,7 @@ impl Pending {
     /// Until when it may take effect, for all that its activation's end can do about it.
     fn acts_until(&self) -> Instant {
         match self.work {
-            Work::Write(_) | Work::Service { keyed: false, .. } => self.fence,
+            Work::Write(_) | Work::Service { keyed: false, .. } | Work::Abandoned => self.fence,
             Work::Read | Work::Outbound(_) | Work::Service { keyed: true, .. } => Instant(0),
         }
     }

@@ -67,7 +67,7 @@ fn scoped<A: Value, T: Value>(
 fn provide_messages(to: &mut Provider) -> Result<()> {
     scoped(to, (REQUEST, "consume_body"), |it, (this, verdict): (Resource<Request>, u32)| {
         it.table.delete(this)?;
-        it.task.consume_request(verdict)
+        it.task.consume_request(verdict, it.memory)
     })?;
     scoped(to, (REQUEST, "drop"), |it, this: Resource<Request>| {
         Ok(it.table.delete(this).map(drop)?)
@@ -75,8 +75,7 @@ fn provide_messages(to: &mut Provider) -> Result<()> {
     scoped(to, (RESPONSE, "new"), |it, (headers, contents, trailers)| {
         let mut headers: FieldMap = it.table.delete(headers)?;
         headers.set_immutable();
-        let (response, delivery) =
-            it.task.new_response((headers, contents, trailers), it.memory)?;
+        let (response, delivery) = it.task.new_response((headers, contents, trailers))?;
         Ok((it.table.push(response)?, delivery))
     })?;
     scoped(to, (RESPONSE, "get_status_code"), |it, this: Resource<Response>| {

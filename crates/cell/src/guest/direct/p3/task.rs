@@ -29,8 +29,8 @@ pub(in crate::guest) struct Task {
     pub(super) context: u32,
     /// What is unread of the request's body.
     request: Bytes,
-    /// The writers of that body and of its trailers, while the guest reads it.
-    feeding: Option<(HostEnd, HostEnd)>,
+    /// The writer of that body, while the guest reads it.
+    feeding: Option<HostEnd>,
     /// The reader of the guest's verdict on the request, which changes nothing.
     verdict: Option<HostEnd>,
     /// None once the task has returned.
@@ -70,12 +70,18 @@ impl Task {
         self.has_returned() && self.sending.is_none()
     }
 
-    /// The readers of the body and of its trailers.
-    pub(super) fn consume_request(&mut self, verdict: u32) -> Result<(u32, u32)> {
+    /// The readers of the body and of its trailers. Those are there at once: a whole component gets them
+    /// as soon as its host has read ahead to the body's end.
+    pub(super) fn consume_request(
+        &mut self,
+        verdict: u32,
+        memory: &mut [u8],
+    ) -> Result<(u32, u32)> {
         self.verdict = Some(self.pipes.take_reader(VERDICT, verdict)?);
         let contents = self.pipes.create_for_guest(BYTES);
         let trailers = self.pipes.create_for_guest(TRAILERS);
-        self.feeding = Some((contents.1, trailers.1));
+        self.feeding = Some(contents.1);
+        self.pipes.fulfil(trailers.1, memory);
         Ok((contents.0, trailers.0))
     }
 
@@ -83,14 +89,13 @@ impl Task {
     pub(super) fn new_response(
         &mut self,
         (headers, contents, trailers): (FieldMap, Option<u32>, u32),
-        memory: &mut [u8],
     ) -> Result<(Response, u32)> {
         let mut contents = contents.map(|it| self.pipes.take_reader(BYTES, it)).transpose()?;
         let trailers = Some(self.pipes.take_reader(TRAILERS, trailers)?);
         let mut passed_on = Bytes::new();
-        if contents.iter().zip(&self.feeding).any(|(it, (fed, _))| it.is_opposite(fed)) {
+        if contents.iter().zip(&self.feeding).any(|(it, fed)| it.is_opposite(fed)) {
             passed_on = std::mem::take(&mut self.request);
-            self.end_request(memory);
+            self.end_request();
             self.release([contents.take(), None]);
         }
         let ((reader, delivery), status) = (self.pipes.create_for_guest(VERDICT), StatusCode::OK);
@@ -131,7 +136,7 @@ impl Task {
     }
 
     fn feed(&mut self, memory: &mut [u8]) {
-        let Some((contents, _)) = &self.feeding else { return };
+        let Some(contents) = &self.feeding else { return };
         match self.pipes.buffer_opposite(contents) {
             Some(buffer) if !self.request.is_empty() => {
                 let chunk = &mut memory[buffer.bytes(self.request.len())];
@@ -139,14 +144,13 @@ impl Task {
                 self.pipes.complete(contents, chunk.len());
             }
             None if !self.pipes.is_alone(contents) => {}
-            _ => self.end_request(memory),
+            _ => self.end_request(),
         }
     }
 
-    fn end_request(&mut self, memory: &mut [u8]) {
-        if let Some((contents, trailers)) = self.feeding.take() {
+    fn end_request(&mut self) {
+        if let Some(contents) = self.feeding.take() {
             self.pipes.release(contents);
-            self.pipes.fulfil(trailers, memory);
         }
     }
 
@@ -178,7 +182,7 @@ impl Sending {
     ) -> Result<bool> {
         let were_awaited = self.trailers.is_some();
         match take_value::<Trailers>(pipes, &mut self.trailers, memory, table)? {
-            Some(Ok(Some(fields))) => _ = table.delete(fields)?,
+            Some(Ok(Some(fields))) => self.body.drop_trailers(&*table.delete(fields)?),
             Some(Err(_)) => self.is_abandoned = true,
             Some(Ok(None)) | None => {}
         }

@@ -1,0 +1,93 @@
+//! The JavaScript engine ends some bodies wrongly. The host catches what it can see, and `guard.js` the rest.
+
+use torpor_check::expect_failure;
+
+use super::{PLAIN_JS, serving, wait_logged};
+use crate::harness::{Cluster, Origin, repo};
+
+const GUARDED_JS: &str = "guests/target/large/guarded.wasm";
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn javascript_gives_a_whole_body_or_a_failure() {
+    [PLAIN_JS, GUARDED_JS].into_iter().for_each(gives_a_whole_body_or_a_failure);
+}
+
+fn gives_a_whole_body_or_a_failure(component: &str) {
+    let (cluster, origin) = serving(1, &[("js", component)]);
+    let call = |path: &str| cluster.call(0, "js", &format!("/{path}?{}", origin.url));
+    assert_eq!(call("whole").send().text(), "the first half");
+    assert_eq!(call("prints-the-warning").send().text(), "printed");
+    assert_eq!(call("prints-the-warning-midway").send().text(), "the first half, and the second");
+    assert_eq!(call("redirects").send().status, 301);
+    for path in
+        ["throws", "gives-text", "gives-long-text", "stalls", "timer-throws", "upload-throws"]
+    {
+        call(path).send().problem(502, "guest_trapped");
+    }
+    assert!(call("upload-stalls").send().status >= 500);
+    wait_logged(&cluster, "js", r#"Exception: (new Error("as asked""#);
+    assert_eq!(call("proxies").post("passed on").send().text(), "passed on");
+    assert_eq!(origin.requests().len(), 1, "half an upload was sent");
+}
+
+/// The host knows a broken stream by the words of one engine, so users must get the one that is tested.
+#[test]
+fn the_javascript_template_and_examples_have_the_tested_engine() {
+    let engine = |folder: &str| {
+        let package = std::fs::read(repo(&format!("{folder}/package.json"))).unwrap();
+        let package: serde_json::Value = serde_json::from_slice(&package).unwrap();
+        package["devDependencies"]["@bytecodealliance/componentize-js"].as_str().unwrap().to_owned()
+    };
+    for folder in ["examples/hello-js", "examples/shortener/front"] {
+        assert_eq!(engine(folder), engine("guests/probe-js"), "{folder}");
+    }
+}
+
+type Case = fn(&Cluster, &Origin);
+
+/// What only `guard.js` puts right.
+const GUARDED: [(&str, Case); 4] = [
+    ("a view of a buffer is sent from the buffer's start", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/gives-a-view").send().text(), "the first half, public");
+    }),
+    ("half an upload is sent as whole", |cluster, origin| {
+        // The request that follows the upload waits for all that was sent before it.
+        cluster.call(0, "js", &format!("/upload-gives-text?{}/late/1000", origin.url)).send();
+        assert!(origin.requests().iter().all(|it| !it.starts_with("POST")));
+    }),
+    ("a request cannot be cloned once its headers were read", |cluster, _| {
+        let call = cluster.call(0, "js", "/clones").header("x-name", "any");
+        assert_eq!(call.post("body").send().text(), "anybody");
+    }),
+    ("a request cannot be copied", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/copies").post("body").send().text(), "body");
+    }),
+];
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn the_guard_of_new_projects_mends_what_no_host_can_see() {
+    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
+    GUARDED.iter().for_each(|(_, case)| case(&cluster, &origin));
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_the_bare_engine_mishandles_streams_and_copies_of_requests() {
+    let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
+    assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
+    for (issue, case) in GUARDED {
+        expect_failure(issue, || case(&cluster, &origin));
+    }
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_the_engine_takes_a_cut_gzip_for_whole() {
+    /// The header, and one stored block that is not the last.
+    const CUT: &[u8] = b"\x1f\x8b\x08\0\0\0\0\0\0\x03\0\x04\0\xfb\xffhalf";
+    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+    let answer = cluster.call(0, "js", "/unzips").post(CUT).send();
+    expect_failure("half the data is a success", || assert_ne!(answer.status, 200));
+}
