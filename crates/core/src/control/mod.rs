@@ -78,6 +78,16 @@ impl Control {
             let problem = Code::Overloaded.because("this node has too many control requests");
             return reply(id, Err(problem), io);
         }
+        // Anybody can invent tokens, and each check that waits for a shard's leader keeps its room.
+        if let ControlRequest::CheckToken { tenant, .. } = &request
+            && self.len() >= io.config.bounds.control_requests.div_ceil(2)
+            && let shard = io.config.map.shard_at(Hash::of_tenant(tenant))
+            && io.leader(shard.group).is_none()
+        {
+            // Its replicas may only be quiet, and then the next attempt finds a leader.
+            shard.replicas.iter().for_each(|node| _ = io.peers.greet(*node, io.now));
+            return reply(id, Err(unanswered(false)), io);
+        }
         self.greet(id, request, io);
     }
 

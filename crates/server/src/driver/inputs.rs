@@ -72,6 +72,8 @@ pub(crate) struct Inputs {
     /// Has a place for each seat.
     pub(super) controls: mpsc::Sender<Input>,
     pub(super) control_seats: Shares,
+    /// For the operator, once those are taken. Any number of tenants can take them all.
+    pub(super) reserved_seats: Shares,
     pub(super) turns: Arc<Turns>,
     next_id: Arc<AtomicU64>,
 }
@@ -106,6 +108,7 @@ pub(crate) fn inputs(
     let warmth = Warmth::new();
     let desk = |index| Desk::new(index, desks, bounds, room.clone(), warmth.clone());
     let turns = Arc::new(Turns::new((0..desks).map(desk).collect()));
+    let reserved_seats = bounds.control_requests / 32;
     let inputs = Inputs {
         completions: queue(COMPLETIONS_MAX),
         lanes: Lane::ALL.map(|_| LaneInput {
@@ -116,7 +119,8 @@ pub(crate) fn inputs(
         }),
         controls: queue(bounds.control_requests),
         inspections: queue(1),
-        control_seats: Shares::new(bounds.control_requests),
+        control_seats: Shares::new(bounds.control_requests - reserved_seats),
+        reserved_seats: Shares::new(reserved_seats),
         turns,
         next_id: Arc::default(),
     };

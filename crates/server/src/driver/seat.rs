@@ -40,7 +40,8 @@ impl Inputs {
     }
 
     pub fn control_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
-        let claim = self.control_seats.try_claim(tenant, 1);
+        let reserved = || tenant.is_none().then(|| self.reserved_seats.try_claim(None, 1))?;
+        let claim = self.control_seats.try_claim(tenant.clone(), 1).or_else(reserved);
         Ok(ControlSeat {
             inputs: self,
             claim: claim.ok_or_else(|| no_room_for("control requests"))?,
@@ -129,6 +130,16 @@ mod tests {
         let mut batch = Vec::new();
         inputs.turns.desks[0].gather(&Context::from_waker(Waker::noop()), calls_max, &mut batch);
         batch
+    }
+
+    #[test]
+    fn no_number_of_tenants_takes_the_operators_last_seats() {
+        let (inputs, _inbox) = inputs();
+        let seat = |number| inputs.control_seat(Some(format!("t{number}").parse().unwrap())).ok();
+        let taken: Vec<_> = (0..).map_while(seat).collect();
+        let operators: Vec<_> = std::iter::from_fn(|| inputs.control_seat(None).ok()).collect();
+        assert!(operators.len() > 16);
+        assert!(taken.len() + operators.len() <= inputs.controls.max_capacity());
     }
 
     #[test]

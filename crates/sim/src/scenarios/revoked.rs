@@ -103,3 +103,39 @@ fn change_as_operator(world: &mut World, entry: NodeId, service: &ServiceId) -> 
         other => Err(failure("NoProgress", format_args!("{request:?} got {other:?}"))),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_core::control::ControlRequest;
+    use torpor_core::map::NodeId;
+    use torpor_model::Digest;
+
+    use crate::dice::{Dice, secs};
+    use crate::world::World;
+    use crate::{Plan, Scenario, scenarios};
+
+    #[test]
+    fn invented_tokens_leave_room_for_others_while_their_shards_are_down() {
+        let plan = Plan { scenario: Scenario::RevokedToken, nodes: Some(3), ..Plan::default() };
+        let mut dice = Dice::new(plan.seed);
+        let mut world = World::new(plan, scenarios::setup(&plan, &mut dice), dice, None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        [2, 3].into_iter().for_each(|node| world.stop(NodeId(node), secs(600)));
+        world.run_for(secs(10));
+
+        for number in 0..2000 {
+            let (tenant, token) = (format!("t{number}").parse().unwrap(), Digest::of(b""));
+            world.control(
+                NodeId(1),
+                ControlRequest::CheckToken { tenant, token },
+                Box::new(|_, _| {}),
+            );
+        }
+        world.run_for(secs(1));
+        let status = world.wait_on(secs(1), |world, then| {
+            world.control(NodeId(1), ControlRequest::Cluster, then)
+        });
+        status.unwrap().unwrap();
+    }
+}
