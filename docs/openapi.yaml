@@ -571,6 +571,7 @@ components:
       required: [name, calls_port, domain]
       properties:
         name: {$ref: "#/components/schemas/Name"}
+        cluster: {$ref: "#/components/schemas/Name"}
         calls_port: {type: integer, minimum: 0}
         domain: {type: string}
     Node:
@@ -604,8 +605,9 @@ components:
         applied: {type: integer, minimum: 0}
     Recovery:
       type: object
-      required: [code, done, silent, groups, components_lost]
+      required: [answered, code, done, silent, groups, components_lost]
       properties:
+        answered: {type: array, items: {$ref: "#/components/schemas/Name"}, description: The members that take part. Confirm only if no other node runs.}
         code: {type: string}
         done: {type: boolean}
         silent: {type: array, items: {$ref: "#/components/schemas/Name"}}
@@ -675,6 +677,7 @@ components:
         name: {$ref: "#/components/schemas/Name"}
         number: {type: integer, minimum: 1}
         token_serial: {type: integer, minimum: 0, description: Rises with each rotation of the operator's token}
+        certificates: {description: Changes with its authorities and its certificate. An update is only for the ones that it names., type: string}
     SignedUpdate:
       type: object
       additionalProperties: false

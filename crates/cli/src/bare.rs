@@ -44,7 +44,7 @@ fn with_settings_of(
     change: ChangeBody,
 ) -> anyhow::Result<ChangeBody> {
     let replaced = match (release.canary, change.canary) {
-        (Some(canary), Some(..100)) => canary.revision,
+        (Some(canary), Some(_)) => canary.revision,
         _ => release.stable,
     };
     // Taken apart in full, so that a new setting cannot be forgotten here.

@@ -1,7 +1,11 @@
 //! How a command ends. Scripts decide from the exit code whether it is safe to go on or to repeat.
+//!
+//! The codes 1 to 4 all say that the command did not take effect. So once it may have, or has, any
+//! failure is exit 5: see [`Attempts`] and [`took_effect`].
 
 use std::fmt::Display;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use torpor_model::{Code, Executed, Problem};
 
@@ -50,14 +54,50 @@ impl From<Problem> for Stop {
     }
 }
 
+/// What is known of the attempts at one request.
+#[derive(Default)]
+pub struct Attempts {
+    /// One may have reached a node, and was not answered.
+    unknown: bool,
+}
+
+impl Attempts {
+    pub fn failed(&mut self, stop: &Stop) {
+        self.unknown |= stop.exit == Exit::Unknown;
+    }
+
+    /// How the request ends after its `last` attempt. One that changes something has a `next_step`,
+    /// which says how to find out. An earlier attempt can commit after a later one was refused.
+    pub fn give_up(self, last: Stop, next_step: Option<&str>) -> Stop {
+        match next_step {
+            Some(step) if self.unknown => Exit::Unknown
+                .because(format_args!("{last}\nIt may have been done, or may yet be. {step}")),
+            None if last.exit == Exit::Unknown => Stop { exit: Exit::Refused, ..last },
+            _ => last,
+        }
+    }
+}
+
+static EFFECT: OnceLock<String> = OnceLock::new();
+
+/// From now on a failure of this command is exit 5, with this `advice`. The first advice counts.
+pub fn took_effect(advice: impl Display) {
+    EFFECT.get_or_init(|| advice.to_string());
+}
+
 /// Whether the cluster answered with `code`.
 pub fn is(error: &anyhow::Error, code: Code) -> bool {
     error.downcast_ref::<Stop>().is_some_and(|stop| stop.code == Some(code))
 }
 
-pub fn report(result: anyhow::Result<()>) -> ExitCode {
+/// A command that `serves` until it is interrupted makes many changes, and its code speaks of the last.
+pub fn report(result: anyhow::Result<()>, serves: bool) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     output::progress(format_args!("error: {error:#}"));
+    if let Some(advice) = EFFECT.get().filter(|_| !serves) {
+        output::progress(advice);
+        return ExitCode::from(Exit::Unknown as u8);
+    }
     let stop = error.downcast_ref::<Stop>();
     stop.and_then(|stop| next_step(stop.code?)).inspect(|step| output::progress(step));
     ExitCode::from(stop.map_or(Exit::Failed, |stop| stop.exit) as u8)
@@ -70,7 +110,8 @@ fn next_step(code: Code) -> Option<&'static str> {
         Code::GenerationNotFound => "See `torpor history` for the generations that there are.",
         Code::Unauthorized => {
             "Check TORPOR_TOKEN or the context. The operator's token is in the cluster file, \
-             and `torpor tenant token` makes a tenant's."
+             and `torpor tenant token` makes a tenant's. \
+             If `torpor cluster rotate token` was broken off, run it again."
         }
         _ => return None,
     })

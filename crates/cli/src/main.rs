@@ -98,7 +98,9 @@ fn main() -> ExitCode {
     let Arguments { verb, mut settings } = Arguments::parse();
     // A context that is missing or damaged must not stand in the way of saving it again.
     settings.context.take_if(|_| matches!(verb, Verb::Context(_)));
-    exit::report(settings.resolve().and_then(|settings| run(verb, &settings)))
+    settings.before_ready = matches!(verb, Verb::Cluster(_) | Verb::Node(_));
+    let serves = matches!(verb, Verb::Up(_) | Verb::Dev(_));
+    exit::report(settings.resolve().and_then(|settings| run(verb, &settings)), serves)
 }
 
 fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {

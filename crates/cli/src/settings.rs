@@ -14,6 +14,7 @@ use torpor_tls::Authority;
 use crate::client::{Address, Client};
 use crate::context::Context as Saved;
 use crate::exit::Exit;
+use crate::local::STARTING_FILE_NAME;
 use crate::manifest::{self, Manifest};
 
 /// Not a flag, because other users of a machine can read a process's arguments.
@@ -46,6 +47,9 @@ pub struct Settings {
     /// Print the result as one line of JSON
     #[arg(long, global = true)]
     pub json: bool,
+    /// Whether the command may be what a `torpor up` needs to become ready.
+    #[arg(skip)]
+    pub before_ready: bool,
 }
 
 pub fn token() -> anyhow::Result<Option<String>> {
@@ -105,6 +109,25 @@ impl Settings {
         }
     }
 
+    /// Like [`Self::client`]. If that could ask `member`, this asks the cluster file's other nodes.
+    pub fn client_beside(&self, member: &Name) -> anyhow::Result<Client> {
+        let Some((path, mut file)) = self.cluster_path()?.zip(self.cluster_file()?) else {
+            return self.client();
+        };
+        let listed = Address::controls(&file)?;
+        file.nodes.retain(|node| node.name != member.as_str());
+        let others = Address::controls(&file)?;
+        let asks_member =
+            self.server.is_empty() || !self.server.iter().all(|it| others.contains(it));
+        if !asks_member || others.is_empty() || !self.server.iter().all(|it| listed.contains(it)) {
+            return self.client();
+        }
+        let authority =
+            self.ca.clone().map_or(Authority::of_members(&path, &file), Authority::File);
+        let others = others.into_iter().map(|it| it.trusting(&authority)).collect();
+        Client::new(others, token()?.or(Some(file.token)))
+    }
+
     pub fn service(&self, service: Name) -> ServiceId {
         ServiceId { tenant: self.tenant.clone(), service }
     }
@@ -112,9 +135,27 @@ impl Settings {
     pub fn cluster_path(&self) -> anyhow::Result<Option<PathBuf>> {
         match &self.cluster {
             None if self.saved.is_some() => Ok(None),
-            Some(folder) if folder.is_dir() => Ok(Some(folder.join(FILE_NAME))),
-            Some(file) => Ok(Some(file.clone())),
-            None => nearest_cluster_file(),
+            Some(folder) if folder.is_dir() => Ok(Some(self.or_starting(folder.join(FILE_NAME)))),
+            Some(file) => Ok(Some(self.or_starting(file.clone()))),
+            None => self.nearest_cluster_file(),
+        }
+    }
+
+    fn or_starting(&self, file: PathBuf) -> PathBuf {
+        let starting = file.with_file_name(STARTING_FILE_NAME);
+        let is_due = self.before_ready && file.ends_with(FILE_NAME) && !file.exists();
+        if is_due && starting.exists() { starting } else { file }
+    }
+
+    fn nearest_cluster_file(&self) -> anyhow::Result<Option<PathBuf>> {
+        let Some(dir) = nearest_cluster_folder()? else { return Ok(None) };
+        let (file, dir) = (self.or_starting(dir.join(FILE_NAME)), dir.display());
+        match file.exists() {
+            true => Ok(Some(file)),
+            false if !self.server.is_empty() && token()?.is_some() => Ok(None),
+            false => anyhow::bail!(Exit::Refused.because(format_args!(
+                "the cluster in {dir} is not ready: wait for `torpor up`, or start it again"
+            ))),
         }
     }
 
@@ -156,21 +197,11 @@ impl Settings {
 /// Stops at the first folder, even if its cluster is still starting and has no file yet: a change
 /// must not go to some other cluster further up. Other users' folders do not count, or anybody
 /// could attract deploys by making `/tmp/.torpor`.
-fn nearest_cluster_file() -> anyhow::Result<Option<PathBuf>> {
+fn nearest_cluster_folder() -> anyhow::Result<Option<PathBuf>> {
     let user = rustix::process::geteuid().as_raw();
     let ours = |dir: &PathBuf| dir.metadata().is_ok_and(|dir| dir.is_dir() && dir.uid() == user);
     let here = std::env::current_dir().context("cannot find the working directory")?;
-    let Some(dir) = here.ancestors().map(|folder| folder.join(DEFAULT_DIR)).find(ours) else {
-        return Ok(None);
-    };
-    let file = dir.join(FILE_NAME);
-    if !file.exists() {
-        let dir = dir.display();
-        anyhow::bail!(Exit::Refused.because(format_args!(
-            "the cluster in {dir} is not ready: wait for `torpor up`, or start it again"
-        )));
-    }
-    Ok(Some(file))
+    Ok(here.ancestors().map(|folder| folder.join(DEFAULT_DIR)).find(ours))
 }
 
 /// The ways to name a service other than by the verb's first argument.

@@ -24,7 +24,6 @@ mod stop;
 mod traffic;
 mod workers;
 
-pub use crate::setup::secret_key::issue as issue_secret_key;
 pub use durable::write_durably;
 pub use ipnet::IpNet;
 pub use log::{log_to_node, logged};
@@ -33,6 +32,8 @@ pub use process::run;
 pub use setup::config::{DEFAULT_DOMAIN, NodeConfig, parse_network};
 pub use setup::founding::{Cluster, Founder, Founding, found, reopen};
 pub use setup::joining::{CONFIG_FILE, Inviter, join};
-pub use setup::rotation::{Holder, Rotated, Rotation, SignedUpdate, Step};
+pub use setup::rotation::{Holder, Rotated, Rotation, SignedUpdate, Step, operator_tokens};
+pub use setup::secret_key::{file_from as secret_key_from, issue as issue_secret_key};
 pub use setup::sizing::machine_cores;
+pub use setup::staging::Staging;
 pub use torpor_store::{forget_witnesses, patiently};

@@ -5,12 +5,10 @@ use torpor_model::Name;
 use torpor_model::api::{Admission, JoinBody};
 use torpor_server::SignedUpdate;
 
-use super::{Ask, Client, parse};
+use super::{Ask, Client, HARMLESS, parse};
 
 fn ask(method: Method, name: &Name, rest: &str) -> Ask {
-    let doubt =
-        Some("The cluster may have taken the order. Run this again: that is harmless.".into());
-    Ask { doubt, ..Ask::new(method, format!("/v1/cluster/members/{name}{rest}")) }
+    Ask::new(method, format!("/v1/cluster/members/{name}{rest}")).changing(HARMLESS)
 }
 
 impl Client {

@@ -1,7 +1,6 @@
 //! The control API, as the verbs use it: which node to ask, and when to ask again.
 //!
-//! Every request is safe to repeat. Once one attempt at a change may have taken effect, only an
-//! acknowledgment settles it: that attempt can still commit after a later one was refused.
+//! Every request is safe to repeat. `exit.rs` says what its attempts add up to.
 
 mod http;
 mod members;
@@ -9,6 +8,7 @@ mod meter;
 mod rescue;
 mod tenants;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ::http::header::{AUTHORIZATION, CONTENT_TYPE, IF_MATCH};
@@ -23,11 +23,12 @@ use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, Problem, Re
 
 pub use self::http::{Address, exchange};
 use self::meter::Meter;
-use crate::exit::{self, Exit, Stop};
+use crate::exit::{self, Attempts, Exit, Stop};
 use crate::output;
 
 /// The pauses between attempts. Together they outlast an election and the lease that follows it.
 const PAUSES_MS: [u64; 5] = [200, 400, 800, 1600, 3200];
+const HARMLESS: &str = "Run this again: that is harmless.";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an answering node that is not ready waits for one that is.
 const READY_GRACE: Duration = Duration::from_millis(250);
@@ -35,10 +36,24 @@ const READY_GRACE: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// An upload also waits for the compiler, and for its code to reach a quorum.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+/// A request that may take longer than usual is given up once its node misses so many probes in a row.
+const MISSES_MAX: u32 = 3;
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Client {
     servers: Vec<Address>,
     authorization: Option<HeaderValue>,
+    /// Whether any server has shown that it runs. From then on, one that cannot be reached is tried again.
+    reached: AtomicBool,
+}
+
+/// The body of `/healthz`.
+#[derive(serde::Deserialize)]
+pub struct Health {
+    pub name: Name,
+    pub cluster: Option<Name>,
+    pub calls_port: u16,
+    pub domain: String,
 }
 
 struct Ask {
@@ -48,15 +63,19 @@ struct Ask {
     body: Bytes,
     meter: Meter,
     wait: Duration,
-    /// What to tell the user if it stays unknown whether this took effect. None if that is harmless.
+    /// How the user finds out whether this took effect. None if that does not matter.
     /// With one, all attempts carry the same fresh key.
-    doubt: Option<String>,
+    next_step: Option<String>,
 }
 
 impl Ask {
     fn new(method: Method, path: String) -> Ask {
         let (headers, body, meter) = Default::default();
-        Ask { method, path, headers, body, meter, wait: REQUEST_TIMEOUT, doubt: None }
+        Ask { method, path, headers, body, meter, wait: REQUEST_TIMEOUT, next_step: None }
+    }
+
+    fn changing(self, next_step: impl Into<String>) -> Ask {
+        Ask { next_step: Some(next_step.into()), ..self }
     }
 
     fn with_body(mut self, content_type: &'static str, body: impl Into<Bytes>) -> Ask {
@@ -82,7 +101,7 @@ impl Client {
         anyhow::ensure!(!servers.is_empty(), "the cluster file lists no nodes");
         let authorization = token.map(|token| format!("Bearer {token}").parse()).transpose();
         let authorization = authorization.context("the token holds control characters")?;
-        Ok(Client { servers, authorization })
+        Ok(Client { servers, authorization, reached: false.into() })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: String) -> anyhow::Result<T> {
@@ -162,25 +181,16 @@ impl Client {
             ask.headers.insert(IF_MATCH, format!("\"{generation}\"").parse()?);
         }
         let ServiceId { tenant, service } = id;
-        ask.doubt = Some(format!(
-            "The change may have been made, or may yet be. \
-             Find out with `torpor history {service} --tenant {tenant}`."
-        ));
-        let answer = parse::<Acknowledgment>(&self.send(ask).await?);
-        Ok(answer.map_err(|error| Exit::Unknown.because(format_args!("{error:#}")))?)
+        let next_step = format!("See `torpor history {service} --tenant {tenant}`.");
+        parse(&self.send(ask.changing(next_step)).await?)
     }
 
-    /// Where a node takes calls, and the domain of the services there.
-    pub async fn entry(&self) -> anyhow::Result<(Address, String)> {
-        #[derive(serde::Deserialize)]
-        struct Health {
-            calls_port: u16,
-            domain: String,
-        }
+    /// Where a node takes calls, unless its ports are forwarded, and what it says of itself.
+    pub async fn entry(&self) -> anyhow::Result<(Address, Health)> {
         let server = self.pick().await?;
         let answer = probe(&server, "/healthz").await?;
-        let Health { calls_port, domain } = parse(&self.accept(&server, answer)?)?;
-        Ok((server.with_port(calls_port), domain))
+        let health: Health = parse(&self.accept(&server, answer)?)?;
+        Ok((server.with_port(health.calls_port), health))
     }
 
     /// The first node to say that it is ready, or failing that any that answers.
@@ -198,7 +208,9 @@ impl Client {
             let Ok(Some(probe)) = tokio::time::timeout(wait, probes.join_next()).await else {
                 return best;
             };
-            match probe.expect("a probe does not panic") {
+            let probe = probe.expect("a probe does not panic");
+            self.reached.fetch_or(probe.is_ok(), Relaxed);
+            match probe {
                 Ok((server, answer)) if answer.status().is_success() => return Ok(server),
                 Ok((server, _)) => best = Ok(server),
                 Err(stop) if best.is_err() => {
@@ -210,34 +222,39 @@ impl Client {
     }
 
     async fn send(&self, mut ask: Ask) -> Result<Response<Bytes>, Stop> {
-        if ask.doubt.is_some() {
+        if ask.next_step.is_some() {
             let key = format!("{:032x}", rand::random::<u128>());
             ask.headers.insert(IDEMPOTENCY_KEY, key.parse().expect("it is digits"));
         }
-        let (mut reached, mut unknown) = (false, false);
         let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
+        let mut attempts = Attempts::default();
         let last = loop {
             let stop = match self.attempt(&ask).await {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    if let Some(step) = ask.next_step {
+                        exit::took_effect(format_args!(
+                            "The cluster has taken the order, and only what followed failed. {step}"
+                        ));
+                    }
+                    return Ok(answer);
+                }
                 Err(stop) => stop,
             };
-            unknown |= stop.exit == Exit::Unknown;
+            attempts.failed(&stop);
+            self.reached.fetch_or(stop.exit == Exit::Unknown, Relaxed);
             // A cluster that is simply not running deserves its error at once.
-            reached |= unknown || stop.code.is_some();
-            let transient = reached && matches!(stop.exit, Exit::Refused | Exit::Unknown);
+            if !self.reached.load(Relaxed) && stop.exit == Exit::Refused {
+                return Err(Exit::Refused.because(format_args!(
+                    "{stop}\nStart the cluster with `torpor up` or `torpor dev`, \
+                     or name another with --context, --cluster or --server."
+                )));
+            }
+            let transient = matches!(stop.exit, Exit::Refused | Exit::Unknown);
             let Some(pause) = pauses.next().filter(|_| transient) else { break stop };
             output::progress(format_args!("{stop}; trying again"));
             tokio::time::sleep(pause).await;
         };
-        Err(match ask.doubt {
-            Some(doubt) if unknown => Exit::Unknown.because(format_args!("{last}\n{doubt}")),
-            None if last.exit == Exit::Unknown => Exit::Refused.because(last),
-            _ if !reached && last.exit == Exit::Refused => Exit::Refused.because(format_args!(
-                "{last}\nStart the cluster with `torpor up` or `torpor dev`, \
-                 or name another with --context, --cluster or --server."
-            )),
-            _ => last,
-        })
+        Err(attempts.give_up(last, ask.next_step.as_deref()))
     }
 
     async fn attempt(&self, ask: &Ask) -> Result<Response<Bytes>, Stop> {
@@ -247,10 +264,15 @@ impl Client {
         let mut request = request.body(ask.body.clone()).expect("names and escapes are valid");
         *request.headers_mut() = ask.headers.clone();
         request.headers_mut().extend(self.authorization.clone().map(|it| (AUTHORIZATION, it)));
-        self.accept(&server, exchange(&server, request, ask.wait).await?)
+        let answer = tokio::select! {
+            answer = exchange(&server, request, ask.wait) => answer,
+            stop = silence(&server, &ask.meter), if ask.wait > REQUEST_TIMEOUT => Err(stop),
+        };
+        self.accept(&server, answer?)
     }
 
     fn accept(&self, server: &Address, answer: Response<Bytes>) -> Result<Response<Bytes>, Stop> {
+        self.reached.store(true, Relaxed);
         if answer.status().is_success() { Ok(answer) } else { Err(self.explain(server, &answer)) }
     }
 
@@ -272,6 +294,18 @@ impl Client {
                 .because(format_args!("{server} answered {status}, and not as a Torpor node does")),
         }
     }
+}
+
+/// Returns once `server` neither answers probes nor takes more of the body that `meter` counts.
+async fn silence(server: &Address, meter: &Meter) -> Stop {
+    let mut misses = 0;
+    while misses < MISSES_MAX {
+        let sent = meter.bytes();
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        let lives = probe(server, "/healthz").await.is_ok() || meter.bytes() != sent;
+        misses = if lives { 0 } else { misses + 1 };
+    }
+    Exit::Unknown.because(format_args!("no answer from {server}: it has fallen silent"))
 }
 
 /// Asks without the token, and changes nothing.

@@ -11,7 +11,7 @@ use torpor_model::Name;
 use torpor_model::api::{ClusterStatus, DisksTrusted, TrustDisksBody};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 
-use super::{Address, Ask, Client, parse, probe};
+use super::{Address, Ask, Client, Health, parse, probe};
 
 /// Longer than a node takes to try each replica.
 const WAIT: Duration = Duration::from_secs(120);
@@ -20,10 +20,11 @@ const RECOVERY_WAIT: Duration = Duration::from_secs(3600);
 
 impl Client {
     pub async fn recover(&self, body: &RecoverBody) -> anyhow::Result<RecoveryPlan> {
-        let doubt = "It may be half done. `torpor cluster recover` shows what is left to do.";
-        let doubt = body.confirm.as_ref().map(|_| doubt.into());
-        let wait = if doubt.is_some() { RECOVERY_WAIT } else { super::REQUEST_TIMEOUT };
-        let ask = Ask { wait, doubt, ..Ask::new(Method::POST, "/v1/cluster/recover".into()) };
+        let mut ask = Ask::new(Method::POST, "/v1/cluster/recover".into());
+        if body.confirm.is_some() {
+            let next_step = "`torpor cluster recover` shows what is left to do.";
+            ask = Ask { wait: RECOVERY_WAIT, ..ask.changing(next_step) };
+        }
         parse(&self.send(ask.with_body("application/json", serde_json::to_vec(body)?)).await?)
     }
 
@@ -35,24 +36,28 @@ impl Client {
 
     pub async fn trust_disks(&self, boots: BTreeMap<Name, String>) -> anyhow::Result<DisksTrusted> {
         let body = serde_json::to_vec(&TrustDisksBody { boots: Some(boots) })?;
-        let doubt = "Some groups may have stopped waiting. `torpor cluster status` shows the rest.";
+        let next_step = "`torpor cluster status` shows which groups still wait.";
         let ask = Ask::new(Method::POST, "/v1/cluster/trust-disks".into());
         let ask = ask.with_body("application/json", body);
-        parse(&self.send(Ask { doubt: Some(doubt.into()), ..ask }).await?)
+        parse(&self.send(ask.changing(next_step)).await?)
     }
 
-    /// The names of the nodes that answer at `addresses`. They are not shown the token.
+    /// The names of this cluster's nodes that answer at `addresses` or as its servers. They are not shown the token.
     pub async fn running(&self, addresses: Vec<Address>) -> Vec<Name> {
-        #[derive(serde::Deserialize)]
-        struct Health {
-            name: Name,
-        }
+        let own = self.entry().await.ok().and_then(|(_, health)| health.cluster);
         let ask = |address: Address| {
             let address = address.trusting(self.servers[0].issuer());
             async move { parse::<Health>(&probe(&address, "/healthz").await.ok()?).ok() }
         };
-        let answers = addresses.into_iter().map(ask).collect::<JoinSet<_>>().join_all().await;
-        answers.into_iter().flatten().map(|health| health.name).collect()
+        let answers = addresses
+            .into_iter()
+            .chain(self.servers.clone())
+            .map(ask)
+            .collect::<JoinSet<_>>()
+            .join_all()
+            .await;
+        let is_ours = |it: &Health| own.is_none() || it.cluster.is_none() || it.cluster == own;
+        answers.into_iter().flatten().filter(is_ours).map(|health| health.name).collect()
     }
 
     pub async fn post_bytes(&self, path: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {

@@ -8,18 +8,16 @@ use torpor_model::api::PruneBody;
 use torpor_model::tenant::{QuotaChanges, TokenBody, TokenId};
 use torpor_model::{Generation, Name, ServiceId};
 
-use super::{Ask, Client, escape, parse, service_path, tenant_path};
+use super::{Ask, Client, HARMLESS, escape, parse, service_path, tenant_path};
 
 const JSON: &str = "application/json";
-const HARMLESS: &str = "It may have been done. Run this again: that is harmless.";
 
 impl Client {
     /// Returns whether the tenant is new.
     pub async fn put_tenant(&self, tenant: &Name, quotas: &QuotaChanges) -> anyhow::Result<bool> {
         let ask = Ask::new(Method::PUT, tenant_path(tenant));
         let ask = ask.with_body(JSON, serde_json::to_vec(quotas)?);
-        let doubt = Some(HARMLESS.into());
-        Ok(self.send(Ask { doubt, ..ask }).await?.status() == StatusCode::CREATED)
+        Ok(self.send(ask.changing(HARMLESS)).await?.status() == StatusCode::CREATED)
     }
 
     /// The token is drawn here, so that every attempt asks for the same one.
@@ -32,30 +30,26 @@ impl Client {
         let secret = rand::random::<[u8; TokenBody::SECRET_BYTES]>();
         let secret = Some(secret.iter().map(|byte| format!("{byte:02x}")).collect());
         let ask = ask.with_body(JSON, serde_json::to_vec(&TokenBody { label, secret })?);
-        let doubt = format!(
-            "A token may have been made. Find it with `torpor tenant tokens {tenant}`, and revoke it."
-        );
-        parse(&self.send(Ask { doubt: Some(doubt), ..ask }).await?)
+        let next_step = format!("Look for it with `torpor tenant tokens {tenant}`, and revoke it.");
+        parse(&self.send(ask.changing(next_step)).await?)
     }
 
     pub async fn revoke_token(&self, tenant: &Name, id: TokenId) -> anyhow::Result<()> {
         let ask = Ask::new(Method::DELETE, format!("{}/tokens/{id}", tenant_path(tenant)));
-        let doubt = format!("It may be revoked. Find out with `torpor tenant tokens {tenant}`.");
-        self.send(Ask { doubt: Some(doubt), ..ask }).await?;
+        self.send(ask.changing(format!("See `torpor tenant tokens {tenant}`."))).await?;
         Ok(())
     }
 
     pub async fn prune(&self, id: &ServiceId, keep: NonZeroU32) -> anyhow::Result<()> {
         let ask = Ask::new(Method::POST, format!("{}/prune", service_path(id)));
         let ask = ask.with_body(JSON, serde_json::to_vec(&PruneBody { keep: Some(keep) })?);
-        let doubt = Some("It may have been done. Find out with `torpor history`.".into());
-        self.send(Ask { doubt, ..ask }).await?;
+        self.send(ask.changing("See `torpor history`.")).await?;
         Ok(())
     }
 
     pub async fn reinstate_token(&self, tenant: &Name, id: TokenId) -> anyhow::Result<()> {
         let ask = Ask::new(Method::POST, format!("{}/tokens/{id}/reinstate", tenant_path(tenant)));
-        self.send(Ask { doubt: Some(HARMLESS.into()), ..ask }).await?;
+        self.send(ask.changing(HARMLESS)).await?;
         Ok(())
     }
 

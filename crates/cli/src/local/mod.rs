@@ -21,6 +21,9 @@ use torpor_server::{CONFIG_FILE, Cluster, DEFAULT_DOMAIN, Founder, Founding, IpN
 use self::ports::Claim;
 use crate::exit::Exit;
 
+/// A cluster file for the time until the cluster is ready, which may take an operator's command.
+pub const STARTING_FILE_NAME: &str = "starting.json";
+
 const DEFAULT_NODES: u16 = 3;
 const DEFAULT_PORT: u16 = 3000;
 /// Every pair of nodes keeps connections, and all of them end on this machine.
@@ -120,7 +123,21 @@ impl Folder {
 
     /// Writes the cluster file, which tells other commands that the cluster is ready.
     pub fn announce(&self, file: &ClusterFile) -> anyhow::Result<PathBuf> {
-        let path = self.dir.join(FILE_NAME);
+        let path = self.write(FILE_NAME, file)?;
+        self.end_start();
+        Ok(path)
+    }
+
+    pub fn announce_start(&self, file: &ClusterFile) -> anyhow::Result<()> {
+        self.write(STARTING_FILE_NAME, file).map(drop)
+    }
+
+    pub fn end_start(&self) {
+        let _outranked_if_it_stays = fs::remove_file(self.dir.join(STARTING_FILE_NAME));
+    }
+
+    fn write(&self, name: &str, file: &ClusterFile) -> anyhow::Result<PathBuf> {
+        let path = self.dir.join(name);
         torpor_server::write_durably(&path, &serde_json::to_vec_pretty(file)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
@@ -166,8 +183,12 @@ fn load(dir: &Path, cluster: &Cluster) -> anyhow::Result<Vec<FolderNode>> {
 
 fn found(dir: &Path, shape: &Shape) -> anyhow::Result<(Cluster, Claim)> {
     // These come with a fresh file system, an interrupted founding, or this command's own output.
-    let harmless =
-        |name: &str| matches!(name, "lost+found" | ".founding") || name.ends_with(".log");
+    // An interrupted restore must not turn into an empty cluster.
+    let harmless = |name: &str| match name {
+        "lost+found" | ".founding" => true,
+        ".restoring" => shape.backup.is_some(),
+        name => name.ends_with(".log"),
+    };
     let mut names = fs::read_dir(dir)?.flatten().map(|entry| entry.file_name());
     if let Some(name) = names.find(|name| !harmless(&name.to_string_lossy())) {
         let dir = dir.display();

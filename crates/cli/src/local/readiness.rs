@@ -1,17 +1,20 @@
 //! Waits for every node of a local cluster, and meanwhile says what each is waiting for.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use http::Request;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use torpor_model::Span;
 use torpor_model::api::{NodeStatus, ReplicaStatus};
-use torpor_model::cluster_file::{ClusterFile, ClusterFileNode};
+use torpor_model::cluster_file::ClusterFileNode;
+use torpor_model::{Code, Problem, Span};
 
 use crate::client::{self, exchange};
+use crate::exit::{self, Stop};
 use crate::output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,30 +25,36 @@ pub const WAITING_ADVICE: &str = "After a reboot, a node cannot tell by itself w
     put back in time. Start the members that are waited for. If they cannot come back, and no disk \
     was put back, run `torpor cluster trust-disks`.";
 
-/// Returns once all nodes are ready in the same round.
-pub async fn wait(file: &ClusterFile, limit: Span) -> anyhow::Result<()> {
+/// Returns once all nodes are ready in the same round, with the token that they take. After a rotation
+/// that was interrupted, that may be the next one in `dir`.
+pub async fn wait(dir: &Path, nodes: &[ClusterFileNode], limit: Span) -> anyhow::Result<String> {
     let start = Instant::now();
     let mut reported = start;
+    let mut refusals = 0;
     loop {
+        let tokens = torpor_server::operator_tokens(dir)?;
+        let token = &tokens[refusals % tokens.len()];
         let mut polls = JoinSet::new();
-        for node in &file.nodes {
-            let (node, token) = (node.clone(), file.token.clone());
-            polls.spawn(async move {
-                let waiting = check(&node, &token).await.err();
-                waiting.map(|why| format!("\n  {}: {why:#}", node.name))
-            });
+        for node in nodes {
+            let (node, token) = (node.clone(), token.clone());
+            polls
+                .spawn(async move { check(&node, &token).await.err().map(|why| (node.name, why)) });
         }
-        let mut waiting: Vec<String> = polls.join_all().await.into_iter().flatten().collect();
+        let waiting: Vec<_> = polls.join_all().await.into_iter().flatten().collect();
+        refusals += usize::from(waiting.iter().any(|(_, why)| exit::is(why, Code::Unauthorized)));
+        let mut waiting: Vec<_> =
+            waiting.iter().map(|(name, why)| format!("\n  {name}: {why:#}")).collect();
         waiting.sort();
         let waiting = waiting.concat();
         if waiting.is_empty() {
-            return Ok(());
+            return Ok(token.clone());
         }
         if start.elapsed() >= limit.0 {
             anyhow::bail!(
                 "not ready after {limit}{waiting}\n\
                  A large cluster may need a longer --wait. \
-                 A group that has lost most of its disks never becomes ready."
+                 A group that has lost most of its disks never becomes ready, \
+                 unless `torpor cluster recover` is run while this waits."
             );
         }
         if reported.elapsed() >= REPORT_INTERVAL {
@@ -61,7 +70,12 @@ async fn check(node: &ClusterFileNode, token: &str) -> anyhow::Result<()> {
     let request = Request::get("/v1/node").header("authorization", format!("Bearer {token}"));
     let answer =
         exchange(&node.control.parse()?, request.body(Bytes::new())?, POLL_TIMEOUT).await?;
-    anyhow::ensure!(answer.status().is_success(), "it answers {}", answer.status());
+    if !answer.status().is_success() {
+        let problem = client::parse::<Problem>(&answer);
+        anyhow::bail!(Stop::from(
+            problem.with_context(|| format!("it answers {}", answer.status()))?
+        ));
+    }
     let status: NodeStatus = client::parse(&answer)?;
     anyhow::ensure!(status.ready, explain(&status));
     Ok(())

@@ -14,8 +14,8 @@ use torpor_model::call::header;
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::{CallKey, Code, Generation, Name, OutcomeKind, Problem, ServiceId, Span};
 
-use crate::client::{self, exchange};
-use crate::exit::{Exit, Stop};
+use crate::client::{self, Health, exchange};
+use crate::exit::{self, Exit, Stop};
 use crate::output;
 use crate::package::{read_at_most, take_at_most};
 use crate::settings::{Naming, Settings};
@@ -57,14 +57,14 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let Arguments { key, timeout, naming, .. } = arguments;
     let id = naming.service(service, settings)?;
 
-    let (entry, domain) = settings.client()?.entry().await?;
+    let (entry, Health { domain, .. }) = settings.client()?.entry().await?;
     let host = format!("{}.{}.{domain}", id.service, id.tenant);
     request.headers_mut().insert(http::header::HOST, host.parse()?);
 
     let wait = timeout.map_or(TIMEOUT_MAX, |timeout| timeout.min(TIMEOUT_MAX)).0 + ANSWER_GRACE;
     let advise = |stop| advise(stop, &id, key.as_ref());
     let answer = exchange(&entry, request, wait).await.map_err(advise)?;
-    Ok(report(&answer, settings)?.map_err(advise)?)
+    report(&answer, settings, advise)
 }
 
 impl Arguments {
@@ -118,17 +118,21 @@ fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
 }
 
 /// Prints the answer, and returns how the call ended.
-fn report(answer: &Response<Bytes>, settings: &Settings) -> anyhow::Result<Result<(), Stop>> {
+fn report(
+    answer: &Response<Bytes>,
+    settings: &Settings,
+    advise: impl Fn(Stop) -> Stop,
+) -> anyhow::Result<()> {
     let text = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
     let status = answer.status();
     let Ok(outcome) = OutcomeKind::deserialize(serde_json::json!(text(header::OUTCOME))) else {
         let foreign = format_args!("the answer, {status}, is not a Torpor node's");
-        return Ok(Err(Exit::Unknown.because(foreign)));
+        bail!(advise(Exit::Unknown.because(foreign)));
     };
     let success = outcome == OutcomeKind::Success;
     // The answer to HEAD has no body, not even a problem's.
     let problem = client::parse::<Problem>(answer).ok().filter(|_| !success);
-    if settings.json {
+    let printed = if settings.json {
         let lossy = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).into_owned();
         let recorded = RecordedOutcome {
             outcome,
@@ -139,22 +143,28 @@ fn report(answer: &Response<Bytes>, settings: &Settings) -> anyhow::Result<Resul
             headers: answer.headers().iter().map(|(n, v)| (n.to_string(), lossy(v))).collect(),
             body_base64: success.then(|| BASE64_STANDARD.encode(answer.body())),
         };
-        output::result(settings, &recorded, "")?;
+        output::result(settings, &recorded, "")
     } else if success {
         if !status.is_success() {
             output::progress(format_args!("The service answered {status}"));
         }
-        output::body(answer.body())?;
-    }
+        output::body(answer.body())
+    } else {
+        Ok(())
+    };
     let exit = match outcome {
-        OutcomeKind::Success => return Ok(Ok(())),
+        OutcomeKind::Success => {
+            exit::took_effect("The call has succeeded, and only its answer is lost.");
+            return printed;
+        }
         OutcomeKind::Failure => Exit::Failed,
         OutcomeKind::Refusal => Exit::Refused,
         OutcomeKind::Undecided if status == Code::KeyReused.status() => Exit::Conflict,
         OutcomeKind::Undecided => Exit::Unknown,
     };
     let cause = problem.map_or_else(|| status.to_string(), |problem| problem.to_string());
-    Ok(Err(exit.because(format_args!("{}: {cause}", outcome.as_str()))))
+    printed.unwrap_or_else(|error| output::progress(format_args!("{error:#}")));
+    bail!(advise(exit.because(format_args!("{}: {cause}", outcome.as_str()))))
 }
 
 /// Says how to find out what became of a call.

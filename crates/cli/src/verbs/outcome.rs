@@ -7,7 +7,7 @@ use torpor_model::api::RecordedOutcome;
 use torpor_model::{CallKey, Code, Name};
 
 use crate::client::{escape, service_path};
-use crate::exit::{self, Exit};
+use crate::exit::{self, Exit, Stop};
 use crate::output;
 use crate::settings::{Naming, Settings};
 
@@ -26,8 +26,12 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let id = arguments.naming.service(arguments.service, settings)?;
     let path = format!("{}/calls/{}", service_path(&id), escape(arguments.key.as_str()));
-    let recorded: RecordedOutcome = match settings.client()?.get(path).await {
-        Err(error) if exit::is(&error, Code::NotFound) => {
+    let is_refusal =
+        |it: &anyhow::Error| it.downcast_ref().is_some_and(|it: &Stop| it.exit == Exit::Refused);
+    let read = async { settings.client()?.get(path).await };
+    let recorded: RecordedOutcome = match read.await {
+        // Exit 3 would read as "the call did not happen".
+        Err(error) if exit::is(&error, Code::NotFound) || is_refusal(&error) => {
             anyhow::bail!(Exit::Unknown.because(format_args!(
                 "{error}\nThis is not final: send the call again with the same key to settle it."
             )))

@@ -1,19 +1,21 @@
 //! `torpor secret`. A value is never an argument, because other users of a machine can read those.
 
 use std::collections::BTreeSet;
-use std::io::IsTerminal;
+use std::fs::File;
+use std::io::{IsTerminal, Read};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use rustix::termios::{LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcsetattr};
 use torpor_model::secret::{SECRETS_BYTES_MAX, validate_name};
 use torpor_model::{GenerationRecord, Name};
-use torpor_server::issue_secret_key;
+use torpor_server::{issue_secret_key, secret_key_from};
 
 use super::{Guard, acknowledge};
 use crate::client::service_path;
 use crate::exit::Exit;
 use crate::output;
-use crate::package::{read_at_most, take_at_most};
+use crate::package::take_at_most;
 use crate::settings::{Naming, Service, Settings};
 
 #[derive(clap::Subcommand)]
@@ -63,7 +65,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             output::result(settings, &names, table)
         }
         Verb::Key { authority, folders } => {
-            let authority = read_at_most(&authority, SECRETS_BYTES_MAX, "a key")?;
+            let authority = secret_key_from(&authority)?;
             let issue = |folder: &PathBuf| issue_secret_key(&authority, folder).transpose();
             let written = folders.iter().filter_map(issue).collect::<Result<Vec<_>, _>>()?;
             let text = format_args!("wrote {} of {} keys", written.len(), folders.len());
@@ -92,7 +94,13 @@ fn check_name(name: &str) -> anyhow::Result<()> {
 /// Drops what editors and `echo` add: a byte order mark, and one line ending.
 pub fn read_value(prompt: &str) -> anyhow::Result<String> {
     let text = match std::io::stdin().is_terminal() {
-        true => rpassword::prompt_password(prompt)?,
+        true => {
+            let line = rpassword::prompt_password(prompt)?;
+            let advice =
+                "the prompt takes one line: give a longer value from a file, with `< FILE`";
+            ensure!(rest_of_paste()?.trim_ascii().is_empty(), advice);
+            line
+        }
         false => String::from_utf8(take_at_most(std::io::stdin(), SECRETS_BYTES_MAX, "a secret")?)
             .ok()
             .context("a secret must be UTF-8 text: encode other bytes, for example in Base64")?,
@@ -101,6 +109,22 @@ pub fn read_value(prompt: &str) -> anyhow::Result<String> {
     let value = text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text);
     ensure!(!value.is_empty(), "the value on standard input is empty");
     Ok(value.into())
+}
+
+/// Takes what the terminal gets until it is quiet, so that none of it is left for the shell to run.
+fn rest_of_paste() -> anyhow::Result<Vec<u8>> {
+    const QUIET_TENTHS_OF_A_SECOND: u8 = 2;
+    let mut terminal = File::open("/dev/tty")?;
+    let usual = tcgetattr(&terminal)?;
+    let mut raw = usual.clone();
+    raw.local_modes -= LocalModes::ICANON | LocalModes::ECHO | LocalModes::ISIG;
+    raw.special_codes[SpecialCodeIndex::VMIN] = 0;
+    raw.special_codes[SpecialCodeIndex::VTIME] = QUIET_TENTHS_OF_A_SECOND;
+    tcsetattr(&terminal, OptionalActions::Now, &raw)?;
+    let mut rest = Vec::new();
+    let read = terminal.read_to_end(&mut rest);
+    tcsetattr(&terminal, OptionalActions::Now, &usual)?;
+    Ok(read.map(|_| rest)?)
 }
 
 /// The secret of this name, from the environment variable of the same name.

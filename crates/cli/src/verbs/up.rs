@@ -54,15 +54,16 @@ pub async fn host(
     let mut terminate = signal(SignalKind::terminate())?;
     output::progress(format_args!("Starting {folder}"));
     let mut nodes = Nodes::start(folder)?;
-    let file = ClusterFile { token: folder.token.clone(), nodes: nodes.entries() };
+    let mut file = ClusterFile { token: folder.token.clone(), nodes: nodes.entries() };
     let work = async {
-        tokio::select! {
+        folder.announce_start(&file)?;
+        file.token = tokio::select! {
             biased;
             death = nodes.next_death() => anyhow::bail!("{death:#}"),
-            ready = readiness::wait(&file, wait) => {
-                ready.with_context(|| format!("see the logs in {}", folder.dir.display()))?;
+            ready = readiness::wait(&folder.dir, &file.nodes, wait) => {
+                ready.with_context(|| format!("see the logs in {}", folder.dir.display()))?
             }
-        }
+        };
         tokio::try_join!(serve(folder, &file), report_deaths(&mut nodes)).map(drop)
     };
     let result = tokio::select! {
@@ -72,6 +73,7 @@ pub async fn host(
         _ = terminate.recv() => Ok(()),
         result = work => result,
     };
+    folder.end_start();
     nodes.stop().await;
     torpor_server::forget_witnesses(&folder.dir);
     result

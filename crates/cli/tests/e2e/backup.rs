@@ -1,11 +1,13 @@
 //! `torpor cluster backup` and `restore`.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use torpor_model::schedule::{ScheduleEvent, ScheduleStatus};
 
+use crate::harness::process::{self, Owned, Signal};
 use crate::harness::{Cluster, HELLO, files_under, run, wait_for, wait_until};
 use crate::key_value::{CAPABLE, STORES, guest};
 use crate::members::wrong_clock;
@@ -292,4 +294,127 @@ fn damage(file: &Path) {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_cluster_under_up_is_recovered_and_its_earlier_backup_is_not_replaced() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy_hello("kept");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
+    cluster.down();
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    fs::remove_file(cluster.path(".torpor/cluster.json")).unwrap();
+    cluster.up = Some(Owned::spawn(&mut cluster.command(&["up", "--wait", "10m"])));
+    let recover = ["cluster", "recover", "--empty", "--json"];
+    let code = wait_for("a plan", || {
+        let plan: serde_json::Value = serde_json::from_str(&cluster.cli(&recover).stdout).ok()?;
+        plan["groups"].get(1).and(plan["code"].as_str()).map(String::from)
+    });
+    cluster.cli(&["list"]).fails(3, "is not ready");
+    cluster.cli(&[&recover[..], &["--confirm", &code]].concat()).ok();
+    wait_until("the cluster to be ready", || cluster.path(".torpor/cluster.json").exists());
+    cluster.read_file(".torpor/cluster.json");
+
+    // By now its log is longer than the one that was lost.
+    (0..20).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
+    cluster.cli(&["cluster", "backup", "saved"]).fails(1, "before the cluster was recovered");
+    assert_eq!(fs::read(cluster.path("saved/backup.json")).unwrap(), manifest);
+    (0..2).for_each(|_| _ = cluster.cli(&["cluster", "backup", "later"]).ok());
+}
+
+#[test]
+fn a_cluster_that_was_put_back_in_time_does_not_replace_a_later_backup() {
+    let mut cluster = Cluster::start(1);
+    cluster.down();
+    let mut copy = std::process::Command::new("cp");
+    run(copy.args(["-a", ".torpor", "copy"]).current_dir(cluster.path(""))).ok();
+    cluster.up(&[]);
+    (0..50).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    fs::rename(cluster.path("copy"), cluster.path(".torpor")).unwrap();
+    cluster.up(&[]);
+    cluster.cli(&["cluster", "backup", "saved"]).fails(1, "put back in time");
+}
+
+fn first_rows(cluster: &Cluster) -> std::path::PathBuf {
+    let is_rows = |path: &std::path::PathBuf| {
+        path.ends_with("0") && path.parent().unwrap().to_string_lossy().contains("/rows-")
+    };
+    files_under(&cluster.path("saved")).into_iter().find(is_rows).unwrap()
+}
+
+#[test]
+fn a_backup_that_cannot_remove_the_earlier_one_is_made_all_the_same() {
+    let cluster = Cluster::start(1);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    // A file in the place of a folder cannot be removed as one.
+    let rows = first_rows(&cluster).parent().unwrap().to_owned();
+    fs::remove_dir_all(&rows).and_then(|()| fs::write(&rows, "")).unwrap();
+    let again = cluster.cli(&["cluster", "backup", "saved"]);
+    assert!(again.code == Some(0) && again.stderr.contains("still takes room"), "{again:?}");
+    cluster.cli(&["cluster", "restore", "saved", "--check"]).ok();
+}
+
+#[test]
+fn either_key_file_of_a_restored_cluster_opens_its_secrets_by_itself() {
+    let mut cluster = Cluster::start(1);
+    deploy_with_secret(&cluster);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    restore(&cluster, &["--key", "old", "--nodes", "1"]).ok();
+    let key = |folder: &str| fs::read(cluster.path(folder).join("secrets.key")).unwrap();
+    for file in ["ca.key", "secrets.key"] {
+        fs::copy(cluster.path(".torpor").join(file), cluster.path("kept")).unwrap();
+        cluster.cli(&["cluster", "restore", "saved", "--check", "--key", "kept"]).ok();
+        cluster.cli(&["secret", "key", "kept", "."]).ok();
+        assert_eq!(key("."), key("old/n1.credentials"));
+        fs::remove_file(cluster.path("secrets.key")).unwrap();
+    }
+}
+
+#[test]
+fn a_restore_that_is_broken_off_leaves_nothing_for_good_and_no_empty_cluster() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy_hello("kept");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    // A restore reads this once to check it, and waits for it again while it writes.
+    let (pipe, rows) = (first_rows(&cluster), fs::read(first_rows(&cluster)).unwrap());
+    let written = || files_under(&cluster.path("new"));
+    let names = || {
+        Vec::from_iter(fs::read_dir(cluster.path("new")).unwrap().map(|it| it.unwrap().file_name()))
+    };
+    let begin = |target: &[&str]| {
+        fs::remove_file(&pipe).unwrap();
+        run(std::process::Command::new("mkfifo").arg(&pipe)).ok();
+        let command = [&["cluster", "restore", "saved"], target].concat();
+        let restoring = Owned::spawn(&mut cluster.command(&command));
+        fs::write(&pipe, &rows).unwrap();
+        wait_until("it to write", || written().iter().any(|file| file.ends_with("ca.key")));
+        restoring
+    };
+    let out = ["--out", "new/here", "n1=127.0.0.1"];
+    let data = ["--data", "new/here", "--port", "0", "--nodes", "1"];
+    for target in [&out[..], &data] {
+        let mut restoring = begin(target);
+        let mut awaited = fs::File::create(&pipe).unwrap();
+        fs::remove_file(&pipe).and_then(|()| fs::write(&pipe, &rows)).unwrap();
+        process::signal(restoring.pid(), Signal::INT);
+        awaited.write_all(&rows).unwrap();
+        // It may have been through its last row before it heard of the signal.
+        match wait_for("it to end", || restoring.ended()).code() {
+            Some(0) => assert_eq!(names(), ["here"]),
+            code => assert_eq!((code, names()), (Some(1), Vec::new())),
+        }
+        fs::remove_dir_all(cluster.path("new")).unwrap();
+    }
+
+    begin(&data).stop(Signal::KILL);
+    cluster.cli(&["up", "--data", "new/here", "--port", "0"]).fails(1, ".restoring");
+    fs::remove_dir_all(cluster.path("new")).unwrap();
+    begin(&out).stop(Signal::KILL);
+    cluster.cli(&[&["cluster", "init"], &out[..]].concat()).ok();
+    assert_eq!(names(), ["here"]);
 }

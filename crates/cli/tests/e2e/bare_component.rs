@@ -54,6 +54,10 @@ fn a_bare_component_keeps_the_settings_of_the_revision_that_it_replaces() {
     assert_eq!(greeting(&release(&cluster)["canary"]["revision"]), "canary");
     deploy_bare(&cluster, HELLO_P3, &[]);
     cluster.assert_hello(0..1, 5, "stable");
+
+    cluster.change(&["deploy", "--canary", "10"]);
+    deploy_bare(&cluster, HELLO_P3, &["--canary", "100"]);
+    cluster.assert_hello(0..1, 7, "canary");
 }
 
 #[test]

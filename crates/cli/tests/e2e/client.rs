@@ -1,13 +1,15 @@
 //! The verbs against a scripted server, for the answers that a real cluster gives only by accident.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Ran, run};
+use crate::harness::{Cluster, HELLO, Ran, admitted, run};
+use crate::late_orders::read_request;
 
 /// A status and a body, or None to hang up.
 type Step = Option<(u16, Value)>;
@@ -27,18 +29,11 @@ fn serve(script: Vec<Step>) -> (String, Receiver<String>) {
     let (requests, received) = mpsc::sync_channel(script.len());
     std::thread::spawn(move || {
         for (step, stream) in script.into_iter().zip(listener.incoming()) {
-            let mut stream = BufReader::new(stream.unwrap());
-            let mut request = String::new();
-            while !request.ends_with("\r\n\r\n") && stream.read_line(&mut request).unwrap() > 0 {}
-            if request.starts_with("POST") {
-                let mut body = Vec::new();
-                stream.read_until(b'}', &mut body).unwrap();
-                request += str::from_utf8(&body).unwrap();
-            }
+            let mut stream = stream.unwrap();
+            let request = String::from_utf8(read_request(&stream)).unwrap();
             requests.send(request.to_lowercase()).unwrap();
             let Some((status, body)) = step else { continue };
-            write!(stream.get_mut(), "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}")
-                .unwrap();
+            write!(stream, "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}").unwrap();
         }
     });
     (address, received)
@@ -48,6 +43,10 @@ fn scripted(arguments: &[&str], script: Vec<Step>) -> (Ran, Vec<String>) {
     let (address, requests) = serve(script);
     let ran = Cluster::unfounded(0).cli(&[arguments, &["--server", &address]].concat());
     (ran, requests.try_iter().collect())
+}
+
+fn full() -> fs::File {
+    fs::File::options().write(true).open("/dev/full").unwrap()
 }
 
 fn key(request: &str) -> &str {
@@ -128,6 +127,107 @@ fn a_closed_pipe_is_no_error() {
     let folder = Cluster::unfounded(0);
     let ran = run(folder.command(&["list", "--server", &address]).stdout(writer));
     assert_eq!((ran.code, ran.stderr.as_str()), (Some(0), ""));
+}
+
+#[test]
+fn a_command_that_has_taken_effect_exits_5_if_its_result_cannot_be_written() {
+    let answer = json!({"generation": 7, "items": [], "token": "t"});
+    for (arguments, code) in [
+        (&["delete", "a"][..], 5),
+        (&["prune", "a"], 5),
+        (&["tenant", "token"], 5),
+        (&["node", "remove", "n1", "--no-wait"], 5),
+        (&["list"], 1),
+    ] {
+        let (address, _requests) = serve(vec![Some((200, answer.clone()))]);
+        let folder = Cluster::unfounded(0);
+        let mut command = folder.command(&[arguments, &["--server", &address]].concat());
+        run(command.stdout(full())).fails(code, "cannot write the result");
+    }
+}
+
+#[test]
+fn a_call_exits_by_its_outcome_or_5_if_its_answer_cannot_be_written() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    admitted(|| run(cluster.command(&["call"]).stdout(full()))).fails(5, "has succeeded");
+    run(cluster.command(&["call", "absent", "--json"]).stdout(full())).fails(3, "no service");
+}
+
+#[test]
+fn the_outcome_of_a_call_that_still_runs_is_unknown() {
+    let running = vec![problem(409, "call_in_progress", "maybe"); 6];
+    scripted(&["outcome", "a", "key"], running).0.fails(5, "call_in_progress");
+}
+
+#[test]
+fn a_node_that_goes_away_between_two_requests_is_tried_again() {
+    let (ran, _) = scripted(&["list"], vec![page(json!([]), Some("a"))]);
+    assert_eq!(ran.stderr.matches("trying again").count(), 5, "{ran:?}");
+    assert!(!ran.stderr.contains("Start the cluster"));
+}
+
+#[test]
+fn a_removal_that_was_ordered_and_cannot_be_watched_exits_5() {
+    let member = |name, alive| {
+        json!({"name": name, "zone": "", "peer": "", "alive": alive, "ready": false,
+               "membership": "leaving", "groups": 0})
+    };
+    let members = [member("n1", true), member("n2", false)];
+    let alone = Some((200, json!({"map_epoch": 1, "members": members, "groups": [], "moves": 0})));
+    for (answer, cause) in [(problem(401, "unauthorized", "no"), "harmless"), (alone, "--server")] {
+        let script = [vec![Some((200, json!({})))], vec![answer; 100]].concat();
+        scripted(&["node", "remove", "n1"], script).0.fails(5, cause);
+    }
+}
+
+#[test]
+fn a_member_is_removed_through_itself() {
+    let cluster = Cluster::start(2);
+    let removed =
+        cluster.cli(&["node", "remove", "n2", "--server", &cluster.file.nodes[1].control]);
+    assert_eq!(removed.ok(), "n2 is removed\n");
+}
+
+#[test]
+fn an_upload_to_a_node_that_falls_silent_is_sent_again() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        let mut unanswered = None;
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let request = read_request(&stream);
+            if request.starts_with(b"PUT") && unanswered.is_none() {
+                unanswered = Some(stream);
+            } else if !request.starts_with(b"GET") {
+                write!(stream, "HTTP/1.1 201 X\r\n\r\n{}", json!({"generation": 1})).unwrap();
+            }
+        }
+    });
+    let folder = Cluster::unfounded(0);
+    folder.manifest("a", HELLO, "");
+    let ran = folder.cli(&["deploy", "--server", &address]);
+    assert!(ran.stderr.contains("fallen silent"), "{ran:?}");
+    ran.ok();
+}
+
+#[test]
+#[ignore = "needs script, from util-linux"]
+fn several_lines_at_the_prompt_of_a_secret_are_refused() {
+    for (pasted, code) in [("one\ntwo\nthree\n", 1), ("one\ntwo", 1), ("one\n\n", 0)] {
+        let (address, requests) = serve(vec![Some((200, json!({"generation": 1})))]);
+        let folder = Cluster::unfounded(0);
+        let line =
+            format!("'{}' secret set a KEY --server {address}", env!("CARGO_BIN_EXE_torpor"));
+        let mut script = Command::new("script");
+        script.args(["-qefc", &line, "/dev/null"]).current_dir(folder.path(""));
+        let mut script = script.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let (mut keys, mut screen) = (script.stdin.take().unwrap(), script.stdout.take().unwrap());
+        screen.read_exact(&mut [0; "Value: ".len()]).unwrap();
+        keys.write_all(pasted.as_bytes()).unwrap();
+        assert_eq!(script.wait().unwrap().code(), Some(code), "{pasted:?}");
+        assert_eq!(requests.try_recv().is_ok(), code == 0);
+    }
 }
 
 #[test]

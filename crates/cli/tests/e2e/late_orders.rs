@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::harness::{Cluster, Ran, raw, run};
 
-fn read_request(client: &TcpStream) -> Vec<u8> {
+pub fn read_request(client: &TcpStream) -> Vec<u8> {
     let (mut client, mut head) = (BufReader::new(client), String::new());
     while !head.ends_with("\r\n\r\n") {
         assert!(client.read_line(&mut head).unwrap() > 0);

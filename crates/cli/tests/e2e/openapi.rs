@@ -155,6 +155,7 @@ impl Described {
             Rotation::open(&self.cluster.path(".torpor"), Rotated::Certificates).unwrap();
         let update = rotation.update(Step::TrustBoth, &serde_json::from_value(holder).unwrap());
         self.ok("put /v1/node/credentials", json!(update.unwrap()));
+        drop(rotation);
         let inviter = torpor_server::Inviter::open(&self.cluster.path(".torpor")).unwrap();
         let absent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let peer = absent.local_addr().unwrap();

@@ -8,7 +8,7 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use torpor_server::{Holder, Rotated, Rotation, Step};
 
-use crate::harness::{Cluster, Ran, files_under, run, wait_for, wait_until};
+use crate::harness::{Cluster, Link, Network, Ran, files_under, run, wait_for, wait_until};
 use crate::members;
 
 fn list_over_tls(cluster: &Cluster, node: usize, authority: &str) -> Ran {
@@ -173,4 +173,39 @@ fn an_open_link_lasts_only_while_its_peer_shows_a_trusted_certificate() {
     wait_until("the link to end", || lost("n3"));
     cluster.assert_hello(0..2, cluster.deploy_hello("linked"), "linked");
     assert!(!lost("n2"));
+}
+
+#[test]
+fn a_rotation_misses_no_member_that_its_first_node_has_not_heard_of() {
+    let mut cluster = Cluster::start(3);
+    let network = Network::between(&mut cluster);
+    network.set(&[0], Link::Cut);
+    wait_until("n1 to be alone", || cluster.anonymous(0, "/readyz").once().unwrap().status == 503);
+    members::invite(&cluster, "n4", "127.0.0.2");
+    for what in ["certificates", "token"] {
+        cluster.cli(&["cluster", "rotate", what]).fails(3, "start n4 or remove it");
+    }
+}
+
+#[test]
+fn only_the_cluster_that_is_named_is_rotated() {
+    let cluster = Cluster::start(1);
+    let other = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut command = cluster.command(&["cluster", "rotate", "token"]);
+    command.env("TORPOR_SERVER", other.local_addr().unwrap().to_string()).env("TORPOR_TOKEN", "t");
+    run(&mut command).fails(2, "does not list");
+    cluster.control(0, "/v1/node").send().json(200);
+    cluster.cli(&["cluster", "rotate", "token", "--server", &cluster.file.nodes[0].control]).ok();
+}
+
+#[test]
+fn up_reopens_a_cluster_whose_new_token_only_some_nodes_have_taken() {
+    let mut cluster = Cluster::start(2);
+    take_step(&cluster, 0, Rotated::Token, Step::TakeToken);
+    cluster.down();
+    cluster.up(&[]);
+    cluster.deploy_hello("open");
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    cluster.down();
+    cluster.up(&[]);
 }

@@ -15,15 +15,16 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use torpor_core::backup::Part;
+use torpor_core::map::Era;
 use torpor_model::{Digest, Name};
 
 pub use self::plant::{Contents, KeyFit, Restoring, Revived};
-pub use self::take::back_up;
 pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
+pub use self::take::{Made, back_up};
 use crate::durable::write_durably;
 
-/// Of the folder. In version 1, no rows amend the ledger.
-const VERSION: u8 = 2;
+/// Of the folder. In version 1, no rows amend the ledger. Up to version 2, it has no era.
+const VERSION: u8 = 3;
 const MANIFEST_FILE: &str = "backup.json";
 const ROWS_PREFIX: &str = "rows-";
 const CODE_PREFIX: &str = "code-";
@@ -39,6 +40,9 @@ pub struct Manifest {
     /// The fingerprint of the native code, which names the folder of code.
     engine: u64,
     shards: Vec<ShardFile>,
+    /// It rises with each recovery of the cluster.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    era: Option<Era>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +95,16 @@ impl Manifest {
             serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(checksum == backup.checksum(), damaged());
         Ok(Some(backup))
+    }
+
+    /// Whether the cluster may have lost something that `earlier` holds. That is then its only copy.
+    fn may_lack(&self, earlier: &Manifest) -> bool {
+        let parts = || earlier.shards.iter().map(|shard| shard.part);
+        let went_back = |ShardFile { part, .. }: &ShardFile| {
+            part.index < earlier.shards[Part::place_of(parts(), part.start)].part.index
+        };
+        self.era.unwrap_or_default() != earlier.era.unwrap_or_default()
+            || self.shards.iter().any(went_back)
     }
 
     fn write(&self, dir: &Path) -> anyhow::Result<()> {

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use torpor_cell::artifact;
 use torpor_core::backup::Part;
@@ -35,6 +36,7 @@ pub struct Restoring {
     pub(crate) key_file: Option<Vec<u8>>,
     /// When it was opened. All replicas must be given the same time.
     unix_ms: u64,
+    interrupted: AtomicBool,
     _lock: File,
 }
 
@@ -85,7 +87,8 @@ impl Restoring {
                 format!("it has no {MANIFEST_FILE}, so no backup was ever finished there")
             })?;
             let code = Reader::new(manifest.code_dir(dir));
-            anyhow::Ok(Restoring { dir: dir.into(), manifest, code, key_file, unix_ms, _lock })
+            let (dir, interrupted) = (dir.into(), false.into());
+            anyhow::Ok(Restoring { dir, manifest, code, key_file, unix_ms, interrupted, _lock })
         };
         open().with_context(|| format!("cannot read a backup in {}", dir.display()))
     }
@@ -93,6 +96,16 @@ impl Restoring {
     /// Whether this build can run its native code. If not, nodes compile it again.
     pub fn fits_engine(&self) -> bool {
         self.manifest.engine == artifact::fingerprint()
+    }
+
+    /// Makes the next read fail, so that whoever is writing from it cleans up as after any error.
+    pub fn interrupt(&self) {
+        self.interrupted.store(true, Relaxed);
+    }
+
+    fn go_on(&self) -> anyhow::Result<()> {
+        ensure!(!self.interrupted.load(Relaxed), "the restore was interrupted");
+        Ok(())
     }
 
     pub(crate) fn starts(&self) -> Vec<Hash> {
@@ -104,7 +117,8 @@ impl Restoring {
     }
 
     fn rows(&self, shard: usize) -> impl Iterator<Item = anyhow::Result<Row>> {
-        rows::read(self.manifest.rows_path(&self.dir, shard), &self.manifest.shards[shard])
+        let path = self.manifest.rows_path(&self.dir, shard);
+        rows::read(path, &self.manifest.shards[shard]).map(|row| self.go_on().and(row))
     }
 
     fn record(&self, name: Digest) -> anyhow::Result<Record> {

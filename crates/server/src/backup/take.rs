@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use torpor_core::backup::{PAUSE, Page, Pass, Step, Walk};
-use torpor_core::map::Hash;
+use torpor_core::map::{Era, Hash};
 use torpor_model::{Digest, Name};
 use torpor_packs::{Options, Packs, PutError, Record};
 
@@ -31,6 +31,7 @@ pub(crate) struct RowsAnswer {
     pub domain: String,
     pub engine: u64,
     pub page: Page,
+    pub era: Era,
 }
 
 /// Gets the first of `names` and a few more, end to end, from a replica of the shard with `hash`.
@@ -55,30 +56,55 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
 pub trait Post: AsyncFn(&'static str, Vec<u8>) -> anyhow::Result<Bytes> {}
 impl<T: AsyncFn(&'static str, Vec<u8>) -> anyhow::Result<Bytes>> Post for T {}
 
+/// A backup that has taken the place of any earlier one.
+pub struct Made {
+    pub manifest: Manifest,
+    pub tally: Tally,
+    /// If this failed, a power cut may bring the earlier backup back.
+    pub synced: anyhow::Result<()>,
+    /// Of freeing the room of the earlier backup, which the next one tries again.
+    pub freed: anyhow::Result<()>,
+}
+
+/// A walk over a cluster that is not recovered meanwhile.
+struct Reading {
+    walk: Walk,
+    era: Era,
+}
+
 /// Makes a backup in `dir`, in place of any that is there. Code that is there is not copied again.
+/// After an error, the earlier one is as it was.
 pub async fn back_up(
     dir: &Path,
     started_unix_ms: u64,
     post: impl Post,
     progress: impl Fn(Tally),
-) -> anyhow::Result<(Manifest, Tally)> {
-    let mut walk = Walk::new(u64::from_le_bytes(token::random()), Default::default());
+) -> anyhow::Result<Made> {
+    let walk = Walk::new(u64::from_le_bytes(token::random()), Default::default());
     let id = walk.cursor().expect("it has not begun").backup;
     // Before the folder is touched, so that a wrong token or address leaves nothing behind.
-    let RowsAnswer { cluster, domain, engine, page } = ask_rows(&walk, &post).await?;
-    let mut manifest =
-        Manifest { cluster, domain, started_unix_ms, id, engine, shards: Vec::new() };
-    let _lock = prepare(dir, &manifest)?;
+    let RowsAnswer { cluster, domain, engine, page, era } = ask_rows(&walk, &post).await?;
+    let mut reading = Reading { walk, era };
+    let mut manifest = Manifest {
+        cluster,
+        domain,
+        started_unix_ms,
+        id,
+        engine,
+        shards: Vec::new(),
+        era: Some(era),
+    };
+    let (_lock, earlier) = prepare(dir, &manifest)?;
     let packs = Packs::open(&manifest.code_dir(dir), Options::new(engine))?;
     let (mut marks, mut tally) = (packs.begin_collection()?, Tally::default());
-    let (mut step, mut shared) = (walk.take(page), BTreeSet::new());
+    let (mut step, mut shared) = (reading.walk.take(page), BTreeSet::new());
     while matches!(step, Step::Next) {
-        step = next_step(&mut walk, &post).await?;
+        step = next_step(&mut reading, &post).await?;
     }
     tokio::time::sleep(PAUSE).await;
-    while walk.cursor().is_some_and(|cursor| cursor.pass == Pass::Rows) {
+    while reading.walk.cursor().is_some_and(|cursor| cursor.pass == Pass::Rows) {
         let path = manifest.rows_path(dir, manifest.shards.len());
-        let shard = copy_rows(&path, &mut walk, &post).await?;
+        let shard = copy_rows(&path, &mut reading, &post).await?;
         (tally.shards, tally.rows) = (tally.shards + 1, tally.rows + shard.rows);
         let mut lacking = Vec::new();
         for row in rows::read(path, &shard) {
@@ -96,22 +122,33 @@ pub async fn back_up(
         manifest.shards.push(shard);
         progress(tally);
     }
-    amend(dir, &mut manifest, &mut walk, &post).await?;
+    amend(dir, &mut manifest, &mut reading, &post).await?;
     tally.rows = manifest.shards.iter().map(|shard| shard.rows).sum();
     packs.checkpoint()?;
     sync_folder(&manifest.rows_dir(dir))?;
-    manifest.write(dir)?;
+    may_replace(earlier.as_ref(), &manifest)?;
+    let synced = match manifest.write(dir) {
+        Err(error) if Manifest::read(dir)?.is_none_or(|it| it.id != id) => return Err(error),
+        synced => synced,
+    };
     // Only now is the earlier backup of no more use.
-    tidy(dir, &[&manifest])?;
-    packs.collect(marks)?;
-    packs.checkpoint()?;
-    Ok((manifest, tally))
+    let free = || {
+        tidy(dir, &[&manifest])?;
+        packs.collect(marks)?;
+        anyhow::Ok(packs.checkpoint()?)
+    };
+    let freed = if synced.is_ok() { free() } else { Ok(()) };
+    Ok(Made { manifest, tally, synced, freed })
 }
 
-async fn copy_rows(path: &Path, walk: &mut Walk, post: &impl Post) -> anyhow::Result<ShardFile> {
+async fn copy_rows(
+    path: &Path,
+    reading: &mut Reading,
+    post: &impl Post,
+) -> anyhow::Result<ShardFile> {
     for _ in 0..=RESTARTS_MAX {
         let mut writer = rows::Writer::create(path)?;
-        while let Step::Rows(rows, part) = next_step(walk, post).await? {
+        while let Step::Rows(rows, part) = next_step(reading, post).await? {
             writer.append(&rows)?;
             if let Some(part) = part {
                 return Ok(writer.finish(part)?);
@@ -126,11 +163,11 @@ async fn copy_rows(path: &Path, walk: &mut Walk, post: &impl Post) -> anyhow::Re
 async fn amend(
     dir: &Path,
     manifest: &mut Manifest,
-    walk: &mut Walk,
+    reading: &mut Reading,
     post: &impl Post,
 ) -> anyhow::Result<()> {
-    while walk.cursor().is_some() {
-        let Step::Amend(place, rows) = next_step(walk, post).await? else { continue };
+    while reading.walk.cursor().is_some() {
+        let Step::Amend(place, rows) = next_step(reading, post).await? else { continue };
         let (path, shard) = (manifest.rows_path(dir, place), &mut manifest.shards[place]);
         let mut writer = rows::Writer::reopen(&path, shard)?;
         writer.append(&rows)?;
@@ -139,9 +176,10 @@ async fn amend(
     Ok(())
 }
 
-async fn next_step(walk: &mut Walk, post: &impl Post) -> anyhow::Result<Step> {
-    let page = ask_rows(walk, post).await?.page;
-    Ok(walk.take(page))
+async fn next_step(reading: &mut Reading, post: &impl Post) -> anyhow::Result<Step> {
+    let RowsAnswer { page, era, .. } = ask_rows(&reading.walk, post).await?;
+    ensure!(era == reading.era, "the cluster is being recovered");
+    Ok(reading.walk.take(page))
 }
 
 /// Reads an earlier backup's copy, and whatever it needs that is not among the `shared` read before.
@@ -157,13 +195,25 @@ async fn ask_rows(walk: &Walk, post: &impl Post) -> anyhow::Result<RowsAnswer> {
     decode(&post(ROWS_PATH, encode(walk.cursor().expect("it is not done"))).await?)
 }
 
-fn prepare(dir: &Path, manifest: &Manifest) -> anyhow::Result<File> {
+fn may_replace(earlier: Option<&Manifest>, new: &Manifest) -> anyhow::Result<()> {
+    let Some(earlier) = earlier else { return Ok(()) };
+    if earlier.cluster != new.cluster {
+        bail!("it holds a backup of another cluster, {}: give another folder", earlier.cluster);
+    }
+    ensure!(
+        !new.may_lack(earlier),
+        "it holds a backup from before the cluster was recovered or put back in time, which may be \
+         the only copy of what was lost: give another folder, or move this one away"
+    );
+    Ok(())
+}
+
+/// Returns the folder's lock, and the backup that is there.
+fn prepare(dir: &Path, manifest: &Manifest) -> anyhow::Result<(File, Option<Manifest>)> {
     create_folder(dir)?;
     let lock = lock(dir, File::try_lock)?;
     let earlier = Manifest::read(dir).context("the backup that is there is left alone")?;
-    if let Some(earlier) = earlier.as_ref().filter(|it| it.cluster != manifest.cluster) {
-        bail!("it holds a backup of another cluster, {}: give another folder", earlier.cluster);
-    }
+    may_replace(earlier.as_ref(), manifest)?;
     for entry in fs::read_dir(dir)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
         let is_known = is_ours(&name) || name.starts_with('.') || name == "lost+found";
@@ -174,7 +224,7 @@ fn prepare(dir: &Path, manifest: &Manifest) -> anyhow::Result<File> {
     }
     tidy(dir, &earlier.iter().chain([manifest]).collect::<Vec<_>>())?;
     create_folder(&manifest.rows_dir(dir))?;
-    Ok(lock)
+    Ok((lock, earlier))
 }
 
 fn is_ours(name: &str) -> bool {

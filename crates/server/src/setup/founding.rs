@@ -23,6 +23,8 @@ use crate::driver::disk::found_store;
 use crate::durable::{create_folder, remove_folder, sync_folder, write_durably};
 
 const DRAFT_FOLDER: &str = ".founding";
+/// In its place if there is a backup, so that what is left of either shows what was meant.
+const RESTORING_FOLDER: &str = ".restoring";
 const COMMITTED_FOLDER: &str = ".founded";
 pub(super) const CHARTER_FILE: &str = "founded.json";
 pub(super) const TOKEN_FILE: &str = "operator.token";
@@ -67,7 +69,7 @@ pub struct Cluster {
 pub fn found(dir: &Path, founding: &Founding) -> anyhow::Result<Cluster> {
     founding.validate()?;
     ensure!(reopen(dir)?.is_none(), "{} already holds a cluster", dir.display());
-    let draft = dir.join(DRAFT_FOLDER);
+    let draft = dir.join(if founding.backup.is_some() { RESTORING_FOLDER } else { DRAFT_FOLDER });
     let commit = || {
         remove_folder(&draft)?;
         create_folder(&draft)?;
@@ -79,10 +81,8 @@ pub fn found(dir: &Path, founding: &Founding) -> anyhow::Result<Cluster> {
         fs::rename(&draft, dir.join(COMMITTED_FOLDER))?;
         anyhow::Ok(sync_folder(dir)?)
     };
-    let committed = commit();
-    let tidied = remove_folder(&draft);
+    let committed = commit().inspect_err(|_| _ = remove_folder(&draft));
     committed.with_context(|| format!("cannot found a cluster in {}", dir.display()))?;
-    tidied?;
     reopen(dir)?.context("the new cluster's files have vanished")
 }
 
@@ -228,10 +228,12 @@ impl Founding {
         let authority = Authority::new(&charter)?;
         write_durably(&dir.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
         write_durably(&dir.join(AUTHORITY_FILE_NAME), authority.pem().as_bytes())?;
-        write_durably(&dir.join(AUTHORITY_KEY_FILE), authority.key_pem().as_bytes())?;
+        let mut authority_key = authority.key_pem();
         if let Some(file) = self.backup.as_ref().and_then(|backup| backup.key_file.as_ref()) {
             write_durably(&dir.join(secret_key::FILE_NAME), file)?;
+            authority_key = secret_key::carried_by(&authority_key, file)?;
         }
+        write_durably(&dir.join(AUTHORITY_KEY_FILE), authority_key.as_bytes())?;
         let write_node = |founder: &Founder| {
             let (config, node) =
                 (self.config(founder, dir), charter.member_named(&founder.name)?.id);

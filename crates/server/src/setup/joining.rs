@@ -3,7 +3,7 @@
 //! No node can admit another by itself, so a machine that is broken into cannot add more.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,9 +19,10 @@ use super::config::NodeConfig;
 use super::credentials::{self, Authority, Charter, read_file};
 use super::founding::{AUTHORITY_KEY_FILE, CHARTER_FILE};
 use super::operator::Origin;
-use super::rotation::settled_authority;
+use super::rotation::{hold_back_rotations, settled_authority};
 use super::secret_key;
-use crate::durable::{create_folder, folder_of, sync_folder, write_durably};
+use super::staging::Staging;
+use crate::durable::{create_folder, write_durably};
 
 /// Names the format too.
 const PREFIX: &str = "torpor_join1_";
@@ -40,12 +41,15 @@ pub struct Inviter {
     charter: Charter,
     authority: Authority,
     dir: PathBuf,
+    _no_rotation: Option<File>,
 }
 
 impl Inviter {
     pub fn open(dir: &Path) -> anyhow::Result<Inviter> {
         let charter = Charter::read(&dir.join(CHARTER_FILE))?;
-        Ok(Inviter { authority: settled_authority(dir, &charter)?, charter, dir: dir.into() })
+        let _no_rotation = hold_back_rotations(dir)?;
+        let authority = settled_authority(dir, &charter)?;
+        Ok(Inviter { authority, charter, dir: dir.into(), _no_rotation })
     }
 
     pub fn cluster_id(&self) -> &Name {
@@ -95,8 +99,7 @@ pub fn join(token: &str, dir: Option<&Path>) -> anyhow::Result<PathBuf> {
     let taken = fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some());
     ensure!(!taken, "{} is not empty: give another folder with --out", dir.display());
     let write = || {
-        create_folder(folder_of(dir))?;
-        let staging = tempfile::tempdir_in(folder_of(dir))?;
+        let staging = Staging::beside(dir)?;
         let config = config.clone().inside(staging.path());
         create_folder(&config.credentials)?;
         for (name, text) in &credentials {
@@ -108,8 +111,7 @@ pub fn join(token: &str, dir: Option<&Path>) -> anyhow::Result<PathBuf> {
         charter.operator_token_origin = Origin::JoinToken;
         charter.write(&path)?;
         config.save(&staging.path().join(CONFIG_FILE))?;
-        fs::rename(staging.path(), dir)?;
-        anyhow::Ok(sync_folder(folder_of(dir))?)
+        staging.commit()
     };
     write().with_context(|| format!("cannot write {}", dir.display()))?;
     Ok(dir.join(CONFIG_FILE))

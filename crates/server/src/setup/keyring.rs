@@ -23,7 +23,7 @@ use torpor_core::config::TICK;
 use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
 use torpor_model::cluster_file::AUTHORITY_FILE_NAME;
-use torpor_model::{Code, Name, Problem};
+use torpor_model::{Code, Digest, Name, Problem};
 
 use super::credentials::{
     CERTIFICATE_FILE, CHARTER_FILE, Charter, KEY_FILE, Timeless, mutual_tls, provider, read_file,
@@ -59,6 +59,8 @@ pub(crate) struct Keys {
     pub operator: OperatorToken,
     roots: Arc<RootCertStore>,
     shown: Arc<CertifiedKey>,
+    /// Of the authorities and of what is shown.
+    certificates: Digest,
 }
 
 #[derive(Clone)]
@@ -110,9 +112,16 @@ impl Keyring {
     }
 
     pub fn holder(&self) -> Holder {
-        let token_serial = self.keys().operator.serial().unwrap_or_default();
+        let keys = self.keys();
+        let token_serial = keys.operator.serial().unwrap_or_default();
         let (cluster, name) = (self.cluster.clone(), self.name.clone());
-        Holder { cluster, name, number: self.node.0, token_serial }
+        Holder {
+            cluster,
+            name,
+            number: self.node.0,
+            token_serial,
+            certificates: Some(keys.certificates),
+        }
     }
 
     /// Comes before judging the operator's token, as a node that has just started may have an old one.
@@ -169,11 +178,14 @@ impl Keyring {
         let (mut next, dir) = (stored.clone(), &self.dir);
         let mut check = || {
             let Update { holder, replacement } = serde_json::from_str(&signed.update)?;
-            let is_own = holder == Holder { token_serial: holder.token_serial, ..self.holder() };
+            let (Holder { token_serial, certificates, .. }, own) = (holder.clone(), self.holder());
+            let is_own = holder == Holder { token_serial, certificates, ..own.clone() };
             ensure!(is_own, "it is for {}", holder.name);
             let (file, bytes) = next.replace(replacement, signed)?;
             ensure!(next.is_of(self.node)?, "the certificate is another member's");
             let keys = next.keys()?;
+            let is_timely = [certificates, Some(keys.certificates)].contains(&own.certificates);
+            ensure!(is_timely, "it is for credentials that have been replaced since");
             // Peers trust what this node does, so steps out of order would cut it off.
             keys.trust(&next.certificate()?).context("it would not trust its own certificate")?;
             Ok((file, bytes, keys))
@@ -278,7 +290,8 @@ impl Stored {
             CertifiedKey::from_der(vec![self.certificate()?], key.clone_key(), &provider())?;
         let (roots, operator) = (Arc::new(self.roots()?), self.charter.operator());
         let (acceptor, connector) = mutual_tls(roots.clone(), self.certificate()?, key)?;
-        Ok(Keys { acceptor, connector, operator, roots, shown: shown.into() })
+        let certificates = Digest::of_parts(&[&self.authorities, &self.certificate()?]);
+        Ok(Keys { acceptor, connector, operator, roots, shown: shown.into(), certificates })
     }
 }
 

@@ -11,4 +11,5 @@ pub(crate) mod operator;
 pub(crate) mod rotation;
 pub(crate) mod secret_key;
 pub(crate) mod sizing;
+pub(crate) mod staging;
 pub(crate) mod token;

@@ -5,6 +5,7 @@
 //! because the key of secrets is derived from it: later authorities have a file of their own.
 
 use std::fs::{self, File};
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -28,6 +29,9 @@ pub struct Holder {
     pub number: u16,
     /// Rises with each rotation of the operator's token. An update's token comes after this one.
     pub token_serial: u64,
+    /// Of its authorities and its certificate. An update of those is only for the ones that it names,
+    /// so a late one cannot undo a later step.
+    pub certificates: Option<Digest>,
 }
 
 /// The body of that `PUT`.
@@ -94,6 +98,27 @@ impl Rotated {
     }
 }
 
+/// The operator's token in `dir`, and then the next one, if its rotation is unfinished.
+pub fn operator_tokens(dir: &Path) -> anyhow::Result<Vec<String>> {
+    let read =
+        |file| read_file(&dir.join(file), |text| Ok(str::from_utf8(text)?.trim().to_owned()));
+    Ok([read(TOKEN_FILE)?].into_iter().chain(read(Rotated::Token.next_file())).collect())
+}
+
+/// Keeps rotations from beginning, as one would miss the member that is being admitted.
+/// None for a folder that cannot be written, where none can begin.
+pub(super) fn hold_back_rotations(dir: &Path) -> anyhow::Result<Option<File>> {
+    let lock = match File::options().read(true).append(true).create(true).open(dir.join(LOCK_FILE))
+    {
+        Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+            return Ok(None);
+        }
+        lock => lock?,
+    };
+    lock.try_lock_shared().context("a rotation is running")?;
+    Ok(Some(lock))
+}
+
 /// The authority that admits members. While a rotation is open, there is none.
 pub(super) fn settled_authority(dir: &Path, charter: &Charter) -> anyhow::Result<Authority> {
     Rotated::Certificates.ensure_finished(dir)?;
@@ -124,7 +149,7 @@ impl Rotation {
     pub fn open(dir: &Path, rotated: Rotated) -> anyhow::Result<Rotation> {
         let charter = Charter::read(&dir.join(CHARTER_FILE))?;
         let _lock = File::create(dir.join(LOCK_FILE))?;
-        _lock.try_lock().context("another rotation is running")?;
+        _lock.try_lock().context("another rotation, or an invitation, is running")?;
         let (next, old) = (dir.join(rotated.next_file()), authority(dir, &charter)?);
         let secret = match rotated {
             _ if next.try_exists()? => fs::read_to_string(next)?,
@@ -217,7 +242,7 @@ mod tests {
         };
         let (holder, other) = (load("n1").holder(), load("n2").holder());
         let take = |update: SignedUpdate| load("n1").update(&update).map_err(|it| it.code);
-        let update = |step| ours.update(step, &holder).unwrap();
+        let update = |step| ours.update(step, &load("n1").holder()).unwrap();
 
         assert_eq!(take(theirs.update(Step::TrustBoth, &holder).unwrap()), Err(Code::Forbidden));
         let altered = update(Step::TrustBoth).update + " ";
@@ -227,12 +252,23 @@ mod tests {
         for early in [Step::ShowNew, Step::TrustNew] {
             assert_eq!(take(update(early)), Err(Code::Conflict));
         }
+        let first = update(Step::TrustBoth);
         for step in Rotated::Certificates.steps().repeat(2) {
-            assert_eq!(take(update(step)), Ok(()));
+            let update = update(step);
+            assert_eq!([take(update.clone()), take(update)], [Ok(()), Ok(())]);
         }
+        assert_eq!(take(first), Err(Code::Conflict), "a late step brings the old authority back");
         let mut by_the_old_alone = update(Step::TrustBoth);
         by_the_old_alone.signatures.pop();
         assert_eq!(take(by_the_old_alone), Err(Code::Forbidden));
+    }
+
+    #[test]
+    fn no_rotation_begins_during_an_invitation() {
+        let dir = tempfile::tempdir().unwrap();
+        found(dir.path(), &founding_of(1)).unwrap();
+        let _inviters = [(); 2].map(|()| crate::Inviter::open(dir.path()).unwrap());
+        assert!(Rotation::open(dir.path(), Rotated::Certificates).is_err());
     }
 
     #[test]

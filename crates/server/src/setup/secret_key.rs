@@ -2,7 +2,8 @@
 //!
 //! It is derived from the key of the cluster's authority. So whoever can issue credentials can issue
 //! it too, at any time and always the same, and it never travels between nodes or enters a log.
-//! A cluster that was restored has a new authority, and keeps the old key in a file beside that one's.
+//! A cluster that was restored has a new authority, and keeps the old key in a file beside that one's,
+//! and in a line of that file itself. So either file is enough.
 
 use std::path::{Path, PathBuf};
 
@@ -31,7 +32,16 @@ pub fn issue(authority_key_pem: &[u8], folder: &Path) -> anyhow::Result<Option<P
     Ok(Some(path))
 }
 
+/// The file of an authority's key, with the key of secrets that goes with it in place of the derived one.
+pub(super) fn carried_by(authority_key_pem: &str, key_file: &[u8]) -> anyhow::Result<String> {
+    Ok(format!("{FORMAT}{}\n{authority_key_pem}", hex::encode(parse(key_file)?.0)))
+}
+
 fn derive(authority_key_pem: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let text = String::from_utf8_lossy(authority_key_pem);
+    if let Some(carried) = text.lines().find(|line| line.contains(FORMAT)) {
+        return Ok(format!("{FORMAT}{}\n", hex::encode(parse(carried.as_bytes())?.0)).into());
+    }
     let authority = PrivateKeyDer::from_pem_slice(authority_key_pem).context("a bad ca.key")?;
     let key = Digest::of_parts(&[FORMAT.as_bytes(), authority.secret_der()]);
     Ok(format!("{FORMAT}{}\n", key.hex()).into())
@@ -48,13 +58,12 @@ pub(super) fn pass_on(authority_dir: &Path, folder: &Path) -> anyhow::Result<()>
 }
 
 /// What a key's file holds, given that file, the authority's key, or a folder with either.
-pub(crate) fn file_from(path: &Path) -> anyhow::Result<Vec<u8>> {
+pub fn file_from(path: &Path) -> anyhow::Result<Vec<u8>> {
     let path = if path.is_dir() { path.join(AUTHORITY_KEY_FILE) } else { path.into() };
     let beside = folder_of(&path).join(FILE_NAME);
     let is_outranked = path.ends_with(AUTHORITY_KEY_FILE) && beside.try_exists()?;
-    read_file(if is_outranked { &beside } else { &path }, |bytes| match parse(bytes) {
-        Ok(_) => Ok(bytes.into()),
-        Err(_) => derive(bytes).context("it is neither a ca.key nor a secrets.key"),
+    read_file(if is_outranked { &beside } else { &path }, |bytes| {
+        derive(bytes).context("it is neither a ca.key nor a secrets.key")
     })
 }
 

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use torpor_server::backup::{Tally, back_up};
+use torpor_server::backup::{Made, Tally, back_up};
 
-use crate::output;
 use crate::settings::Settings;
+use crate::{exit, output};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,11 +27,16 @@ pub async fn run(Arguments { dir }: Arguments, settings: &Settings) -> anyhow::R
         )
     };
     let done = output::waiting(|| format!("read {}", copied(tally.get())), work).await;
-    let (manifest, tally) =
+    let Made { manifest, tally, synced, freed } =
         done.with_context(|| format!("no backup was made in {}", dir.display()))?;
+    exit::took_effect("The new backup is in place. See `torpor cluster restore DIR --check`.");
+    synced.context("a power cut may undo the backup")?;
+    if let Err(error) = freed {
+        output::progress(format_args!("warning: the earlier backup still takes room: {error:#}"));
+    }
     let text = format!(
         "{} holds all that was acknowledged before {}.\nRead {}.\n\
-         It lacks the key of its secrets: keep the cluster's ca.key or secrets.key too.",
+         It lacks the key of its secrets: keep secrets.key too, from any node's credentials.",
         dir.display(),
         output::time(manifest.started_unix_ms),
         copied(tally),

@@ -10,10 +10,10 @@ use anyhow::{Context, bail};
 use torpor_model::Name;
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile, ClusterFileNode, FILE_NAME};
 use torpor_server::backup::Restoring;
-use torpor_server::{CONFIG_FILE, DEFAULT_DOMAIN, Founding, NodeConfig};
+use torpor_server::{CONFIG_FILE, DEFAULT_DOMAIN, Founding, NodeConfig, Staging};
 
 use super::{Listening, Member, SECRETS_DIR};
-use crate::exit::{Exit, Stop};
+use crate::exit::{self, Exit, Stop};
 use crate::local::Sizing;
 use crate::output;
 use crate::settings::Settings;
@@ -58,6 +58,7 @@ pub fn found(
         bail!("{} is not empty: give another folder with --out", out.display());
     }
     write(out, &founding, nodes).with_context(|| format!("cannot write {}", out.display()))?;
+    exit::took_effect(format_args!("The cluster is founded, in {}.", out.display()));
 
     let folders: Vec<_> = founding.members.iter().map(|it| out.join(it.name.as_str())).collect();
     let (file, out) = (out.join(FILE_NAME), out.display());
@@ -100,10 +101,7 @@ impl Arguments {
 }
 
 fn write(out: &Path, founding: &Founding, nodes: Vec<ClusterFileNode>) -> anyhow::Result<()> {
-    let out = std::path::absolute(out)?;
-    let parent = out.parent().context("it has no parent folder")?;
-    fs::create_dir_all(parent)?;
-    let staging = tempfile::tempdir_in(parent)?;
+    let staging = Staging::beside(out)?;
     let cluster = torpor_server::found(&staging.path().join(SECRETS_DIR), founding)?;
     for config in &cluster.configs {
         gather(config, staging.path())?;
@@ -112,7 +110,7 @@ fn write(out: &Path, founding: &Founding, nodes: Vec<ClusterFileNode>) -> anyhow
     fs::rename(authority, staging.path().join(AUTHORITY_FILE_NAME))?;
     let file = serde_json::to_vec_pretty(&ClusterFile { token: cluster.token, nodes })?;
     torpor_server::write_durably(&staging.path().join(FILE_NAME), &file)?;
-    Ok(fs::rename(staging.path(), out)?)
+    staging.commit()
 }
 
 /// Moves one node's files into a folder of its own under `out`.

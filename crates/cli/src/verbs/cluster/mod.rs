@@ -68,6 +68,6 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::TrustDisks => trust_disks::run(settings).await,
         Verb::Backup(arguments) => backup::run(arguments, settings).await,
         Verb::Recover(arguments) => recover::run(arguments, settings).await,
-        Verb::Restore(arguments) => restore::run(arguments, settings),
+        Verb::Restore(arguments) => restore::run(arguments, settings).await,
     }
 }

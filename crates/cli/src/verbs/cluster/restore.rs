@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::bail;
+use tokio::signal::unix::{SignalKind, signal};
 use torpor_server::backup::{Contents, KeyFit, Restoring, Revived};
 
 use super::backup::counts;
 use super::{Listening, Member, init};
-use crate::exit::Exit;
+use crate::exit::{self, Exit};
 use crate::local::{Folder, Shape, Sizing};
 use crate::output;
 use crate::settings::Settings;
@@ -48,7 +49,7 @@ pub struct Arguments {
     sizing: Sizing,
 }
 
-pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { backup, members, out, data, nodes, check, key, listening, sizing, .. } =
         arguments;
     let restoring = Arc::new(Restoring::open(&backup, key.as_deref())?);
@@ -86,23 +87,38 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
         );
     }
     let domain = arguments.domain.unwrap_or(restoring.manifest.domain.clone());
-    let (mut value, text) = match data {
-        None => {
+    let backup = restoring.clone();
+    let found = move || {
+        let Some(data) = data else {
             let arguments = init::Arguments { members, out, listening, domain, sizing };
-            init::found(arguments, Some(restoring))?
-        }
-        Some(data) => {
-            let shape = Shape::restored(nodes, listening.port, sizing, (restoring, domain));
-            Folder::open(&data, &shape)?;
-            let start = format!("torpor up --data {}", data.display());
-            (
-                serde_json::json!({"data": data}),
-                format!("Restored a cluster. Start it with:\n  {start}"),
-            )
-        }
+            return init::found(arguments, Some(backup));
+        };
+        Folder::open(&data, &Shape::restored(nodes, listening.port, sizing, (backup, domain)))?;
+        let text =
+            format!("Restored a cluster. Start it with:\n  torpor up --data {}", data.display());
+        exit::took_effect(&text);
+        Ok((serde_json::json!({"data": data}), text))
     };
+    let (mut value, text) = interruptible(&restoring, found).await?;
     value["tokens"] = serde_json::json!(tokens);
     output::result(settings, &value, format_args!("{}{text}", describe(&tokens)))
+}
+
+/// A signal makes `write` fail, and so remove what it has written.
+async fn interruptible<T: Send + 'static>(
+    restoring: &Restoring,
+    write: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut writing = tokio::task::spawn_blocking(write);
+    loop {
+        tokio::select! {
+            written = &mut writing => return written?,
+            _ = interrupt.recv() => restoring.interrupt(),
+            _ = terminate.recv() => restoring.interrupt(),
+        }
+    }
 }
 
 fn describe(tokens: &[Revived]) -> String {

@@ -1,9 +1,10 @@
 //! `torpor cluster rotate`. It begins only once every member has answered, and can be run again.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
-use torpor_model::api::ClusterStatus;
+use torpor_model::api::{ClusterStatus, MemberStatus};
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile};
 use torpor_model::{Code, Name};
 use torpor_server::{Holder, Rotated, Rotation, Step, write_durably};
@@ -45,29 +46,38 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let (path, file) = (settings.cluster_path()?.zip(settings.cluster_file()?))
         .ok_or_else(|| Exit::Usage.because("rotating takes the cluster file: give --cluster"))?;
+    let listed = Address::controls(&file)?;
+    if let Some(server) = settings.server.iter().find(|server| !listed.contains(server)) {
+        anyhow::bail!(Exit::Usage.because(format_args!(
+            "{} does not list {server}: give that cluster's file with --cluster",
+            path.display()
+        )));
+    }
     let rotated = match what {
         What::Certificates => Rotated::Certificates,
         What::Token => Rotated::Token,
     };
     let rotation = Rotation::open(&secrets.dir(settings)?, rotated)?;
     let nodes = Nodes { path: &path, file, next_token: rotation.new_token() };
-    let members = nodes.roll_call(rotation.cluster_id()).await?;
+    let mut members = nodes.roll_call(rotation.cluster_id()).await?;
 
     let authority = path.with_file_name(AUTHORITY_FILE_NAME);
     rotation.begin()?;
+    exit::took_effect("The cluster serves, and the rotation may be unfinished. Run this again.");
     if rotated == Rotated::Certificates {
         write_durably(&authority, rotation.both_authorities().as_bytes())?;
     }
-    for step in rotated.steps() {
+    for (taken, step) in rotated.steps().iter().enumerate() {
+        if taken > 0 {
+            let earlier =
+                std::mem::replace(&mut members, nodes.roll_call(rotation.cluster_id()).await?);
+            let is_known = |holder: &Holder| earlier.iter().any(|it| it.name == holder.name);
+            ensure!(members.iter().all(is_known), "a member has joined meanwhile");
+        }
         for holder in &members {
             let update = rotation.update(*step, holder)?;
             let put = async |node: Client| node.put_credentials(CREDENTIALS, &update).await;
-            nodes.ask(holder.name.as_str(), put).await.map_err(|error| {
-                Exit::Unknown.because(format_args!(
-                    "{}: {error:#}\nThe rotation is unfinished, and the cluster serves. Run this again.",
-                    holder.name
-                ))
-            })?;
+            nodes.ask(holder.name.as_str(), put).await.with_context(|| holder.name.clone())?;
         }
         output::progress(match step {
             Step::TrustBoth => "All members trust the new authority, beside the old one.",
@@ -103,11 +113,9 @@ pub async fn run(
 impl Nodes<'_> {
     async fn roll_call(&self, cluster: &Name) -> anyhow::Result<Vec<Holder>> {
         let mut holders = Vec::new();
-        for name in self.status().await?.members.into_iter().map(|it| it.name) {
+        for name in self.members().await? {
             let get = async |node: Client| node.get::<Holder>(CREDENTIALS.into()).await;
-            let holder = self.ask(name.as_str(), get).await.with_context(|| {
-                format!("every member must take part, so start {name} or remove it")
-            })?;
+            let holder = self.ask(name.as_str(), get).await.with_context(|| missing(&name))?;
             ensure!(holder.cluster == *cluster, "the secrets are of another cluster than {name}");
             ensure!(holder.name == name, "{} answers at the address of {name}", holder.name);
             holders.push(holder);
@@ -117,17 +125,28 @@ impl Nodes<'_> {
         Ok(holders.into_iter().map(|holder| Holder { token_serial, ..holder }).collect())
     }
 
-    /// From the first node that gives it. Each is asked alone, because they may differ in the token.
-    async fn status(&self) -> anyhow::Result<ClusterStatus> {
-        let get = async |node: Client| node.get("/v1/cluster".into()).await;
-        let mut last = anyhow!("{} lists no node", self.path.display());
+    /// Those of the newest map that any listed node has, if none of them may have a newer one. A node
+    /// that is cut off does not know of later members. Each is asked alone, as they may differ in the token.
+    async fn members(&self) -> anyhow::Result<Vec<Name>> {
+        let get = async |node: Client| node.get::<ClusterStatus>("/v1/cluster".into()).await;
+        let (mut newest, mut silent) = (None::<ClusterStatus>, BTreeMap::new());
         for node in &self.file.nodes {
             match self.ask(&node.name, get).await {
-                Ok(status) => return Ok(status),
-                Err(error) => last = error,
+                Ok(status) => {
+                    newest = newest.into_iter().chain([status]).max_by_key(|it| it.map_epoch)
+                }
+                Err(error) => _ = silent.insert(node.name.as_str(), error),
             }
         }
-        Err(last)
+        let Some(newest) = newest else {
+            let unlisted = || anyhow!("{} lists no node", self.path.display());
+            return Err(silent.into_values().next().unwrap_or_else(unlisted));
+        };
+        let member = |MemberStatus { name, .. }| match silent.remove(name.as_str()) {
+            Some(error) => Err(error.context(missing(&name))),
+            None => Ok(name),
+        };
+        newest.members.into_iter().map(member).collect()
     }
 
     async fn ask<T>(
@@ -148,4 +167,8 @@ impl Nodes<'_> {
             (result, _) => result,
         }
     }
+}
+
+fn missing(member: &Name) -> String {
+    format!("every member must take part, so start {member} or remove it")
 }

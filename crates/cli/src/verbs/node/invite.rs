@@ -28,7 +28,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let secrets = secrets.dir(settings)?;
     let inviter = Inviter::open(&secrets).context("inviting takes the secrets of the founding")?;
     let client = settings.client()?;
-    let (_, domain) = client.entry().await?;
+    let domain = client.entry().await?.1.domain;
     let config = founder.config(&domain, sizing.cores, sizing.cells);
     config.validate().map_err(|error| Exit::Usage.because(format_args!("{error:#}")))?;
 

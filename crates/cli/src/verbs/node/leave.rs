@@ -1,7 +1,7 @@
 //! `torpor node drain` and `torpor node remove`. The cluster carries on with either by itself, so
 //! the waiting here can be interrupted and taken up again.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use torpor_model::Name;
 use torpor_model::api::{ClusterStatus, MemberStatus, Membership};
@@ -11,6 +11,8 @@ use crate::output;
 use crate::settings::Settings;
 
 const LOOK_AFTER: Duration = Duration::from_millis(250);
+/// For how long the member that leaves may be the one to answer, while it hears no other.
+const ALONE_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,23 +35,32 @@ pub async fn drain(arguments: Arguments, settings: &Settings) -> anyhow::Result<
 
 pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let (client, Arguments { node, no_wait }) = (settings.client()?, arguments);
+    // The member itself may be shut out before it hears that it is removed.
+    let others = settings.client_beside(&node)?;
     client.remove_member(&node).await?;
     settings.edit_cluster_file(|nodes| nodes.retain(|it| it.name != node.as_str()))?;
     if no_wait {
         return report(&node, "leaving", settings);
     }
-    // Without the node itself, which may be shut out before it hears of that.
-    wait(&settings.client()?, &node, |_| false).await?;
+    wait(&others, &node, |_| false).await?;
     report(&node, "removed", settings)
 }
 
 /// Waits until the member is `done`, or is no member any more.
 async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> anyhow::Result<()> {
-    let mut shown = None;
+    let (mut shown, mut in_company) = (None, Instant::now());
     loop {
         let status: ClusterStatus = client.get("/v1/cluster".into()).await?;
         let member = status.members.iter().find(|member| member.name == *node);
         let Some(member) = member.filter(|member| !done(member)) else { return Ok(()) };
+        if status.members.iter().any(|other| other.alive && other.name != *node) {
+            in_company = Instant::now();
+        }
+        anyhow::ensure!(
+            in_company.elapsed() < ALONE_MAX,
+            "{node} hears no other member, so it cannot tell whether it has left: \
+             give another one with --server"
+        );
         if shown.replace(member.groups) != Some(member.groups) {
             output::progress(format_args!("{node} still has {} groups", member.groups));
         }

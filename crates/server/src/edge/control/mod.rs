@@ -100,7 +100,7 @@ impl ControlEdge {
         let began = Instant::now();
         // These and the metrics need no seat, so that an overloaded node can still be watched.
         let (bearer, route) = match route {
-            Ok(Route::Health) => return Ok(render::json(StatusCode::OK, &self.health)),
+            Ok(Route::Health) => return Ok(self.health()),
             Ok(Route::Ready) => return self.ready().await,
             Ok(Route::Console(route)) => return Ok(route.answer()),
             route => (self.authenticate(head).await?, route?),
@@ -265,7 +265,13 @@ impl ControlEdge {
             };
             return Err(Code::ShardUnavailable.because(detail));
         }
-        Ok(render::json(StatusCode::OK, &self.health))
+        Ok(self.health())
+    }
+
+    fn health(&self) -> Answer {
+        let mut health = json!(self.health);
+        health["cluster"] = json!(self.keyring.cluster);
+        render::json(StatusCode::OK, &health)
     }
 }
 

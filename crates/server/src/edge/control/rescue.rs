@@ -50,7 +50,8 @@ impl ControlEdge {
                 };
                 let (cluster, domain) = (self.keyring.cluster.clone(), self.health.domain.clone());
                 let engine = torpor_cell::artifact::fingerprint();
-                let answer = encode(&RowsAnswer { cluster, domain, engine, page });
+                let era = self.watched.links.map().era();
+                let answer = encode(&RowsAnswer { cluster, domain, engine, page, era });
                 Ok(answer_of(StatusCode::OK, BINARY, answer))
             }
             RescueRoute::Code => {
