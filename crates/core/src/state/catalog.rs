@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::api::ServiceSummary;
 use torpor_model::limits::PAGE_BYTES_MAX;
@@ -12,6 +13,9 @@ use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 use super::audit;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+
+/// No generation is newer.
+pub(super) const NEWEST: Generation = Generation(u64::MAX);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredGeneration {
@@ -43,7 +47,7 @@ pub(super) fn current(
     rows: &impl Rows,
     service: &ServiceId,
 ) -> Result<Option<Arc<GenerationRecord>>, DiskError> {
-    Ok(generations(rows, service, Generation(u64::MAX), 1)?.pop().map(|stored| stored.record))
+    Ok(generations(rows, service, NEWEST, 1)?.pop().map(|stored| stored.record))
 }
 
 pub(super) fn generations(
@@ -52,11 +56,67 @@ pub(super) fn generations(
     from: Generation,
     limit: usize,
 ) -> Result<Vec<StoredGeneration>, DiskError> {
-    let end = Key::of_service(Space::Generation, service).end();
-    let found = rows.scan(&generation_key(service, from).0, &end.0, limit)?;
+    let (mut stored, mut found, mut bytes) = (history(rows, service, from), Vec::new(), 0);
     // More than a page, which shows that there is a next one.
-    let wanted = count_within(2 * PAGE_BYTES_MAX, found.iter().map(|row| row.value.len()));
-    found[..wanted].iter().map(|row| rows::decode(&row.value)).collect()
+    while found.len() < limit
+        && bytes < 2 * PAGE_BYTES_MAX
+        && let Some(value) = stored.next().transpose()?
+    {
+        bytes += value.len();
+        found.push(rows::decode(&value)?);
+    }
+    Ok(found)
+}
+
+/// Each [`StoredGeneration`] from `from` down, still encoded. None is read before it is wanted.
+pub(super) fn history<'a, R: Rows>(
+    rows: &'a R,
+    service: &'a ServiceId,
+    from: Generation,
+) -> History<'a, R> {
+    History { rows, service, next: Some(from), is_within: false }
+}
+
+/// Goes from number to number. A scan would go on beyond the oldest generation, over the deletions of
+/// all that the service ever had.
+pub(super) struct History<'a, R> {
+    rows: &'a R,
+    service: &'a ServiceId,
+    next: Option<Generation>,
+    /// Whether `next` is known to be no newer than the current generation.
+    is_within: bool,
+}
+
+impl<R: Rows> History<'_, R> {
+    fn read(&mut self) -> Result<Option<Bytes>, DiskError> {
+        let Some(mut number) = self.next.take() else { return Ok(None) };
+        let key = generation_key(self.service, number);
+        let mut value = if self.is_within { self.rows.get(&key.0)? } else { None };
+        // Numbers have gaps only where a shard was restored or recovered.
+        if value.is_none() && (!self.is_within || number <= Resumed::load(self.rows)?.generation) {
+            let end = Key::of_service(Space::Generation, self.service).end();
+            let Some(row) = self.rows.scan(&key.0, &end.0, 1)?.pop() else { return Ok(None) };
+            let inverted = row.key.last_chunk().expect("it ends in its number");
+            (number, value) = (Generation(!u64::from_be_bytes(*inverted)), Some(row.value));
+        }
+        self.is_within = true;
+        self.next = value.as_ref().and(number.0.checked_sub(1)).map(Generation);
+        Ok(value)
+    }
+
+    /// The generations after the first `skipped`.
+    pub fn beyond(self, skipped: usize) -> Result<Vec<StoredGeneration>, DiskError> {
+        let wanted = self.enumerate().filter(|(place, value)| *place >= skipped || value.is_err());
+        wanted.map(|(_, value)| rows::decode(&value?)).collect()
+    }
+}
+
+impl<R: Rows> Iterator for History<'_, R> {
+    type Item = Result<Bytes, DiskError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
+    }
 }
 
 pub(super) fn forget_generation(
@@ -104,10 +164,7 @@ pub(super) fn store(
         // Numbers have skipped ahead, so they do not tell how many there are.
         true => (generation, kept as usize),
     };
-    let end = Key::of_service(Space::Generation, service).end();
-    let found = rows.scan(&generation_key(service, from).0, &end.0, usize::MAX)?;
-    let dropped = found.iter().skip(skipped).map(|row| rows::decode(&row.value));
-    let dropped: Vec<StoredGeneration> = dropped.collect::<Result<_, _>>()?;
+    let dropped = History { is_within: true, ..history(rows, service, from) }.beyond(skipped)?;
     for dropped in &dropped {
         forget_generation(rows, service, &dropped.record)?;
     }

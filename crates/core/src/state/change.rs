@@ -18,6 +18,7 @@ use super::catalog::{self, StoredGeneration, code_key, generation_key};
 use super::expiry::GroupClock;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
+use super::rules::Rules;
 use super::storage::ROW_OVERHEAD_BYTES;
 use super::{Found, audit, code, key_value, rollback, secrets};
 use crate::planted::{Bug, Planted};
@@ -59,17 +60,6 @@ impl From<AnonymousChange> for ChangeCommand {
     }
 }
 
-/// Those of the version that logged a change. A replica that applies an old entry late must do what
-/// the others did.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Rules {
-    /// As 0.3, with no audit trail and no data.
-    V0_1,
-    /// A way back revives the old secrets, a delete erases the data, and a receipt has no author.
-    V0_3,
-    Current,
-}
-
 /// Under which name, and for how long, a change is remembered so that repeating it does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -104,14 +94,14 @@ impl ChangeCommand {
         };
         let (service, generation) = (&self.service, record.generation);
         let missing_secrets = rollback::missing_secrets(rows, service, &record)?;
-        let keeps_data = rules == Rules::Current && !planted.has(Bug::DeleteErasesData);
+        let keeps_data = rules >= Rules::V0_4 && !planted.has(Bug::DeleteErasesData);
         match self.change {
             Change::Delete if keeps_data => key_value::keep(rows, service, generation)?,
             Change::Delete | Change::Purge if rules != Rules::V0_1 => {
-                key_value::erase(rows, clock, service, generation)?
+                key_value::erase(rows, clock, service, generation, rules)?
             }
-            Change::Deploy { .. } if is_deleted_with_data(rows, service)? => {
-                key_value::erase(rows, clock, service, generation)?
+            Change::Deploy { .. } if key_value::is_kept(rows, service)? => {
+                key_value::erase(rows, clock, service, generation, rules)?
             }
             _ => {}
         }
@@ -122,7 +112,9 @@ impl ChangeCommand {
         let (key, until) = (self.receipt_key(), clock.now + self.receipt.retention);
         match rules {
             Rules::V0_1 | Rules::V0_3 => clock.keep(rows, key, &receipt, until, None)?,
-            Rules::Current => clock.keep(rows, key, &(receipt, self.author), until, None)?,
+            Rules::V0_4 | Rules::Current => {
+                clock.keep(rows, key, &(receipt, self.author), until, None)?
+            }
         }
         if rules != Rules::V0_1 {
             let deed = audit::describe(&self.change);
@@ -161,21 +153,20 @@ impl ChangeCommand {
     }
 
     /// What this change would add to its tenant's holdings. One that was made already adds nothing.
-    pub(super) fn growth(&self, rows: &impl Rows) -> Result<Found, DiskError> {
+    pub(super) fn growth(&self, rows: &impl Rows, rules: Rules) -> Result<Found, DiskError> {
         if rows.get(&self.receipt_key().0)?.is_some() {
             return Ok(Found::Growth { growth: Holdings::default(), is_deploy: false });
         }
-        let next =
-            match Stop::settle(self.next_generation(rows, Rules::Current, Planted::default()))? {
-                Ok(next) => next,
-                Err(problem) => return Ok(Found::Rejected(problem)),
-            };
+        let next = match Stop::settle(self.next_generation(rows, rules, Planted::default()))? {
+            Ok(next) => next,
+            Err(problem) => return Ok(Found::Rejected(problem)),
+        };
         let current = catalog::current(rows, &self.service)?;
         let exists = current.is_some_and(|current| current.release.is_some());
         let services = u64::from(next.release.is_some() && !exists);
         let is_deploy = matches!(self.change, Change::Deploy { .. });
         let mut storage_bytes = if is_deploy { self.bytes_stored(&next) } else { 0 };
-        if is_deploy && is_deleted_with_data(rows, &self.service)? {
+        if is_deploy && key_value::is_kept(rows, &self.service)? {
             storage_bytes =
                 storage_bytes.saturating_sub(key_value::stored_bytes(rows, &self.service)?);
         }
@@ -215,7 +206,7 @@ impl ChangeCommand {
             if let Cause::RollbackTo(_) = cause {
                 release.revisions().try_for_each(|revision| self.check_code(rows, revision))?;
             }
-            if rules == Rules::Current
+            if rules >= Rules::V0_4
                 && self.change.goes_back_with_present_secrets()
                 && !planted.has(Bug::RollbackRevivesSecrets)
             {
@@ -255,7 +246,7 @@ impl ChangeCommand {
             Change::RollbackToPrevious { .. } => {
                 rollback::to_previous(rows, service, live, planted)?
             }
-            Change::Purge if is_deleted_with_data(rows, service)? => {
+            Change::Purge if key_value::is_kept(rows, service)? => {
                 return Ok((Cause::Delete, None));
             }
             Change::Delete | Change::Purge => return Ok(existing.map(|_| (Cause::Delete, None))?),
@@ -290,10 +281,4 @@ fn weigh(live: Result<&Release, Problem>, new: &Revision, percent: u8) -> Result
     }
     let canary = (percent > 0).then(|| Canary { percent, revision: new.clone() });
     Ok(Release { stable: live?.stable.clone(), canary })
-}
-
-fn is_deleted_with_data(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
-    let Some(deleted) = key_value::kept_over(rows, service)? else { return Ok(false) };
-    let newest = catalog::current(rows, service)?;
-    Ok(newest.is_some_and(|newest| newest.generation == deleted))
 }

@@ -4,6 +4,7 @@
 //! a while. A replica then drops its copy by itself (see [`crate::collector`]). Its `Collect` entry
 //! fences out every upload that may have counted on a copy which it is about to drop.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,19 +15,24 @@ use torpor_model::{Code, Digest, GenerationRecord, ServiceId};
 use super::catalog::{self, code_key};
 use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use super::rules::Rules;
 use super::{Found, key_value};
 use crate::config::Retention;
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
-/// What one entry looks at, and for how many of those it reads a history.
+/// What one entry looks at. It reads no further service's history once it has read this much.
 const PAGE_ROWS: usize = 512;
+const HISTORY_BYTES_MAX: usize = 256 << 10;
+/// What `Collect0_4` reviews, in place of the bound in bytes.
 const REVIEWS_MAX: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CodeCommand {
     /// The pushes began at most `age` before the entry was made.
     Record { service: ServiceId, component: Digest, facts: ComponentFacts, age: Duration },
+    /// Only in logs of version 0.4 and before.
+    Collect0_4 { from: Bytes, waited: Duration, retention: Retention },
     /// Reviews unused code from the key `from` on. Its sender has kept all code that was pushed to
     /// it for at least `waited`.
     Collect { from: Bytes, waited: Duration, retention: Retention },
@@ -76,7 +82,7 @@ impl CodeCommand {
     pub(super) fn home(&self) -> Option<Hash> {
         match self {
             CodeCommand::Record { service, .. } => Some(Hash::of_service(service)),
-            CodeCommand::Collect { .. } => None,
+            CodeCommand::Collect0_4 { .. } | CodeCommand::Collect { .. } => None,
         }
     }
 
@@ -88,6 +94,11 @@ impl CodeCommand {
         planted: Planted,
     ) -> Result<Found, DiskError> {
         let (mut collection, now) = (Collection::load_or_begin(rows)?, clock.now);
+        let rules = if matches!(self, CodeCommand::Collect0_4 { .. }) {
+            Rules::V0_4
+        } else {
+            Rules::Current
+        };
         match self {
             CodeCommand::Record { service, component, facts, age } => {
                 // One more on each side, for what group time rounds off.
@@ -101,14 +112,15 @@ impl CodeCommand {
                 }
                 Ok(found)
             }
-            CodeCommand::Collect { from, waited, retention } => {
+            CodeCommand::Collect0_4 { from, waited, retention }
+            | CodeCommand::Collect { from, waited, retention } => {
                 collection.fence_ms = collection.fence_ms.max(before(now, waited));
                 let next = match collection.backlog.take() {
                     Some(backlog) => {
                         collection.backlog = note_backlog(rows, &backlog, now)?;
                         Some(from)
                     }
-                    None => review_page(rows, &from, clock, retention)?,
+                    None => review_page(rows, &from, clock, retention, rules)?,
                 };
                 Key::new(Space::Collection).put(rows, &collection)?;
                 Ok(Found::Collected { index, next })
@@ -191,14 +203,16 @@ fn note_backlog(
     now: GroupTime,
 ) -> Result<Option<Key>, DiskError> {
     let page = rows.scan(&from.0, &Key::new(Space::Code).end().0, PAGE_ROWS + 1)?;
+    let mut last = None;
     for Row { key, .. } in page.iter().take(PAGE_ROWS) {
         let named = key.get(1 + size_of::<Hash>()..).and_then(super::home::service_named);
         let service =
             named.ok_or_else(|| DiskError::Damaged("a code row has no service".into()))?;
         note(rows, &service, rows::code_named_by(key), now)?;
-        if is_deleted(rows, &service)? {
+        if last.as_ref() != Some(&service) && is_deleted(rows, &service)? {
             note(rows, &service, None, now)?;
         }
+        last = Some(service);
     }
     Ok(page.get(PAGE_ROWS).map(|row| Key(row.key.to_vec())))
 }
@@ -209,11 +223,14 @@ fn review_page(
     from: &[u8],
     clock: &mut GroupClock,
     retention: Retention,
+    rules: Rules,
 ) -> Result<Option<Bytes>, DiskError> {
     let (all, mut reviews) = (Key::new(Space::Unused), 0);
+    // A service's rows follow each other, so its history is read once.
+    let (mut named, mut history_bytes) = (None::<Named>, 0);
     let page = rows.scan(from.max(&all.0), &all.end().0, PAGE_ROWS + 1)?;
     for (place, row) in page.into_iter().enumerate() {
-        if place == PAGE_ROWS || reviews == REVIEWS_MAX {
+        if place == PAGE_ROWS || (rules < Rules::Current && reviews == REVIEWS_MAX) {
             return Ok(Some(row.key));
         }
         // An earlier review may have noted it again.
@@ -223,14 +240,25 @@ fn review_page(
         if clock.now < since + component.map_or(retention.deleted, |_| retention.unused) {
             continue;
         }
+        let read = match named.take().filter(|named| named.service == service) {
+            Some(read) => read,
+            None if rules == Rules::Current && history_bytes >= HISTORY_BYTES_MAX => {
+                return Ok(Some(row.key));
+            }
+            None => Named::read(rows, &service).inspect(|read| history_bytes += read.bytes)?,
+        };
         reviews += 1;
         rows.delete(&row.key)?;
         match component {
-            Some(component) if is_named(rows, &service, component)? => {}
+            Some(component) if read.components.contains(&component) => {}
             Some(component) => forget(rows, &service, component)?,
-            None if is_deleted(rows, &service)? => _ = drop_history(rows, &service, 1, clock)?,
+            None if is_deleted(rows, &service)? => {
+                drop_generations(rows, &service, 1, clock, rules)?;
+                continue;
+            }
             None => {}
         }
+        named = Some(read);
     }
     Ok(None)
 }
@@ -239,38 +267,55 @@ fn is_deleted(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> 
     Ok(catalog::current(rows, service)?.is_some_and(|current| current.release.is_none()))
 }
 
-/// Every generation that is kept, newest first.
-fn history(
-    rows: &impl Rows,
+/// The components that a service's history names.
+pub(super) struct Named {
+    service: ServiceId,
+    pub components: BTreeSet<Digest>,
+    /// Of the history.
+    bytes: usize,
+}
+
+impl Named {
+    pub fn read(rows: &impl Rows, service: &ServiceId) -> Result<Named, DiskError> {
+        let mut named = Named { service: service.clone(), components: BTreeSet::new(), bytes: 0 };
+        for value in catalog::history(rows, service, catalog::NEWEST) {
+            let value = value?;
+            let stored: catalog::StoredGeneration = rows::decode(&value)?;
+            named.components.extend(components(&stored.record));
+            named.bytes += value.len();
+        }
+        Ok(named)
+    }
+}
+
+/// Drops all but the newest `keep` generations. The newest always stays, so that numbers only rise.
+/// A deleted service's data goes with the last generation that could bring it back.
+fn drop_generations(
+    rows: &mut impl RowsMut,
     service: &ServiceId,
-) -> Result<Vec<catalog::StoredGeneration>, DiskError> {
-    let all = Key::of_service(Space::Generation, service);
-    all.scan(rows, &all.end(), usize::MAX)
+    keep: usize,
+    clock: &mut GroupClock,
+    rules: Rules,
+) -> Result<(), DiskError> {
+    for stored in catalog::history(rows, service, catalog::NEWEST).beyond(keep.max(1))? {
+        catalog::forget_generation(rows, service, &stored.record)?;
+        components(&stored.record).try_for_each(|it| note(rows, service, Some(it), clock.now))?;
+    }
+    if key_value::is_kept(rows, service)?
+        && let [only] = &catalog::generations(rows, service, catalog::NEWEST, 2)?[..]
+    {
+        key_value::erase(rows, clock, service, only.record.generation, rules)?;
+    }
+    Ok(())
 }
 
-fn is_named(rows: &impl Rows, service: &ServiceId, component: Digest) -> Result<bool, DiskError> {
-    let history = history(rows, service)?;
-    Ok(history.iter().flat_map(|stored| components(&stored.record)).any(|it| it == component))
-}
-
-/// Drops all but the newest `keep` generations, and returns those. The newest always stays, so that
-/// numbers only rise. A deleted service's data goes with the last generation that could bring it back.
+/// For a prune. Returns the generations that are kept.
 pub(super) fn drop_history(
     rows: &mut impl RowsMut,
     service: &ServiceId,
     keep: usize,
     clock: &mut GroupClock,
 ) -> Result<Vec<catalog::StoredGeneration>, DiskError> {
-    let (mut kept, now) = (history(rows, service)?, clock.now);
-    let dropped = kept.split_off(keep.max(1).min(kept.len()));
-    if let [only] = &kept[..]
-        && key_value::kept_over(rows, service)? == Some(only.record.generation)
-    {
-        key_value::erase(rows, clock, service, only.record.generation)?;
-    }
-    for stored in &dropped {
-        catalog::forget_generation(rows, service, &stored.record)?;
-        components(&stored.record).try_for_each(|it| note(rows, service, Some(it), now))?;
-    }
-    Ok(kept)
+    drop_generations(rows, service, keep, clock, Rules::V0_4)?;
+    catalog::history(rows, service, catalog::NEWEST).beyond(0)
 }

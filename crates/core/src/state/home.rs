@@ -32,6 +32,8 @@ impl Command {
             Command::Mark
             | Command::AnonymousChange(_)
             | Command::Change0_3(_)
+            | Command::Change0_4(_)
+            | Command::Sweep0_4
             | Command::Sweep
             | Command::Rescue(_)
             | Command::PublishMap(_)

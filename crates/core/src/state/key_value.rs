@@ -16,8 +16,9 @@ use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 use super::expiry::GroupClock;
 use super::once::once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
+use super::rules::Rules;
 use super::storage::ROW_OVERHEAD_BYTES;
-use super::{Found, Token};
+use super::{Found, Token, catalog};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -242,12 +243,10 @@ fn edits<'a>(
     })
 }
 
-/// The last delete that the service's data has outlived.
-pub(super) fn kept_over(
-    rows: &impl Rows,
-    service: &ServiceId,
-) -> Result<Option<Generation>, DiskError> {
-    Ok(account(rows, service)?.deleted)
+/// Whether the service is deleted, and its stores are kept for a rollback.
+pub(super) fn is_kept(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
+    let Some(deleted) = account(rows, service)?.deleted else { return Ok(false) };
+    Ok(catalog::current(rows, service)?.is_some_and(|newest| newest.generation == deleted))
 }
 
 /// Keeps the data over the generation `deleted`, and away from the activations before it.
@@ -259,30 +258,50 @@ pub(super) fn keep(
     Account { deleted: Some(deleted), ..account(rows, service)? }.store(rows, service)
 }
 
+/// The row of a service whose values before this epoch are to be freed. After it may come the key that
+/// they start from, so that no sweep passes over what earlier ones deleted.
+type Trash = (ServiceId, Generation);
+
 /// Empties the stores of a service, for `generation` and all later ones.
 pub(super) fn erase(
     rows: &mut impl RowsMut,
     clock: &mut GroupClock,
     service: &ServiceId,
     generation: Generation,
+    rules: Rules,
 ) -> Result<(), DiskError> {
-    if stored_bytes(rows, service)? > 0 {
-        Key::of_service(Space::Trash, service).put(rows, &(service, generation))?;
+    let (account, key) = (account(rows, service)?, Key::of_service(Space::Trash, service));
+    if account.bytes > 0 {
+        let from = match key.get_extended::<Trash, Key>(rows)? {
+            Some((_, from)) => from,
+            None => Some(Key::of_service(Space::Values, service).number(account.epoch.0)),
+        };
+        match from.filter(|_| rules == Rules::Current) {
+            Some(from) => key.put(rows, &(service, generation, from))?,
+            None => key.put(rows, &(service, generation))?,
+        }
         clock.due = Some(clock.now);
     }
     Account { epoch: generation, bytes: 0, deleted: None }.store(rows, service)
 }
 
 /// Frees some rows of an earlier epoch, and keeps the next sweep due while any may be left.
-pub(super) fn sweep(rows: &mut impl RowsMut, clock: &mut GroupClock) -> Result<(), DiskError> {
+pub(super) fn sweep(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    rules: Rules,
+) -> Result<(), DiskError> {
     let trash = Key::new(Space::Trash);
     let Some(Row { key, value }) = rows.scan(&trash.0, &trash.end().0, 1)?.pop() else {
         return Ok(());
     };
-    let (service, epoch): (ServiceId, Generation) = rows::decode(&value)?;
+    let ((service, epoch), from): (Trash, Option<Key>) = rows::decode_extended(&value)?;
     let values = Key::of_service(Space::Values, &service);
-    let (keys, more) = scan_keys(rows, values.0.clone(), &values.number(epoch.0))?;
+    let (keys, more) = scan_keys(rows, from.unwrap_or(values.clone()).0, &values.number(epoch.0))?;
     keys.iter().chain((!more).then_some(&key)).try_for_each(|key| rows.delete(key))?;
+    if let Some(last) = keys.last().filter(|_| more && rules == Rules::Current) {
+        Key(key.into()).put(rows, &(service, epoch, Key(last.to_vec())))?;
+    }
     clock.due = Some(clock.now);
     Ok(())
 }

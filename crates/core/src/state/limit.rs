@@ -11,6 +11,7 @@ use torpor_model::tenant::Holdings;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
 use super::rows::{self, DiskError, Key, Rows, Space};
+use super::rules::Rules;
 use super::{ChangeCommand, CodeCommand, Command, Found, GroupTime, catalog, key_value, storage};
 
 /// With a canary, secrets and its receipt. While more is left, no change need be looked at.
@@ -72,6 +73,8 @@ impl Limit {
             }
             _ => Held::Free,
         };
+        let rules =
+            if matches!(command, Command::Change0_4(_)) { Rules::V0_4 } else { Rules::Current };
         Ok(match command {
             Command::Begin(begin) if left == 0 => {
                 begin.quota_bytes = 0;
@@ -88,14 +91,16 @@ impl Limit {
             Command::Code(CodeCommand::Record { service, component, facts, .. }) => {
                 refuse_beyond(upload_growth(rows, service, *component, facts.size_bytes)?)
             }
-            Command::Change(change) if left < GENERATION_BYTES_MAX => match change.change {
-                Change::Deploy { .. } => refuse_beyond(change.growth(rows)?),
-                _ if left > 0 => Held::Free,
-                _ => match is_tolerated(change, rows)? {
-                    true => Held::Free,
-                    false => Held::Refused(self.refusal(&tenant)),
-                },
-            },
+            Command::Change(change) | Command::Change0_4(change) if left < GENERATION_BYTES_MAX => {
+                match change.change {
+                    Change::Deploy { .. } => refuse_beyond(change.growth(rows, rules)?),
+                    _ if left > 0 => Held::Free,
+                    _ => match is_tolerated(change, rows)? {
+                        true => Held::Free,
+                        false => Held::Refused(self.refusal(&tenant)),
+                    },
+                }
+            }
             _ => Held::Free,
         })
     }
@@ -108,12 +113,15 @@ fn is_tolerated(change: &ChangeCommand, rows: &impl Rows) -> Result<bool, DiskEr
     {
         return Ok(true);
     }
-    let of_service = |space| {
-        let all = Key::of_service(space, &change.service);
-        rows.scan(&all.0, &all.end().0, RECEIPTS_MAX)
-    };
-    let history_bytes: usize = of_service(Space::Generation)?.iter().map(|it| it.value.len()).sum();
-    Ok(history_bytes < HISTORY_BYTES_MAX && of_service(Space::Receipt)?.len() < RECEIPTS_MAX)
+    let mut history_bytes = 0;
+    for stored in catalog::history(rows, &change.service, catalog::NEWEST) {
+        history_bytes += stored?.len();
+        if history_bytes >= HISTORY_BYTES_MAX {
+            return Ok(false);
+        }
+    }
+    let receipts = Key::of_service(Space::Receipt, &change.service);
+    Ok(rows.scan(&receipts.0, &receipts.end().0, RECEIPTS_MAX)?.len() < RECEIPTS_MAX)
 }
 
 pub(super) const ROOM_ADVICE: &str =
@@ -145,7 +153,7 @@ impl Command {
             Command::Begin(begin) => &begin.service,
             Command::KeyValue(write) => &write.access.service,
             Command::Code(CodeCommand::Record { service, .. }) => service,
-            Command::Change(change) => &change.service,
+            Command::Change(change) | Command::Change0_4(change) => &change.service,
             _ => return None,
         };
         Some(&service.tenant)
@@ -154,7 +162,9 @@ impl Command {
     /// Whether its sender tells the tenant's book what it adds. For any other the leader does.
     pub(super) fn is_booked_by_sender(&self) -> bool {
         match self {
-            Command::Change(change) => matches!(change.change, Change::Deploy { .. }),
+            Command::Change(change) | Command::Change0_4(change) => {
+                matches!(change.change, Change::Deploy { .. })
+            }
             command => {
                 matches!(command, Command::KeyValue(_) | Command::Code(CodeCommand::Record { .. }))
             }

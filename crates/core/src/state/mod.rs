@@ -19,6 +19,7 @@ mod prune;
 mod rescue;
 mod rollback;
 mod rows;
+mod rules;
 pub(crate) mod schedules;
 mod secrets;
 mod storage;
@@ -42,7 +43,6 @@ use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Pr
 
 pub use self::catalog::StoredGeneration;
 pub(crate) use self::catalog::count_within;
-use self::change::Rules;
 pub use self::change::{AnonymousChange, ChangeCommand, Receipt};
 pub use self::code::CodeCommand;
 pub use self::expiry::{GroupClock, GroupTime};
@@ -56,6 +56,7 @@ pub use self::prune::PruneCommand;
 pub use self::rescue::{RescueCommand, restore_row};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
+use self::rules::Rules;
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
 use self::storage::{Charged, Steps};
 pub use self::survey::{Item, Items, Survey, Topic};
@@ -76,8 +77,8 @@ use crate::map::{ClusterMap, FoundingMap};
 pub enum Command {
     /// Changes nothing. That it commits is what matters.
     Mark,
-    /// Forgets records whose time is up.
-    Sweep,
+    /// Like all that end so, only in logs of version 0.4 and before.
+    Sweep0_4,
     PublishMap(FoundingMap),
     /// Only in logs of version 0.1.
     RecordCode {
@@ -104,8 +105,11 @@ pub enum Command {
     Tenant(TenantCommand),
     Code(CodeCommand),
     Rescue(RescueCommand),
-    Change(ChangeCommand),
+    Change0_4(ChangeCommand),
     Prune(PruneCommand),
+    Change(ChangeCommand),
+    /// Forgets records whose time is up, and frees erased data.
+    Sweep,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -288,10 +292,8 @@ pub fn apply(
             learned = Learned::load(rows)?;
             found
         }
-        Command::Sweep => {
-            clock.sweep(rows)?;
-            key_value::sweep(rows, &mut clock).map(|()| Found::Nothing)?
-        }
+        Command::Sweep0_4 => sweep(rows, &mut clock, Rules::V0_4)?,
+        Command::Sweep => sweep(rows, &mut clock, Rules::Current)?,
         Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
         Command::RecordCode { service, component, facts } => {
             code::record(rows, &service, component, facts)?
@@ -299,6 +301,7 @@ pub fn apply(
         Command::Code(command) => command.apply(rows, &mut clock, entry.position.index, planted)?,
         Command::AnonymousChange(command) => change(command.into(), Rules::V0_1)?,
         Command::Change0_3(command) => change(command, Rules::V0_3)?,
+        Command::Change0_4(command) => change(command, Rules::V0_4)?,
         Command::Change(command) => change(command, Rules::Current)?,
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant(command) => command.apply(rows, &mut clock)?,
@@ -366,13 +369,22 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         Query::Unsettled { after, mark, bytes_max } => {
             Found::Unsettled(Unsettled::read(rows, after.clone(), *mark, *bytes_max)?)
         }
-        Query::Growth(change) => change.growth(rows)?,
+        Query::Growth(change) => change.growth(rows, Rules::Current)?,
         Query::Upload(upload) => upload.query(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => code::find(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,
         Query::Due { from, until_ms, limit } => schedules::due(rows, *from, *until_ms, *limit)?,
     })
+}
+
+fn sweep(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    rules: Rules,
+) -> Result<Found, DiskError> {
+    clock.sweep(rows)?;
+    key_value::sweep(rows, clock, rules).map(|()| Found::Nothing)
 }
 
 /// Stores a row unless it is there already.

@@ -8,12 +8,9 @@ use std::sync::Arc;
 
 use torpor_model::{Cause, Code, Generation, GenerationRecord, Release, Revision, ServiceId};
 
-use super::catalog;
-use super::rows::{DiskError, Rows, Stop};
+use super::catalog::{self, StoredGeneration};
+use super::rows::{self, DiskError, Rows, Stop};
 use crate::planted::{Bug, Planted};
-
-/// Generations may be large, and what is sought is nearly always among the first few.
-const SCAN_GENERATIONS: usize = 4;
 
 /// The content of the generation `to`.
 pub(super) fn to_generation(
@@ -111,18 +108,14 @@ pub(super) fn missing_secrets(
 fn newest(
     rows: &impl Rows,
     service: &ServiceId,
-    mut from: Generation,
+    from: Generation,
     wanted: impl Fn(&Release) -> bool,
 ) -> Result<Option<(Generation, Release)>, DiskError> {
-    while let page = catalog::generations(rows, service, from, SCAN_GENERATIONS)?
-        && !page.is_empty()
-    {
-        for stored in page {
-            let GenerationRecord { generation, release, .. } = Arc::unwrap_or_clone(stored.record);
-            if let Some(release) = release.filter(&wanted) {
-                return Ok(Some((generation, release)));
-            }
-            from = Generation(generation.0 - 1);
+    for stored in catalog::history(rows, service, from) {
+        let StoredGeneration { record, .. } = rows::decode(&stored?)?;
+        let GenerationRecord { generation, release, .. } = Arc::unwrap_or_clone(record);
+        if let Some(release) = release.filter(&wanted) {
+            return Ok(Some((generation, release)));
         }
     }
     Ok(None)

@@ -5,6 +5,7 @@ mod tenancy;
 mod ways_back;
 mod work;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
@@ -21,6 +22,9 @@ struct Group {
     rows: BTreeMap<Vec<u8>, Bytes>,
     index: u64,
     time: GroupTime,
+    /// As in a store that has merged nothing yet, with how many of them scans have passed over.
+    deletions: BTreeSet<Vec<u8>>,
+    deletions_passed: Cell<usize>,
 }
 
 impl Rows for Group {
@@ -34,18 +38,24 @@ impl Rows for Group {
             key: key.clone().into(),
             value: value.clone(),
         };
-        Ok(range.take(limit).map(row).collect())
+        let found: Vec<Row> = range.take(limit).map(row).collect();
+        let last = found.get(limit.wrapping_sub(1)).map_or(end, |row| &row.key);
+        let passed =
+            self.deletions.range::<[u8], _>((Bound::Included(start), Bound::Excluded(last)));
+        self.deletions_passed.update(|count| count + passed.count());
+        Ok(found)
     }
 }
 
 impl RowsMut for Group {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        self.deletions.remove(key);
         self.rows.insert(key.to_vec(), Bytes::copy_from_slice(value));
         Ok(())
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), DiskError> {
-        self.rows.remove(key);
+        self.deletions.extend(self.rows.remove(key).map(|_| key.to_vec()));
         Ok(())
     }
 }

@@ -1,0 +1,13 @@
+//! Which version's rules a log entry follows. A replica that applies an old entry late must do what the
+//! others did.
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rules {
+    /// As 0.3, with no audit trail and no data.
+    V0_1,
+    /// A way back revives the old secrets, a delete erases the data, and a receipt has no author.
+    V0_3,
+    /// Each sweep of erased data starts at its first key, and a review of code is bounded by count.
+    V0_4,
+    Current,
+}
