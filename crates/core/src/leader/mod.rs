@@ -8,9 +8,13 @@ mod claims;
 mod clock;
 mod demands;
 mod handover;
+mod lines;
 mod reads;
 mod requests;
 mod storage;
+#[cfg(test)]
+mod tests;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,10 +26,12 @@ use self::claims::Claims;
 use self::clock::LeaderClock;
 use self::demands::Demands;
 use self::handover::Handover;
+use self::lines::Lines;
 use self::reads::Reads;
 pub(crate) use self::requests::Requester;
 use self::requests::Requests;
 use self::storage::Storage;
+use self::turns::Turns;
 use crate::config::{Boot, LEASE, stretch};
 use crate::consensus::Replica;
 use crate::disk::{LogPosition, Read};
@@ -52,6 +58,10 @@ pub(crate) struct Leader {
     demands: Demands,
     requests: Requests,
     reads: Reads,
+    turns: Turns,
+    /// Asks that wait for their tenant's turn, and for word of its quota.
+    awaiting_turn: Lines,
+    awaiting_standing: Lines,
     storage: Storage,
     pub scheduler: Scheduler,
     /// Only the root's leader has one.
@@ -129,6 +139,9 @@ impl Leader {
             demands: Demands::new(first.limited),
             requests: Requests::default(),
             reads: Reads::new(position.index),
+            turns: Turns::default(),
+            awaiting_turn: Lines::default(),
+            awaiting_standing: Lines::default(),
             storage: Storage::new(group),
             scheduler: Scheduler::new(group),
             planner: group.is_root().then(Planner::default),
@@ -147,7 +160,7 @@ impl Leader {
     pub fn receive(&mut self, from: NodeId, message: LeaderMessage, io: &mut Io) {
         let boot = io.peers.boot(from).expect("it was just heard");
         match message {
-            LeaderMessage::Ask(ask) => self.take(from, boot, *ask, io),
+            LeaderMessage::Ask(ask) => self.take(Requester::new(from, boot, ask.id), *ask, io),
             LeaderMessage::RenewLease { asked, applied } => {
                 self.grantor.confirm(from, applied);
                 let grant = Confirmable::Grant { holder: from, boot, asked };
@@ -191,6 +204,7 @@ impl Leader {
         self.claims.tick(io.now);
         self.demands.tick(io.now);
         self.requests.tick(io.now);
+        self.turns.tick(io.now);
         self.storage.tick(io.now);
         self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {
@@ -261,6 +275,7 @@ impl Leader {
 
     /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
     pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
+        self.take_waiting(io);
         self.run_schedules(io);
         if !self.hand_over(replica, io) && !self.unproposed.is_empty() && !self.gathers(io.now) {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
@@ -279,7 +294,9 @@ impl Leader {
                         self.proposed.insert(index, (io.now, purpose));
                     }
                 }
-                None => purposes.into_iter().for_each(|purpose| self.drop_proposal(purpose)),
+                None => {
+                    purposes.into_iter().for_each(|purpose| self.drop_proposal(purpose, io.now))
+                }
             }
         }
         let waiting = self.unconfirmed.remove(&NEXT);
@@ -310,10 +327,11 @@ impl Leader {
     }
 
     /// Whoever wanted it will ask again.
-    fn drop_proposal(&mut self, purpose: Purpose) {
+    fn drop_proposal(&mut self, purpose: Purpose, now: Instant) {
         match purpose {
             Purpose::Request(requester) | Purpose::Query(requester, _) => {
-                self.requests.forget(requester)
+                self.turns.end(requester, 0, now);
+                self.requests.forget(requester);
             }
             Purpose::Chore(chore) => _ = self.chores.remove(&chore),
         }
@@ -400,6 +418,7 @@ impl Leader {
         }
         match purpose {
             Purpose::Request(requester) => {
+                self.turns.end(requester, applied.work_bytes, io.now);
                 self.found_at(position.index, requester, applied.found, io);
             }
             Purpose::Query(requester, query) => self.reads.push(requester, *query),
@@ -420,6 +439,6 @@ impl Leader {
     }
 
     pub fn requests(&self) -> usize {
-        self.requests.len()
+        self.requests.len() + self.awaiting_turn.len() + self.awaiting_standing.len()
     }
 }

@@ -6,7 +6,7 @@ use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
 use super::barrier::{Answer, Scope};
 use super::storage::{Promise, Storage};
-use super::{Leader, Purpose};
+use super::{Leader, Purpose, turns};
 use crate::accounts::Demand;
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
@@ -25,6 +25,12 @@ pub(crate) struct Requester {
     node: NodeId,
     boot: Boot,
     ask: AskId,
+}
+
+impl Requester {
+    pub(super) fn new(node: NodeId, boot: Boot, ask: AskId) -> Requester {
+        Requester { node, boot, ask }
+    }
 }
 
 #[derive(Default)]
@@ -166,8 +172,25 @@ fn skips_barrier(found: &Found, io: &Io) -> bool {
 }
 
 impl Leader {
-    pub(super) fn take(&mut self, node: NodeId, boot: Boot, mut ask: Ask, io: &mut Io) {
-        let requester = Requester { node, boot, ask: ask.id };
+    /// Takes the asks whose wait is over.
+    pub(super) fn take_waiting(&mut self, io: &mut Io) {
+        while let Some((requester, ask)) = self
+            .awaiting_standing
+            .pop(io.now, |ask| Storage::awaits_standing(&ask.op, io).is_none())
+        {
+            self.take(requester, ask, io);
+        }
+        let now = io.now;
+        while !self.turns.are_all_taken()
+            && let Some((requester, ask)) = self.awaiting_turn.pop(now, |ask| {
+                turns::weigh(&ask.op).is_some_and(|(tenant, _)| self.turns.is_open_to(tenant, now))
+            })
+        {
+            self.take(requester, ask, io);
+        }
+    }
+
+    pub(super) fn take(&mut self, requester: Requester, mut ask: Ask, io: &mut Io) {
         let repeat = self.requests.open.contains_key(&requester);
         let is_stranded = ask.era < io.era && !io.planted(Bug::NoEraFence);
         // A holder that may still act sends its write again, with a later fence.
@@ -181,8 +204,14 @@ impl Leader {
         if let Some(standing) = self.demands.foresee(&ask.op) {
             return self.send_answer(requester, Found::Standing(standing), io);
         }
-        if Storage::defers(&ask.op, io) {
-            return;
+        if let Some(tenant) = Storage::awaits_standing(&ask.op, io) {
+            return self.awaiting_standing.join(tenant.clone(), requester, ask);
+        }
+        let turn = turns::weigh(&ask.op).map(|(tenant, weight)| (tenant.clone(), weight));
+        if let Some((tenant, _)) = &turn
+            && !self.turns.is_open_to(tenant, io.now)
+        {
+            return self.awaiting_turn.join(tenant.clone(), requester, ask);
         }
         if !self.has_room(&ask.op, io) {
             // An earlier attempt of any other command may have taken effect, so it cannot be refused.
@@ -211,6 +240,9 @@ impl Leader {
             Op::Query(query) => self.reads.push(requester, query),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {
                 Ok(()) => {
+                    if let Some((tenant, weight)) = turn {
+                        self.turns.begin(requester, &tenant, weight);
+                    }
                     let limit = self.storage.admit(&command, io);
                     self.propose_within(&command, limit, Purpose::Request(requester), io);
                 }

@@ -65,10 +65,10 @@ impl Storage {
         Storage { group, promises: Timed::default(), promised: BTreeMap::new(), promised_bytes: 0 }
     }
 
-    /// Whether a claim must be sent again later, because its tenant's storage was full some time ago.
-    pub fn defers(op: &Op, io: &mut Io) -> bool {
-        let Op::Command(Command::Begin(begin), _) = op else { return false };
-        standing::was_full(&begin.service.tenant, io)
+    /// The tenant whose fresh standing this ask must wait for, which has then been asked for.
+    pub fn awaits_standing<'a>(op: &'a Op, io: &mut Io) -> Option<&'a Name> {
+        let Op::Command(Command::Begin(begin), _) = op else { return None };
+        Some(&begin.service.tenant).filter(|tenant| standing::was_full(tenant, io))
     }
 
     /// Tells the tenants' books what an entry changed, and learns the quotas of those that grow.

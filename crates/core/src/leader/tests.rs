@@ -1,0 +1,125 @@
+//! Which asks a leader lets into its log, and when.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_model::{Digest, Generation, ServiceId};
+
+use super::*;
+use crate::accounts::{self, Standing, standing};
+use crate::config::{Bounds, Config, TICK};
+use crate::map::map_of;
+use crate::state::{Begin, Found, GroupClock, PruneCommand};
+use crate::wire::{Ask, AskId, Guard, Op};
+
+/// A leader on a node of its own, whose entries commit when the test says so.
+struct Lone {
+    leader: Leader,
+    io: Io,
+    index: u64,
+}
+
+fn applied(work_bytes: usize) -> Applied {
+    Applied {
+        found: Found::Nothing,
+        route: None,
+        clock: GroupClock::default(),
+        schedules: None,
+        placement: None,
+        limited: None,
+        growth: Vec::new(),
+        is_booked: false,
+        work_bytes,
+    }
+}
+
+fn service_of(tenant: &str) -> ServiceId {
+    ServiceId { tenant: tenant.parse().unwrap(), service: "s".parse().unwrap() }
+}
+
+impl Lone {
+    fn new() -> Lone {
+        let map = Arc::new(map_of(1));
+        let (group, node) = (map.shards[0].group, map.members[0].id);
+        let (boot, bounds, planted) = (Boot(1), Bounds::new(1, 1), Default::default());
+        let config = Config { node, boot, map, bounds, planted, secret_key: None, engine: 0 };
+        let (io, first) = (Io::new(config, Instant(0)), LogPosition { term: 1, index: 1 });
+        Lone {
+            leader: Leader::establish(group, first, applied(0), io.now, io.now, &io),
+            io,
+            index: 1,
+        }
+    }
+
+    fn ask(&mut self, command: Command, lasts: Duration) {
+        let (id, expires) = (AskId(self.io.number()), self.io.now + lasts);
+        let ask =
+            Ask { id, term: 1, era: self.io.era, expires, op: Op::Command(command, Guard::None) };
+        self.leader.receive(self.io.config.node, LeaderMessage::Ask(ask.into()), &mut self.io);
+    }
+
+    fn prune(&mut self, tenant: &str, lasts: Duration) {
+        let prune = PruneCommand { service: service_of(tenant), keep: 1, token: self.io.token() };
+        self.ask(Command::Prune(prune), lasts);
+    }
+
+    /// Applies all that the leader would propose after `pause`, and returns how many entries that is.
+    fn commit(&mut self, pause: Duration, work_bytes: usize) -> usize {
+        self.io.now = self.io.now + pause;
+        self.leader.take_waiting(&mut self.io);
+        let entries = std::mem::take(&mut self.leader.unproposed);
+        let count = entries.len();
+        for (_, purpose) in entries {
+            self.index += 1;
+            self.leader.proposed.insert(self.index, (self.io.now, purpose));
+            let position = LogPosition { term: 1, index: self.index };
+            self.leader.applied(position, applied(work_bytes), &mut self.io);
+        }
+        count
+    }
+}
+
+#[test]
+fn a_burst_of_prunes_enters_the_log_one_at_a_time_and_not_after_it_has_expired() {
+    let (mut lone, lasts) = (Lone::new(), Duration::from_secs(10));
+    (0..100).for_each(|_| lone.prune("noisy", lasts));
+    lone.prune("other", lasts);
+    assert_eq!([(); 3].map(|()| lone.commit(Duration::ZERO, 1000)), [2, 1, 1]);
+
+    // After much work the tenant rests, and nobody else does.
+    assert_eq!(lone.commit(Duration::ZERO, 4 << 20), 1);
+    assert_eq!(lone.commit(TICK, 0), 0);
+    lone.prune("other", lasts);
+    assert_eq!([Duration::ZERO, TICK].map(|pause| lone.commit(pause, 0)), [1, 1]);
+
+    assert_eq!((lone.commit(lasts, 0), lone.leader.awaiting_turn.len()), (0, 0));
+}
+
+#[test]
+fn a_claim_of_a_tenant_that_was_full_goes_on_as_soon_as_its_standing_comes() {
+    let (mut lone, service) = (Lone::new(), service_of("full"));
+    let tell_full = |io: &mut Io| {
+        let full = Standing { storage_bytes: Some(1), is_full: true, ..Standing::USUAL };
+        let [ask] = io.asks.ids()[..] else { panic!("one standing is asked for") };
+        io.asks.cancel(ask);
+        accounts::answered(ask, Found::Standing(full), io);
+    };
+    standing::grew(&service.tenant, &mut lone.io);
+    tell_full(&mut lone.io);
+    lone.commit(Duration::from_secs(3), 0);
+    let begin = Begin {
+        service,
+        key: "k".parse().unwrap(),
+        request: Digest::of(b"").into(),
+        token: lone.io.token(),
+        generation: Generation(1),
+        timeout: TICK,
+        retention: TICK,
+        quota_bytes: u64::MAX,
+        refusal: None,
+    };
+    lone.ask(Command::Begin(begin), TICK);
+    assert_eq!(lone.commit(Duration::ZERO, 0), 0);
+    tell_full(&mut lone.io);
+    assert_eq!(lone.commit(Duration::ZERO, 0), 1);
+}
