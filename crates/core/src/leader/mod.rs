@@ -261,7 +261,7 @@ impl Leader {
         io: &Io,
     ) {
         self.concerns_followers |= !matches!(command, Command::Begin(_) | Command::Finish(_));
-        let time = self.clock.time(io.now);
+        let time = self.clock.stamp(io.now);
         let data = match limit {
             Some(limit) => limit.entry(time, command),
             None => state::encode(time, command),
@@ -328,6 +328,7 @@ impl Leader {
 
     /// Whoever wanted it will ask again.
     fn drop_proposal(&mut self, purpose: Purpose, now: Instant) {
+        self.clock.withdraw(now);
         match purpose {
             Purpose::Request(requester) | Purpose::Query(requester, _) => {
                 self.turns.end(requester, 0, now);
@@ -397,7 +398,7 @@ impl Leader {
 
     pub fn applied(&mut self, position: LogPosition, applied: Applied, io: &mut Io) {
         assert_eq!(position.term, self.term, "an established leader applies only its own entries");
-        self.clock.applied = applied.clock;
+        self.clock.applied(applied.clock, io.now);
         Storage::applied(&applied, io);
         if applied.route.is_some() {
             self.route_index = position.index;

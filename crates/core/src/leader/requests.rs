@@ -328,6 +328,9 @@ impl Leader {
 
     /// Takes the result of a request's query, which may have read any entry that was proposed.
     pub(crate) fn found(&mut self, requester: Requester, found: Found, io: &mut Io) {
+        if let Found::Time(time) = found {
+            self.clock.show(time, io.now);
+        }
         self.found_at(u64::MAX, requester, found, io);
     }
 

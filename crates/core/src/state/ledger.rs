@@ -19,7 +19,7 @@ use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
 /// Covers the time from recording an outcome to the client's reading it.
-const RETENTION_EXTRA: Duration = Duration::from_millis(500);
+pub(crate) const RETENTION_EXTRA: Duration = Duration::from_millis(500);
 
 /// An answer may have a record that is this much larger than its ask.
 pub(super) const RECORD_BYTES_USUAL: usize = 8 << 10;

@@ -48,6 +48,7 @@ pub use self::code::CodeCommand;
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
+pub(crate) use self::ledger::RETENTION_EXTRA;
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
 use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
