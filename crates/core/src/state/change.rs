@@ -200,7 +200,7 @@ impl ChangeCommand {
         if current.is_none() && !matches!(self.change, Change::Deploy { .. }) {
             return Err(super::not_found(service).into());
         }
-        let (cause, mut release) = self.next_release(rows, live, planted)?;
+        let (cause, mut release) = self.next_release(rows, live, rules, planted)?;
         if let Some(release) = &mut release {
             // A recovery may have found no copy of the old code.
             if let Cause::RollbackTo(_) = cause {
@@ -222,6 +222,7 @@ impl ChangeCommand {
         &self,
         rows: &impl Rows,
         live: Option<&Release>,
+        rules: Rules,
         planted: Planted,
     ) -> Result<(Cause, Option<Release>), Stop> {
         let service = &self.service;
@@ -244,7 +245,7 @@ impl ChangeCommand {
                 rollback::to_generation(rows, service, *to)?
             }
             Change::RollbackToPrevious { .. } => {
-                rollback::to_previous(rows, service, live, planted)?
+                rollback::to_previous(rows, service, live, rules, planted)?
             }
             Change::Purge if key_value::is_kept(rows, service)? => {
                 return Ok((Cause::Delete, None));

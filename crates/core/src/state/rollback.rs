@@ -10,6 +10,7 @@ use torpor_model::{Cause, Code, Generation, GenerationRecord, Release, Revision,
 
 use super::catalog::{self, StoredGeneration};
 use super::rows::{self, DiskError, Rows, Stop};
+use super::rules::Rules;
 use crate::planted::{Bug, Planted};
 
 /// The content of the generation `to`.
@@ -30,6 +31,7 @@ pub(super) fn to_previous(
     rows: &impl Rows,
     service: &ServiceId,
     live: Option<&Release>,
+    rules: Rules,
     planted: Planted,
 ) -> Result<(Cause, Release), Stop> {
     if planted.has(Bug::RollbackOneGeneration)
@@ -51,8 +53,11 @@ pub(super) fn to_previous(
         return Err(Code::GenerationNotFound.because(detail).into());
     };
     // The history names the generation in which that revision had every call, if it is still kept.
+    // The old secrets are read from the generation that is named, so it must have the revision's last.
     let is_alone = |old: &Release| old.canary.is_none() && is_alike(&old.stable, &release.stable);
-    let (to, release) = newest(rows, service, last, is_alone)?.unwrap_or((last, release));
+    let alone = newest(rows, service, last, is_alone)?
+        .filter(|(_, old)| old.stable == release.stable || rules < Rules::Current);
+    let (to, release) = alone.unwrap_or((last, release));
     Ok((Cause::RollbackTo(to), Release { canary: None, ..release }))
 }
 

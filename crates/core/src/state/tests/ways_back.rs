@@ -48,6 +48,28 @@ fn a_bare_rollback_finds_a_revision_that_the_history_has_only_beside_a_canary() 
 }
 
 #[test]
+fn a_bare_rollback_goes_by_the_secrets_that_the_revision_had_last() {
+    let secret = |value| Change::Secret { name: "key".into(), value };
+    let sealed = SecretKey([1; 32]).seal(&service("s"), "key", "late").unwrap();
+    let roll_back = |variant: fn(ChangeCommand) -> Command, with_secrets| {
+        let mut group = Group::with_code();
+        let (set, promote) = (secret(Some(sealed.clone())), Change::Rollout { percent: 100 });
+        let back = Change::RollbackToPrevious { with_secrets };
+        let changes = [deploy("a", 100), deploy("b", 10), set, promote, secret(None), back];
+        let run = |(change, key)| {
+            group
+                .run(variant(ChangeCommand { history_generations: 9, ..command("s", change, key) }))
+        };
+        let found: Vec<_> = changes.into_iter().zip(1..).map(run).collect();
+        let Found::Changed { missing_secrets, .. } = &found[5] else { panic!("{found:?}") };
+        (missing_secrets.clone(), group.live())
+    };
+    assert_eq!(roll_back(Command::Change, false), (vec!["key".into()], deploy("a", 100)));
+    assert_eq!(roll_back(Command::Change, true), (vec![], with_secret("a", "late", 100)));
+    assert_eq!(roll_back(Command::Change0_4, true), (vec![], deploy("a", 100)));
+}
+
+#[test]
 fn a_receipt_is_for_its_author_alone_unless_0_3_left_it() {
     let by = |token: &[u8]| ChangeCommand {
         author: Some(TokenId::of(Digest::of(token))),
