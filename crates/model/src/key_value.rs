@@ -37,6 +37,8 @@ pub enum KeyValueOp {
     Increment { key: String, delta: i64 },
     /// Sets the key if it holds `expected`. Gets `Flag`, which says whether it did.
     Swap { key: String, expected: Option<Bytes>, value: Bytes },
+    /// As `Increment`, for a guest whose counters have no sign. A sum below zero is a conflict.
+    IncrementUnsigned { key: String, delta: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +58,9 @@ impl KeyValueCall {
             KeyValueOp::Get(keys) | KeyValueOp::Delete(keys) => {
                 keys.iter().map(|key| (key.as_str(), 0)).collect()
             }
-            KeyValueOp::Exists(key) | KeyValueOp::Increment { key, .. } => vec![(key, 0)],
+            KeyValueOp::Exists(key)
+            | KeyValueOp::Increment { key, .. }
+            | KeyValueOp::IncrementUnsigned { key, .. } => vec![(key, 0)],
             KeyValueOp::Set(pairs) => pairs.iter().map(|it| (it.0.as_str(), it.1.len())).collect(),
             KeyValueOp::Swap { key, expected, value } => {
                 vec![(key, value.len().max(expected.as_ref().map_or(0, Bytes::len)))]

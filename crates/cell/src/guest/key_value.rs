@@ -9,6 +9,7 @@ use bytes::Bytes;
 use torpor_model::grants::STORE_NAME_BYTES_MAX;
 use torpor_model::host_call::{HostCall, HostFailure, HostReply};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp as Op, KeyValueReply as Reply};
+use torpor_model::{Code, Problem};
 use wasmtime::component::{ComponentType, Linker, LinkerInstance, Lower, Resource, ResourceType};
 use wasmtime::{Result, StoreContextMut};
 
@@ -28,6 +29,13 @@ enum Error {
     AccessDenied,
     #[component(name = "other")]
     Other(String),
+}
+
+/// The text ends in the code.
+impl From<Problem> for Error {
+    fn from(problem: Problem) -> Error {
+        Error::Other(problem.to_string())
+    }
 }
 
 #[derive(ComponentType, Lower)]
@@ -73,11 +81,11 @@ impl Store {
     async fn ask(&self, op: Op) -> Answer<Reply> {
         let call = KeyValueCall { store: self.name.to_string(), op };
         // The node checks this too. What is oversized should not travel there first.
-        call.validate().map_err(|problem| Error::Other(problem.to_string()))?;
+        call.validate()?;
         match self.line.call(HostCall::KeyValue(call)).await {
             Ok(HostReply::KeyValue(reply)) => Ok(reply),
             Err(HostFailure::Denied(_)) => Err(Error::AccessDenied),
-            Err(HostFailure::Problem(problem)) => Err(Error::Other(problem.to_string())),
+            Err(HostFailure::Problem(problem)) => Err(problem.into()),
             other => unreachable!("{other:?} answers no key-value call"),
         }
     }
@@ -112,8 +120,8 @@ impl Store {
         Ok(Keys { keys, cursor })
     }
 
-    async fn increment(&self, key: String, delta: i64) -> Answer<i64> {
-        let Reply::Counter(counter) = self.ask(Op::Increment { key, delta }).await? else {
+    async fn count(&self, op: Op) -> Answer<i64> {
+        let Reply::Counter(counter) = self.ask(op).await? else {
             unreachable!("it gets a counter")
         };
         Ok(counter)
@@ -168,12 +176,8 @@ pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
     link_atomics(linker.instance(&format!("wasi:keyvalue/atomics@{DRAFT_2}"))?)?;
     let mut older = linker.instance(&format!("wasi:keyvalue/atomics@{DRAFT}"))?;
     define!(older, "increment", |state, bucket: Handle, key: String, delta: u64| {
-        let out_of_range = |_| Error::Other("a counter is from 0 to 2^63 - 1".into());
-        match i64::try_from(delta).map_err(out_of_range) {
-            Ok(delta) => state.key_value(&bucket)?.increment(key, delta).await,
-            Err(error) => Err(error),
-        }
-        .and_then(|counter| u64::try_from(counter).map_err(out_of_range))
+        let sum = state.key_value(&bucket)?.count(Op::IncrementUnsigned { key, delta }).await;
+        sum.map(i64::cast_unsigned)
     });
     Ok(())
 }
@@ -213,7 +217,8 @@ fn link_store(mut store: LinkerInstance<State>, draft: &str) -> Result<()> {
 
 impl Bucket {
     async fn numbered_keys(&mut self, cursor: Option<u64>) -> Answer<Keys<u64>> {
-        let unknown = || Error::Other("the cursor is not from this bucket".into());
+        let unknown =
+            || Code::InvalidRequest.because("the cursor is not from this handle of the bucket");
         let find = |number: u64| self.cursors.get(number as usize).cloned().ok_or_else(unknown);
         let Keys { keys, cursor } = self.store.keys(cursor.map(find).transpose()?).await?;
         let number = cursor.is_some().then_some(self.cursors.len() as u64);
@@ -247,7 +252,7 @@ fn link_batch(mut batch: LinkerInstance<State>, draft: &str) -> Result<()> {
 fn link_atomics(mut atomics: LinkerInstance<State>) -> Result<()> {
     resource::<Cas>(&mut atomics, "cas")?;
     define!(atomics, "increment", |state, bucket: Handle, key: String, delta: i64| {
-        state.key_value(&bucket)?.increment(key, delta).await
+        state.key_value(&bucket)?.count(Op::Increment { key, delta }).await
     });
     define!(atomics, "[static]cas.new", |state, bucket: Handle, key: String| {
         let watched = state.key_value(&bucket)?.watch(key).await;

@@ -227,12 +227,13 @@ fn edits<'a>(
             (keys.iter().map(|key| (key.as_str(), None)).collect(), KeyValueReply::Done)
         }
         KeyValueOp::Increment { key, delta } => {
-            let parse = |text: Bytes| str::from_utf8(&text).ok()?.parse::<i64>().ok();
-            let sum = get(rows, store, key)?.map_or(Some(0), parse);
-            let detail = "the value and its sum must be 64-bit integers, in decimal text";
-            let sum = sum.and_then(|it| it.checked_add(*delta));
-            let sum = sum.ok_or_else(|| Code::Conflict.because(detail))?;
-            ([(key.as_str(), Some(sum.to_string().into()))].into(), KeyValueReply::Counter(sum))
+            let rule = "the value and its sum must be 64-bit integers, in decimal text";
+            increment(rows, store, key, rule, |value| value.checked_add(*delta))?
+        }
+        KeyValueOp::IncrementUnsigned { key, delta } => {
+            let rule = "the value must be a 64-bit integer in decimal text, and its sum from 0 to 2^63 - 1";
+            let add = |value: i64| value.checked_add_unsigned(*delta).filter(|sum| *sum >= 0);
+            increment(rows, store, key, rule, add)?
         }
         KeyValueOp::Swap { key, expected, value } => {
             let swapped = get(rows, store, key)? == *expected;
@@ -241,6 +242,19 @@ fn edits<'a>(
         }
         _ => unreachable!("the holder sends a read as a query"),
     })
+}
+
+fn increment<'a>(
+    rows: &impl Rows,
+    store: &Key,
+    key: &'a str,
+    rule: &str,
+    add: impl FnOnce(i64) -> Option<i64>,
+) -> Result<(Edits<'a>, KeyValueReply), Stop> {
+    let parse = |text: Bytes| str::from_utf8(&text).ok()?.parse().ok();
+    let sum = get(rows, store, key)?.map_or(Some(0), parse).and_then(add);
+    let sum = sum.ok_or_else(|| Code::Conflict.because(rule))?;
+    Ok(([(key, Some(sum.to_string().into()))].into(), KeyValueReply::Counter(sum)))
 }
 
 /// Whether the service is deleted, and its stores are kept for a rollback.

@@ -1,3 +1,4 @@
+mod counters;
 mod rescue;
 mod schedules;
 mod storage;
