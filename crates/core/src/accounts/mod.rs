@@ -16,6 +16,7 @@ pub use self::share::{Demand, Share};
 pub use self::standing::Standing;
 use self::standing::Standings;
 use crate::asks::Asker;
+use crate::config::TICK;
 use crate::io::Io;
 use crate::map::Hash;
 use crate::state::Found;
@@ -72,6 +73,10 @@ fn end(purpose: Purpose, answer: Result<Found, Silence>, io: &mut Io) {
 
 pub(crate) fn tick(io: &mut Io) {
     while let Some((id, purpose)) = io.accounts.asks.pop_due(io.now) {
+        if matches!(&purpose, Purpose::Standing(tenant) if standing::may_be_answered(tenant, io)) {
+            io.accounts.asks.insert(id, io.now + TICK / 2, purpose);
+            continue;
+        }
         let sent = io.asks.cancel(id);
         end(purpose, Err(if sent { Silence::Unanswered } else { Silence::Unsent }), io);
     }

@@ -16,7 +16,7 @@ use torpor_model::{Instant, Name};
 use super::Purpose;
 use super::key_value::{Basis, Write};
 use super::share::{BURST_CALLS, Demand, LULL, Peak, Share, Verdict};
-use crate::config::shrink;
+use crate::config::{TICK, shrink};
 use crate::io::{Io, Signal};
 use crate::map::Hash;
 use crate::note::Note;
@@ -28,10 +28,12 @@ use crate::wire::Op;
 /// How often a node asks while the tenant has a quota on calls or storage, and how often otherwise.
 pub(crate) const SHARE_REFRESH: Duration = Duration::from_secs(1);
 const QUOTA_REFRESH: Duration = Duration::from_secs(5);
-/// A write waits for news rather than go by anything older.
+/// A write, or a burst of calls, waits for news rather than go by anything older.
 const TRUSTED_FOR: Duration = Duration::from_secs(10);
-/// After this, the node carries on with what it knew.
+/// After this, the node carries on with what it knew. It waits longer for a leader that it hears from,
+/// which may only be far away.
 const ASK_FOR: Duration = Duration::from_millis(500);
+const ASK_FOR_MAX: Duration = Duration::from_secs(2);
 /// Lasts until the next standing comes, so the calls of a flood are refused without a wait.
 pub(crate) const FRESH_FOR: Duration = SHARE_REFRESH.saturating_add(ASK_FOR);
 const KEPT_FOR: Duration = Duration::from_secs(60);
@@ -174,8 +176,13 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
         return Verdict::Admit;
     }
     let (running, now, trusts_stale) = (running as u64, io.now, io.planted(Bug::StaleShare));
-    let (mut verdict, mut wanted, mut is_due) = (Verdict::Admit, running + coming as u64, true);
-    if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
+    let known = io.accounts.standings.known.get_mut(tenant);
+    // That no quota is known does not mean that there is none.
+    let is_blind = running > BURST_CALLS
+        && !known.as_ref().is_some_and(|known| known.is_younger(TRUSTED_FOR, now));
+    let mut verdict = if is_blind { Verdict::Unsure(None) } else { Verdict::Admit };
+    let (mut wanted, mut is_due) = (running + coming as u64, true);
+    if let Some(known) = known {
         is_due = known.needs_refresh(now);
         if let Some(share) = known.standing.share {
             let share = Share { is_capped: share.is_capped || trusts_stale, ..share };
@@ -215,10 +222,10 @@ fn give_back(tenant: &Name, io: &mut Io) {
     }
 }
 
-/// Whether an ask is open to a leader that has answered the last one.
+/// Whether an ask is open to a leader that has answered the last one, or else is heard from.
 pub(crate) fn expects_news(tenant: &Name, io: &Io) -> bool {
-    let known = io.accounts.standings.known.get(tenant);
-    known.is_some_and(|known| known.answered && known.asking.is_some())
+    let known = io.accounts.standings.known.get(tenant).filter(|known| known.asking.is_some());
+    known.is_some_and(|it| it.answered || it.learned.is_none() && is_leader_heard(tenant, io))
 }
 
 /// Takes the calls that each tenant has at a tick.
@@ -260,7 +267,20 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     let query = TenantQuery::Standing { calls };
     let op = Op::Query(Query::Tenant { tenant: tenant.clone(), query });
     let purpose = Purpose::Standing(tenant.clone());
-    super::ask(Hash::of_tenant(tenant), op, purpose, io.now + ASK_FOR, io);
+    let ask = super::ask(Hash::of_tenant(tenant), op, purpose, io.now + ASK_FOR_MAX, io);
+    let purpose = io.accounts.asks.remove(ask).expect("it was just made");
+    io.accounts.asks.insert(ask, io.now + ASK_FOR, purpose);
+}
+
+fn is_leader_heard(tenant: &Name, io: &Io) -> bool {
+    let leader = io.leader(io.config.map.shard_of(Hash::of_tenant(tenant)));
+    leader.is_some_and(|(node, _)| io.peers.is_responsive(node, io.now))
+}
+
+/// Whether the open ask, which is overdue, is still worth waiting for.
+pub(super) fn may_be_answered(tenant: &Name, io: &Io) -> bool {
+    let (asked_at, _) = io.accounts.standings.known[tenant].asked.expect("it was asked for");
+    io.now - asked_at < ASK_FOR_MAX && is_leader_heard(tenant, io)
 }
 
 /// Sends a write under its tenant's quota, as soon as that is known. One that a stale quota has
@@ -290,6 +310,18 @@ pub(crate) fn of_storage(tenant: &Name, io: &mut Io) -> Option<Standing> {
 pub(crate) fn was_full(tenant: &Name, io: &mut Io) -> bool {
     let known = io.accounts.standings.known.get(tenant);
     known.is_some_and(|it| it.standing.is_full && it.answered) && of_storage(tenant, io).is_none()
+}
+
+/// Asks for the tenant's standing unless that is fresh or has just come. Returns whether to wait for it.
+pub(crate) fn awaits_fresh(tenant: &Name, io: &mut Io) -> bool {
+    let known = io.accounts.standings.known.get(tenant);
+    if known.is_some_and(|it| io.now < it.fresh_until || it.is_younger(TICK, io.now)) {
+        return false;
+    }
+    if io.accounts.standings.has_room_for(tenant) {
+        refresh(tenant, demand(tenant, io), true, io);
+    }
+    expects_news(tenant, io)
 }
 
 /// The tenant stores much more than it did, so even a quota that was set just now must bind it.

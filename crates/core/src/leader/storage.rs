@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use torpor_model::api::Change;
 use torpor_model::limits::KEYED_BODY_BYTES_MAX;
 use torpor_model::{Digest, Instant, Name, ServiceId};
 
@@ -52,6 +53,12 @@ impl Promise {
     }
 }
 
+/// Whether it is a change that a full tenant may be refused, and whose size its sender has not checked.
+fn is_unchecked_change(command: &Command) -> bool {
+    matches!(command, Command::Change(it)
+        if !matches!(it.change, Change::Deploy { .. } | Change::Delete | Change::Purge))
+}
+
 /// The bounds on calls and on control requests bound it, and so do the allowances.
 pub(super) struct Storage {
     group: GroupId,
@@ -67,8 +74,13 @@ impl Storage {
 
     /// The tenant whose fresh standing this ask must wait for, which has then been asked for.
     pub fn awaits_standing<'a>(op: &'a Op, io: &mut Io) -> Option<&'a Name> {
-        let Op::Command(Command::Begin(begin), _) = op else { return None };
-        Some(&begin.service.tenant).filter(|tenant| standing::was_full(tenant, io))
+        let Op::Command(command, _) = op else { return None };
+        let tenant = command.growing_tenant()?;
+        let waits = match command {
+            Command::Begin(_) => standing::was_full(tenant, io),
+            _ => is_unchecked_change(command) && standing::awaits_fresh(tenant, io),
+        };
+        waits.then_some(tenant)
     }
 
     /// Tells the tenants' books what an entry changed, and learns the quotas of those that grow.
@@ -86,10 +98,11 @@ impl Storage {
     /// The limit for a command that is about to be proposed.
     pub fn admit(&mut self, command: &Command, io: &mut Io) -> Option<Limit> {
         let tenant = command.growing_tenant()?;
-        let quota = standing::of_storage(tenant, io).and_then(|standing| match command {
-            // All else has been held to the tenant's book by its sender.
-            Command::Begin(_) if standing.is_full => Some(Limit::Quota(0)),
-            _ => standing.storage_bytes.map(Limit::Quota),
+        // All else has been held to the tenant's book by its sender.
+        let is_unchecked = matches!(command, Command::Begin(_)) || is_unchecked_change(command);
+        let quota = standing::of_storage(tenant, io).and_then(|it| {
+            it.storage_bytes
+                .map(|quota| Limit::Quota(if it.is_full && is_unchecked { 0 } else { quota }))
         });
         // Its code is on the disks by now.
         if let Command::Code(_) = command {

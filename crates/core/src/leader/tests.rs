@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_model::api::Change;
 use torpor_model::{Digest, Generation, ServiceId};
 
 use super::*;
 use crate::accounts::{self, Standing, standing};
 use crate::config::{Bounds, Config, TICK};
 use crate::map::map_of;
-use crate::state::{Begin, Found, GroupClock, PruneCommand};
-use crate::wire::{Ask, AskId, Guard, Op};
+use crate::state::{Begin, ChangeCommand, Found, GroupClock, PruneCommand, Receipt};
+use crate::wire::{Advert, Ask, AskId, Guard, Op};
 
 /// A leader on a node of its own, whose entries commit when the test says so.
 struct Lone {
@@ -35,6 +36,13 @@ fn applied(work_bytes: usize) -> Applied {
 
 fn service_of(tenant: &str) -> ServiceId {
     ServiceId { tenant: tenant.parse().unwrap(), service: "s".parse().unwrap() }
+}
+
+fn tell_full(io: &mut Io) {
+    let full = Standing { storage_bytes: Some(1), is_full: true, ..Standing::USUAL };
+    let [ask] = io.asks.ids()[..] else { panic!("one standing is asked for") };
+    io.asks.cancel(ask);
+    accounts::answered(ask, Found::Standing(full), io);
 }
 
 impl Lone {
@@ -98,12 +106,6 @@ fn a_burst_of_prunes_enters_the_log_one_at_a_time_and_not_after_it_has_expired()
 #[test]
 fn a_claim_of_a_tenant_that_was_full_goes_on_as_soon_as_its_standing_comes() {
     let (mut lone, service) = (Lone::new(), service_of("full"));
-    let tell_full = |io: &mut Io| {
-        let full = Standing { storage_bytes: Some(1), is_full: true, ..Standing::USUAL };
-        let [ask] = io.asks.ids()[..] else { panic!("one standing is asked for") };
-        io.asks.cancel(ask);
-        accounts::answered(ask, Found::Standing(full), io);
-    };
     standing::grew(&service.tenant, &mut lone.io);
     tell_full(&mut lone.io);
     lone.commit(Duration::from_secs(3), 0);
@@ -122,4 +124,26 @@ fn a_claim_of_a_tenant_that_was_full_goes_on_as_soon_as_its_standing_comes() {
     assert_eq!(lone.commit(Duration::ZERO, 0), 0);
     tell_full(&mut lone.io);
     assert_eq!(lone.commit(Duration::ZERO, 0), 1);
+}
+
+#[test]
+fn a_rollback_is_held_to_a_quota_that_its_leader_had_not_heard_of() {
+    let mut lone = Lone::new();
+    let advert = Advert { leads: vec![(lone.leader.group, 1)], ..Advert::default() };
+    lone.io.peers.advertise(advert, lone.io.now);
+    let rollback = Command::Change(ChangeCommand {
+        service: service_of("full"),
+        change: Change::Rollback { to: Generation(1) },
+        receipt: Receipt { name: Digest::of(b""), retention: TICK },
+        if_generation: None,
+        unix_ms: 0,
+        history_generations: 100,
+        author: None,
+    });
+    lone.ask(rollback, TICK);
+    assert_eq!(lone.commit(Duration::ZERO, 0), 0);
+    tell_full(&mut lone.io);
+    lone.leader.take_waiting(&mut lone.io);
+    let [(entry, _)] = &lone.leader.unproposed[..] else { panic!("it is proposed") };
+    assert!(entry.ends_with(&postcard::to_stdvec(&Limit::Quota(0)).unwrap()));
 }

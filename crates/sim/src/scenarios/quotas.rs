@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
+use torpor_core::wire::Lane;
 use torpor_model::tenant::Quota;
 use torpor_model::{Code, Instant, ServiceId};
 
@@ -11,10 +12,14 @@ use super::load::add_tenant;
 use super::{calls, measure, succeeded};
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
+use crate::machine::Lag;
 use crate::rare::State;
 use crate::world::{Script, World, failure};
 
 const QUOTA: u64 = 50;
+const SMALL_QUOTA: u64 = 2;
+/// By then a node has forgotten the quotas of a tenant with no calls.
+const FORGETTING: Duration = secs(130);
 const CALL: Duration = secs(2);
 /// By then a node has given back what its calls held.
 const GIVING_BACK: Duration = ms(350);
@@ -83,7 +88,32 @@ pub fn play(world: &mut World) -> Script {
     let start = world.now;
     burst(world, &service, nodes[0], 10);
     world.run_for(CALL + GIVING_BACK);
-    forbid_refusals(world, start, "after a raise")
+    forbid_refusals(world, start, "after a raise")?;
+
+    set_quota(world, &service, SMALL_QUOTA)?;
+    world.run_for(FORGETTING);
+    hold_burst(world, &service, &nodes, "at a node that knew no quota")?;
+
+    // Asking takes two round trips, which is now longer than a node waits for a silent leader.
+    world.run_for(FORGETTING);
+    let lag = Lag { by: ms(160), until: world.now + secs(12) };
+    for node in &nodes {
+        world.network.lags.extend(Lane::ALL.map(|lane| ((*node, lane), lag)));
+    }
+    world.run_for(secs(3));
+    nodes.iter().for_each(|node| burst(world, &service, *node, 1));
+    world.run_for(CALL + secs(1));
+    hold_burst(world, &service, &nodes, "far from the tenant's leader")
+}
+
+/// Sends each node far more calls than `SMALL_QUOTA` at once.
+fn hold_burst(world: &mut World, service: &ServiceId, nodes: &[NodeId], place: &str) -> Script {
+    let start = world.now;
+    nodes.iter().for_each(|node| burst(world, service, *node, QUOTA));
+    world.run_for(CALL + secs(1));
+    let ran = calls(world).filter(|call| call.start >= start && succeeded(call)).count() as u64;
+    let most = SMALL_QUOTA + UNASKED_CALLS * nodes.len() as u64;
+    measure(world, &format!("calls of a burst {place}"), ran, most)
 }
 
 fn set_quota(world: &mut World, service: &ServiceId, calls: u64) -> Script {
