@@ -30,6 +30,8 @@ build_small() {
   build_rust examples/shortener/links examples/shortener/links/links.wasm
   build_rust guests/capable guests/capable.wasm --features p3
   mv "$root/guests/capable.wasm" "$root/guests/capable_p3.wasm"
+  build_rust guests/capable guests/capable.wasm --features drafts
+  mv "$root/guests/capable.wasm" "$root/guests/capable_drafts.wasm"
   build_rust guests/capable guests/capable.wasm
   build_rust guests/probe guests/probe.wasm
   build_rust guests/probe-p3 guests/probe_p3.wasm

@@ -10,7 +10,9 @@ for folder in "${rust_guests[@]}"; do
   cargo fmt --check --manifest-path "$root/$folder/Cargo.toml"
   wasm_cargo "" clippy --manifest-path "$root/$folder/Cargo.toml" -- -D warnings
 done
-wasm_cargo "" clippy --manifest-path "$root/guests/capable/Cargo.toml" --features p3 -- -D warnings
+for feature in p3 drafts; do
+  wasm_cargo "" clippy --manifest-path "$root/guests/capable/Cargo.toml" --features $feature -- -D warnings
+done
 
 for folder in examples/hello-js examples/shortener/front guests/probe-js; do
   prepare_javascript $folder

@@ -35,6 +35,7 @@ pub use clock::now;
 pub use compiler::{Allowance, Compiled, Compiler, CompilerConfig, Source, compiler_main};
 pub use deterministic::DeterministicRunner;
 pub use engine::{CELLS_MAX, cells_within, guest_bytes_within};
+pub use guest::check_warnings_show;
 pub use heap::Heap;
 pub use host::{BEAT_INTERVAL, Courier, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
 pub use slices::{Role, ask_for_slices};

@@ -20,6 +20,7 @@
 //! | `times N` | Runs the payload as a command N times, and answers with the last result |
 //! | `each` | Runs each line of the payload as a command, and answers with the last result |
 
+#[cfg_attr(feature = "drafts", path = "drafts.rs")]
 mod key_value;
 #[cfg(not(feature = "p3"))]
 mod p2;
@@ -33,6 +34,7 @@ use p2 as http;
 #[cfg(feature = "p3")]
 use p3 as http;
 
+#[cfg(not(feature = "drafts"))]
 wit_bindgen::generate!({ path: "../../examples/wit", generate_all });
 
 type Headers = Vec<(String, Vec<u8>)>;
@@ -92,7 +94,9 @@ async fn run(headers: &Headers, body: &str) -> Result<String> {
         ["fetch", url, ref settings @ ..] => return fetch(url, settings, payload).await,
         ["again", url] => return fetch(url, &[], body).await,
         ["kv", store, ref operation @ ..] => return key_value::run(store, operation, payload),
+        #[cfg(not(feature = "drafts"))]
         ["config"] => return Ok(format!("{:?}", wasi::config::store::get_all().map_err(show)?)),
+        #[cfg(not(feature = "drafts"))]
         ["config", name] => return wasi::config::store::get(name).map(show).map_err(show),
         ["env", name] => return std::env::var(name).map_err(show),
         ["leak", name] => println!("it is {}!", std::env::var(name).map_err(show)?),

@@ -6,6 +6,9 @@
 //! A guest could print the same words, so they count only as one whole write, while a body is under way.
 //! JavaScript can log [`STOPPED`] in just that way, so it counts only if the body is finished next.
 
+use torpor_model::{Code, Problem};
+use wasmtime_environ::wasmparser::{Parser, Payload};
+
 use super::exchange::Answer;
 
 pub(super) const STOPPED: &[u8] =
@@ -42,4 +45,33 @@ impl Warnings {
         });
         self.0.filter(|_| written.ends_with(b"\n")).map_or(Ok(()), Err)
     }
+}
+
+/// Refuses a component that has the engine, and no standard error for its warnings.
+///
+/// It is for new uploads alone, so that what is deployed already can be compiled again.
+pub fn check_warnings_show(component: &[u8]) -> Result<(), Problem> {
+    if memchr::memmem::find(component, STOPPED).is_none() {
+        return Ok(());
+    }
+    let mut depth = 0;
+    for payload in Parser::new(0).parse_all(component) {
+        match payload {
+            Ok(Payload::Version { .. }) => depth += 1,
+            Ok(Payload::End(_)) => depth -= 1,
+            Ok(Payload::ComponentImportSection(imports)) if depth == 1 => {
+                let mut names = imports.into_iter().map_while(Result::ok).map(|it| it.name.name);
+                if names.any(|name| name.starts_with("wasi:cli/stderr@")) {
+                    return Ok(());
+                }
+            }
+            Ok(_) => {}
+            // The compiler has better words for that.
+            Err(_) => return Ok(()),
+        }
+    }
+    Err(Code::InvalidComponent.because(
+        "this JavaScript was built with `--disable stdio`, so a broken stream would pass for a whole \
+         body: build it without that option",
+    ))
 }

@@ -3,6 +3,7 @@
 //! Toolchains use two drafts. `draft2` has signed counters and compare-and-swap; the older `draft`
 //! has unsigned counters, numbers for cursors, and another result for `get-many`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,8 +11,12 @@ use torpor_model::grants::STORE_NAME_BYTES_MAX;
 use torpor_model::host_call::{HostCall, HostFailure, HostReply};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp as Op, KeyValueReply as Reply};
 use torpor_model::{Code, Problem};
-use wasmtime::component::{ComponentType, Linker, LinkerInstance, Lower, Resource, ResourceType};
+use wasmtime::component::types::{ComponentItem, Type};
+use wasmtime::component::{
+    Component, ComponentType, Linker, LinkerInstance, Lower, Resource, ResourceType,
+};
 use wasmtime::{Result, StoreContextMut};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::State;
 use super::line::Line;
@@ -67,7 +72,7 @@ struct Store {
 struct Bucket {
     store: Store,
     /// What the older draft's cursors stand for. Each took a host call, which bounds them.
-    cursors: Vec<String>,
+    cursors: BTreeMap<u64, String>,
 }
 
 /// A key, and the value that it held when it was read.
@@ -189,7 +194,7 @@ fn link_store(mut store: LinkerInstance<State>, draft: &str) -> Result<()> {
         let name = &name[..name.ceil_char_boundary(STORE_NAME_BYTES_MAX + 1)];
         let store = Store { line: state.line.clone(), name: name.into() };
         let opened = store.change(Op::Open).await;
-        state.hand_out(opened.map(|()| Bucket { store, cursors: Vec::new() }))?
+        state.hand_out(opened.map(|()| Bucket { store, cursors: BTreeMap::new() }))?
     });
     define!(store, "[method]bucket.get", |state, bucket: Handle, key: String| {
         state.key_value(&bucket)?.get(key).await.map(|value| value.map(Vec::from))
@@ -215,16 +220,62 @@ fn link_store(mut store: LinkerInstance<State>, draft: &str) -> Result<()> {
     Ok(())
 }
 
+/// The older draft's number for a cursor, which is a key. No key has 0, which stands for the start.
+fn number_of(key: &str) -> u64 {
+    xxh3_64(key.as_bytes()) | 1
+}
+
 impl Bucket {
     async fn numbered_keys(&mut self, cursor: Option<u64>) -> Answer<Keys<u64>> {
-        let unknown =
-            || Code::InvalidRequest.because("the cursor is not from this handle of the bucket");
-        let find = |number: u64| self.cursors.get(number as usize).cloned().ok_or_else(unknown);
-        let Keys { keys, cursor } = self.store.keys(cursor.map(find).transpose()?).await?;
-        let number = cursor.is_some().then_some(self.cursors.len() as u64);
-        self.cursors.extend(cursor);
+        let from = match cursor.filter(|number| *number != 0) {
+            Some(number) => Some(self.key_with(number).await?),
+            None => None,
+        };
+        let Keys { keys, cursor } = self.store.keys(from).await?;
+        let number = cursor.as_deref().map(number_of);
+        self.cursors.extend(number.zip(cursor));
         Ok(Keys { keys, cursor: number })
     }
+
+    /// A number from another handle is looked for among all keys.
+    async fn key_with(&self, number: u64) -> Answer<String> {
+        let (mut found, mut from) = (self.cursors.get(&number).cloned(), None);
+        while found.is_none() {
+            let Keys { keys, cursor } = self.store.keys(from).await?;
+            found = keys.into_iter().find(|key| number_of(key) == number);
+            let Some(next) = cursor else { break };
+            from = Some(next);
+        }
+        Ok(found
+            .ok_or_else(|| Code::InvalidRequest.because("the store has no key for the cursor"))?)
+    }
+}
+
+/// Two shapes of `get-many` go by the name of `draft2`. Returns a linker with the one of the older draft,
+/// which is also the standard's, if `component` imports that.
+pub(super) fn for_other_shape(
+    linker: &Linker<State>,
+    component: &Component,
+) -> Result<Option<Linker<State>>> {
+    let (name, engine) = (format!("wasi:keyvalue/batch@{DRAFT_2}"), linker.engine());
+    let has_optional_pairs = || {
+        let ComponentItem::ComponentInstance(batch) =
+            component.component_type().get_import(engine, &name)?.ty
+        else {
+            return None;
+        };
+        let ComponentItem::ComponentFunc(get_many) = batch.get_export(engine, "get-many")?.ty
+        else {
+            return None;
+        };
+        let Type::Result(result) = get_many.results().next()? else { return None };
+        let Type::List(list) = result.ok()? else { return None };
+        matches!(list.ty(), Type::Option(_)).then_some(())
+    };
+    let Some(()) = has_optional_pairs() else { return Ok(None) };
+    let mut linker = linker.clone();
+    link_batch(linker.allow_shadowing(true).instance(&name)?, DRAFT)?;
+    Ok(Some(linker))
 }
 
 fn link_batch(mut batch: LinkerInstance<State>, draft: &str) -> Result<()> {

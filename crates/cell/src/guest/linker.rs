@@ -103,7 +103,8 @@ impl Linker {
 }
 
 fn export(linker: &ComponentLinker, component: &Component) -> Result<Export> {
-    let linked = linker.instantiate_pre(component);
+    let other = key_value::for_other_shape(linker, component)?;
+    let linked = other.as_ref().unwrap_or(linker).instantiate_pre(component);
     let linked = linked.context("the component has an import that Torpor does not provide")?;
     if let Ok(proxy) = ProxyPre::new(linked.clone()) {
         return Ok(Export::P2(proxy));

@@ -37,6 +37,7 @@ use wasmtime_wasi_http::FieldMapError;
 use self::cell::Cell;
 use self::collector::GaveError;
 use self::exchange::{Exchange, NO_RESPONSE};
+pub use self::javascript::check_warnings_show;
 use self::line::Line;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;

@@ -27,6 +27,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let (mut components, mut text) = (Vec::new(), String::new());
     for (digest, (origin, code)) in &package.components {
         output::progress(format_args!("Compiling {origin}"));
+        torpor_cell::check_warnings_show(code).with_context(|| origin.clone())?;
         let compiled = output::waiting(|| "compiling".into(), compiler.compile(code.clone())).await;
         let facts = compiled.with_context(|| origin.clone())?.facts;
         let needed = Size(facts.memory_bytes_min);

@@ -155,7 +155,11 @@ impl CodeService {
         let known = if known { self.load(vec![digest]).await.pop() } else { None };
         let record = match known.filter(|record| record.header().note != 0) {
             Some(record) => record,
-            None => self.build(tenant, digest, component).await?,
+            None => {
+                let upload = component.clone();
+                self.pool.run(move || torpor_cell::check_warnings_show(&upload)).await?;
+                self.build(tenant, digest, component).await?
+            }
         };
         let memory_bytes_min = record.header().note - 1;
         Ok((

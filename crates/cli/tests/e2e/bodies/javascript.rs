@@ -44,6 +44,16 @@ fn the_javascript_template_and_examples_have_the_tested_engine() {
     }
 }
 
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn a_build_that_hides_the_engines_warnings_is_refused() {
+    let cluster = Cluster::start(1);
+    cluster.manifest("js", "guests/target/large/no-stdio.wasm", "");
+    for verb in ["check", "deploy"] {
+        cluster.cli(&[verb]).fails(3, "--disable stdio");
+    }
+}
+
 type Case = fn(&Cluster, &Origin);
 
 /// What only `guard.js` puts right.
