@@ -4,8 +4,8 @@
 
 **Cause.** The engine's only sign of a broken stream is a line on standard error, which `--disable stdio` removes. No host can tell such a call from a good one.
 
-**Fix.** A deploy and `torpor check` refuse a component that holds the engine's warning and does not import `wasi:cli/stderr`. Services that are deployed go on as they were.
+**Fix.** A deploy and `torpor check` refuse a component that holds the engine's warning and does not import `wasi:cli/stdout`. Services that are deployed go on as they were.
 
-**Wrong guess.** Searching the file for the import's name does not work: the stubs inside still have it. The outer component's imports are parsed.
+**Wrong guess.** We first looked for `wasi:cli/stderr`. Such a build still imports that, for its adapter's own failures.
 
 **Test.** `javascript::a_build_that_hides_the_engines_warnings_is_refused`.

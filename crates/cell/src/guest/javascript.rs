@@ -47,11 +47,12 @@ impl Warnings {
     }
 }
 
-/// Refuses a component that has the engine, and no standard error for its warnings.
+/// Refuses a component that has the engine, and no standard streams for its warnings. Such a one still
+/// imports standard error, for its adapter's use.
 ///
 /// It is for new uploads alone, so that what is deployed already can be compiled again.
 pub fn check_warnings_show(component: &[u8]) -> Result<(), Problem> {
-    if memchr::memmem::find(component, STOPPED).is_none() {
+    if memchr::memmem::find(component, STOPPED.trim_ascii_end()).is_none() {
         return Ok(());
     }
     let mut depth = 0;
@@ -61,7 +62,7 @@ pub fn check_warnings_show(component: &[u8]) -> Result<(), Problem> {
             Ok(Payload::End(_)) => depth -= 1,
             Ok(Payload::ComponentImportSection(imports)) if depth == 1 => {
                 let mut names = imports.into_iter().map_while(Result::ok).map(|it| it.name.name);
-                if names.any(|name| name.starts_with("wasi:cli/stderr@")) {
+                if names.any(|name| name.starts_with("wasi:cli/stdout@")) {
                     return Ok(());
                 }
             }

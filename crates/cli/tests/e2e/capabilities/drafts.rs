@@ -22,6 +22,8 @@ fn a_cursor_of_the_older_draft_is_good_in_another_call() {
     let cluster = filled(1002);
     let page = |cursor: &str| result(&cluster, "drafts", &format!("kv default page {cursor}"));
     let first = page("0");
-    assert_eq!(page(first.strip_prefix("0000 0999 ").unwrap()), "1000 1001 end");
+    let [_, last, cursor] = first.split(' ').collect::<Vec<_>>()[..] else { panic!("{first}") };
+    let next = last.parse::<u32>().unwrap() + 1;
+    assert_eq!(page(cursor), format!("{next:04} 1001 end"));
     assert!(page("7").contains("(invalid_request)"));
 }
