@@ -136,10 +136,8 @@ fn up_reopens_a_cluster_with_one_empty_disk_and_names_the_nodes_when_most_are() 
 }
 
 #[test]
+#[ignore = "needs strace, and leave to attach it"]
 fn a_leader_whose_syncs_are_slow_hands_over() {
-    if Command::new("strace").arg("-V").output().is_err() {
-        return println!("skipped: it takes strace to slow one node's syncs");
-    }
     let cluster = Cluster::start(3);
     cluster.deploy("probe", PROBE, "");
     let leads = |node| {
@@ -162,9 +160,7 @@ fn a_leader_whose_syncs_are_slow_hands_over() {
         _ = call().once();
         strace.ended().is_some() || !leads(slow)
     });
-    if strace.ended().is_some() {
-        return println!("skipped: strace may not attach to a process here");
-    }
+    assert!(strace.ended().is_none(), "strace could not attach");
     for _ in 0..20 {
         assert_eq!(call().send().status, 200);
         assert!(!leads(slow));

@@ -151,8 +151,9 @@ fn uploads_and_history_count_toward_the_quota_until_they_are_pruned() {
 }
 
 #[test]
+#[ignore = "needs unshare, nsenter and leave to mount"]
 fn outcomes_stop_at_the_reserve_with_no_quota_and_the_cluster_starts_again() {
-    let Some((mut cluster, disks)) = SmallDisks::start(3, DISK_BYTES) else { return };
+    let (mut cluster, disks) = SmallDisks::start(3, DISK_BYTES);
     let body = noise(MB);
     deploy_greedy(&cluster, "probe", PROBE, "");
     let (taken, refusal) = flood(DISK_BYTES / MB, |number| echo(&cluster, number, &body));
@@ -166,8 +167,9 @@ fn outcomes_stop_at_the_reserve_with_no_quota_and_the_cluster_starts_again() {
 }
 
 #[test]
+#[ignore = "needs unshare, nsenter and leave to mount"]
 fn data_stops_at_the_reserve_and_deleting_it_gives_the_room_back() {
-    let Some((cluster, disks)) = SmallDisks::start(3, DISK_BYTES) else { return };
+    let (cluster, disks) = SmallDisks::start(3, DISK_BYTES);
     let stores = "capabilities.key_value_stores = ['default']";
     let services = ["a", "b", "c", "d"];
     services.iter().for_each(|it| deploy_greedy(&cluster, it, "guests/capable.wasm", stores));
@@ -192,8 +194,9 @@ fn data_stops_at_the_reserve_and_deleting_it_gives_the_room_back() {
 }
 
 #[test]
+#[ignore = "needs unshare, nsenter and leave to mount"]
 fn uploads_stop_at_the_reserve_with_no_quota() {
-    let Some((cluster, _disks)) = SmallDisks::start(3, DISK_BYTES / 2) else { return };
+    let (cluster, _disks) = SmallDisks::start(3, DISK_BYTES / 2);
     let (taken, refusal) =
         flood(DISK_BYTES / MB, |number| upload(&cluster, &format!("s{number}")).1);
     assert!(refusal.contains("disks are too full") && taken.len() > 10, "{taken:?}: {refusal}");
@@ -201,8 +204,9 @@ fn uploads_stop_at_the_reserve_with_no_quota() {
 }
 
 #[test]
+#[ignore = "needs unshare, nsenter and leave to mount"]
 fn disks_that_something_else_fills_stop_growth_and_no_node() {
-    let Some((mut cluster, disks)) = SmallDisks::start(3, DISK_BYTES) else { return };
+    let (mut cluster, disks) = SmallDisks::start(3, DISK_BYTES);
     let body = noise(1000);
     deploy_greedy(&cluster, "probe", PROBE, "");
     deploy_greedy(&cluster, "gone", PROBE, "");
@@ -227,8 +231,9 @@ fn disks_that_something_else_fills_stop_growth_and_no_node() {
 }
 
 #[test]
+#[ignore = "needs unshare, nsenter and leave to mount"]
 fn a_node_with_no_room_at_all_waits_while_the_others_serve_and_then_catches_up() {
-    let Some((cluster, disks)) = SmallDisks::start(3, DISK_BYTES) else { return };
+    let (cluster, disks) = SmallDisks::start(3, DISK_BYTES);
     let body = noise(MB);
     deploy_greedy(&cluster, "probe", PROBE, "");
     disks.fill(2);

@@ -22,28 +22,20 @@ pub struct SmallDisks {
 }
 
 impl SmallDisks {
-    /// None where this machine lets no user mount anything.
-    pub fn start(nodes: usize, disk_bytes: u64) -> Option<(Cluster, SmallDisks)> {
-        let unshare = || {
-            let mut command = Command::new("unshare");
-            command.args(["--map-root-user", "--mount", "sh", "-c"]);
-            command
-        };
-        if !unshare().arg("mount -t tmpfs small /mnt").status().is_ok_and(|it| it.success()) {
-            eprintln!("skipped: this machine allows no private mounts");
-            return None;
-        }
+    /// Fails where this machine lets no user mount anything.
+    pub fn start(nodes: usize, disk_bytes: u64) -> (Cluster, SmallDisks) {
         let mut cluster = Cluster::start(nodes);
         cluster.down();
         let data: Vec<_> = cluster.nodes().map(|node| cluster.data(node).to_owned()).collect();
-        let mut command = unshare();
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c"]);
         command.args([MOUNT, "sh", &disk_bytes.to_string()]).args(&data);
         let mut namespace = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let said = BufReader::new(namespace.stdout.take().unwrap()).lines().next();
         let pid = namespace.id().to_string();
         let outside = |data: &PathBuf| format!("/proc/{pid}/root{}", data.display()).into();
         let disks = SmallDisks { namespace, folders: data.iter().map(outside).collect() };
-        assert_eq!(said.unwrap().unwrap(), "mounted");
+        assert_eq!(said.expect("unshare may mount here").unwrap(), "mounted");
         for node in cluster.nodes() {
             let enter =
                 ["nsenter", "--target", &pid, "--user", "--mount", "--preserve-credentials"];
@@ -51,7 +43,7 @@ impl SmallDisks {
             cluster.restart(node);
         }
         cluster.nodes().for_each(|node| cluster.wait_ready(node));
-        Some((cluster, disks))
+        (cluster, disks)
     }
 
     pub fn available_bytes(&self, node: usize) -> u64 {
