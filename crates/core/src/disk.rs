@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::Digest;
 
-use crate::map::{ClusterMap, GroupId, Hash, NodeId};
+use crate::map::{ClusterMap, Era, GroupId, Hash, NodeId};
 use crate::state::{self, Applied, Command, Found, Query, Row};
 
 /// Ordered as Raft orders logs: by term, then by index.
@@ -72,6 +72,8 @@ pub struct Write {
     pub obtained: Vec<Digest>,
     /// Of groups that are not in `groups`.
     pub handovers: Vec<Handover>,
+    /// The handovers may drop changes that the recovery of this era lost. The driver first copies the disk.
+    pub keeps_copy: Option<Era>,
     pub map: Option<Arc<ClusterMap>>,
     /// Takes each of these a step further, and gives up all others.
     pub splits: Option<Vec<Split>>,

@@ -120,7 +120,7 @@ fn serve(
             sizing.memory.to_peers,
         )
     })?;
-    let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
+    let disk = DiskThreads::start(opened.store, &config.data, sizing.store_readers, &inputs)?;
     let outputs = Outputs {
         links: links.clone(),
         disk,

@@ -97,6 +97,16 @@ fn one_survivor_goes_on_and_the_old_majority_comes_back_to_it() {
     cluster.assert_hello(0..2, next, "later");
     assert_eq!(guest(&cluster, 0, "app", "kv default get k"), "kept");
     assert_eq!(guest(&cluster, 1, "app", "env KEY"), "hush");
+
+    (0..2).for_each(|node| cluster.kill(node));
+    let [data, survivors] = [0, 2].map(|node| cluster.data(node).to_owned());
+    assert!(!survivors.join("before-recovery-1").exists());
+    fs::rename(&data, cluster.path("replaced")).unwrap();
+    fs::rename(cluster.path("replaced/before-recovery-1"), &data).unwrap();
+    start_again(&mut cluster, 0);
+    recover(&cluster, &[]);
+    cluster.wait_ready(0);
+    cluster.assert_hello(0..1, 2, "lost");
 }
 
 #[test]

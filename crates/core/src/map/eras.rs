@@ -4,6 +4,8 @@
 //! could come to. So its groups win every merge. The first IDs of an era are the recovery's own, and the
 //! last of those is its *seal*: a group that has given that up does nothing any more.
 
+use std::fmt;
+
 use super::{ClusterMap, GroupId, NodeId, Origin, Shard, Verdict};
 use crate::disk::LogPosition;
 
@@ -27,6 +29,12 @@ const EPOCHS_SKIPPED: u64 = 1 << 32;
     serde::Deserialize,
 )]
 pub struct Era(u32);
+
+impl fmt::Display for Era {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 impl Era {
     /// Above any term of an earlier era, as a heir's terms must be above its parent's.

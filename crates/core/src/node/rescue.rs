@@ -7,8 +7,9 @@ use torpor_model::recovery::RecoverBody;
 use torpor_model::{Code, Instant};
 
 use super::Node;
+use crate::disk::Handover;
 use crate::event::{Effect, RequestId};
-use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::recovery::{Order, Recovery, Remains, Report, Round, Survey};
 use crate::state::RescueCommand;
 use crate::wire::Message;
@@ -25,6 +26,9 @@ pub(super) struct Rescue {
     /// The recoveries that it has been bound to. It serves only the first, which is the latest.
     attempts: VecDeque<u64>,
     salvage: Option<Salvage>,
+    /// The latest era that began while this process ran, and the latest that it helped begin.
+    era_entered: Option<Era>,
+    era_served: Option<Era>,
 }
 
 struct Salvage {
@@ -62,6 +66,7 @@ impl Node {
             Order::Survey { binding } if is_bound || !binding => Report::Surveyed(self.survey()),
             Order::Store(map) if is_bound => {
                 self.io.gossip.learn(&map);
+                self.rescue.era_served = Some(map.era());
                 self.repair.failures = None;
                 let has_it =
                     |stored: &ClusterMap| stored.merged(&map).version() == stored.version();
@@ -154,6 +159,19 @@ impl Node {
         Report::Salvaged { bases, components_lost: salvage.components_lost }
     }
 
+    /// Whether a handover into `map` drops a shard's rows that a recovery may have gone on without.
+    pub(super) fn may_drop_better_copy(&self, handover: &Handover, map: &ClusterMap) -> bool {
+        let (Handover { parent, heirs }, era) = (handover, map.era());
+        let is_recent = era > self.io.era
+            || self.rescue.era_entered == Some(era)
+            || self.io.config.map.is_sealed(*parent);
+        is_recent
+            && self.rescue.era_served != Some(era)
+            && !parent.is_root()
+            && self.groups[parent].replica.last().index > 0
+            && heirs.iter().all(|heir| heir.base.is_none())
+    }
+
     /// The map in force has just replaced `earlier`. If a recovery took place, this node may have gone on
     /// among old replicas meanwhile. What it began under their leases must have no further effect.
     pub(super) fn follow_era(&mut self, earlier: &ClusterMap) {
@@ -162,6 +180,7 @@ impl Node {
         if io.era <= before {
             return;
         }
+        self.rescue.era_entered = Some(io.era);
         let mut ended = self.leases.outposts.revoke(|hash| map.shard_at(hash).era() > before, io);
         for shard in earlier.shards.iter().filter(|it| map.successor(it).era() > before) {
             ended |= self.leases.revoke(shard.group, io);
