@@ -39,7 +39,7 @@ pub fn check(
     let mut keys = BTreeMap::<&str, Vec<&Access>>::new();
     service.accesses.iter().for_each(|it| keys.entry(&it.key).or_default().push(it));
     for (key, accesses) in keys {
-        let (mut confirmed, mut possible) = erasures(catalog);
+        let (mut confirmed, mut possible) = erasures(catalog, rules);
         for access in accesses {
             let (effect, start) = (access.effect.clone(), access.start);
             match access.end {
@@ -73,30 +73,39 @@ fn stale_at(access: &Access, faults: &Faults, rules: &Rules) -> Instant {
     lapses.fold(access.deadline, Instant::min)
 }
 
-/// A purge deletes each key, and so does a deploy that follows a delete. Nothing else does.
-fn erasures(catalog: &Catalog) -> (Vec<Step>, Vec<Step>) {
+/// A purge deletes each key. A deploy finds them gone only if a delete before it can have expired.
+fn erasures(catalog: &Catalog, rules: &Rules) -> (Vec<Step>, Vec<Step>) {
     let (mut confirmed, mut possible) = (Vec::new(), Vec::new());
-    // Any change of an unknown place may have followed such a delete, unless it had ended before.
-    let open_deletes = catalog.intents.iter().filter(|it| {
-        let successor = it.generations.first().and_then(|it| catalog.actions.get(&it.next()));
-        it.action == Action::Delete && successor.is_none()
-    });
-    let open_since = open_deletes.map(|it| it.start).min().unwrap_or(Instant::NEVER);
     for Intent { action, start, end, generations } in &catalog.intents {
-        let before = generations.first().and_then(|it| catalog.actions.get(&Generation(it.0 - 1)));
+        let before = generations.first().map(|it| Generation(it.0 - 1));
         let mut start = *start;
-        let steps = match (action, before) {
-            (Action::Purge, _) if generations.is_empty() => &mut possible,
-            (Action::Purge, _) | (Action::Deploy { .. }, Some(Action::Delete)) => &mut confirmed,
-            (Action::Deploy { .. }, None) if open_since < *end => {
-                start = start.max(open_since);
-                &mut possible
-            }
+        let steps = match action {
+            Action::Purge if generations.is_empty() => &mut possible,
+            Action::Purge => &mut confirmed,
+            Action::Deploy { .. } => match deleted_since(catalog, before) {
+                Some(deleted) if deleted + rules.keep_deleted < *end => {
+                    start = start.max(deleted + rules.keep_deleted);
+                    &mut possible
+                }
+                _ => continue,
+            },
             _ => continue,
         };
         steps.push(Step { effect: Effect::Set(None), start, end: *end, fences: false });
     }
     (confirmed, possible)
+}
+
+/// The earliest start of a delete that `generation` can be. Any change of an unknown place may have
+/// followed a delete that has no known successor.
+fn deleted_since(catalog: &Catalog, generation: Option<Generation>) -> Option<Instant> {
+    let known = generation.filter(|it| catalog.actions.contains_key(it));
+    let fits = |delete: &&Intent| match (known, delete.generations.first()) {
+        (Some(known), _) => delete.generations.contains(&known),
+        (None, own) => own.is_none_or(|own| !catalog.actions.contains_key(&own.next())),
+    };
+    let deletes = catalog.intents.iter().filter(|it| it.action == Action::Delete);
+    deletes.filter(fits).map(|it| it.start).min()
 }
 
 impl Effect {
@@ -280,13 +289,13 @@ mod tests {
     }
 
     #[test]
-    fn a_delete_excuses_no_loss_from_before_it_began() {
+    fn a_delete_excuses_no_loss_from_before_it_expired() {
         use crate::fixtures::{change, deploy, ms, service};
         let access = |effect, at| {
             let (service, key, start, end) = (service(), "k".into(), ms(at), ms(at + 1));
             Access { service, key, effect, holder: 0, start, end: Some(end), deadline: end }.into()
         };
-        let holds = |deleted_at| {
+        let holds = |deleted_at, kept_ms| {
             let history: [Record; 5] = [
                 deploy(1, 0, 1).acknowledged(1).into(),
                 access(set("a"), 10),
@@ -294,9 +303,10 @@ mod tests {
                 deploy(2, 20, 21).into(),
                 access(Effect::Get(None), 30),
             ];
-            crate::check(&history, &Rules::default()).held()
+            let keep_deleted = std::time::Duration::from_millis(kept_ms);
+            crate::check(&history, &Rules { keep_deleted, ..Rules::default() }).held()
         };
-        assert!(holds(15) && !holds(100));
+        assert!(holds(15, 0) && !holds(100, 0) && !holds(15, 100));
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub struct Rules {
     pub lease: Duration,
     /// The shortest that an outcome is kept on the observer's clock, drift included.
     pub key_retention: Duration,
+    /// The shortest that a deleted service's data is kept on the observer's clock.
+    pub keep_deleted: Duration,
     /// The most that the way to a healthy entry and back can add to what the observer measures.
     pub allowance: Duration,
     /// The most by which a fault's effect on a node can differ from its recorded start and end.
@@ -54,6 +56,7 @@ impl Default for Rules {
         Rules {
             lease: Duration::from_millis(2100),
             key_retention: Duration::from_secs(3500),
+            keep_deleted: Duration::from_secs(29 * 24 * 3600),
             allowance: Duration::ZERO,
             fault_margin: Duration::ZERO,
             abandoned_after: Duration::from_millis(2100),

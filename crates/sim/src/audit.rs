@@ -135,6 +135,12 @@ impl World {
         let ControlRequest::Upload { component, .. } = upload else { unreachable!("it is one") };
         self.ask(entry, &upload)?.map_err(rejected)?;
         let mut result = self.ask(entry, &change)?;
+        if result.as_ref().is_err_and(|it| it.code == Code::Conflict) {
+            // The service is deleted, and has data.
+            let purge = self.keyed_change(service.clone(), Change::Purge);
+            _ = self.ask(entry, &purge)?;
+            result = self.ask(entry, &change)?;
+        }
         if result.as_ref().is_err_and(|it| it.code == Code::ComponentNotFound)
             && self.may_have_collected(component, self.shard_of(service))
         {

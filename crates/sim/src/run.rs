@@ -90,7 +90,9 @@ impl World {
     }
 
     pub fn rules(&self) -> Rules {
+        let periods = self.setup.bounds.iter().map(|it| it.collection.retention.deleted);
         Rules {
+            keep_deleted: shortest(periods.min().expect("there is a node")),
             lease: longest(LEASE),
             key_retention: shortest(self.setup.workload.key_retention),
             allowance: STEP_DELAY_MAX * 2,

@@ -21,7 +21,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let made = settings.client()?.delete(&id, purge, guard.generation()).await?;
     if !purge {
         output::progress(
-            "`torpor rollback` brings it back with its data. A new deploy or --purge erases the data.",
+            "`torpor rollback` brings it back with its data. --purge erases the data, which a new deploy needs first.",
         );
     }
     acknowledge(settings, &id, made, if purge { "deleted with its data" } else { "deleted" })

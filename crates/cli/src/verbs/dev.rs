@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR};
-use torpor_model::{Generation, ServiceId};
+use torpor_model::{Code, Generation, ServiceId};
 use torpor_server::IpNet;
 
 use super::{Project, logs, up};
@@ -89,7 +89,10 @@ impl Session<'_> {
             };
             match deployed {
                 Ok(generation) => self.report(generation)?,
-                Err(error) if watch => output::progress(format_args!("error: {error:#}")),
+                // A conflict is a deleted service with data, and both ways on need the cluster.
+                Err(error) if watch || crate::exit::is(&error, Code::Conflict) => {
+                    output::progress(format_args!("error: {error:#}"))
+                }
                 Err(error) => return Err(error),
             }
             if !watch {

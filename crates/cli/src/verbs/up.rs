@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR};
-use torpor_model::{Generation, Span};
+use torpor_model::{Code, Generation, Span};
 
 use crate::client::{Address, Client};
 use crate::local::nodes::Nodes;
@@ -120,7 +120,14 @@ async fn deploy(
         let id = settings.service(package.name.clone());
         match client.live(&id, None).await? {
             Some(_) => output::progress(format_args!("{id} exists, and is left as it is")),
-            None => _ = package.deploy(&client, &id, Some(Generation(0))).await?,
+            None => match package.deploy(&client, &id, Some(Generation(0))).await {
+                // It is deleted and has data. Both ways on need the cluster to be running.
+                Err(error) if crate::exit::is(&error, Code::Conflict) => {
+                    output::progress(format_args!("not deployed: {error:#}"));
+                    continue;
+                }
+                deployed => _ = deployed?,
+            },
         }
         let host = folder.host_of(&id);
         examples += &format!("curl -H 'Host: {host}' http://{}/\n", file.nodes[0].calls);

@@ -125,17 +125,22 @@ fn a_bare_rollback_with_nowhere_to_go_changes_nothing() {
 }
 
 #[test]
-fn a_deleted_services_data_comes_back_until_a_deploy_or_a_purge_erases_it() {
+fn a_deleted_services_data_comes_back_until_a_purge_erases_it() {
     let mut cluster = Cluster::start(3);
     deploy(&cluster, "one", None, &[]);
     assert_eq!(kv(&cluster, "set k\nkept"), "done");
     cluster.change(&["delete"]);
     cluster.power_cut();
+    for eraser in [&["deploy"][..], &["prune", "--keep", "1"]] {
+        cluster
+            .cli(eraser)
+            .fails(4, "`torpor rollback`, or erase the data with `torpor delete --purge`");
+    }
     cluster.change(&["rollback"]);
     assert_eq!(kv(&cluster, "get k"), "kept");
 
     let erasers: [&[&[&str]]; 3] = [
-        &[&["delete"], &["deploy"]],
+        &[&["delete"], &["delete", "--purge"], &["deploy"], &["delete"], &["deploy"]],
         &[&["delete", "--purge"]],
         &[&["delete"], &["delete", "--purge"]],
     ];
@@ -155,6 +160,19 @@ fn a_deleted_services_data_comes_back_until_a_deploy_or_a_purge_erases_it() {
 }
 
 #[test]
+fn up_starts_and_leaves_a_deleted_service_with_data_alone() {
+    let mut cluster = Cluster::start(1);
+    deploy(&cluster, "one", None, &[]);
+    assert_eq!(kv(&cluster, "set k\nkept"), "done");
+    cluster.change(&["delete"]);
+    cluster.down();
+    cluster.up(&["--deploy", "."]);
+    assert!(cluster.up_output().contains("not deployed"), "{}", cluster.up_output());
+    cluster.change(&["rollback"]);
+    assert_eq!(kv(&cluster, "get k"), "kept");
+}
+
+#[test]
 fn a_deleted_services_data_counts_as_storage_until_its_history_ends() {
     let mut cluster = Cluster::start(1);
     deploy(&cluster, "one", None, &[]);
@@ -167,7 +185,7 @@ fn a_deleted_services_data_counts_as_storage_until_its_history_ends() {
     assert!(storage(&cluster) > without_data + 400_000);
     cluster.cli(&["tenant", "quota", "--storage", &(without_data + 300_000).to_string()]).ok();
     cluster.cli(&["deploy", "--name", "other"]).fails(3, "quota_exceeded");
-    // This deploy frees the room that it needs.
+    cluster.change(&["delete", "--purge"]);
     cluster.change(&["deploy"]);
 
     cluster.cli(&["tenant", "quota", "--storage", "none"]).ok();

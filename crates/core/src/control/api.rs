@@ -48,6 +48,9 @@ pub enum ControlRequest {
         service: ServiceId,
         keep: u32,
         key: Option<CallKey>,
+        /// As for a change.
+        author: Option<TokenId>,
+        unix_ms: u64,
     },
     /// `Stored`. The driver has checked the digest and compiled the component, and holds its code
     /// for `Effect::PushCode` until the reply.

@@ -48,11 +48,12 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             };
             (hash, Op::Command(Command::Change(change), Guard::None))
         }
-        ControlRequest::Prune { service, keep, key } => {
+        ControlRequest::Prune { service, keep, key, author, unix_ms } => {
             let token =
                 key.map_or_else(|| io.token(), |key| Token::of_client(&key, &(&service, keep)));
             let hash = Hash::of_service(&service);
-            (hash, Op::Command(Command::Prune(PruneCommand { service, keep, token }), Guard::None))
+            let prune = PruneCommand { service, keep, token, author, unix_ms };
+            (hash, Op::Command(Command::Prune(prune), Guard::None))
         }
         ControlRequest::Service { service } => generations(&service, Generation(u64::MAX), 1),
         ControlRequest::Generation { service, generation } => generations(&service, generation, 1),

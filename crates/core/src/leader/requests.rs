@@ -17,7 +17,10 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::WallTime;
 use crate::shares::{OfTenant, Shared, Tally, may_take};
-use crate::state::{CallRecord, CodeCommand, Command, Finish, Found, Query, TenantQuery, Token};
+use crate::state::{
+    CallRecord, ChangeCommand, CodeCommand, Command, Finish, Found, PruneCommand, Query,
+    TenantQuery, Token,
+};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -300,9 +303,12 @@ impl Leader {
                 }
             }
             // Schedules start from this time, so one node's wrong clock must not set it.
-            (Command::Change(change), _) => {
-                change.unix_ms =
-                    WallTime::of(self.group, io).map_or(change.unix_ms, WallTime::unix_ms);
+            (
+                Command::Change(ChangeCommand { unix_ms, .. })
+                | Command::Prune(PruneCommand { unix_ms, .. }),
+                _,
+            ) => {
+                *unix_ms = WallTime::of(self.group, io).map_or(*unix_ms, WallTime::unix_ms);
             }
             // Nor the audit trail's, which never goes back.
             (Command::Tenant(command), _) => {

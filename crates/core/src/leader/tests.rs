@@ -10,7 +10,7 @@ use super::*;
 use crate::accounts::{self, Standing, standing};
 use crate::config::{Bounds, Config, TICK};
 use crate::map::map_of;
-use crate::state::{Begin, ChangeCommand, Found, GroupClock, PruneCommand, Receipt};
+use crate::state::{AnonymousPrune, Begin, ChangeCommand, Found, GroupClock, Receipt};
 use crate::wire::{Advert, Ask, AskId, Guard, Op};
 
 /// A leader on a node of its own, whose entries commit when the test says so.
@@ -67,7 +67,7 @@ impl Lone {
     }
 
     fn prune(&mut self, tenant: &str, lasts: Duration) {
-        let prune = PruneCommand { service: service_of(tenant), keep: 1, token: self.io.token() };
+        let prune = AnonymousPrune(service_of(tenant), 1, self.io.token()).into();
         self.ask(Command::Prune(prune), lasts);
     }
 

@@ -166,7 +166,7 @@ impl ChangeCommand {
         let services = u64::from(next.release.is_some() && !exists);
         let is_deploy = matches!(self.change, Change::Deploy { .. });
         let mut storage_bytes = if is_deploy { self.bytes_stored(&next) } else { 0 };
-        if is_deploy && key_value::is_kept(rows, &self.service)? {
+        if is_deploy && rules < Rules::Current && key_value::is_kept(rows, &self.service)? {
             storage_bytes =
                 storage_bytes.saturating_sub(key_value::stored_bytes(rows, &self.service)?);
         }
@@ -201,6 +201,9 @@ impl ChangeCommand {
             return Err(super::not_found(service).into());
         }
         let (cause, mut release) = self.next_release(rows, live, rules, planted)?;
+        if cause == Cause::Deploy && rules == Rules::Current {
+            key_value::protect(rows, service, "a deploy")?;
+        }
         if let Some(release) = &mut release {
             // A recovery may have found no copy of the old code.
             if let Cause::RollbackTo(_) = cause {

@@ -69,7 +69,7 @@ fn note(
     unused_key(service, component).put(rows, &Unused { service: service.clone(), component, since })
 }
 
-pub(super) fn components(record: &GenerationRecord) -> impl Iterator<Item = Digest> {
+fn components(record: &GenerationRecord) -> impl Iterator<Item = Digest> {
     let revisions = record.release.iter().flat_map(|release| release.revisions());
     revisions.flat_map(|revision| &revision.routes).map(|route| route.component)
 }
@@ -253,7 +253,7 @@ fn review_page(
             Some(component) if read.components.contains(&component) => {}
             Some(component) => forget(rows, &service, component)?,
             None if is_deleted(rows, &service)? => {
-                drop_generations(rows, &service, 1, clock, rules)?;
+                drop_history(rows, &service, 1, clock, rules)?;
                 continue;
             }
             None => {}
@@ -289,15 +289,17 @@ impl Named {
 }
 
 /// Drops all but the newest `keep` generations. The newest always stays, so that numbers only rise.
-/// A deleted service's data goes with the last generation that could bring it back.
-fn drop_generations(
+/// A deleted service's data goes with the last generation that could bring it back. Returns how many
+/// were dropped.
+pub(super) fn drop_history(
     rows: &mut impl RowsMut,
     service: &ServiceId,
     keep: usize,
     clock: &mut GroupClock,
     rules: Rules,
-) -> Result<(), DiskError> {
-    for stored in catalog::history(rows, service, catalog::NEWEST).beyond(keep.max(1))? {
+) -> Result<usize, DiskError> {
+    let dropped = catalog::history(rows, service, catalog::NEWEST).beyond(keep.max(1))?;
+    for stored in &dropped {
         catalog::forget_generation(rows, service, &stored.record)?;
         components(&stored.record).try_for_each(|it| note(rows, service, Some(it), clock.now))?;
     }
@@ -306,16 +308,5 @@ fn drop_generations(
     {
         key_value::erase(rows, clock, service, only.record.generation, rules)?;
     }
-    Ok(())
-}
-
-/// For a prune. Returns the generations that are kept.
-pub(super) fn drop_history(
-    rows: &mut impl RowsMut,
-    service: &ServiceId,
-    keep: usize,
-    clock: &mut GroupClock,
-) -> Result<Vec<catalog::StoredGeneration>, DiskError> {
-    drop_generations(rows, service, keep, clock, Rules::V0_4)?;
-    catalog::history(rows, service, catalog::NEWEST).beyond(0)
+    Ok(dropped.len())
 }

@@ -4,8 +4,8 @@
 //! empties all stores, and sweeps then free the rows. Activations from before the epoch, or from
 //! before a later delete, are fenced.
 //!
-//! A deleted service keeps its data for as long as a rollback can bring it back: until a deploy, a
-//! purge or the end of its history.
+//! A deleted service keeps its data for as long as a rollback can bring it back. Only a purge
+//! erases it, or the end of the time for which its history is kept.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -261,6 +261,17 @@ fn increment<'a>(
 pub(super) fn is_kept(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
     let Some(deleted) = account(rows, service)?.deleted else { return Ok(false) };
     Ok(catalog::current(rows, service)?.is_some_and(|newest| newest.generation == deleted))
+}
+
+/// Rejects a `deed` that would put a deleted service's keys beyond the reach of a rollback.
+pub(super) fn protect(rows: &impl Rows, service: &ServiceId, deed: &str) -> Result<(), Stop> {
+    match stored_bytes(rows, service)? > 0 && is_kept(rows, service)? {
+        false => Ok(()),
+        true => Err(Stop::from(Code::Conflict.because(format_args!(
+            "{service} is deleted, and {deed} would erase its key-value data; first bring it back with \
+             `torpor rollback`, or erase the data with `torpor delete --purge`"
+        )))),
+    }
 }
 
 /// Keeps the data over the generation `deleted`, and away from the activations before it.

@@ -53,7 +53,7 @@ pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
 use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
 use self::placement::{Learned, PlacementCommand};
-pub use self::prune::PruneCommand;
+pub use self::prune::{AnonymousPrune, PruneCommand};
 pub use self::rescue::{RescueCommand, restore_row};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
 use self::rows::{Key, Space};
@@ -107,10 +107,11 @@ pub enum Command {
     Code(CodeCommand),
     Rescue(RescueCommand),
     Change0_4(ChangeCommand),
-    Prune(PruneCommand),
+    Prune0_4(AnonymousPrune),
     Change(ChangeCommand),
     /// Forgets records whose time is up, and frees erased data.
     Sweep,
+    Prune(PruneCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,7 +284,8 @@ pub fn apply(
     };
     let found = match command {
         _ if matches!(held, Held::Refused(_)) => Found::Nothing,
-        Command::Prune(command) => command.apply(rows, &mut clock)?,
+        Command::Prune0_4(it) => PruneCommand::from(it).apply(rows, &mut clock, Rules::V0_4)?,
+        Command::Prune(command) => command.apply(rows, &mut clock, Rules::Current)?,
         Command::Mark => {
             learned = Learned::load(rows)?;
             Found::Nothing

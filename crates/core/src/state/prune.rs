@@ -1,14 +1,14 @@
 //! Giving up a service's history, and the uploads that nothing names then, to make room at once.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
-use torpor_model::{Code, Digest, ServiceId};
+use torpor_model::tenant::TokenId;
+use torpor_model::{Code, Problem, ServiceId};
 
 use super::expiry::GroupClock;
 use super::once::{is_one_too_many, once_for_client};
-use super::rows::{self, DiskError, Key, RowsMut, Space};
-use super::{Found, Token, code};
+use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
+use super::rules::Rules;
+use super::{Found, Token, catalog, code, key_value};
 use crate::map::Hash;
 
 /// For one entry. A service with more uploads than this takes several.
@@ -22,6 +22,28 @@ pub struct PruneCommand {
     /// So many of the newest generations stay, and always one.
     pub keep: u32,
     pub token: Token,
+    /// None for the operator.
+    pub author: Option<TokenId>,
+    pub unix_ms: u64,
+}
+
+/// A prune as version 0.4 logged it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnonymousPrune(pub ServiceId, pub u32, pub Token);
+
+impl From<AnonymousPrune> for PruneCommand {
+    fn from(AnonymousPrune(service, keep, token): AnonymousPrune) -> PruneCommand {
+        PruneCommand { service, keep, token, author: None, unix_ms: 0 }
+    }
+}
+
+/// The result, as its receipt keeps it. Version 0.4 kept the first two as a `bool`.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Verdict {
+    /// The service has no generation and no upload.
+    Missing,
+    Done,
+    Rejected(Problem),
 }
 
 impl PruneCommand {
@@ -29,6 +51,7 @@ impl PruneCommand {
         &self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
+        rules: Rules,
     ) -> Result<Found, DiskError> {
         let mut inner = *clock;
         let name = (Hash::of_service(&self.service), self.token);
@@ -36,28 +59,37 @@ impl PruneCommand {
             let detail = format_args!("{} was pruned {KEYS_MAX} times in 24 hours", self.service);
             return Ok(Found::Rejected(Code::QuotaExceeded.because(detail)));
         }
-        let prune = |rows: &mut _| self.prune(rows, &mut inner);
-        let exists = once_for_client(rows, clock, name, prune, |exists| *exists)?;
+        let prune = |rows: &mut _| {
+            Ok(Stop::settle(self.prune(rows, &mut inner, rules))?.unwrap_or_else(Verdict::Rejected))
+        };
+        let verdict = once_for_client(rows, clock, name, prune, |it| *it == Verdict::Done)?;
         clock.due = clock.due.into_iter().chain(inner.due).min();
-        Ok(match exists {
-            true => Found::Stored { created: false },
-            false => Found::Rejected(super::not_found(&self.service)),
+        Ok(match verdict {
+            Verdict::Done => Found::Stored { created: false },
+            Verdict::Missing => Found::Rejected(super::not_found(&self.service)),
+            Verdict::Rejected(problem) => Found::Rejected(problem),
         })
     }
 
-    /// Returns whether the service has any generation or upload.
-    fn prune(&self, rows: &mut impl RowsMut, clock: &mut GroupClock) -> Result<bool, DiskError> {
-        let service = &self.service;
-        let kept = code::drop_history(rows, service, self.keep as usize, clock)?;
-        let named: BTreeSet<Digest> =
-            kept.iter().flat_map(|stored| code::components(&stored.record)).collect();
+    fn prune(
+        &self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        rules: Rules,
+    ) -> Result<Verdict, Stop> {
+        let (service, keep) = (&self.service, self.keep as usize);
+        let newest = catalog::generations(rows, service, catalog::NEWEST, keep.clamp(1, 2))?;
+        if newest.len() == 1 && rules == Rules::Current {
+            key_value::protect(rows, service, "keeping only one generation")?;
+        }
+        code::drop_history(rows, service, keep, clock, rules)?;
+        let named = code::Named::read(rows, service)?.components;
         let all = Key::of_service(Space::Code, service);
         let uploads = rows.scan(&all.0, &all.end().0, UPLOADS_MAX)?;
-        for component in uploads.iter().filter_map(|row| rows::code_named_by(&row.key)) {
-            if !named.contains(&component) {
-                code::forget(rows, service, component)?;
-            }
-        }
-        Ok(!kept.is_empty() || !uploads.is_empty())
+        let mut unnamed: Vec<_> =
+            uploads.iter().filter_map(|row| rows::code_named_by(&row.key)).collect();
+        unnamed.retain(|component| !named.contains(component));
+        unnamed.iter().try_for_each(|component| code::forget(rows, service, *component))?;
+        Ok(if newest.is_empty() && uploads.is_empty() { Verdict::Missing } else { Verdict::Done })
     }
 }

@@ -7,7 +7,9 @@ pub(super) enum Rules {
     V0_1,
     /// A way back revives the old secrets, a delete erases the data, and a receipt has no author.
     V0_3,
-    /// Each sweep of erased data starts at its first key, and a review of code is bounded by count.
+    /// A deploy or a prune erases a deleted service's data, and audit entries go with their generations.
+    /// Each sweep of erased data starts at its first key, a review of code is bounded by count, and a
+    /// bare rollback may take secrets from before a canary.
     V0_4,
     Current,
 }

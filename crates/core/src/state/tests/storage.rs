@@ -66,7 +66,7 @@ fn rows_from_before_the_totals_are_charged_like_new_ones_and_heirs_share_the_cha
 }
 
 #[test]
-fn only_its_last_generation_is_left_of_a_service_that_is_deleted_and_pruned() {
+fn only_its_last_generation_is_left_of_a_service_that_is_purged_and_pruned() {
     let mut group = Group::default();
     group.elect();
     group.upload("s", "code", 0);
@@ -77,13 +77,15 @@ fn only_its_last_generation_is_left_of_a_service_that_is_deleted_and_pruned() {
     group.sweep_at(1_000_000);
     assert!(group.stored() > 5000, "the data stays while a rollback can bring it back");
     let token = Token { boot: Boot(2), number: 1 };
-    let prune = Command::Prune(PruneCommand { service: service("s"), keep: 1, token });
+    let prune = Command::Prune(AnonymousPrune(service("s"), 1, token).into());
+    group.change(Change::Purge).unwrap();
+    group.sweep_at(2_000_000);
     group.run(prune.clone());
     assert!(group.stored() < 100 && group.history().len() == 1);
 
     group.upload("s", "later", 0);
     group.run(prune);
-    assert_eq!(group.change(deploy("later", 100)), Ok(3), "a repeated ask drops nothing more");
+    assert_eq!(group.change(deploy("later", 100)), Ok(4), "a repeated ask drops nothing more");
     assert_eq!(group.change(deploy("code", 100)), Err(Code::ComponentNotFound));
 }
 

@@ -78,9 +78,9 @@ fn pages_list_each_key_once() {
 }
 
 #[test]
-fn a_delete_fences_earlier_activations_and_sweeps_free_only_their_rows() {
+fn a_purge_fences_earlier_activations_and_sweeps_free_only_their_rows() {
     let mut group = Group::with_keys(2500);
-    group.change(Change::Delete).unwrap();
+    group.change(Change::Purge).unwrap();
     group.change(deploy("code", 100)).unwrap();
     let set = KeyValueOp::Set(vec![("k".into(), Bytes::new())]);
     assert_eq!(group.write(9000, access(1, set.clone())), Err(Code::ServiceNotFound));
@@ -100,6 +100,29 @@ fn a_rollback_revives_the_data_and_not_the_activations_from_before_the_delete() 
     group.change(deploy("code", 100)).unwrap();
     while group.apply(Command::Sweep).clock.due == Some(group.time) {}
     assert_eq!(group.rows_in(Space::Values), 4);
+}
+
+#[test]
+fn a_deploy_or_a_prune_erases_no_kept_key_unless_0_4_logged_it() {
+    let prune = |keep| AnonymousPrune(service("s"), keep, token(9000));
+    let deploy = || command("s", deploy("code", 100), 9000);
+    let cases = [
+        (Command::Change(deploy()), 3, Some(Code::Conflict), 3),
+        (Command::Prune(prune(1).into()), 3, Some(Code::Conflict), 3),
+        (Command::Prune(prune(2).into()), 3, None, 3),
+        (Command::Change(deploy()), 0, None, 0),
+        (Command::Prune(prune(1).into()), 0, None, 0),
+        (Command::Change0_4(deploy()), 3, None, 0),
+        (Command::Prune0_4(prune(1)), 3, None, 0),
+    ];
+    for (command, keys, rejection, keys_left) in cases {
+        let mut group = Group::with_keys(keys);
+        group.change(Change::Delete).unwrap();
+        let found = group.run(command.clone());
+        let code = if let Found::Rejected(problem) = found { Some(problem.code) } else { None };
+        while group.apply(Command::Sweep).clock.due == Some(group.time) {}
+        assert_eq!((code, group.rows_in(Space::Values)), (rejection, keys_left), "{command:?}");
+    }
 }
 
 #[test]
@@ -230,7 +253,7 @@ fn each_heir_lists_its_own_tenants_whether_or_not_its_parent_had_a_roster() {
 fn a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many() {
     let prune = |group: &mut Group, name, key: u64| {
         let token = Token::of_client(&key.to_string().parse().unwrap(), &name);
-        match group.run(Command::Prune(PruneCommand { service: service(name), keep: 1, token })) {
+        match group.run(Command::Prune(AnonymousPrune(service(name), 1, token).into())) {
             Found::Rejected(problem) => Err(problem.code),
             _ => Ok(()),
         }

@@ -56,7 +56,7 @@ fn nothing_passes_over_the_generations_that_were_dropped() {
     group.change(Change::Secret { name: "key".into(), value: None }).ok();
     group.change(Change::RollbackToPrevious { with_secrets: false }).ok();
     let token = Token { boot: Boot(1), number: 1 };
-    group.run(Command::Prune(PruneCommand { service: service("s"), keep: 2, token }));
+    group.run(Command::Prune(AnonymousPrune(service("s"), 2, token).into()));
     assert_eq!((group.history().len(), group.deletions_passed.get()), (2, 0));
 }
 

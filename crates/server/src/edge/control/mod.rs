@@ -152,7 +152,9 @@ impl ControlEdge {
                 let PruneBody { keep } = parse::settings(&self.read_json(&seat, body).await?)?;
                 let keep = keep.unwrap_or(PRUNE_KEEP_DEFAULT).get();
                 let key = headers::key(&head.headers)?;
-                let reply = seat.ask(ControlRequest::Prune { service, keep, key }, None).await?;
+                let (author, unix_ms) = (author(&seat), unix_ms());
+                let request = ControlRequest::Prune { service, keep, key, author, unix_ms };
+                let reply = seat.ask(request, None).await?;
                 return Ok(render::stored(reply, &json!({ "keep": keep })));
             }
             Route::Tenants => tenants::list(head)?,
@@ -281,18 +283,22 @@ fn change(
     service: ServiceId,
     change: Change,
 ) -> Result<ControlRequest, Problem> {
-    let author = match seat.bearer {
-        Some(Bearer::Tenant { token, .. }) => Some(TokenId::of(token)),
-        _ => None,
-    };
     Ok(ControlRequest::Change {
         service,
         change,
         key: headers::key(&head.headers)?,
         if_generation: parse::if_match(head)?,
         unix_ms: unix_ms(),
-        author,
+        author: author(seat),
     })
+}
+
+/// None for the operator.
+fn author(seat: &ControlSeat<'_>) -> Option<TokenId> {
+    match seat.bearer {
+        Some(Bearer::Tenant { token, .. }) => Some(TokenId::of(token)),
+        _ => None,
+    }
 }
 
 fn unix_ms() -> u64 {
