@@ -215,4 +215,5 @@ pub enum AuditAction {
     AddToken,
     RevokeToken,
     ReinstateToken,
+    Prune,
 }

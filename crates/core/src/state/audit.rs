@@ -1,20 +1,26 @@
 //! The audit trail. Each entry is written with its change, in the same shard and the same step.
 //!
 //! Keys order a tenant's entries from the newest, so a page is one range in each shard. They end in
-//! the hash that places them. A service's entries go with its generations, so no flood of changes
-//! to one service can push out another's.
+//! the hash that places them. The entry of a change stays for as long as its generation, and then for a
+//! time in which it counts as its tenant's storage. So nothing that a tenant does pushes an entry out.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use torpor_model::api::Change;
 use torpor_model::tenant::{AuditAction, AuditEntry, TokenId};
 use torpor_model::{GenerationRecord, Name, ServiceId};
 
-use super::rows::{DiskError, Key, RowsMut, Space};
+use super::PruneCommand;
+use super::expiry::{self, GroupClock};
+use super::rows::{DiskError, Key, Rows, RowsMut, Space};
+use super::rules::Rules;
 use crate::map::Hash;
 
 /// Entries about a tenant itself. Beyond it, the oldest is forgotten.
 const TENANT_ENTRIES_MAX: usize = 1000;
+/// For an entry that has no generation any more, or never had one.
+const RETENTION: Duration = Duration::from_secs(90 * 24 * 3600);
 
 /// An entry, and the log index of its change.
 pub(super) type StoredEntry = (AuditEntry, u64);
@@ -65,12 +71,56 @@ pub(super) fn record_change(
     service_key(service, record).put(rows, &(entry, index))
 }
 
-pub(super) fn forget_change(
+/// The generation has left the history.
+pub(super) fn outlive_change(
     rows: &mut impl RowsMut,
-    service: &ServiceId,
-    record: &GenerationRecord,
+    clock: &mut GroupClock,
+    (service, record): (&ServiceId, &GenerationRecord),
+    rules: Rules,
 ) -> Result<(), DiskError> {
-    rows.delete(&service_key(service, record).0)
+    let key = service_key(service, record);
+    match key.get(rows)? {
+        Some(entry) if rules == Rules::Current => retain(rows, clock, service, key, &entry),
+        _ => rows.delete(&key.0),
+    }
+}
+
+pub(super) fn record_prune(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    PruneCommand { service, token, author, unix_ms, .. }: &PruneCommand,
+    detail: String,
+) -> Result<(), DiskError> {
+    let key = trail(&service.tenant).number(!unix_ms).number(0).name(service.service.as_str());
+    let key = key.number(token.boot.0).number(token.number).number(Hash::of_service(service).0);
+    let entry = AuditEntry {
+        unix_ms: *unix_ms,
+        token: *author,
+        action: AuditAction::Prune,
+        service: Some(service.service.clone()),
+        generation: None,
+        detail,
+    };
+    retain(rows, clock, service, key, &(entry, 0))
+}
+
+fn account(service: &ServiceId) -> Key {
+    Key::new(Space::Usage).service(service).name("audit")
+}
+
+fn retain(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    service: &ServiceId,
+    key: Key,
+    entry: &StoredEntry,
+) -> Result<(), DiskError> {
+    clock.keep(rows, key, entry, clock.now + RETENTION, Some(account(service)))
+}
+
+/// Of the service's entries that have no generation.
+pub(super) fn retained_bytes(rows: &impl Rows, service: &ServiceId) -> Result<u64, DiskError> {
+    expiry::usage(rows, &account(service))
 }
 
 /// Records what the operator did to a tenant.

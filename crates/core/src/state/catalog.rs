@@ -11,8 +11,10 @@ use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 
 use super::audit;
+use super::expiry::GroupClock;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::rules::Rules;
 
 /// No generation is newer.
 pub(super) const NEWEST: Generation = Generation(u64::MAX);
@@ -121,11 +123,12 @@ impl<R: Rows> Iterator for History<'_, R> {
 
 pub(super) fn forget_generation(
     rows: &mut impl RowsMut,
-    service: &ServiceId,
-    record: &GenerationRecord,
+    clock: &mut GroupClock,
+    (service, record): (&ServiceId, &GenerationRecord),
+    rules: Rules,
 ) -> Result<(), DiskError> {
     rows.delete(&generation_key(service, record.generation).0)?;
-    audit::forget_change(rows, service, record)
+    audit::outlive_change(rows, clock, (service, record), rules)
 }
 
 /// How many of the first `sizes` it takes to reach `bytes`, or else all of them.
@@ -149,9 +152,10 @@ pub(super) fn services(
 /// Adds a generation. Returns those that it pushed out of the history.
 pub(super) fn store(
     rows: &mut impl RowsMut,
-    service: &ServiceId,
-    stored: StoredGeneration,
+    clock: &mut GroupClock,
+    (service, stored): (&ServiceId, StoredGeneration),
     history_generations: u32,
+    rules: Rules,
 ) -> Result<Vec<StoredGeneration>, DiskError> {
     let GenerationRecord { generation, created_unix_ms, .. } = *stored.record;
     generation_key(service, generation).put(rows, &stored)?;
@@ -166,7 +170,7 @@ pub(super) fn store(
     };
     let dropped = History { is_within: true, ..history(rows, service, from) }.beyond(skipped)?;
     for dropped in &dropped {
-        forget_generation(rows, service, &dropped.record)?;
+        forget_generation(rows, clock, (service, &dropped.record), rules)?;
     }
 
     let listing = Key::new(Space::Listing).service(service);

@@ -106,7 +106,8 @@ impl ChangeCommand {
             _ => {}
         }
         let stored = StoredGeneration { record: record.clone(), index };
-        let dropped = catalog::store(rows, service, stored, self.history_generations)?;
+        let dropped =
+            catalog::store(rows, clock, (service, stored), self.history_generations, rules)?;
         code::changed(rows, service, &record, &dropped, clock.now)?;
         let receipt = StoredReceipt { change: self.digest(), generation, index };
         let (key, until) = (self.receipt_key(), clock.now + self.receipt.retention);

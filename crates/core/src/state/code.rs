@@ -300,7 +300,7 @@ pub(super) fn drop_history(
 ) -> Result<usize, DiskError> {
     let dropped = catalog::history(rows, service, catalog::NEWEST).beyond(keep.max(1))?;
     for stored in &dropped {
-        catalog::forget_generation(rows, service, &stored.record)?;
+        catalog::forget_generation(rows, clock, (service, &stored.record), rules)?;
         components(&stored.record).try_for_each(|it| note(rows, service, Some(it), clock.now))?;
     }
     if key_value::is_kept(rows, service)?

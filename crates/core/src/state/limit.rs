@@ -12,12 +12,14 @@ use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
 use super::rows::{self, DiskError, Key, Rows, Space};
 use super::rules::Rules;
-use super::{ChangeCommand, CodeCommand, Command, Found, GroupTime, catalog, key_value, storage};
+use super::{
+    ChangeCommand, CodeCommand, Command, Found, GroupTime, audit, catalog, key_value, storage,
+};
 
 /// With a canary, secrets and its receipt. While more is left, no change need be looked at.
 const GENERATION_BYTES_MAX: u64 = 8 * CHANGE_BYTES_MAX as u64;
 /// A tenant with no room can still roll back, roll out and change secrets, until the service's history
-/// is this large, or so many of its changes are remembered by their keys.
+/// and audit trail are this large, or so many of its changes are remembered by their keys.
 const HISTORY_BYTES_MAX: usize = 1 << 20;
 const RECEIPTS_MAX: usize = 1000;
 
@@ -113,7 +115,7 @@ fn is_tolerated(change: &ChangeCommand, rows: &impl Rows) -> Result<bool, DiskEr
     {
         return Ok(true);
     }
-    let mut history_bytes = 0;
+    let mut history_bytes = audit::retained_bytes(rows, &change.service)? as usize;
     for stored in catalog::history(rows, &change.service, catalog::NEWEST) {
         history_bytes += stored?.len();
         if history_bytes >= HISTORY_BYTES_MAX {

@@ -8,7 +8,7 @@ use super::expiry::GroupClock;
 use super::once::{is_one_too_many, once_for_client};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
 use super::rules::Rules;
-use super::{Found, Token, catalog, code, key_value};
+use super::{Found, Token, audit, catalog, code, key_value};
 use crate::map::Hash;
 
 /// For one entry. A service with more uploads than this takes several.
@@ -82,7 +82,7 @@ impl PruneCommand {
         if newest.len() == 1 && rules == Rules::Current {
             key_value::protect(rows, service, "keeping only one generation")?;
         }
-        code::drop_history(rows, service, keep, clock, rules)?;
+        let generations = code::drop_history(rows, service, keep, clock, rules)?;
         let named = code::Named::read(rows, service)?.components;
         let all = Key::of_service(Space::Code, service);
         let uploads = rows.scan(&all.0, &all.end().0, UPLOADS_MAX)?;
@@ -90,6 +90,10 @@ impl PruneCommand {
             uploads.iter().filter_map(|row| rows::code_named_by(&row.key)).collect();
         unnamed.retain(|component| !named.contains(component));
         unnamed.iter().try_for_each(|component| code::forget(rows, service, *component))?;
+        if generations + unnamed.len() > 0 && rules == Rules::Current {
+            let detail = format!("generations={generations} uploads={}", unnamed.len());
+            audit::record_prune(rows, clock, self, detail)?;
+        }
         Ok(if newest.is_empty() && uploads.is_empty() { Verdict::Missing } else { Verdict::Done })
     }
 }

@@ -19,7 +19,8 @@ pub(super) const ROW_OVERHEAD_BYTES: u64 = 64;
 const STEP_BYTES: u64 = 64 << 10;
 const SCAN_ROWS: usize = 256;
 
-/// A service's `Usage` row adds up its outcomes, and its `Account` row its key-value data.
+/// A service's `Usage` rows add up its outcomes and its older audit entries, and its `Account` row its
+/// key-value data.
 const CHARGED: [Space; 5] =
     [Space::Usage, Space::Account, Space::Code, Space::Generation, Space::Receipt];
 

@@ -18,6 +18,8 @@ use super::*;
 use crate::config::Boot;
 use crate::disk::LogPosition;
 
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
 #[derive(Default)]
 struct Group {
     rows: BTreeMap<Vec<u8>, Bytes>,

@@ -81,12 +81,18 @@ fn only_its_last_generation_is_left_of_a_service_that_is_purged_and_pruned() {
     group.change(Change::Purge).unwrap();
     group.sweep_at(2_000_000);
     group.run(prune.clone());
-    assert!(group.stored() < 100 && group.history().len() == 1);
+    assert!(group.stored() > 200, "its audit entries are left for a time");
+    assert_eq!(group.history().len(), 1);
 
     group.upload("s", "later", 0);
     group.run(prune);
     assert_eq!(group.change(deploy("later", 100)), Ok(4), "a repeated ask drops nothing more");
     assert_eq!(group.change(deploy("code", 100)), Err(Code::ComponentNotFound));
+
+    group.change(Change::Purge).unwrap();
+    group.run(Command::Prune(AnonymousPrune(service("s"), 1, Token { number: 2, ..token }).into()));
+    group.sweep_at(91 * DAY_MS);
+    assert!(group.stored() < 100 && group.history().len() == 1);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use std::cell::Cell;
 
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
-use torpor_model::tenant::Quota;
+use torpor_model::tenant::{AuditAction, Quota, TokenId};
 
 use super::*;
 
@@ -141,7 +141,30 @@ fn the_audit_trail_is_bounded() {
         group
             .act(TenantAction::Put { quotas: [(Quota::Services, Some(limit))].into(), unix_ms: 0 });
     }
+    group.sweep_at(91 * DAY_MS);
     assert_eq!(group.rows_in(Space::Audit), 1000 + group.history().len());
+}
+
+#[test]
+fn neither_a_prune_nor_further_changes_push_an_audit_entry_out() {
+    let (mut group, author) = (Group::with_keys(0), Some(TokenId::of(Digest::of(b"stolen"))));
+    group.run(Command::Change(ChangeCommand { author, ..command("s", deploy("code", 100), 9000) }));
+    (0..5).for_each(|_| _ = group.change(deploy("code", 100)).unwrap());
+    // The second drops nothing.
+    for token in [token(1), token(2)] {
+        let prune = PruneCommand { service: service("s"), keep: 1, token, author, unix_ms: 1 };
+        group.run(Command::Prune(prune));
+    }
+    group.sweep_at(89 * DAY_MS);
+    let topic = Topic::Audit(service("s").tenant);
+    let found = query(&group, &Query::Survey(Survey { topic, after: Bytes::new(), limit: 99 }));
+    let Ok(Found::Survey(trail)) = found else { panic!("{found:?}") };
+    let own = trail.values().filter_map(|item| match item {
+        Item::Audit(it) if it.token == author => Some((it.action, it.generation)),
+        _ => None,
+    });
+    let deeds = [(AuditAction::Prune, None), (AuditAction::Deploy, Some(Generation(2)))];
+    assert_eq!((own.collect(), trail.len()), (deeds.to_vec(), 8));
 }
 
 #[test]
