@@ -19,7 +19,7 @@ use super::expiry::GroupClock;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
-use super::storage::ROW_OVERHEAD_BYTES;
+use super::storage::{self, ROW_OVERHEAD_BYTES};
 use super::{Found, audit, code, key_value, rollback, secrets};
 use crate::planted::{Bug, Planted};
 use crate::wire;
@@ -109,6 +109,9 @@ impl ChangeCommand {
         let dropped =
             catalog::store(rows, clock, (service, stored), self.history_generations, rules)?;
         code::changed(rows, service, &record, &dropped, clock.now)?;
+        if rules == Rules::Current {
+            storage::charge_schedules(rows, service, &record)?;
+        }
         let receipt = StoredReceipt { change: self.digest(), generation, index };
         let (key, until) = (self.receipt_key(), clock.now + self.receipt.retention);
         match rules {
@@ -167,7 +170,9 @@ impl ChangeCommand {
         let services = u64::from(next.release.is_some() && !exists);
         let is_deploy = matches!(self.change, Change::Deploy { .. });
         let mut storage_bytes = if is_deploy { self.bytes_stored(&next) } else { 0 };
-        if is_deploy && rules < Rules::Current && key_value::is_kept(rows, &self.service)? {
+        if is_deploy && rules == Rules::Current {
+            storage_bytes += storage::schedules_growth(rows, &self.service, &next)?;
+        } else if is_deploy && key_value::is_kept(rows, &self.service)? {
             storage_bytes =
                 storage_bytes.saturating_sub(key_value::stored_bytes(rows, &self.service)?);
         }

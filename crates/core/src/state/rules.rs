@@ -8,8 +8,8 @@ pub(super) enum Rules {
     /// A way back revives the old secrets, a delete erases the data, and a receipt has no author.
     V0_3,
     /// A deploy or a prune erases a deleted service's data, and audit entries go with their generations.
-    /// Each sweep of erased data starts at its first key, a review of code is bounded by count, and a
-    /// bare rollback may take secrets from before a canary.
+    /// Each sweep of erased data starts at its first key, a review of code is bounded by count, a
+    /// bare rollback may take secrets from before a canary, and schedules are not charged.
     V0_4,
     Current,
 }

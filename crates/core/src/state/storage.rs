@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use torpor_model::activation::ComponentFacts;
-use torpor_model::{Generation, Name};
+use torpor_model::{Generation, GenerationRecord, Name, ServiceId};
 
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 use crate::map::Hash;
@@ -17,10 +17,13 @@ use crate::map::Hash;
 pub(super) const ROW_OVERHEAD_BYTES: u64 = 64;
 /// Growth is told in steps of this size, so that a tenant with few calls causes no traffic for it.
 const STEP_BYTES: u64 = 64 << 10;
+/// A schedule's rows, with the outcomes that it remembers. No firing is refused for room, so this is
+/// charged from its deploy on.
+const SCHEDULE_BYTES: u64 = 8 << 10;
 const SCAN_ROWS: usize = 256;
 
-/// A service's `Usage` rows add up its outcomes and its older audit entries, and its `Account` row its
-/// key-value data.
+/// A service's `Usage` rows add up its outcomes and its older audit entries, and its `Account` rows
+/// its key-value data and its schedules.
 const CHARGED: [Space; 5] =
     [Space::Usage, Space::Account, Space::Code, Space::Generation, Space::Receipt];
 
@@ -57,6 +60,39 @@ fn mark_key() -> Key {
 
 pub(super) fn stored_by(rows: &impl Rows, tenant: &Name) -> Result<u64, DiskError> {
     Ok(total_key(tenant.as_str().as_bytes()).get(rows)?.unwrap_or(0))
+}
+
+fn schedules_key(service: &ServiceId) -> Key {
+    Key::of_service(Space::Account, service).name("schedules")
+}
+
+/// A canary's count too, so that its promotion adds nothing.
+fn schedules_bytes(record: &GenerationRecord) -> u64 {
+    let revisions = record.release.iter().flat_map(|release| release.revisions());
+    revisions.map(|it| it.schedules.len() as u64).max().unwrap_or(0) * SCHEDULE_BYTES
+}
+
+/// What [`charge_schedules`] would add.
+pub(super) fn schedules_growth(
+    rows: &impl Rows,
+    service: &ServiceId,
+    next: &GenerationRecord,
+) -> Result<u64, DiskError> {
+    let (_, charged): (Generation, u64) = schedules_key(service).get(rows)?.unwrap_or_default();
+    Ok(schedules_bytes(next).saturating_sub(charged))
+}
+
+pub(super) fn charge_schedules(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    made: &GenerationRecord,
+) -> Result<(), DiskError> {
+    let key = schedules_key(service);
+    match schedules_bytes(made) {
+        0 if rows.get(&key.0)?.is_none() => Ok(()),
+        0 => rows.delete(&key.0),
+        bytes => key.put(rows, &(made.generation, bytes)),
+    }
 }
 
 /// Rows that note what each change costs its tenant.

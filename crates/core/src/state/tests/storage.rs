@@ -131,3 +131,18 @@ fn a_limit_refuses_only_what_adds() {
     assert!(matches!(group.run_within(rollback(99), 0), Found::Changed { replayed: true, .. }));
     assert!(matches!(group.run_within(change(Change::Delete, 0), 0), Found::Changed { .. }));
 }
+
+#[test]
+fn a_schedule_is_charged_from_its_deploy_until_it_is_gone() {
+    let mut group = Group::default();
+    group.elect();
+    group.upload("s", "code", 0);
+    let mut revision = Revision::of(Digest::of(b"code"));
+    revision.schedules = vec![torpor_model::Schedule::new("* * * * *".parse().unwrap(), "/")];
+    let scheduled = Command::Change(command("s", Change::Deploy { revision, percent: 100 }, 9000));
+    assert!(is_refused(group.run_within(scheduled.clone(), 8000)));
+    assert!(matches!(group.run_within(scheduled, 10_000), Found::Changed { .. }));
+    assert!(group.stored() > 8000);
+    group.change(deploy("code", 100)).unwrap();
+    assert!(group.stored() < 2000);
+}
