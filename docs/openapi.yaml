@@ -792,7 +792,7 @@ components:
         token: {type: [string, "null"]}
         action:
           enum: [deploy, rollout, rollback, delete, set_secret, delete_secret,
-                 create_tenant, set_quotas, add_token, revoke_token, reinstate_token]
+                 create_tenant, set_quotas, add_token, revoke_token, reinstate_token, prune]
         service: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         generation: {type: [integer, "null"]}
         detail: {type: string}
