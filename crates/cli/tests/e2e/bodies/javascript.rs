@@ -50,7 +50,7 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
     let cluster = Cluster::start(1);
     cluster.manifest("js", "guests/target/large/no-stdio.wasm", "");
     for verb in ["check", "deploy"] {
-        cluster.cli(&[verb]).fails(3, "--disable stdio");
+        cluster.cli(&[verb]).fails(1, "--disable stdio");
     }
 }
 
