@@ -1,17 +1,18 @@
 //! How a listener closes without losing a request.
 //!
 //! Closing a listening socket resets the connections that the kernel is completing, and their clients
-//! cannot tell whether their requests ran. So it first ignores new attempts for a moment. Those are
-//! repeated by their senders' kernels, and then refused.
+//! cannot tell whether their requests ran. So it first has new attempts refused, and goes on accepting
+//! for a moment.
 
 use std::future::poll_fn;
 use std::io;
+use std::num::NonZeroU32;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use socket2::{SockFilter, SockRef};
+use socket2::SockRef;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
@@ -47,16 +48,36 @@ impl Closing {
     }
 }
 
-pub(super) fn ignore_new_connections(listener: &TcpListener) -> io::Result<()> {
-    const LOAD_BYTE: u16 = 0x30;
-    const JUMP_IF_ANY_SET: u16 = 0x45;
-    const KEEP_BYTES: u16 = 0x06;
-    const TCP_FLAGS_OFFSET: u32 = 13;
-    const SYN: u32 = 0x02;
-    SockRef::from(listener).attach_filter(&[
-        SockFilter::new(LOAD_BYTE, 0, 0, TCP_FLAGS_OFFSET),
-        SockFilter::new(JUMP_IF_ANY_SET, 0, 1, SYN),
-        SockFilter::new(KEEP_BYTES, 0, 0, 0),
-        SockFilter::new(KEEP_BYTES, 0, 0, u32::MAX),
-    ])
+/// Binds the listener to an interface that does not exist, which takes no privilege. Handshakes that
+/// have begun keep the interface that they began on. The option is the same for IPv6.
+pub(super) fn refuse_new_connections(listener: &TcpListener) -> io::Result<()> {
+    SockRef::from(listener).bind_device_by_index_v4(NonZeroU32::new(i32::MAX as u32))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn with_no_privilege_new_connections_are_refused_and_earlier_ones_are_served() {
+        // Capabilities belong to the thread.
+        let held = capabilities(None).unwrap();
+        let none = rustix::thread::CapabilitySets { effective: CapabilitySet::empty(), ..held };
+        set_capabilities(None, none).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut earlier = TcpStream::connect(address).await.unwrap();
+        let refusing = refuse_new_connections(&listener);
+        set_capabilities(None, held).unwrap();
+        refusing.unwrap();
+
+        let later = TcpStream::connect(address).await;
+        assert_eq!(later.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+        earlier.write_u8(7).await.unwrap();
+        assert_eq!(listener.accept().await.unwrap().0.read_u8().await.unwrap(), 7);
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::closing::{HANDSHAKES_END_WITHIN, ignore_new_connections};
+use super::closing::{HANDSHAKES_END_WITHIN, refuse_new_connections};
 use super::{Certificates, Crowd, Edge, Occupancy, Proxies, connection};
 use crate::net::{self, Backlog};
 use crate::workers::Workers;
@@ -46,7 +46,7 @@ impl Listener {
     pub async fn serve(self, edge: impl Edge, workers: Workers) {
         let closed = async {
             self.occupancy.closing.begun().await;
-            if let Err(error) = ignore_new_connections(&self.socket) {
+            if let Err(error) = refuse_new_connections(&self.socket) {
                 tracing::warn!(event = "ListenerClosesAbruptly", %error, "connections may be reset as the listener closes");
             }
             tokio::time::sleep(HANDSHAKES_END_WITHIN).await;
