@@ -34,7 +34,31 @@ pub struct Call {
     pub key: Option<CallKey>,
     /// What the client asked for. The service's own timeout caps it.
     pub timeout: Option<Duration>,
+    /// How much later than it is dated it may have arrived, because it lay unread among other bytes.
+    pub doubt: Duration,
     pub request: Request,
+}
+
+/// How far the date of a call may be off in any case.
+pub const UNCOUNTED_WAIT_MAX: Duration = Duration::from_millis(40);
+
+impl Call {
+    /// Whether the call may run with `timeout`, when it is dated `age` ago. It does not run late, nor
+    /// on a deadline that may be early by over a twentieth of its time.
+    pub fn check_date(&self, age: Duration, timeout: Duration) -> Result<(), Problem> {
+        let is_unsure = self.doubt > UNCOUNTED_WAIT_MAX.max(timeout / 20);
+        if is_unsure && age < timeout + self.doubt {
+            return Err(
+                Code::Overloaded.because("the call lay unread, and its deadline is in doubt")
+            );
+        }
+        if age >= timeout { Err(never_started()) } else { Ok(()) }
+    }
+}
+
+pub fn never_started() -> Problem {
+    let problem = Code::DeadlineExceeded.because("the deadline passed before the guest started");
+    Problem { executed: Executed::No, ..problem }
 }
 
 /// What the guest is given: no `Host`, hop-by-hop or `Torpor-*` header of a client's is left.

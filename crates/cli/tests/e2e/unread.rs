@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -77,6 +77,10 @@ fn is_late(answer: &str) -> bool {
     answer.contains(r#""code":"deadline_exceeded""#) && answer.contains(r#""executed":"no""#)
 }
 
+fn is_refused(answer: &str) -> bool {
+    answer.contains(r#""code":"overloaded""#) && answer.contains(r#""executed":"no""#)
+}
+
 /// Each kind of connection, which has been answered once.
 fn open_clients(cluster: &Cluster) -> Vec<Client> {
     let open = |(is_http2, is_tls)| {
@@ -101,7 +105,7 @@ fn freeze(cluster: &Cluster) {
 }
 
 #[test]
-fn calls_whose_deadlines_pass_unread_do_not_run_and_fresh_ones_behind_them_do() {
+fn calls_whose_deadlines_pass_unread_do_not_run_and_fresh_ones_behind_them_do_not_expire() {
     let cluster = start();
     let (mut clients, mut mixed) = (open_clients(&cluster), open_clients(&cluster));
     freeze(&cluster);
@@ -119,13 +123,58 @@ fn calls_whose_deadlines_pass_unread_do_not_run_and_fresh_ones_behind_them_do() 
 
     for (index, client) in clients.iter_mut().chain(&mut mixed).enumerate() {
         let mut answers = client.answers();
-        if answers.len() > 1 {
+        // Nothing tells the node which of the calls before a fresh one are fresh too.
+        let has_fresh = answers.len() > 1;
+        let is_unrun = |answer| is_late(answer) || (has_fresh && is_refused(answer));
+        if has_fresh {
             let fresh = answers.pop().unwrap();
             assert!(!is_late(&fresh), "client {index}: {fresh}");
         }
-        assert!(answers.iter().all(|answer| is_late(answer)), "client {index}: {answers:?}");
+        assert!(answers.iter().all(|answer| is_unrun(answer)), "client {index}: {answers:?}");
     }
     assert_eq!(["app", "brief"].map(|service| guest(&cluster, 0, service, READ)), ["false"; 2]);
+}
+
+#[test]
+fn a_body_that_comes_later_does_not_date_its_head() {
+    let cluster = start();
+    let mut sockets = [(); 2].map(|()| raw::connect(&cluster.file.nodes[0].calls));
+    let (host, length) = ("app.default.localhost", WRITE.len());
+    let head = format!("POST / HTTP/1.1\r\nhost: {host}\r\ntorpor-timeout-ms: 500\r\n");
+    freeze(&cluster);
+    raw::send(&mut sockets[0], format!("{head}content-length: {length}\r\n\r\n").as_bytes());
+    let head = raw::head(1, host, "/", &[("torpor-timeout-ms", "500")], 0);
+    raw::send(&mut sockets[1], &[raw::opening(), head].concat());
+    sleep(Duration::from_secs(1));
+    raw::send(&mut sockets[0], WRITE.as_bytes());
+    raw::send(&mut sockets[1], &raw::frame(raw::DATA, raw::END_STREAM, 1, WRITE.as_bytes()));
+    process::signal(cluster.pid(0), Signal::CONT);
+    let [http1, http2] = &mut sockets;
+    for answer in [raw::body_of_http1(http1), raw::bodies_of_http2(http2, 1).concat()] {
+        assert!(is_refused(&answer) || is_late(&answer), "{answer}");
+    }
+    assert_eq!(guest(&cluster, 0, "app", READ), "false");
+}
+
+#[test]
+fn fresh_calls_that_cannot_be_dated_do_not_expire_early() {
+    let cluster = start();
+    cluster.deploy("short", CAPABLE, &format!("{STORES}\nlimits.timeout = '1s'"));
+    let mut clients = open_clients(&cluster);
+    freeze(&cluster);
+    sleep(Duration::from_millis(1200));
+    let sent = Instant::now();
+    for client in &mut clients {
+        // The last has its deadline from its service.
+        client.send("app", 1000, READ);
+        client.send("app", 1000, &format!("{READ}\n{}", "x".repeat(20_000)));
+        client.send("short", 900_000, READ);
+    }
+    process::signal(cluster.pid(0), Signal::CONT);
+    for answers in clients.iter_mut().map(Client::answers) {
+        let may_be_late = sent.elapsed() > Duration::from_millis(900);
+        assert!(may_be_late || !answers.concat().contains("deadline_exceeded"), "{answers:?}");
+    }
 }
 
 #[test]

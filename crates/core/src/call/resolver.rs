@@ -207,12 +207,15 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
         return unrouted(held, problem, io);
     };
     let timeout = revision.limits.timeout.0;
-    if timeout < held.deadline.timeout.min(LEASE) && held.id.entry != io.config.node {
-        io.signal(Signal::ShortTimeout(held.id));
-    }
+    let is_short = timeout < held.deadline.timeout.min(LEASE);
     held.deadline = held.deadline.capped(timeout);
-    if io.now >= held.deadline.at() {
-        return held.reject(never_started(), io);
+    if let Err(problem) =
+        held.call.check_date(io.now - held.deadline.arrived, held.deadline.timeout)
+    {
+        return held.reject(problem, io);
+    }
+    if is_short && held.id.entry != io.config.node {
+        io.signal(Signal::ShortTimeout(held.id));
     }
     // A firing is tried again when it is refused, so it never waits long on a schedule that may be gone.
     let is_firing = held.call.request.schedule().is_some();

@@ -274,7 +274,13 @@ impl Claimed {
             ],
             body: Bytes::new(),
         };
-        Call { service: service.clone(), key: None, timeout: Some(*timeout), request }
+        Call {
+            service: service.clone(),
+            key: None,
+            timeout: Some(*timeout),
+            doubt: Duration::ZERO,
+            request,
+        }
     }
 
     fn record(&self, reply: Reply, now: Instant) -> Firing {

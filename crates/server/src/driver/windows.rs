@@ -119,7 +119,7 @@ mod tests {
     fn call(host: &str, key: Option<&str>) -> Call {
         let request = Request::default();
         let (service, key) = (ServiceId::from_host(host, "c"), key.map(|it| it.parse().unwrap()));
-        Call { service: service.unwrap(), key, timeout: None, request }
+        Call { service: service.unwrap(), key, timeout: None, doubt: Duration::ZERO, request }
     }
 
     /// The tenant has ten calls left open, and has just had its probe. Another floods the thread.

@@ -4,14 +4,14 @@
 //! has not come out. `journal/client-memory.md` compares them with measurements.
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use http::HeaderMap;
 use http::request::Parts;
 use tokio::time::Instant;
 
-use super::arrival::Lookout;
+use super::arrival::{Date, Dates, Lookout};
 use super::eviction::{Candidate, Pace, STALLED_AFTER};
 use super::headers;
 use crate::shares::Tenant;
@@ -64,7 +64,11 @@ pub(super) struct Activity {
     pub is_corked: bool,
     pub output: Output,
     was_clogged: bool,
-    pub arrival: Arrival,
+    pub dates: Dates,
+    /// Hyper has had all that arrived before this.
+    passed_until: torpor_model::Instant,
+    /// They wait for that to move on.
+    late_requests: Vec<Waker>,
 
     /// For its protocols. It does not depend on what the client does next.
     pub fixed_bytes: usize,
@@ -94,14 +98,6 @@ pub(super) enum Output {
     Blocked,
 }
 
-/// When the requests that hyper has read arrived.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Arrival {
-    pub at: torpor_model::Instant,
-    /// How many are left, and when the last of them did, if that is known to be later.
-    pub last: Option<(usize, torpor_model::Instant)>,
-}
-
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Stage {
     /// It has a body, which nobody reads yet.
@@ -129,7 +125,9 @@ impl Shared {
             is_corked: false,
             output: Output::Flushed,
             was_clogged: false,
-            arrival: Arrival::default(),
+            dates: Dates::default(),
+            passed_until: Default::default(),
+            late_requests: Vec::new(),
             fixed_bytes: CONNECTION_BYTES,
             unfinished_bytes: 0,
             unsent_bytes: 0,
@@ -149,7 +147,7 @@ impl Shared {
     }
 
     /// Counts a request that holds `bytes`, and says when it arrived.
-    pub fn begin(&self, stage: Stage, bytes: usize) -> (Exchange, torpor_model::Instant) {
+    pub fn begin(&self, stage: Stage, bytes: usize) -> (Exchange, Date) {
         let mut activity = self.lock();
         (activity.is_quiet, activity.is_corked) = (false, activity.is_http2);
         if !activity.is_http2 {
@@ -157,24 +155,13 @@ impl Shared {
         }
         // It was idle when it was chosen, and is no longer.
         activity.is_evicted &= !activity.is_idle() || activity.backlog_since.is_some();
-        (self.count(&mut activity, stage, bytes), activity.arrival.take())
+        (self.count(&mut activity, stage, bytes), activity.dates.take())
     }
 
     fn count(&self, activity: &mut Activity, stage: Stage, bytes: usize) -> Exchange {
         activity.stages[stage as usize] += 1;
         activity.exchange_bytes += bytes;
         Exchange { activity: self.clone(), stage, bytes, _untaken: None }
-    }
-}
-
-impl Arrival {
-    fn take(&mut self) -> torpor_model::Instant {
-        match self.last.take() {
-            Some((1, last)) => return last,
-            Some((left @ 2.., last)) => self.last = Some((left - 1, last)),
-            _ => {}
-        }
-        self.at
     }
 }
 
@@ -232,6 +219,20 @@ impl Activity {
         // The buffer is up to twice what it holds, and a head keeps an earlier one alive.
         let needed = 3 * bytes.max(self.unfinished_bytes);
         self.input_growth = self.input_growth.max(needed.saturating_sub(BUFFER_BYTES));
+    }
+
+    pub fn pass_until(&mut self, until: torpor_model::Instant) {
+        if std::mem::replace(&mut self.passed_until, until) < until {
+            self.late_requests.drain(..).for_each(Waker::wake);
+        }
+    }
+
+    pub fn poll_passed(&mut self, until: torpor_model::Instant, context: &Context) -> Poll<()> {
+        if self.passed_until >= until {
+            return Poll::Ready(());
+        }
+        self.late_requests.push(context.waker().clone());
+        Poll::Pending
     }
 
     /// Only closing it frees these.

@@ -2,7 +2,7 @@
 //!
 //! Nearly always that is just now, and finding so costs one reading of the clock. After a freeze, a
 //! backlog or a wait in the accept queue, the kernel knows only when the *last* byte came. The others
-//! are dated at the earliest that they can have come, so a doubt never gives a call more time.
+//! are dated at the earliest that they can have come, with a doubt that reaches to that byte.
 //! No wall clock is involved. See `journal/unread-time.md`.
 
 use std::cell::RefCell;
@@ -14,11 +14,10 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use torpor_cell::{TcpSilence, now};
 use torpor_model::Instant;
+use torpor_model::call::UNCOUNTED_WAIT_MAX;
 
 /// How often a thread that has connections shows that it is running.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// A wait up to this long may go uncounted.
-const UNCOUNTED_MAX: Duration = Duration::from_millis(40);
 /// What TLS may have taken from the socket, and not yet given out.
 const TLS_BUFFER_BYTES: u64 = 32 << 10;
 
@@ -57,7 +56,39 @@ impl Lookout {
     /// The earliest that bytes can have come to a socket that was being waited for.
     fn earliest(&self, now: Instant) -> Instant {
         let looked = Instant(self.0.load(Relaxed));
-        if now - looked > UNCOUNTED_MAX { looked } else { now }
+        if now - looked > UNCOUNTED_WAIT_MAX { looked } else { now }
+    }
+}
+
+/// When a request's head arrived.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Date {
+    pub earliest: Instant,
+    /// How much later it may have been.
+    pub doubt: Duration,
+    /// When it was read, if it had lain unread.
+    pub read_late: Option<Instant>,
+}
+
+/// The dates of the requests that hyper has read.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Dates {
+    pub all: Date,
+    /// How many are left, if the last one's head ends with the socket's last byte.
+    pub left: Option<usize>,
+}
+
+impl Dates {
+    pub fn take(&mut self) -> Date {
+        let Date { earliest, doubt, .. } = self.all;
+        match self.left.take() {
+            Some(1) => {
+                return Date { earliest: earliest + doubt, doubt: Duration::ZERO, ..self.all };
+            }
+            Some(left @ 2..) => self.left = Some(left - 1),
+            _ => {}
+        }
+        self.all
     }
 }
 
@@ -68,7 +99,9 @@ pub(super) struct Arrivals {
     earliest: Instant,
     /// The socket was empty, and its next byte wakes the connection.
     is_awaited: bool,
+    /// Just before the latest read that was dated.
     last_read: Instant,
+    is_tls: bool,
     bytes_read: u64,
     /// For a socket that never runs empty: the bytes beyond this count came after that time.
     mark: Option<(u64, Instant)>,
@@ -77,12 +110,7 @@ pub(super) struct Arrivals {
 /// When the bytes of a read arrived.
 pub(super) enum Arrived {
     Now(Instant),
-    /// `last` is for the last byte in the socket, behind which `queued` are not yet read.
-    Between {
-        first: Instant,
-        last: Instant,
-        queued: u64,
-    },
+    Earlier(Date),
 }
 
 impl Arrivals {
@@ -90,13 +118,21 @@ impl Arrivals {
     pub fn new(socket: &TcpStream) -> Arrivals {
         let (lookout, now) = (Lookout::of_this_thread(), now());
         let earliest = now - TcpSilence::of(socket.as_fd()).outgoing;
-        Arrivals { lookout, earliest, is_awaited: false, last_read: now, bytes_read: 0, mark: None }
+        Arrivals {
+            lookout,
+            earliest,
+            is_awaited: false,
+            last_read: now,
+            is_tls: false,
+            bytes_read: 0,
+            mark: None,
+        }
     }
 
     /// The first request is next. If the connection had to wait for it, it was not there before.
-    pub fn opened(&mut self, had_handshake: bool) {
+    pub fn opened(&mut self, is_tls: bool) {
         let waited = self.lookout.earliest(now()) - self.last_read;
-        self.is_awaited = had_handshake || waited > UNCOUNTED_MAX;
+        (self.is_tls, self.is_awaited) = (is_tls, is_tls || waited > UNCOUNTED_WAIT_MAX);
     }
 
     /// A read found nothing.
@@ -107,6 +143,18 @@ impl Arrivals {
         } else {
             self.pause();
         }
+    }
+
+    /// A read found less than it had room for. With TLS that says nothing of the socket.
+    pub fn ran_short(&mut self) {
+        if !self.is_tls {
+            self.earliest = self.earliest.max(self.last_read);
+        }
+    }
+
+    /// All that came before this has been read.
+    pub fn read_until(&self) -> Instant {
+        self.earliest
     }
 
     /// Bytes that come from now on may be left unread.
@@ -126,24 +174,25 @@ impl Arrivals {
         self.bytes_read += bytes as u64;
     }
 
-    /// Dates a read that is not yet counted.
-    pub fn date(&mut self, socket: &TcpStream) -> Arrived {
+    /// Dates a read that is not yet counted. A freeze may lie between when it `began` and now.
+    pub fn date(&mut self, socket: &TcpStream, began: Instant) -> Arrived {
         let now = now();
         self.stop_awaiting(now);
-        self.last_read = now;
+        self.last_read = began;
         if let Some((_, marked)) = self.mark.take_if(|(bytes, _)| self.bytes_read >= *bytes) {
             self.earliest = self.earliest.max(marked);
         }
-        if now - self.earliest <= UNCOUNTED_MAX {
+        if now - self.earliest <= UNCOUNTED_WAIT_MAX {
             return Arrived::Now(now);
         }
-        let queued = rustix::io::ioctl_fionread(socket).unwrap_or(0);
         let last = now - TcpSilence::of(socket.as_fd()).incoming;
-        Arrived::Between { first: self.earliest.min(last), last, queued }
+        let earliest = self.earliest.min(last);
+        Arrived::Earlier(Date { earliest, doubt: last - earliest, read_late: Some(began) })
     }
 
     /// After a late read has been counted, with what was `queued` behind it.
     pub fn mark(&mut self, queued: u64) {
-        self.mark.get_or_insert((self.bytes_read + queued + TLS_BUFFER_BYTES, self.last_read));
+        let buffered = if self.is_tls { TLS_BUFFER_BYTES } else { 0 };
+        self.mark.get_or_insert((self.bytes_read + queued + buffered, self.last_read));
     }
 }

@@ -15,6 +15,7 @@ use torpor_cell::now;
 use torpor_model::{Code, Executed, Instant, Problem, Size, Span};
 
 use super::activity::{Exchange, Shared, Stage};
+use super::arrival::Date;
 use super::connection::spawn_unless_done;
 use super::invalid;
 use super::linger::LINGER_MAX;
@@ -22,12 +23,14 @@ use crate::budget::tie;
 use crate::responses::UNCOUNTED_BYTES_MAX;
 use crate::shares::{Claim, no_room_for};
 
+const RESET_WAIT_MAX: Duration = Duration::from_millis(500);
+
 pub(crate) struct Body {
     incoming: Incoming,
     read: bool,
     exchange: Exchange,
     /// When its head arrived. Its time counts from then.
-    pub(super) arrived: Instant,
+    pub(super) date: Date,
 }
 
 impl Body {
@@ -35,8 +38,19 @@ impl Body {
     pub(super) fn new(incoming: Incoming, activity: &Shared, bytes: usize) -> Body {
         let read = incoming.is_end_stream();
         let stage = if read { Stage::Running } else { Stage::Unattended };
-        let (exchange, arrived) = activity.begin(stage, bytes);
-        Body { incoming, read, exchange, arrived }
+        let (exchange, date) = activity.begin(stage, bytes);
+        Body { incoming, read, exchange, date }
+    }
+
+    /// Over HTTP/2, waits until hyper has had all that came with a request that lay unread. If its
+    /// client has given it up, the reset is there, and this future is dropped.
+    pub(super) async fn await_reset(&self, version: Version, by: Instant) -> Result<(), Problem> {
+        let Some(read) = self.date.read_late.filter(|_| version == Version::HTTP_2) else {
+            return Ok(());
+        };
+        let passed = poll_fn(|context| self.exchange.activity().poll_passed(read, context));
+        let waited = Box::pin(tokio::time::timeout((by - now()).min(RESET_WAIT_MAX), passed)).await;
+        waited.map_err(|_| Code::Overloaded.because("this node is behind with the connection"))
     }
 
     pub(super) fn is_read(&self) -> bool {
@@ -87,7 +101,7 @@ impl Body {
             let detail = format!("the body was not complete after {}", Span(time_max));
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
-        let Body { incoming, read, exchange, arrived } = self;
+        let Body { incoming, read, exchange, date } = self;
         let mut collect =
             pin!(async { collect(incoming, bytes_max, claim).await.inspect(|_| *read = true) });
         exchange.enter(Stage::Running);
@@ -107,7 +121,8 @@ impl Body {
             }
             collect.as_mut().poll(context)
         });
-        let body = tokio::time::timeout(*arrived + time_max - now(), collect).await;
+        let body =
+            tokio::time::timeout(date.earliest + date.doubt + time_max - now(), collect).await;
         exchange.enter(Stage::Running);
         body.map_err(late)?
     }

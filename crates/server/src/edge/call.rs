@@ -7,11 +7,12 @@ use bytes::Bytes;
 use http::Method;
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, Reply, Request, Standing, Timing};
+use torpor_model::call::{Call, Reply, Request, Standing, Timing, never_started};
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Code, Executed, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::activity::request_weight;
+use super::arrival::Date;
 use super::{Answer, Body, Client, Edge, Occupant, Withheld, headers, invalid, reply};
 use crate::budget::tie;
 use crate::driver::Inputs;
@@ -43,11 +44,17 @@ impl Edge for CallEdge {
     const UNCLAIMED_BYTES_MAX: usize = UNCOUNTED_BYTES_MAX;
 
     async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
-        let arrived = body.arrived;
+        let Date { earliest: arrived, doubt, .. } = body.date;
         let (reply, timeout, tenant) = match address(head, &self.domain) {
             Ok(call) => {
-                let (timeout, tenant) = (call.timeout, Some(call.service.tenant.clone()));
-                (self.call(call.into(), head, body, occupant).await, timeout, tenant)
+                // For `account`, which must not call a refusal late that may be in time.
+                let timeout = call.timeout.map(|timeout| timeout + doubt);
+                let tenant = Some(call.service.tenant.clone());
+                (
+                    self.call(Call { doubt, ..call }.into(), head, body, occupant).await,
+                    timeout,
+                    tenant,
+                )
             }
             Err(problem) => (Err(problem), None, None),
         };
@@ -88,19 +95,18 @@ impl CallEdge {
         occupant: &Occupant,
     ) -> Result<Ended, Problem> {
         // Most refusals happen here, before anything is copied or read.
-        let (tenant, arrived, read) = (&call.service.tenant, body.arrived, now());
+        let (tenant, arrived, read) = (&call.service.tenant, body.date.earliest, now());
         occupant.serve(head, Some(tenant))?;
         let seat = self.inputs.seat(&call, read)?;
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = self.claim(tenant, head, body)?;
-        let body = body.read_with(BODY_BYTES_MAX, time_max, claim).await?;
+        let bytes = body.read_with(BODY_BYTES_MAX, time_max, claim).await?;
         // Not before the body is read, or its connection would have to close.
-        if call.timeout.is_some_and(|timeout| read - arrived >= timeout) {
-            return Err(too_late());
-        }
-        call.request = request(head, body, &occupant.client)?;
+        call.timeout.map_or(Ok(()), |timeout| call.check_date(read - arrived, timeout))?;
         let answer_by = torpor_core::refuse_by(&call, arrived);
+        body.await_reset(head.version, answer_by).await?;
+        call.request = request(head, bytes, &occupant.client)?;
         let (fenced, place) = seat.call(call, arrived).await?;
         let room = self.room.settle(place, fenced.body_bytes(), answer_by - now()).await;
         let (redirects, is_lost) = (fenced.redirects, fenced.is_confirmed && room.is_none());
@@ -155,14 +161,9 @@ fn account(mut reply: Reply, took: Duration, timeout: Option<Duration>) -> Reply
     // A refusal promises that there was time to try elsewhere.
     let refused = reply.standing == Standing::Unkeyed && reply.kind() == OutcomeKind::Refusal;
     if refused && reply.invites_retry() && timeout.is_some_and(|timeout| took >= timeout) {
-        reply.outcome = too_late().into();
+        reply.outcome = never_started().into();
     }
     reply
-}
-
-fn too_late() -> Problem {
-    let late = Code::DeadlineExceeded.because("the deadline passed before the guest started");
-    Problem { executed: Executed::No, ..late }
 }
 
 /// All of a call but its request: enough to refuse it.
@@ -181,6 +182,7 @@ fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
         service,
         key: headers::key(&head.headers)?,
         timeout: headers::timeout(&head.headers)?,
+        doubt: Duration::ZERO,
         request,
     })
 }

@@ -2,7 +2,6 @@
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
-const DATA: u8 = 0x0;
 const HEADERS: u8 = 0x1;
 const CONTINUATION: u8 = 0x9;
 const END_HEADERS: u8 = 0x4;
@@ -17,8 +16,6 @@ pub(super) struct Frames {
     header: [u8; HEADER_BYTES],
     header_bytes: usize,
     payload_left: usize,
-    /// The stream of the latest head.
-    head_stream: u32,
     /// What has come of a head that is not complete.
     pub unfinished_bytes: usize,
 }
@@ -80,7 +77,6 @@ impl Frames {
             }
             if kind == HEADERS {
                 allowance.heads = allowance.heads.saturating_sub(1);
-                self.head_stream = self.stream();
             }
             self.pass_payload(0);
         }
@@ -100,23 +96,20 @@ impl Frames {
         taken
     }
 
-    fn stream(&self) -> u32 {
-        u32::from_be_bytes(*self.header.last_chunk().expect("a header ends with it"))
-    }
-
-    /// How many requests `bytes` complete, if those come next and end with the last of them. It may
-    /// count too many: trailers, or the blank lines of an HTTP/1 body.
-    pub fn requests_ending(mut self, bytes: &[u8]) -> Option<usize> {
+    /// How many heads `bytes` complete, if those come next and end with the last of them. It may count
+    /// too many: trailers, or the blank lines of an HTTP/1 body.
+    pub fn heads_ending(mut self, bytes: &[u8]) -> Option<usize> {
         let begun = usize::from(self.unfinished_bytes > 0);
         let mut allowance =
             Allowance { frames: usize::MAX, heads: usize::MAX, head_bytes: usize::MAX };
         self.pass(bytes, &mut allowance);
         if !self.is_http2() {
-            let lines = bytes.split_inclusive(|byte| *byte == b'\n');
-            return Some(lines.filter(|line| matches!(line, [b'\n'] | [b'\r', b'\n'])).count());
+            let mut lines = bytes.split_inclusive(|byte| *byte == b'\n');
+            let is_blank = |line: &&[u8]| matches!(line, [b'\n'] | [b'\r', b'\n']);
+            return lines.next_back().filter(is_blank).map(|_| 1 + lines.filter(is_blank).count());
         }
-        let is_of_request = matches!(self.header[3], DATA | HEADERS | CONTINUATION);
-        (is_of_request && self.stream() == self.head_stream)
+        let is_of_head = matches!(self.header[3], HEADERS | CONTINUATION);
+        (is_of_head && self.is_between_frames() && self.unfinished_bytes == 0)
             .then_some(usize::MAX - allowance.heads + begun)
     }
 }
@@ -125,6 +118,7 @@ impl Frames {
 mod tests {
     use super::*;
 
+    const DATA: u8 = 0x0;
     const PING: u8 = 0x6;
 
     fn frame(kind: u8, flags: u8, stream: u8, length: u8) -> Vec<u8> {
@@ -154,13 +148,15 @@ mod tests {
     }
 
     #[test]
-    fn the_last_byte_dates_a_request_only_if_it_is_that_requests() {
+    fn the_last_byte_dates_a_request_only_if_it_ends_that_requests_head() {
         let heads = [frame(HEADERS, END_HEADERS, 1, 3), frame(HEADERS, END_HEADERS, 3, 3)].concat();
         let ending =
-            |last: Vec<u8>| Frames::default().requests_ending(&[PREFACE, &heads, &last].concat());
-        assert_eq!([vec![], frame(DATA, 0, 3, 1)].map(ending), [Some(2); 2]);
-        assert_eq!([frame(PING, 0, 0, 8), frame(DATA, 0, 1, 1)].map(ending), [None; 2]);
+            |last: Vec<u8>| Frames::default().heads_ending(&[PREFACE, &heads, &last].concat());
+        assert_eq!(ending(vec![]), Some(2));
+        let others = [frame(PING, 0, 0, 8), frame(DATA, 0, 3, 1), frame(HEADERS, 0, 5, 1), vec![0]];
+        assert_eq!(others.map(ending), [None; 4]);
         let pipelined = b"PUT / HTTP/1.1\r\n\r\nGET / HTTP/1.1\nhost: a\n\n";
-        assert_eq!(Frames::default().requests_ending(pipelined), Some(2));
+        let ending = |last: &[u8]| Frames::default().heads_ending(&[pipelined, last].concat());
+        assert_eq!([&b""[..], b"body", b"GET / HTTP/1.1\r\n"].map(ending), [Some(2), None, None]);
     }
 }

@@ -11,12 +11,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Sleep;
+use torpor_cell::now;
 
-use super::activity::{Activity, Arrival, BUFFER_BYTES, Stage};
-use super::arrival::{Arrivals, Arrived};
+use super::activity::{Activity, BUFFER_BYTES, Stage};
+use super::arrival::{Arrivals, Arrived, Date, Dates};
 use super::frames::{Allowance, Frames};
 use super::occupancy::Occupant;
 
@@ -38,6 +40,7 @@ const FIELD_BYTES: usize = 80;
 const UNATTENDED_BYTES_MAX: usize = 64 << 10;
 const FRAME_BYTES: usize = 256;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
+const HANG_UP_SEEN_WITHIN: Duration = Duration::from_millis(20);
 
 pub(super) trait Socket: AsyncRead + Unpin {
     fn tcp(&self) -> &TcpStream;
@@ -54,6 +57,7 @@ pub(super) struct Inlet {
     source: Source,
     unattended_bytes: usize,
     pause: Option<Pin<Box<Sleep>>>,
+    watch: Option<Pin<Box<Sleep>>>,
 }
 
 /// Where a poll has got its bytes. It has one date, so it takes them from one place.
@@ -75,6 +79,7 @@ impl Inlet {
             source: Source::Neither,
             unattended_bytes: 0,
             pause: None,
+            watch: None,
         }
     }
 
@@ -90,6 +95,9 @@ impl Inlet {
             self.allowance = if is_full { ALLOWANCE_WHEN_FULL } else { ALLOWANCE };
             self.source = Source::Neither;
         }
+        if self.kept.is_empty() {
+            activity.pass_until(self.arrivals.read_until());
+        }
         if self.poll_may_read(activity, is_full, context).is_pending() {
             self.arrivals.pause();
             return Poll::Pending;
@@ -101,7 +109,11 @@ impl Inlet {
         };
         let (start, frames) = (buf.filled().len(), self.allowance.frames);
         if self.kept.is_empty() {
-            ready!(self.poll_socket(socket, activity, most, context, buf))?;
+            let polled = self.poll_socket(socket, activity, most, context, buf)?;
+            if polled.is_pending() {
+                activity.pass_until(self.arrivals.read_until());
+                return Poll::Pending;
+            }
         }
         if buf.filled().len() == start && !self.kept.is_empty() {
             let offered = &self.kept[..self.kept.len().min(buf.remaining())];
@@ -112,6 +124,23 @@ impl Inlet {
         }
         self.weigh(activity, buf.filled().len() - start, frames - self.allowance.frames);
         Poll::Ready(Ok(()))
+    }
+
+    /// For while an HTTP/1 call runs. Hyper does not read while it holds bytes that follow a request.
+    pub fn watch_for_hang_up(
+        &mut self,
+        socket: &TcpStream,
+        context: &mut Context,
+    ) -> io::Result<()> {
+        // Otherwise a hang-up wakes the connection.
+        if socket.poll_read_ready(context).is_ready() {
+            refuse_if_hung_up(socket)?;
+            let watch = self.watch.insert(Box::pin(tokio::time::sleep(HANG_UP_SEEN_WITHIN)));
+            if watch.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
+        Ok(())
     }
 
     fn poll_may_read(
@@ -148,22 +177,31 @@ impl Inlet {
         context: &mut Context,
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let start = buf.filled().len();
+        let (start, room) = (buf.filled().len(), most.min(buf.remaining()));
+        let began = (self.source == Source::Neither).then(now);
         if Pin::new(&mut socket.take(most as u64)).poll_read(context, buf)?.is_pending() {
             self.arrivals.ran_empty();
             return Poll::Pending;
         }
+        self.source = Source::Socket;
         let read = &buf.filled()[start..];
-        let is_first = std::mem::replace(&mut self.source, Source::Socket) == Source::Neither;
-        let arrived = (is_first && !read.is_empty()).then(|| self.arrivals.date(socket.tcp()));
+        let arrived =
+            began.filter(|_| !read.is_empty()).map(|it| self.arrivals.date(socket.tcp(), it));
         self.arrivals.count(read.len());
+        if read.len() < room {
+            self.arrivals.ran_short();
+        }
         match arrived {
-            Some(Arrived::Now(at)) => activity.arrival = Arrival { at, last: None },
-            Some(Arrived::Between { first, last, queued }) => {
-                self.arrivals.mark(queued);
-                let is_all = self.read_ahead(socket, read, context)?;
-                let requests = self.frames.requests_ending(&self.kept).filter(|_| is_all);
-                activity.arrival = Arrival { at: first, last: requests.map(|left| (left, last)) };
+            Some(Arrived::Now(earliest)) => {
+                activity.dates = Dates { all: Date { earliest, ..Date::default() }, left: None };
+            }
+            Some(Arrived::Earlier(all)) => {
+                // Hyper would start these calls before it came to the end of the stream.
+                refuse_if_hung_up(socket.tcp())?;
+                self.arrivals.mark(queued(socket.tcp()));
+                let is_all = self.read_ahead(socket, read, context)? && queued(socket.tcp()) == 0;
+                let left = self.frames.heads_ending(&self.kept).filter(|_| is_all);
+                activity.dates = Dates { all, left };
                 buf.set_filled(start);
                 return Poll::Ready(Ok(()));
             }
@@ -213,5 +251,21 @@ impl Inlet {
         let expanded = FIELD_BYTES * self.frames.unfinished_bytes;
         activity.unfinished_bytes = expanded.min(4 * HEAD_BYTES_PARSED_MAX);
         self.unattended_bytes += bytes + FRAME_BYTES * frames;
+    }
+}
+
+/// How many bytes the kernel holds unread.
+fn queued(socket: &TcpStream) -> u64 {
+    rustix::io::ioctl_fionread(socket).unwrap_or(0)
+}
+
+/// The kernel knows of the end of the stream, whatever is unread before it.
+fn refuse_if_hung_up(socket: &TcpStream) -> io::Result<()> {
+    let mut watched = [PollFd::new(socket, PollFlags::RDHUP)];
+    match rustix::io::retry_on_intr(|| {
+        rustix::event::poll(&mut watched, Some(&Timespec::default()))
+    })? {
+        0 => Ok(()),
+        _ => Err(io::ErrorKind::ConnectionAborted.into()),
     }
 }

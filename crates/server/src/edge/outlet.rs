@@ -15,7 +15,7 @@ use torpor_model::Problem;
 use torpor_model::Size;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
-use super::activity::Output;
+use super::activity::{Output, Stage};
 use super::inlet::{Inlet, Socket};
 use super::{Answer, Occupant, invalid};
 
@@ -75,7 +75,7 @@ impl<S: Socket, A: Answering> AsyncRead for Outlet<S, A> {
     }
 }
 
-impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
+impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for Outlet<S, A> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Polled<usize> {
         self.poll_write_vectored(cx, &[IoSlice::new(buf)])
     }
@@ -117,9 +117,14 @@ impl<S: AsyncWrite + Unpin, A: Answering> AsyncWrite for Outlet<S, A> {
         self.stream.is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        let flushed = Pin::new(&mut self.stream).poll_flush(cx);
-        let mut activity = self.answering.occupant().activity.lock();
+    /// Hyper comes here in every poll, after it has begun a request and before the core gets that.
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        let Outlet { stream, inlet, answering, .. } = self.get_mut();
+        let flushed = Pin::new(&mut *stream).poll_flush(cx);
+        let mut activity = answering.occupant().activity.lock();
+        if !activity.is_http2 && activity.count(Stage::Running) > 0 {
+            inlet.watch_for_hang_up(stream.tcp(), cx)?;
+        }
         activity.is_quiet = activity.is_idle() && !activity.is_http2;
         activity.output = if flushed.is_ready() { Output::Flushed } else { Output::Blocked };
         flushed

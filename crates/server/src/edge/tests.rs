@@ -1,6 +1,7 @@
 //! The connection rules, against an edge that only measures bodies.
 
 mod crowds;
+mod hang_ups;
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;

@@ -122,7 +122,7 @@ impl World {
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
         self.clients.calls.insert(id, OpenCall { record, asked, deployed, then });
-        (id, Call { service, key, timeout, request })
+        (id, Call { service, key, timeout, doubt: Duration::ZERO, request })
     }
 
     /// An entry that forwards a call knows only its client's timeout. The service's own is then for

@@ -44,7 +44,10 @@ pub(super) fn prepare(
     request.headers.push((header::DEPTH.into(), depth.to_string().into()));
 
     let service = ServiceId { tenant: parent.service.tenant.clone(), service };
-    Ok((RequestId(NESTED_BIT | io.number()), Call { service, key, timeout, request }))
+    Ok((
+        RequestId(NESTED_BIT | io.number()),
+        Call { service, key, timeout, doubt: Default::default(), request },
+    ))
 }
 
 /// Holds a call that is made just now to its caller's time.

@@ -1,0 +1,19 @@
+# A call that had lain unread ran after its deadline, or expired before it
+
+**Found by** an independent tester of the clients, and one who went through the admitted limits.
+
+**How it showed.** A frozen node ran a call 600 ms after its deadline, if its body had come later than its head. The other way round, calls that came 50 ms before the thaw
+got `deadline_exceeded` at once if they were large or shared a connection, and a key recorded a guest that was cut off early.
+
+**Cause.** The kernel dates only a socket's last byte. The edge gave that date to the request which owned the byte, even to its body, and gave all others the start
+of the freeze. Both were guesses, and were treated as facts.
+
+**Fix.** A call carries its earliest date and its doubt. Only a head that ends with the last byte is dated by it. If the doubt is over 40 ms and over a twentieth of the
+call's timeout, the call is refused unrun and nothing is recorded, unless it has expired for certain. The holder checks again, since only it knows the service's timeout.
+
+**What cannot be had.** An exact date: TCP keeps one stamp for merged packets. Refusing at any doubt over 40 ms was rejected, because a pause of a tenth of a second
+would then refuse calls that have 30 s.
+
+**Cost.** After a freeze, a fresh call with a body and a short deadline gets `overloaded` where it ran. Each read of a socket reads the clock once more.
+
+**Tests.** `unread::a_body_that_comes_later_does_not_date_its_head` and `unread::fresh_calls_that_cannot_be_dated_do_not_expire_early`.
