@@ -93,6 +93,10 @@ impl Shares {
         self.lock().bound / 3 * 2
     }
 
+    pub fn has_room(&self, tenant: &Tenant, units: usize) -> bool {
+        self.lock().fits(tenant, units, units)
+    }
+
     pub fn held(&self, tenant: &Tenant) -> usize {
         self.lock().held(tenant)
     }
@@ -181,6 +185,10 @@ impl State {
 impl Claim {
     pub fn tenant(&self) -> &Tenant {
         &self.tenant
+    }
+
+    pub fn units(&self) -> usize {
+        self.units
     }
 
     pub fn try_add(&mut self, more: usize) -> bool {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::harness::{Cluster, PATIENCE, PROBE, process, raw, wait_until};
+use crate::harness::{Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_until};
 
 const MEMORY_MIB: u64 = 512;
 const FLOODED: &str = "probe.flood.localhost";
@@ -89,18 +89,53 @@ fn answers_that_nobody_takes_count() {
     }
 }
 
+/// Has calls of the default tenant run, whose bodies leave it no room for a large response.
+fn fill_with_bodies(cluster: &Cluster) -> Vec<TcpStream> {
+    const BYTES: usize = 15 << 20;
+    cluster.deploy("probe", PROBE, "limits.timeout = '15m'");
+    let head = format!("POST {LONG_SLEEP} HTTP/1.1\r\nhost: probe.default.localhost\r\n");
+    let request = format!("{head}content-length: {BYTES}\r\n\r\n{}", "x".repeat(BYTES));
+    let busy = || cluster.control(0, "/v1/node").send().json(200)["cells"]["busy"].clone();
+    let mut running = Vec::new();
+    wait_until("two calls to run", || {
+        let mut client = raw::connect(&cluster.file.nodes[0].calls);
+        let is_sent = client.write_all(request.as_bytes()).is_ok();
+        client.set_nonblocking(true).unwrap();
+        let is_refused = || !is_sent || client.peek(&mut [0]).is_ok();
+        wait_until("a call to start or end", || is_refused() || busy() == running.len() + 1);
+        running.push(client);
+        running.retain(|it| it.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock));
+        running.len() == 2
+    });
+    running
+}
+
+#[test]
+fn slow_readers_cost_a_prompt_client_no_response() {
+    let cluster = small_node();
+    cluster.deploy("files", PROBE, "");
+    let request = b"GET /bytes/8000000 HTTP/1.1\r\nhost: files.default.localhost\r\n\r\n";
+    let ask = |_| {
+        let mut reader = raw::connect(&cluster.file.nodes[0].calls);
+        raw::send(&mut reader, request);
+        reader.peek(&mut [0]).unwrap();
+        reader
+    };
+    let _readers: Vec<_> = (0..8).map(ask).collect();
+    assert_eq!(cluster.call(0, "probe", "/bytes/4500000").send().text().len(), 4_500_000);
+}
+
 #[test]
 fn a_lost_response_is_no_failure_while_its_guest_goes_on() {
     let cluster = small_node();
     cluster.deploy("tour", "guests/tour.wasm", "");
-    let mut readers = Vec::new();
+    let _running = fill_with_bodies(&cluster);
     wait_until("a response to be lost", || {
         let mut reader = raw::connect(&cluster.file.nodes[0].calls);
         raw::send(&mut reader, b"GET /outlive/15 HTTP/1.1\r\nhost: tour.default.localhost\r\n\r\n");
         let mut start = [0; 12];
         let is_broken = reader.peek(&mut start).unwrap() == 0;
         assert_ne!(&start, b"HTTP/1.1 502");
-        readers.push(reader);
         is_broken
     });
 }

@@ -62,7 +62,7 @@ fn guests_yield_to_the_node_and_compilers_to_guests() {
 }
 
 #[test]
-fn slow_readers_lose_only_their_own_tenants_large_responses() {
+fn slow_readers_have_new_calls_refused_and_no_response_lost() {
     let cluster = Cluster::start(1);
     cluster.deploy("probe", PROBE, "");
     add_tenant(&cluster, "slow");
@@ -73,15 +73,16 @@ fn slow_readers_lose_only_their_own_tenants_large_responses() {
 
     let (address, largest) = (&cluster.file.nodes[0].calls, format!("/bytes/{BODY_BYTES_MAX}"));
     let mut readers = Vec::new();
-    wait_until("a response to be lost", || {
+    wait_until("a call to be refused for room", || {
         let mut reader = TcpStream::connect(address).unwrap();
         write!(reader, "GET {largest} HTTP/1.1\r\nHost: app.slow.localhost\r\n\r\n").unwrap();
-        let mut start = [0; 12];
+        let mut start = [0; 1024];
         reader.peek(&mut start).unwrap();
         readers.push(reader);
-        &start == b"HTTP/1.1 502"
+        assert!(!start.starts_with(b"HTTP/1.1 502"));
+        String::from_utf8_lossy(&start).contains("no room for more responses")
     });
-    assert!(level(&cluster, "body_bytes", "depth") > level(&cluster, "body_bytes", "bound") / 2.0);
+    assert!(level(&cluster, "body_bytes", "depth") > level(&cluster, "body_bytes", "bound") / 5.0);
     assert_eq!(cluster.call(0, "probe", &largest).send().text().len(), BODY_BYTES_MAX);
     assert_eq!(Ask::new(address, "app.slow.localhost", "/bytes/100").send().text().len(), 100);
 

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::arrival::{Date, Dates, Lookout};
 use super::eviction::{Candidate, Pace, STALLED_AFTER};
 use super::headers;
+use super::transfer::Transfer;
 use crate::shares::Tenant;
 
 /// The task, the socket and hyper's first buffers.
@@ -50,8 +51,8 @@ pub(super) struct Activity {
     idle_since: Instant,
     /// When its client last helped an upload or an answer along.
     moved_at: Option<Instant>,
-    /// When each large answer was ready, oldest first. Its `Exchange` keeps the other half alive.
-    untaken: Vec<(Instant, Weak<()>)>,
+    /// Their `Exchange`s keep them alive.
+    transfers: Vec<Weak<Transfer>>,
 
     /// That of its latest request.
     pub tenant: Tenant,
@@ -117,7 +118,7 @@ impl Shared {
             stages: Default::default(),
             idle_since: Instant::now(),
             moved_at: None,
-            untaken: Vec::new(),
+            transfers: Vec::new(),
             tenant: None,
             is_http2: false,
             is_draining: false,
@@ -161,7 +162,7 @@ impl Shared {
     fn count(&self, activity: &mut Activity, stage: Stage, bytes: usize) -> Exchange {
         activity.stages[stage as usize] += 1;
         activity.exchange_bytes += bytes;
-        Exchange { activity: self.clone(), stage, bytes, _untaken: None }
+        Exchange { activity: self.clone(), stage, bytes, tenant: None, transfer: None }
     }
 }
 
@@ -293,9 +294,7 @@ impl Activity {
         if self.is_working() && self.backlog_since.is_none() {
             return None;
         }
-        // What its client did since its thread last looked at the sockets is not known yet.
-        let lag = self.task.as_ref().map_or(Duration::MAX, |(_, lookout)| lookout.lag());
-        let since = |then: Instant| (now - then).saturating_sub(lag);
+        let since = |then| self.waited(then, now);
         let is_idle = self.is_idle() && self.unsent_bytes == 0 && !self.is_draining;
         let waited = match self.backlog_since {
             Some(backlog) if is_idle => since(backlog.min(self.idle_since)),
@@ -315,22 +314,54 @@ impl Activity {
         Some(Candidate { tenant, bytes, pace, stalled_for, is_young })
     }
 
-    /// Since when the client has owed a request, or the taking of an answer. An upload has its own limit.
-    pub fn waiting_since(&mut self) -> Instant {
-        self.forget_taken();
-        match self.untaken.first() {
-            Some((ready, _)) => *ready,
-            None if self.has_unanswered() => Instant::now(),
-            None => self.idle_since,
+    /// When the connection is to close, if its client still owes a request or the taking of an answer.
+    /// Over HTTP/2 the answer is cut first, which frees it within `grace` unless the socket takes nothing.
+    pub fn patience_ends(&self, patience: Duration, grace: Duration) -> Instant {
+        let now = Instant::now();
+        let ends = |answer: Arc<Transfer>| {
+            let due = answer.began + patience;
+            if self.is_http2 && due <= now {
+                answer.cut();
+            }
+            answer.progress().cut_at.map_or(due, |cut| cut + grace)
+        };
+        // An upload has its own limit.
+        let first = self.transfers().filter(|it| it.is_answer).map(ends).min();
+        first.unwrap_or(if self.has_unanswered() { now } else { self.idle_since } + patience)
+    }
+
+    fn transfers(&self) -> impl Iterator<Item = Arc<Transfer>> {
+        self.transfers.iter().filter_map(Weak::upgrade)
+    }
+
+    /// Its transfers, and for how long each has not moved.
+    pub fn stalls(&self, now: Instant) -> impl Iterator<Item = (Duration, Arc<Transfer>)> {
+        self.transfers().map(move |transfer| {
+            let moved_at = transfer.progress().moved_at;
+            (self.waited(moved_at, now), transfer)
+        })
+    }
+
+    /// Frees the bytes of one of its transfers. The connection closes only if nothing else does that.
+    pub fn give_up(&mut self, transfer: &Transfer, now: Instant) {
+        let cut_at = transfer.progress().cut_at;
+        let is_stuck = self.output == Output::Blocked
+            && cut_at.is_some_and(|cut| self.waited(cut, now) >= STALLED_AFTER);
+        if transfer.is_answer && (!self.is_http2 || is_stuck) {
+            self.evict()
+        } else {
+            transfer.cut()
         }
+    }
+
+    /// What its client did since its thread last looked at the sockets is not known yet.
+    fn waited(&self, since: Instant, now: Instant) -> Duration {
+        let lag = self.task.as_ref().map_or(Duration::MAX, |(_, lookout)| lookout.lag());
+        (now - since).saturating_sub(lag)
     }
 
     pub fn has_been_idle_for(&self, span: Duration) -> bool {
         self.is_idle() && self.idle_since.elapsed() >= span
-    }
-
-    fn forget_taken(&mut self) {
-        self.untaken.retain(|(_, alive)| alive.strong_count() > 0);
     }
 }
 
@@ -339,7 +370,9 @@ pub(super) struct Exchange {
     activity: Shared,
     stage: Stage,
     bytes: usize,
-    _untaken: Option<Arc<()>>,
+    /// Whose room its transfers take.
+    pub tenant: Tenant,
+    transfer: Option<Arc<Transfer>>,
 }
 
 impl Exchange {
@@ -356,7 +389,7 @@ impl Exchange {
         let mut activity = self.activity.lock();
         activity.stages[self.stage as usize] -= 1;
         activity.stages[stage as usize] += 1;
-        self.stage = stage;
+        (self.stage, self.transfer) = (stage, None);
         if stage != Stage::Running {
             activity.idle_since = Instant::now();
         }
@@ -369,11 +402,27 @@ impl Exchange {
         activity.exchange_bytes += bytes;
         activity.exchange_bytes -= std::mem::replace(&mut self.bytes, bytes);
         activity.unsent_bytes += STREAM_BYTES + head_bytes;
+        drop(activity);
         if body_bytes > TIMED_BYTES_MIN {
-            let untaken = (activity.idle_since, Arc::downgrade(self._untaken.insert(Arc::new(()))));
-            activity.forget_taken();
-            activity.untaken.push(untaken);
+            self.begin_transfer(true, body_bytes);
         }
+    }
+
+    /// It lasts until the next stage.
+    pub fn begin_transfer(&mut self, is_answer: bool, bytes: usize) {
+        let transfer = self.transfer.insert(Transfer::new(self.tenant.clone(), is_answer, bytes));
+        let transfers = &mut self.activity.lock().transfers;
+        transfers.retain(|it| it.strong_count() > 0);
+        transfers.push(Arc::downgrade(transfer));
+    }
+
+    pub fn transfer(&self) -> Option<&Arc<Transfer>> {
+        self.transfer.as_ref()
+    }
+
+    pub fn note_progress(&self) {
+        self.activity().note_progress();
+        self.transfer.iter().for_each(|it| it.progress().moved_at = Instant::now());
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use http::Version;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use torpor_cell::now;
-use torpor_model::{Code, Executed, Instant, Problem, Size, Span};
+use torpor_model::{Code, Executed, Instant, Name, Problem, Size, Span};
 
 use super::activity::{Exchange, Shared, Stage};
 use super::arrival::Date;
@@ -53,6 +54,11 @@ impl Body {
         waited.map_err(|_| Code::Overloaded.because("this node is behind with the connection"))
     }
 
+    /// Its body and its answer take that tenant's room.
+    pub(super) fn count_for(&mut self, tenant: &Name) {
+        self.exchange.tenant = Some(tenant.clone());
+    }
+
     pub(super) fn is_read(&self) -> bool {
         self.read
     }
@@ -65,10 +71,10 @@ impl Body {
             exchange.activity().is_draining = true;
         } else if !read {
             let lingering = exchange.linger();
-            spawn_unless_done(tokio::time::timeout(LINGER_MAX, async move {
+            spawn_unless_done(Box::pin(tokio::time::timeout(LINGER_MAX, async move {
                 let _counted = lingering;
                 while let Some(Ok(_)) = incoming.frame().await {}
-            }));
+            })));
         }
         exchange
     }
@@ -102,8 +108,10 @@ impl Body {
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
         let Body { incoming, read, exchange, date } = self;
-        let mut collect =
-            pin!(async { collect(incoming, bytes_max, claim).await.inspect(|_| *read = true) });
+        let claimed = AtomicUsize::new(claim.as_ref().map_or(0, Claim::units));
+        let mut collect = pin!(async {
+            collect(incoming, bytes_max, claim, &claimed).await.inspect(|_| *read = true)
+        });
         exchange.enter(Stage::Running);
         // Most bodies came with their heads, and are not worth a timer. Hyper may need a poll more.
         for _ in 0..2 {
@@ -113,13 +121,20 @@ impl Body {
             poll_again().await;
         }
         exchange.enter(Stage::Uploading);
+        exchange.begin_transfer(false, 0);
         let mut was_polled = false;
         let collect = poll_fn(|context| {
+            let transfer = exchange.transfer().expect("it has begun");
+            if transfer.poll_cut(context).is_ready() {
+                return Poll::Ready(Err(no_room_for("bodies")));
+            }
             // Only more of the body wakes it, and its deadline.
             if std::mem::replace(&mut was_polled, true) {
-                exchange.activity().note_progress();
+                exchange.note_progress();
             }
-            collect.as_mut().poll(context)
+            let polled = collect.as_mut().poll(context);
+            transfer.progress().bytes = claimed.load(Relaxed);
+            polled
         });
         let body =
             tokio::time::timeout(date.earliest + date.doubt + time_max - now(), collect).await;
@@ -132,6 +147,7 @@ async fn collect(
     incoming: &mut Incoming,
     bytes_max: usize,
     mut claim: Option<Claim>,
+    claimed: &AtomicUsize,
 ) -> Result<Bytes, Problem> {
     let too_large = || {
         let limit = Size(bytes_max as u64);
@@ -156,6 +172,7 @@ async fn collect(
             if claim.as_mut().is_some_and(|claim| !claim.try_add(capacity - bytes.capacity())) {
                 return Err(no_room_for("bodies"));
             }
+            claimed.store(claim.as_ref().map_or(0, Claim::units), Relaxed);
             bytes.reserve_exact(capacity - bytes.len());
         }
         bytes.extend_from_slice(data);

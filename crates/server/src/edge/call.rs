@@ -17,7 +17,7 @@ use super::{Answer, Body, Client, Edge, Occupant, Withheld, headers, invalid, re
 use crate::budget::tie;
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
-use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
+use crate::responses::{Lodging, Room, UNCOUNTED_BYTES_MAX};
 use crate::shares::{Claim, no_room_for};
 use crate::traffic::Tallies;
 
@@ -97,7 +97,10 @@ impl CallEdge {
         // Most refusals happen here, before anything is copied or read.
         let (tenant, arrived, read) = (&call.service.tenant, body.date.earliest, now());
         occupant.serve(head, Some(tenant))?;
+        let reclaim = |wanted| occupant.occupancy.reclaim(wanted, &self.room.bodies);
+        self.room.admit(&call.service, reclaim)?;
         let seat = self.inputs.seat(&call, read)?;
+        body.count_for(tenant);
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = self.claim(tenant, head, body)?;
@@ -107,8 +110,10 @@ impl CallEdge {
         let answer_by = torpor_core::refuse_by(&call, arrived);
         body.await_reset(head.version, answer_by).await?;
         call.request = request(head, bytes, &occupant.client)?;
+        let service = call.service.clone();
         let (fenced, place) = seat.call(call, arrived).await?;
-        let room = self.room.settle(place, fenced.body_bytes(), answer_by - now()).await;
+        let (bytes, wait) = (fenced.body_bytes(), answer_by - now());
+        let room = self.room.settle(service, place, bytes, wait, reclaim).await;
         let (redirects, is_lost) = (fenced.redirects, fenced.is_confirmed && room.is_none());
         let reply = keep(fenced.release(now()), room);
         Ok(Ended { is_withheld: is_lost && reply.kind() == OutcomeKind::Failure, reply, redirects })
@@ -136,7 +141,7 @@ fn rejection(head: &Parts, problem: Problem) -> Reply {
 }
 
 /// A response holds its room until its client has taken it, and is lost without any.
-fn keep(mut reply: Reply, room: Option<Option<Claim>>) -> Reply {
+fn keep(mut reply: Reply, room: Option<Option<Lodging>>) -> Reply {
     let Outcome::Success(response) = &mut reply.outcome else { return reply };
     if let Some(room) = room {
         if let Some(claim) = room {

@@ -1,8 +1,8 @@
 //! A client's connection, and how long it may dawdle.
 //!
 //! It is closed when it has had no whole request head for `PATIENCE`, or has left an answer untaken
-//! for as long. When its listener closes, its next answer says that it is the last, and one that stays
-//! idle for `GRACE` is closed.
+//! for as long. Over HTTP/2 only that answer's stream is reset. When its listener closes, its next
+//! answer says that it is the last, and one that stays idle for `GRACE` is closed.
 
 use std::io;
 use std::pin::pin;
@@ -31,6 +31,7 @@ use super::linger::Lingering;
 use super::outlet::{Answering, Outlet};
 use super::payload::Payload;
 use super::tls::HANDSHAKE_RECORD;
+use super::transfer::until_cut;
 use super::{
     Answer, Certificates, Client, Edge, Occupant, Proxies, Withheld, headers, proxy_protocol, reply,
 };
@@ -52,12 +53,11 @@ pub(super) struct Eager;
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Eager {
     fn execute(&self, stream: F) {
-        spawn_unless_done(stream);
+        spawn_unless_done(until_cut(stream));
     }
 }
 
-pub(super) fn spawn_unless_done(work: impl Future<Output: Send> + Send + 'static) {
-    let mut work = Box::pin(work);
+pub(super) fn spawn_unless_done(mut work: impl Future<Output: Send> + Send + Unpin + 'static) {
     // The connection's budget is for its socket.
     let first_poll = pin!(tokio::task::coop::unconstrained(&mut work));
     if first_poll.poll(&mut Context::from_waker(Waker::noop())).is_pending() {
@@ -169,7 +169,7 @@ impl<E: Edge> Connection<E> {
 
     async fn dawdled(&self) {
         loop {
-            let deadline = self.occupant.activity.lock().waiting_since() + PATIENCE;
+            let deadline = self.occupant.activity.lock().patience_ends(PATIENCE, GRACE);
             if deadline <= Instant::now() {
                 return;
             }
@@ -216,7 +216,7 @@ impl<E: Edge> Connection<E> {
                 // A connection whose client does not read is not polled for this answer.
                 occupant.settle();
             }
-            Ok(answer.map(|bytes| Payload::new(bytes, exchange)))
+            Ok(answer.map(|bytes| Payload::new(bytes, exchange, head.version)))
         }
     }
 }

@@ -20,6 +20,7 @@ mod proxy_protocol;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod transfer;
 
 use http::request::Parts;
 use torpor_messages::{Answer, answer_of, headers, invalid, json_line, problem_answer, reply};

@@ -8,6 +8,7 @@
 //! An HTTP/1 connection also counts for the tenant of its latest request, because it carries only one
 //! request at a time.
 
+use std::cmp::Reverse;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -27,6 +28,7 @@ use super::closing::Closing;
 use super::{Client, eviction};
 use crate::metrics::Level;
 use crate::net::Backlog;
+use crate::responses::Wanted;
 use crate::shares::{Claim, Shares, no_room_for};
 
 /// Choosing looks at every connection, so it is done in batches, at most this often.
@@ -82,6 +84,7 @@ struct Register {
     next_number: u64,
     /// When it last evicted, and whether those that had to stay left room.
     verdict: Option<(Instant, bool)>,
+    reclaimed_at: Option<Instant>,
 }
 
 /// One connection's place.
@@ -191,6 +194,34 @@ impl Occupancy {
         }
         eviction::choose(candidates, staying, self.bound).for_each(|it| it.lock().evict());
         !staying.reaches(self.crowded)
+    }
+
+    /// Gives up stalled transfers to free what is wanted: first its own tenant's, and then those of
+    /// tenants that hold more of the `bodies`.
+    pub(super) fn reclaim(&self, wanted: Wanted, bodies: &Shares) {
+        let (mut register, now) = (self.register(), Instant::now());
+        if register.reclaimed_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
+            return;
+        }
+        let mut stalled = Vec::new();
+        for shared in register.present.values() {
+            let activity = shared.lock();
+            let long = activity.stalls(now).filter(|(stall, _)| *stall >= wanted.stalled_for);
+            stalled.extend(long.map(|(stall, transfer)| (stall, transfer, shared)));
+        }
+        stalled
+            .sort_unstable_by_key(|(stall, it, _)| (it.tenant != wanted.tenant, Reverse(*stall)));
+        let (held, mut freed) = (bodies.held(&wanted.tenant), 0);
+        for (_, transfer, shared) in stalled {
+            let bytes = transfer.progress().bytes;
+            let may_lose =
+                || transfer.tenant == wanted.tenant || bodies.held(&transfer.tenant) > held;
+            if freed < wanted.bytes && bytes > 0 && may_lose() {
+                shared.lock().give_up(&transfer, now);
+                freed += bytes;
+            }
+        }
+        register.reclaimed_at = Some(Instant::now());
     }
 
     fn register(&self) -> MutexGuard<'_, Register> {

@@ -2,14 +2,21 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes};
+use http::Version;
 use hyper::body::{Frame, SizeHint};
 
 use super::activity::Exchange;
+use super::transfer::{Transfer, answer_stream_with};
 
-pub(super) struct Payload(Option<Unwritten>);
+pub(super) struct Payload {
+    unwritten: Option<Unwritten>,
+    /// The end of an HTTP/2 stream waits until this is written, so that the stream can be reset till then.
+    awaited: Option<Weak<Transfer>>,
+}
 
 pub(super) struct Unwritten {
     bytes: Bytes,
@@ -17,8 +24,11 @@ pub(super) struct Unwritten {
 }
 
 impl Payload {
-    pub fn new(bytes: Bytes, exchange: Exchange) -> Payload {
-        Payload((!bytes.is_empty()).then_some(Unwritten { bytes, exchange }))
+    pub fn new(bytes: Bytes, exchange: Exchange, version: Version) -> Payload {
+        let awaited =
+            exchange.transfer().filter(|_| version == Version::HTTP_2).map(Arc::downgrade);
+        awaited.clone().into_iter().for_each(answer_stream_with);
+        Payload { unwritten: (!bytes.is_empty()).then_some(Unwritten { bytes, exchange }), awaited }
     }
 }
 
@@ -28,17 +38,24 @@ impl hyper::body::Body for Payload {
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
-        _: &mut Context,
+        context: &mut Context,
     ) -> Poll<Option<Result<Frame<Unwritten>, Infallible>>> {
-        Poll::Ready(self.0.take().map(|body| Ok(Frame::data(body))))
+        if let Some(body) = self.unwritten.take() {
+            return Poll::Ready(Some(Ok(Frame::data(body))));
+        }
+        let Some(transfer) = self.awaited.as_ref().and_then(Weak::upgrade) else {
+            return Poll::Ready(None);
+        };
+        let _its_task_acts_on_a_cut = transfer.poll_cut(context);
+        Poll::Pending
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.is_none()
+        self.unwritten.is_none() && self.awaited.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.0.as_ref().map_or(0, Buf::remaining) as u64)
+        SizeHint::with_exact(self.unwritten.as_ref().map_or(0, Buf::remaining) as u64)
     }
 }
 
@@ -53,6 +70,6 @@ impl Buf for Unwritten {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
-        self.exchange.activity().note_progress();
+        self.exchange.note_progress();
     }
 }

@@ -1,0 +1,109 @@
+//! Uploads and answers that stall.
+
+use super::*;
+use crate::budget::tie;
+use crate::responses::Wanted;
+
+/// Reads a body, and answers with a megabyte. Both take the room of the tenant that the path names.
+struct Generous(Shares);
+
+impl Edge for Generous {
+    async fn answer(&self, head: &Parts, body: &mut Body, _: &Occupant) -> Answer {
+        let tenant = tenant(head.uri.path().trim_start_matches('/'));
+        body.count_for(tenant.as_ref().unwrap());
+        match body.read(MIB, 10 * WAIT_MAX, self.0.open(tenant.clone())).await {
+            Ok(_) => Answer::new(tie(vec![0; MIB], self.0.try_claim(tenant, MIB).unwrap())),
+            Err(problem) => self.refuse(head, problem),
+        }
+    }
+
+    fn refuse(&self, _: &Parts, problem: Problem) -> Answer {
+        problem_answer(&problem, false)
+    }
+}
+
+type Upload = StreamBody<futures_util::stream::BoxStream<'static, std::io::Result<Frame<Bytes>>>>;
+
+/// Its body ends when the sender is dropped.
+fn upload(tenant: &str) -> (Request<Upload>, oneshot::Sender<()>) {
+    let (end, ended) = oneshot::channel();
+    let piece = || Ok(Frame::data(Bytes::from_static(b"piece")));
+    let last =
+        futures_util::stream::once(
+            async move { ended.await.map_or_else(|_| piece(), |()| piece()) },
+        );
+    let body = futures_util::StreamExt::chain(futures_util::stream::iter([piece()]), last);
+    let request = Request::post(format!("http://node/{tenant}"));
+    (request.body(StreamBody::new(Box::pin(body) as _)).unwrap(), end)
+}
+
+async fn generous() -> (SocketAddr, Shares, std::sync::Arc<Occupancy>) {
+    let ((listener, address), room) = (bind(64).await, Shares::new(64 * MIB));
+    let occupancy = listener.occupancy();
+    tokio::spawn(listener.serve(Generous(room.clone()), Workers::of([Handle::current()])));
+    (address, room, occupancy)
+}
+
+/// Each stream's window holds a small part of an answer.
+async fn connect(address: SocketAddr) -> http2::SendRequest<Upload> {
+    let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    let (sender, connection) =
+        builder.initial_stream_window_size(16 << 10).handshake(stream).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn until(mut is_so: impl FnMut() -> bool) {
+    let wait = async {
+        while !is_so() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(WAIT_MAX, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_answer_that_is_not_taken_costs_only_its_own_stream() {
+    let (address, room, _) = generous().await;
+    let mut sender = connect(address).await;
+    let (request, end) = upload("other");
+    let other = sender.send_request(request);
+    let untaken = sender.send_request(upload("lazy").0).await.unwrap();
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(61)).await;
+    tokio::time::resume();
+    until(|| room.held(&tenant("lazy")) == 0).await;
+
+    assert!(untaken.collect().await.is_err());
+    drop(end);
+    assert_eq!(other.await.unwrap().collect().await.unwrap().to_bytes().len(), MIB);
+}
+
+#[tokio::test]
+async fn stalled_transfers_of_a_tenant_give_up_their_room_and_anothers_stay() {
+    let (address, room, occupancy) = generous().await;
+    let mut sender = connect(address).await;
+    let (request, _end) = upload("acme");
+    let unfinished = sender.send_request(request);
+    let _untaken = sender.send_request(upload("acme").0).await.unwrap();
+    let (request, end) = upload("other");
+    let other = sender.send_request(request);
+    until(|| room.held(&tenant("other")) > 0 && room.held(&tenant("acme")) > MIB).await;
+    // It stands for the response that wants room.
+    let _running = room.try_claim(tenant("acme"), MIB).unwrap();
+    let mut http1 = TcpStream::connect(address).await.unwrap();
+    http1.write_all(&b"GET /acme HTTP/1.1\r\n\r\n".repeat(64)).await.unwrap();
+    http1.read_exact(&mut [0]).await.unwrap();
+
+    until(|| {
+        let wanted =
+            Wanted { tenant: tenant("acme"), bytes: usize::MAX, stalled_for: Duration::ZERO };
+        occupancy.reclaim(wanted, &room);
+        room.held(&tenant("acme")) == MIB
+    })
+    .await;
+    assert_eq!(unfinished.await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+    drop(end);
+    assert_eq!(other.await.unwrap().collect().await.unwrap().to_bytes().len(), MIB);
+}

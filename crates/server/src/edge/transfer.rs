@@ -1,0 +1,82 @@
+//! An upload or a large answer that waits for its client, and can be given up apart from its connection.
+//!
+//! Hyper has no way to reset one HTTP/2 stream, but does so when the stream's task is dropped. So that
+//! task lasts until its answer is written, and ends early if the answer is cut.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Context, Poll, Waker};
+
+use tokio::time::Instant;
+
+use crate::shares::Tenant;
+
+thread_local! {
+    /// Hyper passes nothing from a service to the task that runs it.
+    static ANSWERED: Cell<Option<Weak<Transfer>>> = const { Cell::new(None) };
+}
+
+/// It lasts as long as its bytes are held.
+pub(super) struct Transfer {
+    pub tenant: Tenant,
+    pub is_answer: bool,
+    pub began: Instant,
+    progress: Mutex<Progress>,
+}
+
+pub(super) struct Progress {
+    pub bytes: usize,
+    pub moved_at: Instant,
+    pub cut_at: Option<Instant>,
+    /// Woken when it is cut or over.
+    task: Option<Waker>,
+}
+
+impl Transfer {
+    pub fn new(tenant: Tenant, is_answer: bool, bytes: usize) -> Arc<Transfer> {
+        let began = Instant::now();
+        let progress = Mutex::new(Progress { bytes, moved_at: began, cut_at: None, task: None });
+        Arc::new(Transfer { tenant, is_answer, began, progress })
+    }
+
+    pub fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("a panic ends the process")
+    }
+
+    pub fn cut(&self) {
+        let mut progress = self.progress();
+        progress.cut_at.get_or_insert_with(Instant::now);
+        progress.task.iter().for_each(Waker::wake_by_ref);
+    }
+
+    pub fn poll_cut(&self, context: &Context) -> Poll<()> {
+        let mut progress = self.progress();
+        progress.task = Some(context.waker().clone());
+        if progress.cut_at.is_some() { Poll::Ready(()) } else { Poll::Pending }
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.progress().task.iter().for_each(Waker::wake_by_ref);
+    }
+}
+
+/// Makes it the answer of the HTTP/2 stream whose task is being polled.
+pub(super) fn answer_stream_with(answer: Weak<Transfer>) {
+    ANSWERED.set(Some(answer));
+}
+
+/// The task of an HTTP/2 stream.
+pub(super) fn until_cut<F: Future>(stream: F) -> impl Future<Output = ()> + Unpin {
+    let (mut stream, mut answer) = (Box::pin(stream), None);
+    poll_fn(move |context| {
+        let polled = stream.as_mut().poll(context);
+        answer = ANSWERED.take().or(answer.take());
+        match answer.as_ref().and_then(Weak::upgrade) {
+            Some(answer) if polled.is_pending() => answer.poll_cut(context),
+            _ => polled.map(drop),
+        }
+    })
+}
