@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
 use torpor_model::fingerprint::KeyedRequest;
-use torpor_model::{Code, Instant, Name, OutcomeKind, Problem};
+use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind, Problem};
 
 use super::backlog::{Backlog, Place};
 use super::{
@@ -25,6 +25,8 @@ use crate::wire::{AskId, Guard, Op};
 
 /// The guest stops this long before the deadline, so that even a timeout is recorded in time.
 const RECORD_MARGIN: Duration = Duration::from_millis(50);
+/// A call that had less than this to start in has run out of time, whatever the load.
+const START_TIME_MIN: Duration = Duration::from_millis(10);
 /// How long an outcome is offered to a ledger that does not answer.
 const RECORD_FOR: Duration = LEASE.saturating_mul(2);
 /// A duplicate looks again after a quarter of the time that it has waited, within these bounds.
@@ -56,7 +58,10 @@ struct KeyedCall {
 
 enum Stage {
     Claiming(Box<Job>),
-    Running,
+    Running {
+        /// Its claim left it next to no time in which to start.
+        is_pressed: bool,
+    },
     Recording {
         until: Instant,
         /// The activation waits to hear that its success is recorded.
@@ -157,7 +162,15 @@ impl Keyed {
             _ if goes_on => Guard::FenceWhileActing(valid_until),
             _ => Guard::Fence(valid_until),
         };
-        self.finish(call, Recorded { outcome: reply.outcome, timing: reply.timing }, guard, io);
+        let ran_out = matches!(call.stage, Stage::Running { is_pressed: true })
+            && io.now >= call.deadline.less(RECORD_MARGIN).refuse_by();
+        let outcome = match reply.outcome {
+            Outcome::Problem(it) if ran_out && it.code == Code::Overloaded => {
+                never_started().into()
+            }
+            outcome => outcome,
+        };
+        self.finish(call, Recorded { outcome, timing: reply.timing }, guard, io);
     }
 
     /// The deadline came before the claim, which may still commit. Left open, it would end as
@@ -192,7 +205,7 @@ impl Keyed {
     /// Keeps a call until its reply is due, or else for as long as its stage may last.
     fn wait(&mut self, call: KeyedCall) {
         let due = match (&call.stage, call.awaited) {
-            (Stage::Running, _) => Instant::NEVER,
+            (Stage::Running { .. }, _) => Instant::NEVER,
             (Stage::Recording { until, .. }, true) => call.deadline.at().min(*until),
             (Stage::Recording { until, .. }, false) => *until,
             _ => call.deadline.at(),
@@ -251,8 +264,9 @@ impl Keyed {
             }
             (None, Stage::Claiming(job)) if own => {
                 io.claims.hold(call.claim(), call.ledger, asked + LEASE);
+                let is_pressed = job.held.deadline.refuse_by() - io.now < START_TIME_MIN;
                 io.signal(Signal::Admit(*job));
-                call.stage = Stage::Running;
+                call.stage = Stage::Running { is_pressed };
                 self.wait(call);
             }
             (None, _) => self.watch(call, io),
@@ -276,7 +290,7 @@ impl Keyed {
         call.awaited = false;
         match &mut call.stage {
             Stage::Claiming(job) => job.orphan(io.now),
-            Stage::Running | Stage::Recording { .. } => {}
+            Stage::Running { .. } | Stage::Recording { .. } => {}
             Stage::Watching | Stage::Recalling(_) => return call.cancel_ask(io),
         }
         self.wait(call);
@@ -303,7 +317,7 @@ impl Keyed {
                     io.claims.release(call.claim());
                     call.give_up(unavailable(), io);
                 }
-                Stage::Running => unreachable!("the cells time a running call"),
+                Stage::Running { .. } => unreachable!("the cells time a running call"),
             }
         }
     }

@@ -113,6 +113,26 @@ pub fn impatient_key(world: &mut World) -> Script {
     forbid(world, "the key does not say that nothing ran", |call| {
         let says_so = |answer: &Answer| answer.replayed && answer.executed == Some(Executed::No);
         call.key == key && call.timeout_ms > 100 && !call.answer().is_some_and(says_so)
+    })?;
+    pressed_keys(world, &service, leader)
+}
+
+/// On an idle cluster, claims come back at any time in the last part of their calls' deadlines.
+fn pressed_keys(world: &mut World, service: &ServiceId, entry: NodeId) -> Script {
+    for node in world.nodes() {
+        world.machines[node].disk_lag = Lag { by: ms(10), until: world.now + secs(8) };
+    }
+    let start = world.now;
+    for timeout_ms in 10..50 {
+        let key = Some(CallKey::from_header(&format!("k{timeout_ms}")).expect("it is a key"));
+        for timeout in [Some(ms(timeout_ms)), None] {
+            let draft = CallDraft { key: key.clone(), timeout, ..CallDraft::plain(service) };
+            world.call(entry, draft, Box::new(|_, _| {}));
+            world.run_for(ms(100));
+        }
+    }
+    forbid(world, "an idle cluster is said to be overloaded", |call| {
+        call.start >= start && call.answer().is_some_and(|it| it.code == Some(Code::Overloaded))
     })
 }
 
