@@ -10,7 +10,7 @@ use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, Se
 
 use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
-use super::{BEHIND_CALLS, CallId, Held, Job, ROUTE_WAIT, never_started};
+use super::{BEHIND_CALLS, CallId, Held, Job, ROUTE_WAIT};
 use crate::config::{LEASE, shrink};
 use crate::disk::ReadId;
 use crate::event::Effect;
