@@ -14,8 +14,8 @@ deadline of 200 ms after it thawed, and they wrote. The same went for a pipeline
 ## The choice
 
 Unread bytes came after the socket was last known to be empty, and no later than `tcpi_last_data_recv` of `TCP_INFO` says. A new connection's
-`tcpi_last_data_sent` is its age. Both count kernel ticks, so the wall clock cannot matter. The request that owns the last byte gets the
-late date, and all before it the early one. A doubt thus fails a call unrun, and never runs one late.
+`tcpi_last_data_sent` is its age. Both count kernel ticks, so the wall clock cannot matter. A request whose head ends with the last byte gets the
+late date, and all others the early one with [their doubt](bugs/unread-call-has-a-wrong-date.md).
 
 The kernel is asked once for each new connection, and otherwise only when the early date is over 40 ms ago.
 
@@ -24,7 +24,7 @@ burst on a connection that had been idle would be dated at the start of the idle
 
 ## What is left
 
-- Several fresh requests in one connection of a frozen node count from the start of the freeze, but for the last.
+- Several fresh requests in one connection of a frozen node cannot be dated, and are refused if their deadlines are short.
 - A TLS client cannot send its request before the handshake, so its wait in the accept queue is not part of the deadline.
 
 ## Guessed wrong

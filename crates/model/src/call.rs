@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CallKey, Code, Executed, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId};
+use crate::{
+    CallKey, Code, Executed, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId,
+};
 
 /// The names of the headers that Torpor reads and sets.
 pub mod header {

@@ -122,7 +122,7 @@ mod tests {
     async fn call(inputs: &Inputs, timeout: Option<Duration>) -> Option<Problem> {
         let service = ServiceId::from_host("a.b.c", "c").unwrap();
         let request = Request::default();
-        let call = Call { service, key: None, timeout, request };
+        let call = Call { service, key: None, timeout, doubt: Duration::ZERO, request };
         inputs.seat(&call, now()).unwrap().call(call.into(), now()).await.err()
     }
 
