@@ -37,6 +37,10 @@ fn upload(tenant: &str) -> (Request<Upload>, oneshot::Sender<()>) {
     (request.body(StreamBody::new(Box::pin(body) as _)).unwrap(), end)
 }
 
+fn whole(tenant: &str) -> Request<Upload> {
+    upload(tenant).0
+}
+
 async fn generous() -> (SocketAddr, Shares, std::sync::Arc<Occupancy>) {
     let ((listener, address), room) = (bind(64).await, Shares::new(64 * MIB));
     let occupancy = listener.occupancy();
@@ -69,7 +73,7 @@ async fn an_answer_that_is_not_taken_costs_only_its_own_stream() {
     let mut sender = connect(address).await;
     let (request, end) = upload("other");
     let other = sender.send_request(request);
-    let untaken = sender.send_request(upload("lazy").0).await.unwrap();
+    let untaken = sender.send_request(whole("lazy")).await.unwrap();
     tokio::time::pause();
     tokio::time::advance(Duration::from_secs(61)).await;
     tokio::time::resume();
@@ -86,7 +90,7 @@ async fn stalled_transfers_of_a_tenant_give_up_their_room_and_anothers_stay() {
     let mut sender = connect(address).await;
     let (request, _end) = upload("acme");
     let unfinished = sender.send_request(request);
-    let _untaken = sender.send_request(upload("acme").0).await.unwrap();
+    let _untaken = sender.send_request(whole("acme")).await.unwrap();
     let (request, end) = upload("other");
     let other = sender.send_request(request);
     until(|| room.held(&tenant("other")) > 0 && room.held(&tenant("acme")) > MIB).await;
