@@ -12,7 +12,7 @@ uploads given up for it.
 **Not chosen.** Refusing all calls of the tenant: a few readers with no token could then stop all its services.
 
 **What is left.** A response's size is not known before its guest runs. So one can still be lost if many running calls answer at once, or if their own request bodies fill the share.
-Curing that needs cell hosts that keep a response until the node has room for it.
+Curing that needs cell hosts that keep a response until the node has room for it. `floods::a_call_that_ran_keeps_its_response_…` is expected to fail.
 
 **Cost.** Small calls of a service whose responses pile up are refused too. A response of over 2 KiB takes one more lock, twice.
 

@@ -5,8 +5,9 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use torpor_check::expect_failure;
 
-use crate::harness::{Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_until};
+use crate::harness::{Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_for, wait_until};
 
 const MEMORY_MIB: u64 = 512;
 const FLOODED: &str = "probe.flood.localhost";
@@ -89,25 +90,53 @@ fn answers_that_nobody_takes_count() {
     }
 }
 
-/// Has calls of the default tenant run, whose bodies leave it no room for a large response.
-fn fill_with_bodies(cluster: &Cluster) -> Vec<TcpStream> {
-    const BYTES: usize = 15 << 20;
-    cluster.deploy("probe", PROBE, "limits.timeout = '15m'");
-    let head = format!("POST {LONG_SLEEP} HTTP/1.1\r\nhost: probe.default.localhost\r\n");
-    let request = format!("{head}content-length: {BYTES}\r\n\r\n{}", "x".repeat(BYTES));
-    let busy = || cluster.control(0, "/v1/node").send().json(200)["cells"]["busy"].clone();
-    let mut running = Vec::new();
-    wait_until("two calls to run", || {
-        let mut client = raw::connect(&cluster.file.nodes[0].calls);
-        let is_sent = client.write_all(request.as_bytes()).is_ok();
-        client.set_nonblocking(true).unwrap();
-        let is_refused = || !is_sent || client.peek(&mut [0]).is_ok();
-        wait_until("a call to start or end", || is_refused() || busy() == running.len() + 1);
-        running.push(client);
-        running.retain(|it| it.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock));
-        running.len() == 2
+/// Two running calls of the default tenant, whose bodies leave it no room for a large response.
+struct Bodies<'a>(&'a Cluster, Vec<TcpStream>);
+
+impl Bodies<'_> {
+    fn of(cluster: &Cluster) -> Bodies<'_> {
+        cluster.deploy("probe", PROBE, "limits.timeout = '15m'");
+        Bodies(cluster, Vec::new())
+    }
+
+    fn are_held(&mut self) -> bool {
+        let is_open =
+            |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+        self.1.retain(is_open);
+        self.1.len() == 2
+    }
+
+    fn hold(&mut self) {
+        const BYTES: usize = 15 << 20;
+        let cluster = self.0;
+        wait_until("two calls to run", || {
+            if !self.are_held() {
+                let head = format!("POST {LONG_SLEEP} HTTP/1.1\r\nhost: probe.default.localhost");
+                let request =
+                    format!("{head}\r\ncontent-length: {BYTES}\r\n\r\n{}", "x".repeat(BYTES));
+                let mut client = raw::connect(&cluster.file.nodes[0].calls);
+                let _sent_or_refused = client.write_all(request.as_bytes());
+                client.set_nonblocking(true).unwrap();
+                self.1.push(client);
+            }
+            cluster.control(0, "/v1/node").send().json(200)["cells"]["busy"] == 2 && self.are_held()
+        });
+    }
+}
+
+#[test]
+fn a_call_that_ran_keeps_its_response_when_running_calls_hold_the_room() {
+    let cluster = small_node();
+    let mut bodies = Bodies::of(&cluster);
+    let answer = wait_for("a call to run beside them", || {
+        bodies.hold();
+        let answer = cluster.call(0, "probe", "/bytes/15000000").once().unwrap();
+        let is_lost = String::from_utf8_lossy(&answer.body).contains("response_too_large");
+        (bodies.are_held() && (is_lost || answer.status == 200)).then_some(answer)
     });
-    running
+    expect_failure("a response is lost if calls that still run hold its tenant's room", || {
+        assert_eq!(answer.status, 200);
+    });
 }
 
 #[test]
@@ -129,8 +158,9 @@ fn slow_readers_cost_a_prompt_client_no_response() {
 fn a_lost_response_is_no_failure_while_its_guest_goes_on() {
     let cluster = small_node();
     cluster.deploy("tour", "guests/tour.wasm", "");
-    let _running = fill_with_bodies(&cluster);
+    let mut bodies = Bodies::of(&cluster);
     wait_until("a response to be lost", || {
+        bodies.hold();
         let mut reader = raw::connect(&cluster.file.nodes[0].calls);
         raw::send(&mut reader, b"GET /outlive/15 HTTP/1.1\r\nhost: tour.default.localhost\r\n\r\n");
         let mut start = [0; 12];

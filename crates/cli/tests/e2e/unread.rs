@@ -166,8 +166,7 @@ fn fresh_calls_that_cannot_be_dated_do_not_expire_early() {
     let sent = Instant::now();
     for client in &mut clients {
         // The last has its deadline from its service.
-        client.send("app", 1000, READ);
-        client.send("app", 1000, &format!("{READ}\n{}", "x".repeat(20_000)));
+        (0..2).for_each(|_| client.send("app", 1000, &format!("{READ}\n{}", "x".repeat(10_000))));
         client.send("short", 900_000, READ);
     }
     process::signal(cluster.pid(0), Signal::CONT);
