@@ -1,7 +1,8 @@
 //! When a node is so far behind with its code that it should leave calls to other replicas.
 //!
-//! That is so from its start until it has what its rows name, which after a change of engine is
-//! everything. It is also so whenever it lacks code beside a replica with another engine, as it may then
+//! That is so from its start, or from when a replica fell behind, until it has caught up and has what its
+//! rows name, which after a change of engine is everything.
+//! It is also so whenever it lacks code beside a replica with another engine, as it may then
 //! have to compile. Code that a whole pass could not obtain does not count, since it may be gone for good.
 
 use std::time::Duration;
@@ -28,9 +29,10 @@ impl Arrears {
         Arrears { started, since_start: true, hopeless: 0, fruitless: None }
     }
 
-    pub fn tick(&mut self, wanted: u64) {
+    pub fn tick(&mut self, wanted: u64, is_catching_up: bool) {
         self.hopeless = self.hopeless.min(wanted);
-        self.since_start &= wanted > self.hopeless;
+        self.fruitless = self.fruitless.map(|fruitless| fruitless.min(wanted));
+        self.since_start = is_catching_up || (self.since_start && wanted > self.hopeless);
     }
 
     pub fn may_fetch(&self, io: &Io) -> bool {

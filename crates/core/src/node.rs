@@ -250,6 +250,7 @@ impl Node {
         self.tell_short_timeouts();
         self.tick_overruling();
         self.tick_sync_times();
+        let is_catching_up = self.is_catching_up();
         let io = &mut self.io;
         self.entry.tick(io);
         self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));
@@ -259,7 +260,7 @@ impl Node {
         renew_claims(io);
         self.control.tick(io);
         accounts::tick(io);
-        self.repair.tick(io);
+        self.repair.tick(is_catching_up, io);
         let shards = self.groups.iter().filter(|(id, _)| !id.is_root());
         if self.bearings.found || io.planted(Bug::CollectUnawares) {
             self.repair

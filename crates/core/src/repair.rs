@@ -78,6 +78,8 @@ pub(crate) struct Repair {
     /// Kept only during a recovery.
     pub failures: Option<Failures>,
     full: bool,
+    /// Whether the pass has met code of a group that this node votes in, and whether it has met other code.
+    met: (bool, bool),
     /// Where the pass over that table goes on, while one is under way.
     cursor: Option<Digest>,
     reading: bool,
@@ -130,6 +132,7 @@ impl Repair {
             arrears: Arrears::new(io.now),
             failures: None,
             full: false,
+            met: (false, false),
             cursor: None,
             reading: false,
             queue: VecDeque::new(),
@@ -141,7 +144,16 @@ impl Repair {
 
     /// Whether there are calls that this node could only refuse, until its disk has room.
     pub fn is_stuck(&self) -> bool {
+        self.full && self.owed() > 0
+    }
+
+    pub fn lacks_room(&self) -> bool {
         self.full && self.wanted_count > 0
+    }
+
+    /// What is wanted, unless only learners want any. They promise nothing.
+    fn owed(&self) -> u64 {
+        if self.met == (false, true) { 0 } else { self.wanted_count }
     }
 
     /// Whether to leave calls to others. Where they are no better off, some calls beat none.
@@ -155,13 +167,16 @@ impl Repair {
     }
 
     pub fn is_behind(&self, io: &Io) -> bool {
-        self.arrears.is_behind(self.wanted_count, io)
+        self.arrears.is_behind(self.owed(), io)
     }
 
     /// Starts a pass. What the last one could not get is tried again.
-    pub fn tick(&mut self, io: &mut Io) {
+    pub fn tick(&mut self, is_catching_up: bool, io: &mut Io) {
         self.census.tick(io);
-        self.arrears.tick(self.wanted_count);
+        self.arrears.tick(self.wanted_count, is_catching_up);
+        if self.wanted_count == 0 {
+            self.met = (false, false);
+        }
         let is_idle = self.batches.is_empty() && self.obtained.is_empty() && !self.reading;
         if self.wanted_count > 0 && is_idle && self.arrears.may_fetch(io) {
             if self.cursor.is_none() {
@@ -212,10 +227,29 @@ impl Repair {
 
     pub fn page(&mut self, wanted: Vec<(Digest, GroupId)>, io: &mut Io) {
         self.reading = false;
+        let (map, node) = (io.config.map.clone(), io.config.node);
+        let next = wanted.get(PAGE_COMPONENTS - 1).map(|(component, _)| *component);
+        let is_first = std::mem::replace(&mut self.cursor, next).is_none();
+        // A group that is gone was handed over, perhaps to this node.
+        let votes = |group| map.group(group).is_none_or(|it| it.replicas.contains(&node));
+        let (mut wanted, others): (Vec<_>, Vec<_>) = wanted.into_iter().partition(|it| votes(it.1));
+        // What the last pass met holds until this one has seen all.
+        let earlier = if is_first && next.is_none() { (false, false) } else { self.met };
+        self.met = (earlier.0 || !wanted.is_empty(), earlier.1 || !others.is_empty());
+        // A learner leaves the reserve to the groups that count on its node.
+        let may_learn = !io.disk.is_short();
+        let followed: BTreeSet<_> = map.followed_by(node).collect();
+        for (component, group) in others {
+            match followed.contains(&group) {
+                true => wanted.extend(may_learn.then_some((component, group))),
+                false => self.obtained.push(component),
+            }
+        }
         // A disk that is full is only tried, once a tick, so that the node does not pull all its code in vain.
-        let count = if self.full { 1 } else { PAGE_COMPONENTS };
-        self.cursor = wanted.get(count - 1).map(|(component, _)| *component);
-        self.enqueue(wanted.into_iter().take(count).collect(), io);
+        if self.full && !wanted.is_empty() {
+            wanted = vec![wanted[(Hash(io.number()).mix(0) % wanted.len() as u64) as usize]];
+        }
+        self.enqueue(wanted, io);
     }
 
     fn enqueue(&mut self, mut wanted: Vec<(Digest, GroupId)>, io: &mut Io) {

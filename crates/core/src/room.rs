@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::io::Io;
-use crate::map::GroupId;
+use crate::map::{GroupId, NodeId};
 
 /// The reserve is one part in this many of a small disk.
 const RESERVE_PARTS: u64 = 8;
@@ -38,6 +38,22 @@ pub struct Room {
     unneeded_bytes: u64,
     light_bytes: u64,
     is_short: bool,
+    refuses_code: bool,
+}
+
+impl Room {
+    /// With whether the node wants code that its disk refuses. A large component is refused early.
+    pub(crate) fn refusing_code(self, refuses_code: bool) -> Room {
+        Room { refuses_code, ..self }
+    }
+}
+
+impl Io {
+    /// Whether the node is known to have no room for a copy of a group.
+    pub fn is_crowded(&self, node: NodeId) -> bool {
+        let room = self.peers.advert(node, self.now).and_then(|advert| advert.room);
+        room.is_some_and(|it| it.is_short || it.refuses_code)
+    }
 }
 
 impl DiskSpace {
@@ -88,6 +104,7 @@ impl DiskSpace {
             unneeded_bytes: self.unneeded_bytes() / shards,
             light_bytes: usable_bytes / LIGHT_PARTS / shards,
             is_short: self.is_short(),
+            refuses_code: false,
         }
     }
 }

@@ -6,7 +6,9 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
 
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
+use rustix::fs::{
+    Advice, FallocateFlags, IFlags, fadvise, fallocate, fstatvfs, ioctl_getflags, ioctl_setflags,
+};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use torpor_model::Digest;
 
@@ -20,12 +22,17 @@ const DRAFT_NAME: &str = "store.draft";
 const SET_ASIDE_NAME: &str = "store.damaged";
 const STAT_BLOCK_BYTES: u64 = 512;
 
+/// Runs a write, and may repeat it.
+type Persist = fn(&mut dyn FnMut() -> io::Result<()>) -> io::Result<()>;
+
 /// Holds a lock on the data folder for as long as it lives.
 pub struct RealDisk {
     data: PathBuf,
     witness: PathBuf,
     has_code: Box<dyn Fn(Digest) -> bool + Send + Sync>,
     pub code_needs_check: bool,
+    /// A file system that copies on write can be too full for a write whose blocks were reserved.
+    pub persist: Persist,
     memory: Option<Memory>,
     lock: File,
 }
@@ -49,6 +56,7 @@ impl RealDisk {
                 witness,
                 has_code: Box::new(has_code),
                 code_needs_check: false,
+                persist: |write| write(),
                 memory: None,
                 lock,
             }),
@@ -87,7 +95,7 @@ impl Disk for RealDisk {
             Part::Draft => self.data.join(DRAFT_NAME),
             Part::Witness => self.witness.clone(),
         };
-        Ok(Box::new(RealFile::open(&path).map_err(|error| at(&path, error))?))
+        Ok(Box::new(RealFile::open(&path, self.persist).map_err(|error| at(&path, error))?))
     }
 
     fn set_aside(&self) -> io::Result<()> {
@@ -138,6 +146,10 @@ fn open_durable(path: &Path) -> io::Result<File> {
         .truncate(false)
         .mode(0o600)
         .open(path)?;
+    if file.metadata()?.len() == 0 {
+        // Btrfs then writes in place, so reserved blocks are enough. Others do so anyway, or refuse this.
+        _ = ioctl_getflags(&file).and_then(|flags| ioctl_setflags(&file, flags | IFlags::NOCOW));
+    }
     file.sync_all()?;
     sync_name(path)?;
     // After a failed sync, Linux keeps the pages that it could not write and calls them clean.
@@ -162,6 +174,7 @@ struct RealFile {
     /// Apart, so that a commit does not wait for the sync of a merge.
     for_ranges: Syncer,
     for_all: Syncer,
+    persist: Persist,
 }
 
 /// Linux reports a failed writeback only once for each open file, to whoever syncs first. Threads that
@@ -182,10 +195,10 @@ impl Syncer {
 }
 
 impl RealFile {
-    fn open(path: &Path) -> io::Result<RealFile> {
+    fn open(path: &Path, persist: Persist) -> io::Result<RealFile> {
         let file = open_durable(path)?;
         let (for_ranges, for_all) = (Syncer::open(path)?, Syncer::open(path)?);
-        Ok(RealFile { file, path: path.to_owned(), for_ranges, for_all })
+        Ok(RealFile { file, path: path.to_owned(), for_ranges, for_all, persist })
     }
 
     fn named<T>(&self, result: io::Result<T>) -> io::Result<T> {
@@ -199,7 +212,7 @@ impl disk::File for RealFile {
     }
 
     fn resize(&self, bytes: u64) -> io::Result<()> {
-        self.named(self.file.set_len(bytes))
+        self.named((self.persist)(&mut || self.file.set_len(bytes)))
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
@@ -207,17 +220,20 @@ impl disk::File for RealFile {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.named(self.file.write_all_at(data, offset))
+        self.named((self.persist)(&mut || self.file.write_all_at(data, offset)))
     }
 
-    fn write_durably(&self, mut offset: u64, mut data: &[u8]) -> io::Result<()> {
-        while !data.is_empty() {
-            let written = self.named(self.for_ranges.sync(|file| {
-                Ok(pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC)?)
-            }))?;
-            (offset, data) = (offset + written as u64, &data[written..]);
-        }
-        Ok(())
+    /// A repeat writes all of it again, so it relies on no page that a failed attempt has left.
+    fn write_durably(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let write = |file: &File| {
+            let mut done = 0;
+            while done < data.len() {
+                let rest = [IoSlice::new(&data[done..])];
+                done += pwritev2(file, &rest, offset + done as u64, ReadWriteFlags::DSYNC)?;
+            }
+            Ok(())
+        };
+        self.named(self.for_ranges.sync(|file| (self.persist)(&mut || write(file))))
     }
 
     fn reserve(&self, offset: u64, bytes: u64) -> io::Result<bool> {
@@ -255,9 +271,23 @@ mod tests {
     use crate::disk::File as _;
 
     #[test]
+    fn a_write_that_finds_no_room_is_repeated_and_spoils_no_later_sync() {
+        let twice: Persist = |write| {
+            assert!(write().is_err() && write().is_err());
+            Ok(())
+        };
+        let path = Path::new("/dev/full");
+        let [for_ranges, for_all] = [(); 2].map(|()| Syncer::open(path).unwrap());
+        let file = File::options().write(true).open(path).unwrap();
+        let full = RealFile { file, path: path.into(), for_ranges, for_all, persist: twice };
+        full.write(0, b"data").unwrap();
+        (0..2).for_each(|_| full.write_durably(0, b"data").unwrap());
+    }
+
+    #[test]
     fn no_sync_succeeds_because_another_took_its_error() {
         let folder = tempfile::tempdir().unwrap();
-        let file = RealFile::open(&folder.path().join("file")).unwrap();
+        let file = RealFile::open(&folder.path().join("file"), |write| write()).unwrap();
         let fail = |_: &File| Err::<(), _>(io::Error::other("the writeback failed"));
         file.for_all.sync(fail).unwrap_err();
         assert!(file.sync().is_err() && file.write_durably(0, b"data").is_ok());

@@ -1,5 +1,6 @@
 //! One replica of one Raft group, on top of the `raft` crate.
 
+mod lag;
 mod log;
 mod rejoin;
 mod replica;

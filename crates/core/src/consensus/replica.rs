@@ -16,6 +16,7 @@ use torpor_model::Instant;
 
 pub(crate) use self::ready::Progress;
 use self::rejoining::CodeWait;
+use super::lag::Lag;
 use super::log::Log;
 use super::rejoin::Rejoin;
 use super::reserves::Reserves;
@@ -53,6 +54,7 @@ pub(crate) struct Replica {
     obstacle: Option<Note>,
     /// It also follows each start, as the last boot may have ended within it.
     code_wait: Option<CodeWait>,
+    lag: Lag,
     pull: Option<Pull>,
     offers: Offers,
     reserves: Reserves,
@@ -114,6 +116,7 @@ impl Replica {
             self_cleared: false,
             obstacle: None,
             code_wait: Some(CodeWait::START),
+            lag: Lag::default(),
             pull: None,
             offers: Offers::default(),
             reserves: Reserves::new(group, io.config.node, voters),
@@ -153,6 +156,16 @@ impl Replica {
         // The only replica of a group clears itself after a crash.
         let is_marking = self.writer.is_marking_whole() && !self.is_alone();
         self.votes() && self.code_wait.is_none() && !is_marking
+    }
+
+    /// Whether it has caught up with a leader that it hears.
+    pub fn is_level(&self, io: &Io) -> bool {
+        self.lag.is_level(io.now)
+    }
+
+    /// Whether it has yet to catch up with a leader. Without one, there is nobody to be behind.
+    pub fn is_behind(&self, io: &Io) -> bool {
+        !self.is_level(io) && (self.leader().is_some() || self.lag.is_informed(io.now))
     }
 
     pub fn last(&self) -> LogPosition {
@@ -248,6 +261,12 @@ impl Replica {
     }
 
     fn step(&mut self, mut message: eraftpb::Message, io: &mut Io) {
+        match message.msg_type {
+            _ if message.term < self.term() => {}
+            MessageType::MsgAppend => self.lag.hear(message.commit, io.now),
+            MessageType::MsgHeartbeat => self.lag.hear(message.index, io.now),
+            _ => {}
+        }
         if self.rejoin.as_ref().is_some_and(Rejoin::is_silent) || !self.screen(&mut message, io) {
             return;
         }

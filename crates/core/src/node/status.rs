@@ -24,12 +24,19 @@ impl Node {
             && !self.repair.is_stuck()
             && !self.repair.census.is_unready(now)
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
+            && !self.replicas().any(|(_, group)| group.replica.is_behind(&self.io))
+    }
+
+    /// Whether entries that name code may be on their way.
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.replicas().any(|(id, group)| !id.is_root() && !group.replica.is_level(&self.io))
     }
 
     pub(super) fn advert(&self) -> Advert {
         let now = self.io.now;
         let leads = |(id, group): (&GroupId, &Group)| Some((*id, group.leader.as_ref()?.term));
         let serves = |id: &GroupId| self.cells.can_run() && self.leases.current(*id, now).is_some();
+        let shards = self.groups.keys().filter(|id| !id.is_root()).count();
         Advert {
             leads: self.groups.iter().filter_map(leads).collect(),
             serves: self.groups.keys().copied().filter(serves).collect(),
@@ -42,7 +49,7 @@ impl Node {
             awaits: self.awaits(),
             sync_time: self.writes.syncs.advertised,
             load: self.cells.load(),
-            room: Some(self.io.disk.room(self.groups.keys().filter(|id| !id.is_root()).count())),
+            room: Some(self.io.disk.room(shards).refusing_code(self.repair.lacks_room())),
         }
     }
 

@@ -7,6 +7,7 @@
 //! The root only plans. A group carries out its own move (`leader/handover.rs`), and each node then
 //! reshapes what it stores (`node/reshape.rs`). Neither needs the root.
 
+mod crowding;
 mod gossip;
 mod health;
 mod moves;
@@ -19,6 +20,8 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use self::crowding::Crowding;
+pub(crate) use self::crowding::copiers;
 pub(crate) use self::gossip::Gossip;
 use self::health::Health;
 use self::muster::Muster;
@@ -31,14 +34,23 @@ use crate::planted::Planted;
 #[derive(Default)]
 pub(crate) struct Planner {
     health: Health,
+    crowding: Crowding,
     muster: Option<Muster>,
     /// What the last plan that changed nothing was made from.
-    settled: Option<(MapVersion, BTreeSet<NodeId>)>,
+    settled: Option<(MapVersion, Unfit)>,
+}
+
+/// The members that a plan must spare.
+#[derive(Default, PartialEq, Eq)]
+struct Unfit {
+    silent: BTreeSet<NodeId>,
+    crowded: BTreeSet<NodeId>,
 }
 
 impl Planner {
     pub fn tick(&mut self, io: &mut Io) {
         self.health.tick(io);
+        self.crowding.tick(io);
         self.muster = Muster::tick(self.muster.take(), io);
     }
 
@@ -53,7 +65,8 @@ impl Planner {
         }
         let known = io.gossip.known().clone();
         let judged = self.health.judge(&known, io);
-        let inputs = (io.gossip.version(), self.health.silent());
+        let unfit = Unfit { silent: self.health.silent(), crowded: self.crowding.nodes(io.now) };
+        let inputs = (io.gossip.version(), unfit);
         let left = self.health.done_leaving(&known, io);
         let is_quiet = judged.is_empty() && left.is_empty() && self.muster.is_none();
         if is_quiet && self.settled.as_ref() == Some(&inputs) {
@@ -75,18 +88,18 @@ impl Planner {
     }
 }
 
-fn plan(map: &mut ClusterMap, silent: &BTreeSet<NodeId>, planted: Planted) {
+fn plan(map: &mut ClusterMap, unfit: &Unfit, planted: Planted) {
     map.moves = map.open_moves().cloned().collect();
     if let Some(spread) = Spread::of(map, planted) {
         let pools = pools::regroup(map, &spread);
-        moves::plan(map, &spread, &pools, silent);
+        moves::plan(map, &spread, &pools, unfit);
     }
 }
 
 /// Makes at once the moves that the root of a new cluster would begin with.
 pub(crate) fn settle(mut map: ClusterMap) -> ClusterMap {
     loop {
-        plan(&mut map, &BTreeSet::new(), Planted::default());
+        plan(&mut map, &Unfit::default(), Planted::default());
         if map.moves.is_empty() {
             return map;
         }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::api::Membership;
 
+use super::Unfit;
 use super::pools::Pools;
 use super::spread::Spread;
 use crate::map::{ClusterMap, Hash, Move, NodeId, Shard};
@@ -50,6 +51,7 @@ struct Board<'a> {
     spread: &'a Spread,
     pools: &'a Pools,
     silent: &'a BTreeSet<NodeId>,
+    crowded: &'a BTreeSet<NodeId>,
     capacities: BTreeMap<u16, i64>,
     shards: usize,
     widest: i64,
@@ -64,7 +66,7 @@ pub(super) fn plan(
     map: &mut ClusterMap,
     spread: &Spread,
     pools: &Pools,
-    silent: &BTreeSet<NodeId>,
+    Unfit { silent, crowded }: &Unfit,
 ) {
     let part = |shard: &Shard| Part { shard: shard.clone(), last: *map.range(shard.group).end() };
     let mut parts: Vec<_> = map.all().map(part).collect();
@@ -78,6 +80,7 @@ pub(super) fn plan(
         spread,
         pools,
         silent,
+        crowded,
         pool_loads: Counts::default(),
         loads: Counts(BTreeMap::new()),
         leads: Counts(BTreeMap::new()),
@@ -176,7 +179,9 @@ impl Board<'_> {
     fn choose(&self, part: &Part, nodes: &[NodeId], bonus: i64) -> Option<Vec<NodeId>> {
         let holds = |node| part.shard.replicas.contains(&node);
         let mut nodes = nodes.to_vec();
-        nodes.retain(|node| holds(*node) || !self.silent.contains(node));
+        nodes.retain(|node| {
+            holds(*node) || !(self.silent.contains(node) || self.crowded.contains(node))
+        });
         nodes.sort_by_key(|node| {
             (self.silent.contains(node), self.loads.of(*node) - i64::from(holds(*node)) * bonus)
         });
@@ -228,7 +233,8 @@ impl Board<'_> {
     /// In place, and only among the widest, so that no shard is much more than twice another.
     fn split(&self, part: &Part) -> Option<Sets> {
         let due = self.shards < self.spread.sites.len() && part.width() > self.widest * 3 / 4;
-        due.then(|| vec![part.shard.replicas.clone(); 2])
+        let has_room = !part.shard.replicas.iter().any(|node| self.crowded.contains(node));
+        (due && has_room).then(|| vec![part.shard.replicas.clone(); 2])
     }
 
     fn change_leader(&self, part: &Part) -> Option<Sets> {

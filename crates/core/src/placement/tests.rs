@@ -25,7 +25,7 @@ fn set(map: &mut ClusterMap, node: u16, membership: Membership) {
 fn run(map: &mut ClusterMap) -> usize {
     let mut copies = 0;
     for _ in 0..1000 {
-        plan(map, &BTreeSet::new(), Planted::default());
+        plan(map, &Unfit::default(), Planted::default());
         if map.moves.is_empty() {
             return copies;
         }
@@ -68,7 +68,7 @@ fn peak_data_percent(map: &ClusterMap) -> u64 {
 fn a_new_cluster_has_nothing_to_move() {
     for count in 1..=60 {
         let mut map = map_of(count);
-        plan(&mut map, &BTreeSet::new(), Planted::default());
+        plan(&mut map, &Unfit::default(), Planted::default());
         assert_eq!(map, map_of(count));
     }
 }

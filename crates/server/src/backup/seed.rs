@@ -1,5 +1,7 @@
 //! Giving a stopped node the shards that a recovery has left waiting there for a backup.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::ensure;
@@ -18,6 +20,7 @@ impl Restoring {
         let Credentials { charter, node, .. } =
             Credentials::load(&config.credentials, &config.name)?;
         ensure!(charter.cluster_id == self.manifest.cluster, "the backup is of another cluster");
+        require_owner(&config.data, rustix::process::geteuid().as_raw())?;
         let files = Arc::new(CodeFiles::new(&config.data));
         let opened = open_store(config, &charter, node, files.clone(), Memory::least())?;
         let map = opened.recovered.map.unwrap_or(charter.map);
@@ -32,5 +35,31 @@ impl Restoring {
             self.plant((&opened.store, &files), group, map.range(group), Part::install)?;
         }
         Ok(waiting.into_iter().map(|group| group.0).collect())
+    }
+}
+
+/// A node's files are private to whoever makes them, so it could not open those of another user.
+fn require_owner(data: &Path, user: u32) -> anyhow::Result<()> {
+    let found = data.join("store").metadata().or_else(|_| data.metadata());
+    let Ok(owner) = found.map(|it| it.uid()) else { return Ok(()) };
+    let place = data.display();
+    ensure!(
+        owner == user,
+        "the store in {place} belongs to user {owner}; run this as that user, as with `sudo -u '#{owner}'`"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_user_whose_store_it_is_may_seed_it() {
+        let (data, user) = (tempfile::tempdir().unwrap(), rustix::process::geteuid().as_raw());
+        std::fs::write(data.path().join("store"), []).unwrap();
+        require_owner(data.path(), user).unwrap();
+        let refusal = require_owner(data.path(), user + 1).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("sudo -u '#{user}'")), "{refusal}");
     }
 }

@@ -58,6 +58,11 @@ impl Replica {
         if self.closed {
             return None;
         }
+        let committed = self.raft.raft.raft_log.committed;
+        if self.leads() {
+            self.lag.hear(committed, io.now);
+        }
+        self.lag.advance(committed, self.applied.index, io.now);
         self.finish_rejoin(wanted, io);
         confirmed
     }
@@ -87,9 +92,13 @@ impl Replica {
         let (prompt, held): (Vec<_>, _) =
             ready.take_persisted_messages().into_iter().partition(is_prompt);
         self.writer.hold(ready.number(), held);
-        for message in ready.take_messages().into_iter().chain(prompt) {
+        for mut message in ready.take_messages().into_iter().chain(prompt) {
             if message.msg_type == MessageType::MsgSnapshot {
                 self.offers.touch(node_of(message.to));
+            }
+            // Raft leaves this field unused, and tells of no commit beyond what the follower has.
+            if message.msg_type == MessageType::MsgHeartbeat {
+                message.index = self.raft.raft.raft_log.committed;
             }
             self.reserves.send(message, &self.raft.raft, self.announce_to, io);
         }

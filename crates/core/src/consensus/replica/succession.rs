@@ -158,6 +158,9 @@ impl Replica {
     /// This node's replica of a heir, which has this one's rows if it has a `base`.
     pub fn heir(&self, group: GroupId, base: Option<LogPosition>, io: &mut Io) -> Replica {
         let mut heir = Replica::new(group, RecoveredGroup::of_heir(self.trust(), base), io);
+        if base.is_some() {
+            heir.lag = self.lag;
+        }
         if let Some(base) = base.filter(|_| self.is_ready() && !self.self_cleared) {
             heir.code_wait = None;
             heir.raft.raft.election_elapsed = ELECTION_TICKS - FIRST_HEIR_TICKS;

@@ -1,0 +1,17 @@
+# Replacing dead nodes filled healthy disks, whose nodes then stayed unready
+
+**Found by** an independent tester of the store.
+
+**How it showed.** After two of seven nearly full nodes died, the others used up their reserves as learners. Two failed `/readyz` for good,
+and the moves never ended.
+
+**Cause.** Neither the planner nor a learner looked at room. And a node that could not store code counted as stuck, although only a
+learner wanted that code.
+
+**Fix.** What only learners want has no part in readiness. A learner fetches nothing while its disk is short, its move is given up, and its
+copy is collected. Nobody knows a shard's size beforehand, so the root tries again, but rests a node for ten minutes once moves have
+filled it three times.
+
+**Cost.** A shard that fits nowhere keeps its dead replica, and has one copy fewer until there is room.
+
+**Test.** The second half of the scenario `crowded-moves`.
