@@ -22,7 +22,7 @@ pub(crate) const REMEMBERING_FORMAT: u32 = 3;
 pub(crate) const TWIN_ROOTS_FORMAT: u32 = 4;
 
 /// With padding and checksum.
-const LABEL_BYTES: usize = 64;
+pub(crate) const LABEL_BYTES: usize = 64;
 const SEAL_KEY: &[u8] = b"torpor label";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

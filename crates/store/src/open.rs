@@ -110,6 +110,8 @@ pub enum OpenError {
     Foreign { part: Part, owner: String, opener: String },
     #[error("the {part} has format {format}, but this torpor reads up to {FORMAT}; upgrade it")]
     Newer { part: Part, format: u32 },
+    #[error("the file that is named as the witness is none; check its path, or delete it")]
+    NoWitness,
     #[error("the witness {witness:?} must lie outside the data folder {data:?}")]
     WitnessInside { witness: PathBuf, data: PathBuf },
     #[error(transparent)]

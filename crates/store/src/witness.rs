@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use torpor_core::state::DiskError;
 
 use crate::disk::{Disk, File, PAGE_BYTES, Part, failed, lock};
-use crate::label::Label;
+use crate::label::{LABEL_BYTES, Label};
 use crate::open::{OpenError, Options};
 
 const SLOTS: [u64; 2] = [0, PAGE_BYTES];
@@ -32,10 +32,17 @@ impl Witness {
     /// Writes nothing.
     pub fn open(disk: &dyn Disk, options: &Options) -> Result<Witness, OpenError> {
         let (file, mut label) = (disk.open(Part::Witness).map_err(failed)?, Label::new(options));
+        // A witness with no label has kept its size, or was cut short of one. No other file is overwritten.
+        let bytes = file.size().map_err(failed)?;
+        let mut is_witness = bytes == FILE_BYTES || bytes < LABEL_BYTES as u64;
         for slot in SLOTS {
             let Some(found) = Label::read(&*file, slot)? else { continue };
+            is_witness = true;
             found.check(Part::Witness, options)?;
             label.commits = label.commits.max(found.commits);
+        }
+        if !is_witness {
+            return Err(OpenError::NoWitness);
         }
         Ok(Witness { file, label: Mutex::new(label), is_unsynced: AtomicBool::new(false) })
     }

@@ -172,3 +172,14 @@ fn a_copy_from_another_history_of_the_node_is_never_vouched_for() {
         store.write(&vote(term)).unwrap();
     }
 }
+
+#[test]
+fn a_file_that_is_no_witness_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let (data, other) = (folder.path().join("data"), folder.path().join("secrets.key"));
+    std::fs::write(&other, [b'k'; 82]).unwrap();
+    let disk = torpor_store::RealDisk::new(&data, &other, |_| true).unwrap();
+    let opened = Store::open(std::sync::Arc::new(disk), &options());
+    assert!(matches!(opened, Err(torpor_store::OpenError::NoWitness)));
+    assert_eq!(std::fs::read(&other).unwrap(), [b'k'; 82]);
+}
