@@ -35,6 +35,11 @@ impl TryFrom<String> for Pattern {
 
     fn try_from(text: String) -> Result<Pattern, String> {
         let invalid = |error: glob::PatternError| format!("{text:?} is no pattern: {}", error.msg);
+        if text.split_once('{').is_some_and(|(_, rest)| rest.contains(',') && rest.contains('}')) {
+            return Err(format!(
+                "{text:?} has braces, which match no file: give a pattern for each"
+            ));
+        }
         text.parse().map(Pattern).map_err(invalid)
     }
 }
@@ -58,18 +63,24 @@ impl Build {
         Build { workdir: Path::new(".").join(folder).join(self.workdir), ..self }
     }
 
-    /// The files that `watch` names now. A wildcard matches no hidden file.
+    /// The files that `watch` names now. A folder, or a final `**`, stands for all that is in it.
+    /// A wildcard matches no hidden file.
     pub fn watched(&self) -> impl Iterator<Item = PathBuf> {
         let folder = PathBuf::from(glob::Pattern::escape(&self.workdir.to_string_lossy()));
         self.watch.iter().flat_map(move |Pattern(pattern)| {
-            let whole = folder.join(pattern.as_str());
+            let mut whole = folder.join(pattern.as_str());
+            if whole.ends_with("**") {
+                whole.push("*");
+            } else if self.workdir.join(pattern.as_str()).is_dir() {
+                whole.push("**/*");
+            }
             let found = glob::glob(&whole.to_string_lossy()).into_iter().flatten().flatten();
             // The crate's own option for this panics at a file name that is not UTF-8.
             found.filter(move |path| hidden_parts(path) <= hidden_parts(&whole))
         })
     }
 
-    async fn run(&self) -> anyhow::Result<()> {
+    async fn run(&self, secrets: &[String]) -> anyhow::Result<()> {
         ensure!(self.workdir.is_dir(), "the workdir {} is no folder", self.workdir.display());
         for command in &self.commands {
             output::progress(format_args!("Running {command}"));
@@ -78,6 +89,7 @@ impl Build {
             // Stdout is for the result, and a dependency's build script has no use for tokens.
             shell.stdin(Stdio::null()).stdout(std::io::stderr());
             shell.env_remove(TOKEN_VARIABLE).env_remove(LOGIN_VARIABLE);
+            secrets.iter().for_each(|variable| _ = shell.env_remove(variable));
             let status = shell.status().await.context("cannot start sh")?;
             let advice = match status.code() {
                 Some(NOT_FOUND) => "install the program that it lacks",
@@ -96,8 +108,13 @@ fn hidden_parts(path: &Path) -> usize {
 
 /// Runs them in order, and stops at the first command that fails.
 pub async fn run(builds: &[Build]) -> anyhow::Result<()> {
+    run_without(builds, &[]).await
+}
+
+/// The same, where the commands get none of the environment variables that hold `secrets`.
+pub async fn run_without(builds: &[Build], secrets: &[String]) -> anyhow::Result<()> {
     for build in builds {
-        build.run().await?;
+        build.run(secrets).await?;
     }
     Ok(())
 }
@@ -108,6 +125,25 @@ mod tests {
     use std::os::unix::ffi::OsStrExt;
 
     use super::*;
+
+    #[test]
+    fn a_folder_stands_for_all_that_is_in_it() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(folder.path().join("src/sub")).unwrap();
+        let files = ["src/a.rs", "src/sub/b.rs"].map(|name| folder.path().join(name));
+        files.iter().for_each(|file| std::fs::write(file, "").unwrap());
+        let build =
+            |pattern| toml::from_str::<Build>(&format!("command = []\nwatch = ['{pattern}']"));
+        for pattern in ["src/**", "src", "src/", "**"] {
+            let build = build(pattern).unwrap().within(folder.path());
+            assert_eq!(
+                build.watched().filter(|it| it.is_file()).collect::<Vec<_>>(),
+                files,
+                "{pattern}"
+            );
+        }
+        assert!(build("*.{js,ts}").is_err());
+    }
 
     #[test]
     fn only_a_pattern_that_names_a_hidden_file_matches_it() {

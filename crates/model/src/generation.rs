@@ -211,6 +211,16 @@ impl Revision {
                     quote(prefix)
                 )));
             }
+            if prefix
+                .split('/')
+                .any(|part| ["...", "*", "**"].contains(&part) || part.starts_with(':'))
+            {
+                return Err(Invalid(format!(
+                    "the prefix {} looks like a pattern, but is matched letter by letter: \
+                     give the part before it, such as \"/api\"",
+                    quote(prefix)
+                )));
+            }
             if !seen.insert(prefix.trim_end_matches('/')) {
                 return Err(Invalid(format!("two routes have the prefix {}", quote(prefix))));
             }
@@ -234,6 +244,17 @@ fn validate_header(setting: &str, name: &str) -> Result<(), Invalid> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_prefix_is_no_pattern() {
+        let check = |prefix: &str| {
+            let mut revision = Revision::of(Digest::of(b""));
+            revision.routes[0].prefix = prefix.into();
+            revision.validate().is_ok()
+        };
+        assert_eq!(["/api/...", "/api/*", "/api/:id/x", "/**"].map(check), [false; 4]);
+        assert_eq!(["/", "/v1/files:copy", "/a...b"].map(check), [true; 3]);
+    }
 
     #[test]
     fn a_setting_cannot_name_a_header_that_the_node_removes() {

@@ -21,6 +21,8 @@ use torpor_model::{Digest, Invalid, Size};
 
 pub use self::login::LOGIN_VARIABLE;
 use self::login::{Login, is_same_host};
+use url::Url;
+
 use crate::client::{Address, escape, exchange};
 use crate::exit::Exit;
 use crate::output;
@@ -147,10 +149,8 @@ impl Registry<'_> {
             let Some(location) = location.filter(|_| answer.status().is_redirection()) else {
                 break;
             };
-            let mut next = location.to_str()?.parse::<Uri>()?.into_parts();
-            next.scheme = next.scheme.or(url.scheme().cloned());
-            next.authority = next.authority.or(url.authority().cloned());
-            url = Uri::from_parts(next).context("the registry redirects to no URL")?;
+            let next = Url::parse(&url.to_string())?.join(location.to_str()?);
+            url = next.context("the registry redirects to no URL")?.as_str().parse()?;
             own = own.filter(|_| url.authority().is_some_and(|it| is_same_host(it, host)));
             answer = self.ask(&url, own, wait).await?;
         }
@@ -173,7 +173,8 @@ impl Registry<'_> {
             return Ok(basic_for(host).map(String::from));
         }
         let fields = rest.split(',').filter_map(|field| field.trim().split_once('='));
-        let fields: BTreeMap<_, _> = fields.map(|(key, it)| (key, it.trim_matches('"'))).collect();
+        let fields: BTreeMap<_, _> =
+            fields.map(|(key, it)| (key.to_ascii_lowercase(), it.trim_matches('"'))).collect();
         let realm = fields.get("realm").context("the registry names no token service")?;
         let scope = escape(&format!("repository:{}:pull", self.reference.repository));
         let service = escape(fields.get("service").unwrap_or(&""));
@@ -183,7 +184,8 @@ impl Registry<'_> {
         let basic = url.authority().and_then(basic_for);
         let body = self.accept(self.ask(&url, basic, MANIFEST_TIMEOUT).await?)?;
         let grant = serde_json::from_slice::<Grant>(&body).ok();
-        let token = grant.and_then(|grant| grant.token.or(grant.access_token));
+        let token =
+            grant.and_then(|grant| grant.token.filter(|it| !it.is_empty()).or(grant.access_token));
         Ok(Some(format!("Bearer {}", token.context("the token service gave no token")?)))
     }
 

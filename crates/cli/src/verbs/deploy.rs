@@ -34,7 +34,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { project, build, name, canary, secrets, guard } = arguments;
     if build {
-        builds::run(&Manifest::read(&project.manifest()?)?.builds).await?;
+        builds::run_without(&Manifest::read(&project.manifest()?)?.builds, &secrets).await?;
     }
     let path = project.path.as_deref().and_then(|path| path.to_str());
     let mut package = match path.filter(|path| path.starts_with(oci::SCHEME)) {

@@ -225,3 +225,11 @@ fn completions_know_the_verbs_and_their_flags() {
     }
     folder.cli(&["completions", "nope"]).fails(2, "bash");
 }
+
+#[test]
+fn a_build_is_not_shown_the_secrets_of_its_deploy() {
+    let folder = Cluster::unfounded(0);
+    folder.manifest("a", HELLO, "[build]\ncommand = 'echo \"key=$KEY.\"; false'");
+    let mut deploy = folder.command(&["deploy", "--build", "--secret", "KEY"]);
+    run(deploy.env("KEY", "hush")).fails(1, "key=.");
+}

@@ -75,6 +75,25 @@ fn pull(cluster: &Cluster, reference: &str, logins: &str) -> Ran {
 }
 
 #[test]
+fn relative_redirects_and_other_spellings_of_a_challenge_are_followed() {
+    let registry = serve(|own, target, authorization| {
+        let bare = |status: &str| (status.to_string(), Vec::new());
+        match (target.split('?').next().unwrap(), authorization) {
+            ("/token", _) => ("200 OK".into(), br#"{"token":"","access_token":"t"}"#.into()),
+            (_, None) => {
+                bare(&format!("401 No\r\nwww-authenticate: Bearer Realm=\"http://{own}/token\""))
+            }
+            ("/v2/a/manifests/latest", Some("Bearer t")) => bare("307 Moved\r\nlocation: ../moved"),
+            ("/v2/a/moved", _) => bare(&format!("307 Moved\r\nlocation: //{own}/last")),
+            ("/last", _) => ("200 OK".into(), br#"{"layers":[]}"#.into()),
+            _ => bare("404 Not Found"),
+        }
+    });
+    pull(&Cluster::unfounded(0), &format!("oci://{registry}/a"), "")
+        .fails(1, "0 WebAssembly layers");
+}
+
+#[test]
 fn a_reference_is_resolved_to_a_digest_and_checked_against_it() {
     let (cluster, (registry, resolved)) = (Cluster::start(1), registry());
     let deploy = |version: &str, login: &str| {
