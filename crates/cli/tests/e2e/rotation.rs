@@ -209,3 +209,30 @@ fn up_reopens_a_cluster_whose_new_token_only_some_nodes_have_taken() {
     cluster.down();
     cluster.up(&[]);
 }
+
+#[test]
+fn secrets_from_before_a_rotation_change_nothing() {
+    let cluster = Cluster::start(1);
+    fs::create_dir(cluster.path("safe")).unwrap();
+    for file in ["ca.key", "founded.json", "operator.token"] {
+        fs::copy(cluster.path(".torpor").join(file), cluster.path("safe").join(file)).unwrap();
+    }
+    cluster.cli(&["cluster", "rotate", "certificates"]).ok();
+    for command in [["cluster", "rotate", "certificates"], ["node", "invite", "n2=127.0.0.2"]] {
+        let ran = cluster.cli(&[&command[..], &["--secrets", "safe"]].concat());
+        ran.fails(1, "a copy from before a rotation");
+    }
+    list_over_tls(&cluster, 0, ".torpor/ca.pem").ok();
+}
+
+#[test]
+fn credentials_that_are_put_back_bring_no_old_token_back_with_no_peer_to_ask() {
+    let mut cluster = Cluster::start(1);
+    let put_back = copy_credentials(&cluster, "n1");
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    cluster.kill(0);
+    put_back();
+    cluster.restart(0);
+    assert_eq!(first_status(&cluster, 0, &cluster.file.token), 401);
+    cluster.cli(&["cluster", "status"]).ok();
+}

@@ -19,7 +19,7 @@ use super::config::NodeConfig;
 use super::credentials::{self, Authority, Charter, read_file};
 use super::founding::{AUTHORITY_KEY_FILE, CHARTER_FILE};
 use super::operator::Origin;
-use super::rotation::{hold_back_rotations, settled_authority};
+use super::rotation::{Holder, hold_back_rotations, settled_authority};
 use super::secret_key;
 use super::staging::Staging;
 use crate::durable::{create_folder, write_durably};
@@ -54,6 +54,16 @@ impl Inviter {
 
     pub fn cluster_id(&self) -> &Name {
         &self.charter.cluster_id
+    }
+
+    /// Fails unless that member would take a certificate from these secrets.
+    pub fn check(&self, holder: &Holder) -> anyhow::Result<()> {
+        // Another cluster refuses the admission itself.
+        if holder.cluster == self.charter.cluster_id {
+            holder.heeds(&[&self.authority])
+        } else {
+            Ok(())
+        }
     }
 
     /// The token with which an admitted member makes its folder.

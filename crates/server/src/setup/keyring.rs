@@ -7,7 +7,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -33,6 +33,8 @@ use super::rotation::{Holder, Replacement, SignedUpdate, Update};
 use crate::driver::Inputs;
 use crate::durable::write_durably;
 
+/// In the data folder. It is checked like a peer's record, so one that is lost or damaged does no harm.
+const RECORD_FILE: &str = "operator-token-1.json";
 const UNPOISONED: &str = "a panic ends the process";
 /// How long after its start a node waits to hear a peer's record of the operator's token. Peers dial
 /// it again within 2 s, even in the largest cluster.
@@ -43,6 +45,7 @@ pub(crate) struct Keyring {
     name: Name,
     node: NodeId,
     dir: PathBuf,
+    record_path: OnceLock<PathBuf>,
     current: watch::Sender<Arc<Keys>>,
     /// Whether a peer has told its record of the operator's token.
     compared: watch::Sender<bool>,
@@ -61,6 +64,7 @@ pub(crate) struct Keys {
     shown: Arc<CertifiedKey>,
     /// Of the authorities and of what is shown.
     certificates: Digest,
+    authorities: String,
 }
 
 #[derive(Clone)]
@@ -95,6 +99,7 @@ impl Keyring {
             name: name.clone(),
             node,
             dir: dir.into(),
+            record_path: OnceLock::new(),
             current: watch::Sender::new(Arc::new(keys)),
             compared: watch::Sender::new(false),
             loaded: Instant::now(),
@@ -113,14 +118,36 @@ impl Keyring {
 
     pub fn holder(&self) -> Holder {
         let keys = self.keys();
-        let token_serial = keys.operator.serial().unwrap_or_default();
-        let (cluster, name) = (self.cluster.clone(), self.name.clone());
         Holder {
-            cluster,
-            name,
+            cluster: self.cluster.clone(),
+            name: self.name.clone(),
             number: self.node.0,
-            token_serial,
+            token_serial: keys.operator.serial().unwrap_or_default(),
             certificates: Some(keys.certificates),
+            authorities: keys.authorities.clone(),
+        }
+    }
+
+    /// Keeps a copy of the token's record in `data` from now on, and takes the one there if it is newer.
+    /// So credentials that are put back bring no old token back, even on a node that reaches no peer.
+    pub fn keep_record_in(&self, data: &Path) {
+        let path = self.record_path.get_or_init(|| data.join(RECORD_FILE));
+        let mut stored = self.stored.lock().expect(UNPOISONED);
+        let copy = read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?));
+        // A node that was made from a join token takes any record, and so only a peer's.
+        match copy.ok().filter(|_| stored.charter.operator().serial().is_some()) {
+            Some(copy) => self.take_if_newer(copy, &mut stored),
+            None => self.copy_record(&stored),
+        }
+    }
+
+    fn copy_record(&self, stored: &Stored) {
+        let record = stored.charter.operator();
+        let Some(path) = self.record_path.get().filter(|_| record.serial() > Some(0)) else {
+            return;
+        };
+        if let Err(error) = write_durably(path, &serde_json::to_vec(&record).expect("it encodes")) {
+            tracing::warn!(event = "TokenUncopied", cause = %error, "only the credentials have it");
         }
     }
 
@@ -146,9 +173,13 @@ impl Keyring {
 
     /// Takes a peer's record of the operator's token, if that is newer. Waits for the disk.
     pub fn learn(&self, told: OperatorToken) {
-        let mut stored = self.stored.lock().expect(UNPOISONED);
-        let own = stored.charter.operator().serial();
         let is_record = told.serial().is_some();
+        self.take_if_newer(told, &mut self.stored.lock().expect(UNPOISONED));
+        self.compared.send_modify(|compared| *compared |= is_record);
+    }
+
+    fn take_if_newer(&self, told: OperatorToken, stored: &mut Stored) {
+        let own = stored.charter.operator().serial();
         let vouched = match &told.origin {
             _ if told.serial() <= own => None,
             // The authority that signed it may have been replaced since.
@@ -161,12 +192,12 @@ impl Keyring {
         if let Some(token) = vouched {
             stored.charter.set_operator(token);
             self.current.send_replace(stored.keys().expect("only the token is new").into());
-            tracing::info!(event = "TokenLearned", "took the operator's token from a peer");
+            tracing::info!(event = "TokenLearned", "took a newer record of the operator's token");
             if let Err(error) = stored.charter.write(&self.dir.join(CHARTER_FILE)) {
                 tracing::warn!(event = "TokenUnsaved", cause = %error, "must learn it at each start");
             }
+            self.copy_record(stored);
         }
-        self.compared.send_modify(|compared| *compared |= is_record);
     }
 
     /// Waits for the disk.
@@ -178,13 +209,15 @@ impl Keyring {
         let (mut next, dir) = (stored.clone(), &self.dir);
         let mut check = || {
             let Update { holder, replacement } = serde_json::from_str(&signed.update)?;
-            let (Holder { token_serial, certificates, .. }, own) = (holder.clone(), self.holder());
-            let is_own = holder == Holder { token_serial, certificates, ..own.clone() };
+            let own = self.holder();
+            let is_own = (&holder.cluster, &holder.name, holder.number)
+                == (&own.cluster, &own.name, own.number);
             ensure!(is_own, "it is for {}", holder.name);
             let (file, bytes) = next.replace(replacement, signed)?;
             ensure!(next.is_of(self.node)?, "the certificate is another member's");
             let keys = next.keys()?;
-            let is_timely = [certificates, Some(keys.certificates)].contains(&own.certificates);
+            let is_timely =
+                [holder.certificates, Some(keys.certificates)].contains(&own.certificates);
             ensure!(is_timely, "it is for credentials that have been replaced since");
             // Peers trust what this node does, so steps out of order would cut it off.
             keys.trust(&next.certificate()?).context("it would not trust its own certificate")?;
@@ -199,6 +232,9 @@ impl Keyring {
         })?;
         if file == CERTIFICATE_FILE {
             let _unused_if_it_stays = std::fs::remove_file(dir.join(KEY_FILE));
+        }
+        if file == CHARTER_FILE {
+            self.copy_record(&next);
         }
         *stored = next;
         self.current.send_replace(keys.into());
@@ -232,6 +268,12 @@ pub(crate) fn is_signed_by(certificate: &CertificateDer, message: &[u8], signatu
         .is_ok_and(|key| algorithms.any(|it| key.verify_signature(*it, message, signature).is_ok()))
 }
 
+/// `authorities` are certificates in PEM.
+pub(super) fn is_signed_by_any(authorities: &[u8], message: &[u8], signature: &[u8]) -> bool {
+    let mut authorities = CertificateDer::pem_slice_iter(authorities).flatten();
+    authorities.any(|authority| is_signed_by(&authority, message, signature))
+}
+
 impl Stored {
     /// Returns the file that holds the change, and its content.
     fn replace(
@@ -262,10 +304,8 @@ impl Stored {
 
     fn vouches_for(&self, SignedUpdate { update, signatures }: &SignedUpdate) -> bool {
         // One by the authority that goes, and one by the authority that comes.
-        signatures.iter().take(2).flat_map(hex::decode).any(|signature| {
-            let mut authorities = CertificateDer::pem_slice_iter(&self.authorities).flatten();
-            authorities.any(|authority| is_signed_by(&authority, update.as_bytes(), &signature))
-        })
+        let mut signatures = signatures.iter().take(2).flat_map(hex::decode);
+        signatures.any(|it| is_signed_by_any(&self.authorities, update.as_bytes(), &it))
     }
 
     fn certificate(&self) -> anyhow::Result<CertificateDer<'static>> {
@@ -290,8 +330,17 @@ impl Stored {
             CertifiedKey::from_der(vec![self.certificate()?], key.clone_key(), &provider())?;
         let (roots, operator) = (Arc::new(self.roots()?), self.charter.operator());
         let (acceptor, connector) = mutual_tls(roots.clone(), self.certificate()?, key)?;
+        let authorities = String::from_utf8_lossy(&self.authorities).into();
         let certificates = Digest::of_parts(&[&self.authorities, &self.certificate()?]);
-        Ok(Keys { acceptor, connector, operator, roots, shown: shown.into(), certificates })
+        Ok(Keys {
+            acceptor,
+            connector,
+            operator,
+            roots,
+            shown: shown.into(),
+            certificates,
+            authorities,
+        })
     }
 }
 

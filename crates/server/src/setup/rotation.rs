@@ -15,6 +15,7 @@ use torpor_model::{Digest, Name};
 
 use super::credentials::{Authority, Charter, read_file};
 use super::founding::{AUTHORITY_KEY_FILE, CHARTER_FILE, TOKEN_FILE};
+use super::keyring::is_signed_by_any;
 use super::token;
 use crate::durable::{sync_folder, write_durably};
 
@@ -32,6 +33,24 @@ pub struct Holder {
     /// Of its authorities and its certificate. An update of those is only for the ones that it names,
     /// so a late one cannot undo a later step.
     pub certificates: Option<Digest>,
+    /// The certificates of the authorities that it trusts, in PEM. An update leaves them out.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub authorities: String,
+}
+
+impl Holder {
+    /// Fails if the secrets of all `signers` are a copy from before a rotation, or another cluster's.
+    pub(super) fn heeds(&self, signers: &[&Authority]) -> anyhow::Result<()> {
+        const MESSAGE: &[u8] = b"whose authority is this?";
+        let signatures =
+            signers.iter().map(|it| it.sign(MESSAGE)).collect::<Result<Vec<_>, _>>()?;
+        ensure!(
+            signatures.iter().any(|it| is_signed_by_any(self.authorities.as_bytes(), MESSAGE, it)),
+            "{} does not trust the authority of these secrets: are they a copy from before a rotation?",
+            self.name
+        );
+        Ok(())
+    }
 }
 
 /// The body of that `PUT`.
@@ -178,8 +197,11 @@ impl Rotation {
         self.new.pem()
     }
 
-    pub fn cluster_id(&self) -> &Name {
-        &self.charter.cluster_id
+    /// Whether this rotation is for that member, as far as can be told before anything changes.
+    pub fn check(&self, holder: &Holder) -> anyhow::Result<()> {
+        let is_ours = holder.cluster == self.charter.cluster_id;
+        ensure!(is_ours, "the secrets are of another cluster than {}", holder.name);
+        holder.heeds(&[&self.old, &self.new])
     }
 
     pub fn begin(&self) -> anyhow::Result<()> {
@@ -198,7 +220,8 @@ impl Rotation {
             Step::TrustNew => Replacement::Authorities(self.new_authority()),
             Step::TakeToken => Replacement::OperatorToken(token::digest(self.secret.trim())),
         };
-        let update = serde_json::to_string(&Update { holder: holder.clone(), replacement })?;
+        let holder = Holder { authorities: String::new(), ..holder.clone() };
+        let update = serde_json::to_string(&Update { holder, replacement })?;
         let sign = |authority: &Authority| authority.sign(update.as_bytes()).map(hex::encode);
         Ok(SignedUpdate { signatures: vec![sign(&self.old)?, sign(&self.new)?], update })
     }

@@ -59,7 +59,7 @@ pub async fn run(
     };
     let rotation = Rotation::open(&secrets.dir(settings)?, rotated)?;
     let nodes = Nodes { path: &path, file, next_token: rotation.new_token() };
-    let mut members = nodes.roll_call(rotation.cluster_id()).await?;
+    let mut members = nodes.roll_call(&rotation).await?;
 
     let authority = path.with_file_name(AUTHORITY_FILE_NAME);
     rotation.begin()?;
@@ -69,8 +69,7 @@ pub async fn run(
     }
     for (taken, step) in rotated.steps().iter().enumerate() {
         if taken > 0 {
-            let earlier =
-                std::mem::replace(&mut members, nodes.roll_call(rotation.cluster_id()).await?);
+            let earlier = std::mem::replace(&mut members, nodes.roll_call(&rotation).await?);
             let is_known = |holder: &Holder| earlier.iter().any(|it| it.name == holder.name);
             ensure!(members.iter().all(is_known), "a member has joined meanwhile");
         }
@@ -111,12 +110,12 @@ pub async fn run(
 }
 
 impl Nodes<'_> {
-    async fn roll_call(&self, cluster: &Name) -> anyhow::Result<Vec<Holder>> {
+    async fn roll_call(&self, rotation: &Rotation) -> anyhow::Result<Vec<Holder>> {
         let mut holders = Vec::new();
         for name in self.members().await? {
             let get = async |node: Client| node.get::<Holder>(CREDENTIALS.into()).await;
             let holder = self.ask(name.as_str(), get).await.with_context(|| missing(&name))?;
-            ensure!(holder.cluster == *cluster, "the secrets are of another cluster than {name}");
+            rotation.check(&holder)?;
             ensure!(holder.name == name, "{} answers at the address of {name}", holder.name);
             holders.push(holder);
         }

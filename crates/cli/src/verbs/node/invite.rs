@@ -32,6 +32,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let config = founder.config(&domain, sizing.cores, sizing.cells);
     config.validate().map_err(|error| Exit::Usage.because(format_args!("{error:#}")))?;
 
+    inviter.check(&client.get("/v1/node/credentials".into()).await?)?;
     let name = &founder.name;
     let (cluster, zone, peer) = (inviter.cluster_id().clone(), founder.zone, founder.peer);
     let body = JoinBody { cluster, zone, peer };

@@ -39,6 +39,10 @@ pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result
     let others = settings.client_beside(&node)?;
     client.remove_member(&node).await?;
     settings.edit_cluster_file(|nodes| nodes.retain(|it| it.name != node.as_str()))?;
+    output::progress(format_args!(
+        "Clients that have only ca.pem go on trusting the certificate of {node}. \
+         Destroy its credentials, or run `torpor cluster rotate certificates` afterwards."
+    ));
     if no_wait {
         return report(&node, "leaving", settings);
     }
