@@ -100,6 +100,13 @@ pub struct KeyedRequest {
     headers: Headers,
 }
 
+impl Fingerprint {
+    /// Whether a repeat can be told from a stranger's request only with the key of secrets.
+    pub fn needs_key(&self) -> bool {
+        self.credentials.as_ref().is_some_and(|it| it.hash != [0; 16])
+    }
+}
+
 impl KeyedRequest {
     pub fn new(service: ServiceId, key: CallKey, request: &Request) -> KeyedRequest {
         let mut parts = vec![request.method.as_bytes(), request.target.as_bytes(), &request.body];

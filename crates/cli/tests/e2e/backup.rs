@@ -26,8 +26,9 @@ fn retire(cluster: &mut Cluster) {
 const RESTORE: [&str; 9] =
     ["cluster", "restore", "saved", "--data", ".torpor", "--port", "0", "--cores", "1"];
 
+/// Leaves all as it was, whichever version made the backup.
 pub fn restore(cluster: &Cluster, flags: &[&str]) -> crate::harness::Ran {
-    cluster.cli(&[&RESTORE, flags].concat())
+    cluster.cli(&[&RESTORE[..], &["--keep-tokens", "--keys-may-repeat"], flags].concat())
 }
 
 /// Its ticks come every second, and would be fired however late.
@@ -417,4 +418,34 @@ fn a_restore_that_is_broken_off_leaves_nothing_for_good_and_no_empty_cluster() {
     begin(&out).stop(Signal::KILL);
     cluster.cli(&[&["cluster", "init"], &out[..]].concat()).ok();
     assert_eq!(names(), ["here"]);
+}
+
+#[test]
+fn a_restore_suspends_tokens_and_wants_the_key_that_outcomes_need() {
+    let mut cluster = Cluster::start(1);
+    let token = cluster.cli(&["tenant", "token", "--json"]).json();
+    cluster.deploy_hello("hi");
+    let call = |cluster: &Cluster| cluster.call(0, "hello", "/").key("k").token("ann").send();
+    call(&cluster).text();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    cluster.cli(&["cluster", "init", "--out", "other", "a=127.0.0.1"]).ok();
+    let restore = |flags: &[&str]| cluster.cli(&[&RESTORE, flags].concat());
+    restore(&[]).fails(2, "some outcomes are replayed only with the key");
+    restore(&["--key", "other/operator.secrets"]).fails(1, "another cluster's key");
+    assert!(restore(&["--key", "old", "--nodes", "1"]).ok().contains("are suspended"));
+    cluster.up(&[]);
+    assert!(call(&cluster).replayed());
+    let list = cluster.anonymous(0, "/v1/tenants/default/services");
+    let list = list.token(token["token"].as_str().unwrap());
+    list.send().problem(401, "unauthorized");
+    cluster.cli(&["tenant", "reinstate", token["id"].as_str().unwrap()]).ok();
+    list.send().json(200);
+
+    // The version lies outside the checksum.
+    let manifest = fs::read_to_string(cluster.path("saved/backup.json")).unwrap();
+    let manifest = manifest.replace("\"version\": 3", "\"version\": 1");
+    fs::write(cluster.path("saved/backup.json"), manifest).unwrap();
+    let old = ["cluster", "restore", "saved", "--key", "old", "a=127.0.0.1"];
+    cluster.cli(&old).fails(2, "--keys-may-repeat");
 }

@@ -159,6 +159,11 @@ impl Row {
         Some((unsettled::hash_in(&self.key)?, component))
     }
 
+    /// The record of a call's key that it is, if any.
+    pub fn call(&self) -> Option<super::CallRecord> {
+        self.key.starts_with(&[Space::Call as u8]).then(|| rows::decode(&self.value).ok())?
+    }
+
     /// The generation that it is, if any.
     pub fn generation(&self) -> Option<(ServiceId, Arc<GenerationRecord>)> {
         let names = self.key.strip_prefix(&[Space::Generation as u8])?.get(size_of::<Hash>()..)?;

@@ -18,12 +18,12 @@ use torpor_core::backup::Part;
 use torpor_core::map::Era;
 use torpor_model::{Digest, Name};
 
-pub use self::plant::{Contents, KeyFit, Restoring, Revived};
+pub use self::plant::{Contents, KeyFit, Restoring, TenantToken};
 pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
 pub use self::take::{Made, back_up};
 use crate::durable::write_durably;
 
-/// Of the folder. In version 1, no rows amend the ledger. Up to version 2, it has no era.
+/// Of the folder. In version 1, no rows amend the ledger. Up to version 2, it has no era and no key.
 const VERSION: u8 = 3;
 const MANIFEST_FILE: &str = "backup.json";
 const ROWS_PREFIX: &str = "rows-";
@@ -43,6 +43,12 @@ pub struct Manifest {
     /// It rises with each recovery of the cluster.
     #[serde(skip_serializing_if = "Option::is_none")]
     era: Option<Era>,
+    /// The check value of the cluster's key of secrets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<Digest>,
+    /// It is stored beside the manifest.
+    #[serde(skip)]
+    version: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,10 +97,15 @@ impl Manifest {
             (1..=u64::from(VERSION)).contains(&version),
             "it has version {version}, and this build reads 1 to {VERSION}"
         );
-        let Sealed { checksum, backup, .. } =
+        let Sealed { checksum, backup, version } =
             serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(checksum == backup.checksum(), damaged());
-        Ok(Some(backup))
+        Ok(Some(Manifest { version, ..backup }))
+    }
+
+    /// Whether it knows which keys were under way while it was made.
+    pub fn fits_keys_to_writes(&self) -> bool {
+        self.version > 1
     }
 
     /// Whether the cluster may have lost something that `earlier` holds. That is then its only copy.

@@ -36,6 +36,8 @@ pub struct Restoring {
     pub(crate) key_file: Option<Vec<u8>>,
     /// When it was opened. All replicas must be given the same time.
     unix_ms: u64,
+    /// Whether a restore leaves tenants' tokens good, and does not suspend them.
+    pub keeps_tokens: bool,
     interrupted: AtomicBool,
     _lock: File,
 }
@@ -44,12 +46,12 @@ pub struct Restoring {
 pub struct Contents {
     pub tally: Tally,
     pub fit: KeyFit,
-    pub tokens: Vec<Revived>,
+    pub tokens: Vec<TenantToken>,
 }
 
-/// A token that is good in the restored cluster, even if it was revoked after the backup.
+/// A token that was good at the time of the backup. It may have been revoked since.
 #[derive(Serialize)]
-pub struct Revived {
+pub struct TenantToken {
     pub tenant: Name,
     #[serde(flatten)]
     pub token: TokenSummary,
@@ -61,10 +63,15 @@ pub struct KeyFit {
     pub opens_some: bool,
     /// A service with a secret that stays shut, if only in its history.
     pub locked: Option<ServiceId>,
+    /// Whether it is the one that the cluster had. None without a key, or if the backup does not say.
+    pub is_the_clusters: Option<bool>,
+    /// Whether any outcome is replayed only with the cluster's key.
+    pub guards_outcomes: bool,
 }
 
 impl KeyFit {
     fn add(&mut self, row: &Row, key: Option<&SecretKey>) {
+        self.guards_outcomes |= row.call().is_some_and(|call| call.request.needs_key());
         let Some((service, record)) = row.generation() else { return };
         let revisions = record.release.iter().flat_map(|release| release.revisions());
         for opens in revisions.flat_map(|revision| revision.secrets.fits(key, &service)) {
@@ -87,8 +94,17 @@ impl Restoring {
                 format!("it has no {MANIFEST_FILE}, so no backup was ever finished there")
             })?;
             let code = Reader::new(manifest.code_dir(dir));
-            let (dir, interrupted) = (dir.into(), false.into());
-            anyhow::Ok(Restoring { dir, manifest, code, key_file, unix_ms, interrupted, _lock })
+            let (dir, keeps_tokens, interrupted) = (dir.into(), false, false.into());
+            anyhow::Ok(Restoring {
+                dir,
+                manifest,
+                code,
+                key_file,
+                unix_ms,
+                keeps_tokens,
+                interrupted,
+                _lock,
+            })
         };
         open().with_context(|| format!("cannot read a backup in {}", dir.display()))
     }
@@ -130,6 +146,8 @@ impl Restoring {
     pub fn check(&self, with_code: bool) -> anyhow::Result<Contents> {
         let key: Option<SecretKey> = self.key_file.as_deref().map(secret_key::parse).transpose()?;
         let Contents { mut tally, mut fit, mut tokens } = Contents::default();
+        let given = key.as_ref().map(secret_key::check_value);
+        fit.is_the_clusters = given.zip(self.manifest.key).map(|(given, own)| given == own);
         let mut shared = BTreeSet::new();
         for shard in 0..self.manifest.shards.len() {
             tally.shards += 1;
@@ -138,7 +156,7 @@ impl Restoring {
                 tally.rows += 1;
                 fit.add(&row, key.as_ref());
                 let good = row.token().filter(|(_, token)| !token.suspended);
-                tokens.extend(good.map(|(tenant, token)| Revived { tenant, token }));
+                tokens.extend(good.map(|(tenant, token)| TenantToken { tenant, token }));
                 tally.components += u64::from(row.code().is_some());
                 if let Some((_, component)) = row.code().filter(|_| with_code) {
                     shared.extend(&self.record(component)?.header().needs);
@@ -161,7 +179,7 @@ impl Restoring {
         files.open()?;
         for group in map.groups_of(node).filter(|group| !group.is_root()) {
             self.plant((store, &files), group, map.range(group), |part| {
-                part.restore(self.unix_ms)
+                part.restore(self.unix_ms, !self.keeps_tokens)
             })?;
         }
         Ok(())

@@ -32,6 +32,7 @@ pub(crate) struct RowsAnswer {
     pub engine: u64,
     pub page: Page,
     pub era: Era,
+    pub key: Option<Digest>,
 }
 
 /// Gets the first of `names` and a few more, end to end, from a replica of the shard with `hash`.
@@ -83,7 +84,7 @@ pub async fn back_up(
     let walk = Walk::new(u64::from_le_bytes(token::random()), Default::default());
     let id = walk.cursor().expect("it has not begun").backup;
     // Before the folder is touched, so that a wrong token or address leaves nothing behind.
-    let RowsAnswer { cluster, domain, engine, page, era } = ask_rows(&walk, &post).await?;
+    let RowsAnswer { cluster, domain, engine, page, era, key } = ask_rows(&walk, &post).await?;
     let mut reading = Reading { walk, era };
     let mut manifest = Manifest {
         cluster,
@@ -93,6 +94,8 @@ pub async fn back_up(
         engine,
         shards: Vec::new(),
         era: Some(era),
+        key,
+        version: super::VERSION,
     };
     let (_lock, earlier) = prepare(dir, &manifest)?;
     let packs = Packs::open(&manifest.code_dir(dir), Options::new(engine))?;

@@ -67,6 +67,11 @@ pub fn file_from(path: &Path) -> anyhow::Result<Vec<u8>> {
     })
 }
 
+/// Tells this key from any other, and nothing else about it.
+pub(crate) fn check_value(key: &SecretKey) -> Digest {
+    Digest::of_parts(&[b"torpor-secrets-check", &key.0])
+}
+
 /// None for credentials from before there were secrets.
 pub(crate) fn load(folder: &Path) -> anyhow::Result<Option<SecretKey>> {
     let path = folder.join(FILE_NAME);

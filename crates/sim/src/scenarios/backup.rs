@@ -138,7 +138,7 @@ impl Backup {
                 (new.machines[node].disk.clone(), store_options(node, new.dice.any()));
             let store = Store::found(Arc::new(disk), &options, &new.map).expect("it is new").store;
             for group in new.map.groups_of(node).filter(|group| !group.is_root()) {
-                self.plant(new, (node, &store), group, |part| part.restore(operator_ms));
+                self.plant(new, (node, &store), group, |part| part.restore(operator_ms, false));
             }
             drop(store);
             new.cut_power(node, ms(10));

@@ -1,15 +1,15 @@
 //! `torpor cluster restore`: a founding, as by `cluster init` or `up`, whose stores start from a backup.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
-use torpor_server::backup::{Contents, KeyFit, Restoring, Revived};
+use torpor_server::backup::{Contents, KeyFit, Restoring, TenantToken};
 
 use super::backup::counts;
 use super::{Listening, Member, init};
-use crate::exit::{self, Exit};
+use crate::exit::{self, Exit, Stop};
 use crate::local::{Folder, Shape, Sizing};
 use crate::output;
 use crate::settings::Settings;
@@ -37,9 +37,16 @@ pub struct Arguments {
     /// The old cluster's ca.key or secrets.key, or the folder that has one
     #[arg(long, value_name = "PATH")]
     key: Option<PathBuf>,
-    /// Go on without that key. A service with secrets refuses calls until they are set again
+    /// Go on without that key. A service with secrets refuses calls until they are set again, and
+    /// no outcome of a call with credentials is replayed
     #[arg(long, conflicts_with = "key")]
     key_is_lost: bool,
+    /// Do not suspend tenants' tokens, even though any of them may have been revoked since the backup
+    #[arg(long)]
+    keep_tokens: bool,
+    /// Take a backup of version 0.3.0, in which a key that was under way may not fit its writes
+    #[arg(long)]
+    keys_may_repeat: bool,
     #[command(flatten)]
     listening: Listening,
     /// Services answer at <service>.<tenant>.DOMAIN [default: the old cluster's]
@@ -52,23 +59,22 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { backup, members, out, data, nodes, check, key, listening, sizing, .. } =
         arguments;
-    let restoring = Arc::new(Restoring::open(&backup, key.as_deref())?);
-    let Contents { tally, fit: KeyFit { opens_some, locked }, tokens } = restoring.check(check)?;
-    match (locked, &key) {
-        (Some(service), Some(key)) if opens_some => output::progress(format_args!(
-            "Some generations of {service}, and maybe of others, have secrets that {} does not open. \
-             They refuse calls until those are set again.",
-            key.display()
-        )),
-        (Some(service), Some(key)) => {
-            bail!("{} does not open the secrets of {service}", key.display())
+    let mut restoring = Restoring::open(&backup, key.as_deref())?;
+    restoring.keeps_tokens = arguments.keep_tokens;
+    let restoring = Arc::new(restoring);
+    let Contents { tally, fit, mut tokens } = restoring.check(check)?;
+    match &key {
+        Some(key) => judge_key(key, fit)?,
+        None if check || arguments.key_is_lost => {}
+        None => do_without_key(fit)?,
+    }
+    if !restoring.manifest.fits_keys_to_writes() {
+        let risk = "version 0.3.0 made this backup, and did not note which keys were under way: \
+            one of those may run twice, or replay a success without its writes";
+        if !check && !arguments.keys_may_repeat {
+            bail!(Exit::Usage.because(format_args!("{risk}. Accept that with --keys-may-repeat")));
         }
-        (Some(service), None) if !check && !arguments.key_is_lost => {
-            bail!(Exit::Usage.because(format_args!(
-                "{service} has secrets: give the old cluster's ca.key or secrets.key with --key"
-            )))
-        }
-        _ => {}
+        output::progress(format_args!("warning: {risk}"));
     }
     let started_unix_ms = restoring.manifest.started_unix_ms;
     let holds = format!("{}, as of {}", counts(tally), output::time(started_unix_ms));
@@ -100,6 +106,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         Ok((serde_json::json!({"data": data}), text))
     };
     let (mut value, text) = interruptible(&restoring, found).await?;
+    tokens.iter_mut().for_each(|it| it.token.suspended = !arguments.keep_tokens);
     value["tokens"] = serde_json::json!(tokens);
     output::result(settings, &value, format_args!("{}{text}", describe(&tokens)))
 }
@@ -121,16 +128,46 @@ async fn interruptible<T: Send + 'static>(
     }
 }
 
-fn describe(tokens: &[Revived]) -> String {
-    if tokens.is_empty() {
-        return String::new();
+fn judge_key(key: &Path, fit: KeyFit) -> anyhow::Result<()> {
+    let key = key.display();
+    let fits = fit.opens_some || fit.is_the_clusters == Some(true);
+    match fit.locked {
+        Some(service) if fits => output::progress(format_args!(
+            "Some generations of {service}, and maybe of others, have secrets that {key} does not open. \
+             They refuse calls until those are set again."
+        )),
+        Some(service) => bail!("{key} does not open the secrets of {service}"),
+        None => ensure!(fits || fit.is_the_clusters.is_none(), "{key} is another cluster's key"),
     }
-    let rows = tokens.iter().map(|Revived { tenant, token }| {
+    Ok(())
+}
+
+fn do_without_key(fit: KeyFit) -> Result<(), Stop> {
+    let need = match fit.locked {
+        Some(service) => format!("{service} has secrets"),
+        None if fit.guards_outcomes => {
+            "some outcomes are replayed only with the key of secrets".into()
+        }
+        None => return Ok(()),
+    };
+    let advice = "give the old cluster's secrets.key or ca.key with --key, or else --key-is-lost";
+    Err(Exit::Usage.because(format_args!("{need}: {advice}")))
+}
+
+fn describe(tokens: &[TenantToken]) -> String {
+    let advice = match tokens.first() {
+        None => return String::new(),
+        Some(first) if first.token.suspended => {
+            "These tokens are suspended, as any may have been revoked after the backup. \
+             Make the others good again with `torpor tenant reinstate TENANT ID`."
+        }
+        Some(_) => {
+            "These tokens are good again, even if they were revoked after the backup. \
+             Revoke those with `torpor tenant revoke TENANT ID`."
+        }
+    };
+    let rows = tokens.iter().map(|TenantToken { tenant, token }| {
         [tenant.to_string(), token.id.to_string(), token.label.clone()]
     });
-    format!(
-        "These tokens are good again, even if they were revoked after the backup. \
-         Revoke those with `torpor tenant revoke TENANT ID`.\n{}\n\n",
-        output::table(["TENANT", "ID", "LABEL"], rows)
-    )
+    format!("{advice}\n{}\n\n", output::table(["TENANT", "ID", "LABEL"], rows))
 }

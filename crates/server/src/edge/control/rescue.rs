@@ -10,6 +10,7 @@ use super::{ControlEdge, parse, render, unix_ms};
 use crate::backup::{CodeAsk, RowsAnswer, decode, encode};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, answer_of, invalid};
+use crate::setup::secret_key;
 
 const BINARY: &str = "application/octet-stream";
 
@@ -51,7 +52,8 @@ impl ControlEdge {
                 let (cluster, domain) = (self.keyring.cluster.clone(), self.health.domain.clone());
                 let engine = torpor_cell::artifact::fingerprint();
                 let era = self.watched.links.map().era();
-                let answer = encode(&RowsAnswer { cluster, domain, engine, page, era });
+                let key = self.secret_key.as_ref().map(secret_key::check_value);
+                let answer = encode(&RowsAnswer { cluster, domain, engine, page, era, key });
                 Ok(answer_of(StatusCode::OK, BINARY, answer))
             }
             RescueRoute::Code => {
