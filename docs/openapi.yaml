@@ -678,6 +678,7 @@ components:
         number: {type: integer, minimum: 1}
         token_serial: {type: integer, minimum: 0, description: Rises with each rotation of the operator's token}
         certificates: {description: Changes with its authorities and its certificate. An update is only for the ones that it names., type: string}
+        authorities: {description: "The certificates of the authorities that it trusts, in PEM", type: string}
     SignedUpdate:
       type: object
       additionalProperties: false
