@@ -217,6 +217,18 @@ impl Io {
         self.peers.leader(group, self.config.map.replicas(group), self.now)
     }
 
+    /// The leader of `group`, for a node that needs one. A dead leader is remembered for as long as a
+    /// lease lasts, so the other replicas are greeted as soon as it is late: one may lead by now.
+    pub fn seek_leader(&mut self, group: GroupId) -> Option<(NodeId, u64)> {
+        let leader = self.leader(group);
+        match leader {
+            Some((node, _)) if self.peers.is_responsive(node, self.now) => {}
+            Some(_) => self.want(group),
+            None => self.chase(group),
+        }
+        leader
+    }
+
     /// Asks the leader of `group`, until it answers or the asker cancels, as it must by `expires`.
     pub fn ask(&mut self, group: GroupId, op: Op, asker: Asker, expires: Instant) -> AskId {
         let id = AskId(self.number());
@@ -244,7 +256,9 @@ impl Io {
 
     pub fn send_ask(&mut self, id: AskId) {
         let group = self.asks.group(id);
-        let Some((leader, term)) = self.leader(group) else { return self.chase(group) };
+        // The first attempt rouses a leader that is merely quiet.
+        let known = self.leader(group).filter(|_| self.asks.is_unsent(id));
+        let Some((leader, term)) = known.or_else(|| self.seek_leader(group)) else { return };
         if let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now) {
             self.send_to_leader(
                 leader,

@@ -16,7 +16,7 @@ use super::{Cells, Conclusion, Deadline, ROUTE_WAIT};
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
-use crate::map::{Hash, NodeId};
+use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::is_firing;
@@ -74,6 +74,14 @@ impl Client {
         let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
         Client { id, keyed, deadline, redirects: 0, inherited }
     }
+}
+
+/// While all nodes stop, none offers a shard. But each stays until this one, which stops too, has no call left.
+fn fellow_in_stop(group: GroupId, lot: u64, io: &Io) -> Option<NodeId> {
+    let stays =
+        |it: &NodeId| io.peers.is_stopping(*it, io.now) && io.peers.is_responsive(*it, io.now);
+    let replicas = io.stopping.has_begun().then(|| io.config.map.replicas(group))?;
+    replicas.iter().copied().filter(stays).max_by_key(|it| Hash(lot).mix(it.0.into()))
 }
 
 impl Entry {
@@ -179,7 +187,7 @@ impl Entry {
         if holder.is_none() {
             io.chase(group);
         }
-        holder
+        holder.or_else(|| fellow_in_stop(group, lot, io))
     }
 
     fn take(&mut self, id: RequestId) -> Option<Dispatched> {

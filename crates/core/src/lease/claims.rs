@@ -73,10 +73,8 @@ pub(crate) fn renew_claims(io: &mut Io) {
         }
     }
     for (shard, claims) in due {
-        let renew = LeaderMessage::RenewClaims { claims, asked: io.now };
-        match io.leader(shard) {
-            Some((leader, _)) => io.send_to_leader(leader, shard, renew),
-            None => io.chase(shard),
+        if let Some((leader, _)) = io.seek_leader(shard) {
+            io.send_to_leader(leader, shard, LeaderMessage::RenewClaims { claims, asked: io.now });
         }
     }
 }

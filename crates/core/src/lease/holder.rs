@@ -106,11 +106,9 @@ impl RouteLeases {
             if !has_calls || lease.ends.is_none() || io.now >= until {
                 self.leases.remove(&ancestor);
                 self.lingering.remove(&ancestor);
-            } else if let Some((leader, _)) = io.leader(heir) {
+            } else if let Some((leader, _)) = io.seek_leader(heir) {
                 let renew = LeaderMessage::RenewLingering { ancestor, asked: io.now };
                 io.send_to_leader(leader, heir, renew);
-            } else {
-                io.want(heir);
             }
         }
     }

@@ -12,6 +12,7 @@ use torpor_model::{Digest, Generation, GenerationRecord, Instant, ServiceId};
 
 use super::{LeaseRun, SUBLEASE};
 use crate::call::home;
+use crate::config::TICK;
 use crate::io::{Io, Signal};
 use crate::map::Hash;
 use crate::note::Note;
@@ -19,6 +20,8 @@ use crate::shares::Tally;
 use crate::wire::{Message, SubleaseMessage};
 
 const RENEW_AFTER: Duration = Duration::from_millis(150);
+/// A sublease is this old once two renewals have brought nothing, or only the rest of a dying route lease.
+const OVERDUE_AFTER: Duration = RENEW_AFTER.saturating_add(TICK.saturating_mul(2));
 /// A service leaves this long after it was last warm, or else with its last call.
 const COOLING: Duration = Duration::from_secs(2);
 /// Outposts that cannot serve yet. Overload makes much look hot, and each one fetches code.
@@ -156,7 +159,10 @@ impl Outposts {
             }
             outpost.advance(service, outpost.floor(), io);
             let newest = outpost.next.as_ref().or(outpost.serving.as_ref());
-            if newest.is_none_or(|it| it.until - io.now <= SUBLEASE - RENEW_AFTER) {
+            let left = newest.map_or(Duration::ZERO, |it| it.until - io.now);
+            if outpost.run.is_some() && left <= SUBLEASE - OVERDUE_AFTER {
+                outpost.renew_with_all(service, io);
+            } else if left <= SUBLEASE - RENEW_AFTER {
                 outpost.renew(service, io);
             }
             true
@@ -253,9 +259,22 @@ impl Outpost {
         let mut replicas = io.holders(group);
         replicas.retain(|replica| *replica != io.config.node);
         if let Some(replica) = home(hash, self.unanswered, &replicas) {
-            let renew = SubleaseMessage::Renew { floor: self.floor(), known: self.newest() };
-            io.send(replica, Message::Sublease(service.clone(), self.stay, renew));
+            io.send(replica, self.renewal(service));
             self.unanswered += 1;
         }
+    }
+
+    /// Calls in flight end with the run, so it asks each replica, also those that take no calls just now.
+    fn renew_with_all(&self, service: &ServiceId, io: &mut Io) {
+        let (group, node, map) = (io.shard_of(service), io.config.node, io.config.map.clone());
+        io.chase(group);
+        for replica in map.replicas(group).iter().filter(|replica| **replica != node) {
+            io.send(*replica, self.renewal(service));
+        }
+    }
+
+    fn renewal(&self, service: &ServiceId) -> Message {
+        let renew = SubleaseMessage::Renew { floor: self.floor(), known: self.newest() };
+        Message::Sublease(service.clone(), self.stay, renew)
     }
 }

@@ -175,7 +175,7 @@ impl Node {
                 self.activities.receive(from, message, status, &mut self.io);
             }
             Message::Leaving => self.say_farewell(from),
-            Message::Farewell => _ = io.stopping.farewells.insert(from),
+            Message::Farewell { stopping } => _ = io.stopping.farewells.insert(from, stopping),
             Message::PullMap => io.serve_map(from),
             Message::Map(map) => io.gossip.learn(&map),
             Message::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),

@@ -7,8 +7,11 @@
 //! Once announced, the node offers no shard and steps down wherever it leads, but still votes, renews
 //! its leases and forwards its own clients' calls. Each peer says farewell when it waits for no result
 //! from here, and sends no call after that. All of this only saves time: a node may die at any point.
+//!
+//! Nodes that stop together keep each other's quorums: a stopping peer says farewell only once all its
+//! calls have ended, and what it said before it began to stop no longer counts.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -27,7 +30,8 @@ pub(crate) struct Stopping {
     pub since: Option<Instant>,
     /// No more calls come from this node's clients.
     pub closed: bool,
-    pub farewells: BTreeSet<NodeId>,
+    /// Each with whether that peer was stopping when it said so.
+    pub farewells: BTreeMap<NodeId, bool>,
     idle_since: Option<Instant>,
     given_back_at: Option<Instant>,
 }
@@ -54,13 +58,20 @@ impl Node {
         if !self.io.stopping.has_begun() {
             return;
         }
-        let (now, io) = (self.io.now, &mut self.io);
-        let peers = io.config.map.members.iter().map(|it| it.id).filter(|it| *it != io.config.node);
-        let is_unheard =
-            |peer: &NodeId| io.peers.is_linked(*peer, now) && !io.stopping.farewells.contains(peer);
-        let unheard: Vec<_> = peers.filter(is_unheard).collect();
+        let (has_finished, now, io) = (self.has_finished_calls(), self.io.now, &mut self.io);
+        let (map, node) = (io.config.map.clone(), io.config.node);
+        let peers = || map.members.iter().map(|it| it.id).filter(|it| *it != node);
+        // A guest may yet need any shard, and only peers that are in touch wait for a farewell.
+        if !has_finished && peers().any(|peer| io.peers.is_stopping(peer, now)) {
+            peers().for_each(|peer| io.peers.want(peer, now));
+        }
+        let is_unheard = |peer: &NodeId| {
+            let said = io.stopping.farewells.get(peer).copied();
+            io.peers.is_linked(*peer, now) && said < Some(io.peers.is_stopping(*peer, now))
+        };
+        let unheard: Vec<_> = peers().filter(is_unheard).collect();
         unheard.iter().for_each(|peer| io.send(*peer, Message::Leaving));
-        let is_idle = self.has_finished_calls() && unheard.is_empty();
+        let is_idle = has_finished && unheard.is_empty();
         let idle_since = &mut self.io.stopping.idle_since;
         *idle_since = idle_since.or(Some(now)).filter(|_| is_idle);
         if idle_since.is_some_and(|since| now - since >= COURTESY || self.owes_nothing()) {
@@ -70,11 +81,11 @@ impl Node {
     }
 
     pub(super) fn say_farewell(&mut self, peer: NodeId) {
-        let knows = self.io.peers.advert(peer, self.io.now).is_some_and(|advert| advert.stopping);
-        // Nodes that stop together keep each other's quorums until all their calls have ended.
-        let needs_quorum = self.io.stopping.has_begun() && !self.has_finished_calls();
+        let (knows, stopping) =
+            (self.io.peers.is_stopping(peer, self.io.now), self.io.stopping.has_begun());
+        let needs_quorum = stopping && !self.has_finished_calls();
         if knows && !needs_quorum && !self.entry.has_calls_at(peer) {
-            self.io.send(peer, Message::Farewell);
+            self.io.send(peer, Message::Farewell { stopping });
         }
     }
 

@@ -73,6 +73,10 @@ impl Peers {
         self.session(node).filter(|_| self.is_present(node, now)).map(|session| &session.advert)
     }
 
+    pub fn is_stopping(&self, node: NodeId, now: Instant) -> bool {
+        self.advert(node, now).is_some_and(|advert| advert.stopping)
+    }
+
     /// Whether any peer that is present takes the calls of some shard.
     pub fn any_serves(&self, now: Instant) -> bool {
         let mut adverts = self.in_touch.iter().filter_map(|node| self.advert(*node, now));

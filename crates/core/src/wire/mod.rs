@@ -163,8 +163,11 @@ pub enum Message {
     Sublease(ServiceId, u64, SubleaseMessage),
     /// The sender is stopping, and repeats this until it gets a `Farewell`.
     Leaving,
-    /// The sender waits for no result from the receiver, and will send it no call.
-    Farewell,
+    /// The sender waits for no result from the receiver, and will send it no call. If it is `stopping`
+    /// itself, it has no call left that needs the receiver's vote.
+    Farewell {
+        stopping: bool,
+    },
     Order(Round, Order),
     Report(Round, Report),
     Activity(ActivityMessage),

@@ -6,12 +6,14 @@ mod backup;
 mod catalog;
 pub mod code;
 mod damage;
+mod far_faults;
 mod fleet;
 mod forgotten;
 mod full_disks;
 mod given_up;
 mod hindered;
 mod hot;
+mod leaving;
 mod load;
 mod losses;
 mod nested;
@@ -86,6 +88,9 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::RootDown | Scenario::CutAfterRecovery => placement::setup(calm(&[15, 20])),
         Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
         Scenario::GivenUp => hot::without(calm(&[10])),
+        Scenario::FarLeader => hot::without(calm(&[25, 30])),
+        Scenario::FarFromOutposts => calm(&[10, 12]),
+        Scenario::StopAll => calm(&[3, 10, 25]),
         Scenario::DrainFirings => placement::setup(calm(&[4, 5])),
         Scenario::LatePeers => hot::without(calm(&[20, 30])),
         Scenario::Activity => calm(&[25]),
@@ -129,6 +134,9 @@ pub fn play(world: &mut World) -> Script {
         Scenario::RevokedToken => revoked::play(world)?,
         Scenario::Activity => activity::play(world)?,
         Scenario::GivenUp => given_up::play(world)?,
+        Scenario::FarLeader => far_faults::ledger_leader(world)?,
+        Scenario::FarFromOutposts => far_faults::outposts(world)?,
+        Scenario::StopAll => leaving::stop_all(world)?,
         Scenario::DrainFirings => given_up::drain(world)?,
         Scenario::Resize => placement::resize(world)?,
         Scenario::LeftBehind => placement::left_behind(world)?,
