@@ -143,11 +143,11 @@ fn merges_that_pause_and_are_cut_off_lose_no_row_and_revive_none() {
 
 #[test]
 fn a_crash_within_a_record_of_several_extents_loses_nothing_on_a_full_disk() {
-    for earlier_writes in 0..12 {
+    for (earlier_writes, entries) in (0..4).flat_map(|it| [(it, 8), (it, 13), (it, 50)]) {
         for calls in 0.. {
             let mut ledger = Ledger::new(256 << 10);
             (0..earlier_writes).for_each(|_| assert!(ledger.write(|it| bulky(it, 9999))));
-            let mut write = batch(ledger.next, (0..50).map(|it| bulky(1000 + it, 9999)));
+            let mut write = batch(ledger.next, (0..entries).map(|it| bulky(1000 + it, 9999)));
             write.apply.clear();
             ledger.disk.fail_after(calls, Fault::Crash);
             if ledger.store.write(&to(SHARD, write)).is_ok() {
@@ -181,11 +181,15 @@ fn a_damaged_store_on_a_full_disk_is_set_aside_once_and_the_next_waits_for_room(
 fn writes_go_on_once_a_quota_that_the_file_system_does_not_show_is_raised() {
     let mut ledger = Ledger::new(256 << 10);
     ledger.disk.state().fill_up_to(10 << 20);
-    ledger.disk.state().hidden_bytes = 9 << 20;
-    while ledger.write(|number| bulky(number, 9999)) {}
+    while !ledger.store.needs_upkeep() {
+        assert!(ledger.write(|number| bulky(number, 9999)));
+    }
+    ledger.disk.state().hidden_bytes = 10 << 20;
+    settle(&ledger.store).unwrap();
+    assert!(ledger.store.needs_upkeep(), "a checkpoint did not fit");
     ledger.disk.state().hidden_bytes = 0;
     ledger.store.rest().and_then(|()| settle(&ledger.store)).unwrap();
-    (0..20).for_each(|_| assert!(ledger.write(|number| bulky(number, 9999))));
+    (0..60).for_each(|_| assert!(ledger.write(|number| bulky(number, 9999))));
     ledger.restart();
 }
 
