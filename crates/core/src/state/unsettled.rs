@@ -8,6 +8,7 @@ use torpor_model::{Code, Problem};
 use super::expiry::{self, GroupClock, GroupTime};
 use super::ledger::{self, CallRecord};
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use super::storage::Charged;
 use super::{Command, home};
 use crate::map::Hash;
 
@@ -80,13 +81,16 @@ pub(super) fn restore(rows: &mut impl RowsMut, key: &[u8], value: &[u8]) -> Resu
     let service = key.get(1 + size_of::<Hash>()..).and_then(home::service_named);
     let service = service.ok_or_else(|| DiskError::Damaged("a key has no service".into()))?;
     let (record, mut clock): (CallRecord, _) = (rows::decode(value)?, GroupClock::load(rows)?);
+    let mut charged = Charged::new(rows);
+    let rows = &mut charged;
     let key = Key(key.into());
     // Only its expiry row knows what it was charged, as the backup may have rewritten it.
     if let Some(earlier) = key.get::<CallRecord>(rows)? {
         expiry::forget_now(rows, &key, earlier.kept_until)?;
     }
     clock.keep(rows, key, &record, record.kept_until, Some(ledger::account(&service)))?;
-    clock.store(rows)
+    clock.store(rows)?;
+    charged.settle_inheritance()
 }
 
 /// For an entry that may never have been committed, so that its key's client was told something else.

@@ -50,6 +50,7 @@ fn a_key_that_ends_during_a_backup_is_lost_even_if_it_expires_before_the_last_pa
     restored.time = GroupTime(60_000);
     restored.run(Command::Sweep);
     assert_eq!(expiry::usage(&restored, &ledger::account(&service("s"))).unwrap(), 0);
+    assert_eq!(crate::state::storage::stored_by(&restored, &service("s").tenant).unwrap(), 0);
 }
 
 #[test]
