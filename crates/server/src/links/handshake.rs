@@ -12,6 +12,7 @@ use torpor_core::map::{ClusterMap, NodeId};
 use torpor_core::wire::Lane;
 use torpor_model::Name;
 
+use crate::log::Throttle;
 use crate::net::within;
 use crate::setup::credentials::Credentials;
 
@@ -78,7 +79,7 @@ pub(super) async fn receive(
     within(HANDSHAKE_TIME_MAX, async {
         let mut stream = Stream::from(credentials.keyring.keys().acceptor.accept(socket).await?);
         if let Err(mismatch) = check_version(stream.read_u8().await?) {
-            // The dialer logs the mismatch, once it knows our version.
+            // So that the dialer can log both versions too.
             welcome(&mut stream).await?;
             return Err(mismatch);
         }
@@ -107,5 +108,52 @@ fn check_version(theirs: u8) -> io::Result<()> {
     if theirs == VERSION {
         return Ok(());
     }
-    Err(io::Error::other(format!("it speaks link format {theirs}, and this node {VERSION}")))
+    let cause = format!("it speaks link format {theirs}, and this node {VERSION}");
+    static WARNINGS: Throttle = Throttle::new();
+    if WARNINGS.passes() {
+        tracing::warn!(
+            event = "PeerMismatched",
+            cause,
+            "stays apart from a member of another release"
+        );
+    }
+    Err(io::Error::other(cause))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use tracing::span::{Attributes, Id, Record};
+    use tracing::{Event, Metadata, Subscriber};
+
+    use super::*;
+
+    struct Heard(mpsc::SyncSender<String>);
+
+    impl Subscriber for Heard {
+        fn event(&self, event: &Event) {
+            self.0.send(format!("{event:?}")).unwrap();
+        }
+
+        fn enabled(&self, metadata: &Metadata) -> bool {
+            *metadata.level() == tracing::Level::WARN
+        }
+
+        fn new_span(&self, _: &Attributes) -> Id {
+            Id::from_u64(1)
+        }
+
+        fn record(&self, _: &Id, _: &Record) {}
+        fn record_follows_from(&self, _: &Id, _: &Id) {}
+        fn enter(&self, _: &Id) {}
+        fn exit(&self, _: &Id) {}
+    }
+
+    #[test]
+    fn whichever_end_meets_another_version_logs_both() {
+        let (sender, warnings) = mpsc::sync_channel(1);
+        tracing::subscriber::with_default(Heard(sender), || check_version(0).unwrap_err());
+        assert!(warnings.recv().unwrap().contains(&format!("format 0, and this node {VERSION}")));
+    }
 }
