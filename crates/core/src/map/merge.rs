@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, GroupId, Hash, Member, Shard};
+use super::{ClusterMap, GroupId, Hash, Shard};
 
 /// Higher for a map that knows all that another does, and more. Two maps that know different things
 /// have different versions, so one of their nodes pulls the other's.
@@ -35,14 +35,11 @@ impl ClusterMap {
             let range = self.range(shard.group);
             (u128::from(range.end().0 - range.start().0) + 1) * u128::from(stage(shard))
         };
-        let roster = self.members.len() + 2 * self.removed.len();
-        let progress = self.all().map(weight).sum::<u128>() + u128::from(self.epoch);
-        let mark = |salt| move |member: &Member| Hash(member.id.0.into()).mix(salt);
+        let decisions = self.epoch + self.roster_progress();
         let marks = self.all().map(|shard| Hash(stage(shard)).mix(0));
-        let marks =
-            marks.chain(self.members.iter().map(mark(1))).chain(self.removed.iter().map(mark(2)));
+        let marks = marks.chain(self.roster().map(|(node, stage)| Hash(node.0.into()).mix(stage)));
         MapVersion {
-            progress: progress + roster as u128,
+            progress: self.all().map(weight).sum::<u128>() + u128::from(decisions),
             fingerprint: marks.fold(self.epoch, u64::wrapping_add),
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A recovery's map outranks the lost root's last decisions, but may lack members that were admitted or
 //! removed in them. So merging keeps every member and removal that either map has, and a recovery skips
-//! the numbers that the lost root may have given.
+//! the numbers that the lost root may have given. An order to drain or remove a member is never taken
+//! back either, so merging keeps it too. Often only that member knows of it.
 
 use std::collections::BTreeSet;
 
@@ -34,6 +35,20 @@ impl ClusterMap {
         self.seats.get(&node).map(|seat| seat.membership)
     }
 
+    /// Each member that ever was, with how far it has come on its way out. That only rises.
+    pub(crate) fn roster(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let seated = self.seats.iter().map(|(node, seat)| match seat.membership {
+            Membership::Joining | Membership::Active | Membership::Dead => (*node, 1),
+            Membership::Draining => (*node, 2),
+            Membership::Leaving => (*node, 3),
+        });
+        seated.chain(self.removed.iter().map(|member| (member.id, 4)))
+    }
+
+    pub(crate) fn roster_progress(&self) -> u64 {
+        self.roster().map(|(_, stage)| stage).sum()
+    }
+
     /// The skipped numbers end with a member that never was, and counts as removed.
     pub(crate) fn skip_numbers(&mut self) {
         let Some(id) = self.last_node().0.checked_add(NUMBERS_SKIPPED) else { return };
@@ -59,6 +74,14 @@ impl ClusterMap {
             let place = self.members.partition_point(|member| member.id < stranger.id);
             self.members.insert(place, stranger.clone());
             self.seats.insert(stranger.id, Seat { membership: Membership::Dead, pool: 0 });
+        }
+        for (node, theirs) in
+            other.seats.iter().filter(|it| it.1.membership >= Membership::Draining)
+        {
+            if self.member(*node) == other.member(*node) {
+                let own = &mut self.seats.get_mut(node).expect("it is a member").membership;
+                *own = theirs.membership.max(*own);
+            }
         }
         leaving.retain(|member| self.member(member.id) == Some(member));
         self.remove(|node| leaving.iter().any(|member| member.id == node));
@@ -110,6 +133,15 @@ mod tests {
         assert!(both.is_removed(NodeId(1)) && both.is_removed(gone));
         assert!(both.version() > new.version());
         assert_eq!((both.merged(&lost), both.merged(&new)), (both.clone(), both));
+    }
+
+    #[test]
+    fn a_member_that_knew_it_was_leaving_still_is_after_a_recovery() {
+        let (mut own, new) = (map_of(3), recovered());
+        own.seats.get_mut(&NodeId(2)).unwrap().membership = Membership::Leaving;
+        let both = own.merged(&new);
+        assert_eq!(both.membership(NodeId(2)), Some(Membership::Leaving));
+        assert!(both.version() > new.version() && new.merged(&both) == both);
     }
 
     #[test]

@@ -57,7 +57,7 @@ impl Gossip {
     /// For the root's leader: the next map, if its rows lack what has come from a root that was lost or
     /// put back in time. That map decides nothing.
     pub fn catch_up(&self) -> Option<Arc<ClusterMap>> {
-        let extent = |map: &ClusterMap| (map.epoch, map.members.len(), map.removed.len());
+        let extent = |map: &ClusterMap| (map.epoch, map.roster_progress());
         let decided = self.decided.as_ref().filter(|it| extent(it) != extent(&self.known))?;
         Some(Arc::new(ClusterMap { epoch: decided.epoch + 1, ..ClusterMap::clone(&self.known) }))
     }

@@ -55,7 +55,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         return output::result(
             settings,
             &plan,
-            format_args!("{}{}", describe(&plan), next_steps(&plan)),
+            format_args!("{}{}", describe(&plan), next_steps(&plan, &listed)),
         );
     }
     if plan.groups.is_empty() {
@@ -149,13 +149,19 @@ fn row(group: &LostGroup) -> [String; 5] {
     ]
 }
 
-fn next_steps(plan: &RecoveryPlan) -> String {
+fn next_steps(plan: &RecoveryPlan, listed: &[ClusterFileNode]) -> String {
     let mut text = "\n\nThat is done. Each group has one replica until it is copied to others: \
         watch `torpor cluster status`."
         .to_owned();
     if plan.components_lost > 0 {
         let lost = plan.components_lost;
         text += &format!("\nNo copy was left of {lost} components. Deploy their services again.");
+    }
+    let is_listed = |name: &Name| listed.iter().any(|node| node.name == name.as_str());
+    for name in plan.silent.iter().filter(|name| !listed.is_empty() && !is_listed(name)) {
+        text += &format!(
+            "\n{name} is not in the cluster file. If it was removed, run: torpor node remove {name}"
+        );
     }
     let waiting = plan.groups.iter().filter(|group| group.source == Source::Backup);
     for node in waiting.map(|group| &group.node).collect::<std::collections::BTreeSet<_>>() {
