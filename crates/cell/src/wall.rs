@@ -8,8 +8,8 @@ use std::path::Path;
 
 use anyhow::Context;
 use landlock::{
-    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
-    path_beneath_rules,
+    ABI, Access, AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr, RulesetCreatedAttr,
+    RulesetStatus, path_beneath_rules,
 };
 use libc::c_long;
 use seccompiler::{
@@ -49,6 +49,11 @@ const ALLOWED: &[c_long] = {
         SYS_getcpu, SYS_exit, SYS_exit_group,
     ]
 };
+
+pub fn has_landlock() -> bool {
+    let required = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    required.handle_access(AccessFs::from_all(ABI::V1)).and_then(Ruleset::create).is_ok()
+}
 
 /// Leaves this process only the files under `readable`, to read. Call it before the process has a
 /// second thread: only new threads inherit it.

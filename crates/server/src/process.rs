@@ -39,6 +39,11 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     torpor_cell::ask_for_slices(torpor_cell::Role::Front);
     log::name_node(config.name.as_str());
     config.validate()?;
+    anyhow::ensure!(
+        config.unconfined || torpor_cell::wall::has_landlock(),
+        "this kernel has no Landlock, which keeps guests' processes from the node's keys and data. To run \
+         without it, set `unconfined = true` in the node's file, or give `torpor up` or `torpor dev` --unconfined"
+    );
     config.cpu_baseline.unwrap_or_default().choose().context("cpu_baseline")?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;
     let files = Arc::new(CodeFiles::new(&config.data));

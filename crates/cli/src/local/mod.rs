@@ -38,10 +38,8 @@ pub struct Shape {
     /// [default: 3000]
     #[arg(long)]
     port: Option<u16>,
-    /// Let guests reach this network, such as 127.0.0.1/32, where their manifests grant it. May be
-    /// repeated, and replaces what the cluster had
-    #[arg(long, value_name = "CIDR")]
-    allow_network: Vec<IpNet>,
+    #[command(flatten)]
+    walls: Walls,
     #[command(flatten)]
     sizing: Sizing,
     /// With the domain of its services.
@@ -60,13 +58,24 @@ impl Shape {
         sizing: Sizing,
         backup: (Arc<Restoring>, String),
     ) -> Shape {
-        Shape { nodes, port: Some(port), allow_network: Vec::new(), sizing, backup: Some(backup) }
+        Shape { nodes, port: Some(port), walls: Walls::default(), sizing, backup: Some(backup) }
     }
 
-    pub fn single(port: u16, allow_network: Vec<IpNet>) -> Shape {
+    pub fn single(port: u16, walls: Walls) -> Shape {
         let sizing = Sizing { cores: None, cells: None };
-        Shape { nodes: Some(1), port: Some(port), allow_network, sizing, backup: None }
+        Shape { nodes: Some(1), port: Some(port), walls, sizing, backup: None }
     }
+}
+
+#[derive(Default, clap::Args)]
+pub struct Walls {
+    /// Let guests reach this network, such as 127.0.0.1/32, where their manifests grant it. May be
+    /// repeated, and replaces what the cluster had
+    #[arg(long, value_name = "CIDR")]
+    allow_network: Vec<IpNet>,
+    /// Run guests even if the kernel has no Landlock. The cluster keeps this
+    #[arg(long)]
+    unconfined: bool,
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -112,9 +121,13 @@ impl Folder {
         // All nodes start together, as after a reboot. So a folder may be put back as a whole.
         torpor_server::forget_witnesses(&dir);
         let mut nodes = load(&dir, &cluster)?;
-        if !shape.allow_network.is_empty() {
-            for FolderNode { path, config } in &mut nodes {
-                config.outbound.allowed_networks = shape.allow_network.clone();
+        for FolderNode { path, config } in &mut nodes {
+            let before = config.clone();
+            config.unconfined |= shape.walls.unconfined;
+            if !shape.walls.allow_network.is_empty() {
+                config.outbound.allowed_networks = shape.walls.allow_network.clone();
+            }
+            if *config != before {
                 config.save(path)?;
             }
         }

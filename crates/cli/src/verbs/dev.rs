@@ -10,12 +10,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use torpor_model::cluster_file::{ClusterFile, DEFAULT_DIR};
 use torpor_model::{Code, Generation, ServiceId};
-use torpor_server::IpNet;
 
 use super::{Project, logs, up};
 use crate::builds::{self, Build};
 use crate::client::{Address, Client, service_path};
-use crate::local::{Folder, Shape};
+use crate::local::{Folder, Shape, Walls};
 use crate::manifest::Manifest;
 use crate::output;
 use crate::package::Package;
@@ -36,13 +35,12 @@ pub struct Arguments {
     /// The port for calls; the next two are taken as well [default: a free one]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     port: u16,
-    /// Let the guest reach this network, such as 127.0.0.1/32, where its manifest grants it
-    #[arg(long, value_name = "CIDR")]
-    allow_network: Vec<IpNet>,
+    #[command(flatten)]
+    walls: Walls,
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    let Arguments { project, watch, data, port, allow_network } = arguments;
+    let Arguments { project, watch, data, port, walls } = arguments;
     let path = project.manifest()?;
     let manifest = Manifest::read(&path)?;
     let id = settings.service(manifest.name.clone());
@@ -55,7 +53,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         let logs = logs::follow(&client, service_path(&id), settings);
         tokio::try_join!(session.deploy_all(manifest, watch), logs).map(drop)
     };
-    let folder = Folder::open(&data, &Shape::single(port, allow_network))?;
+    let folder = Folder::open(&data, &Shape::single(port, walls))?;
     up::host(&folder, up::WAIT_DEFAULT.parse()?, serve).await
 }
 

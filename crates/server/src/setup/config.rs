@@ -37,6 +37,9 @@ pub struct NodeConfig {
     /// Takes tokens without TLS from other machines too, as from a proxy on a private network.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub control_without_tls: bool,
+    /// Runs guests even if the kernel has no Landlock.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfined: bool,
     /// Those that are believed about who their clients are.
     #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "networks")]
     pub trusted_proxies: Vec<IpNet>,

@@ -162,6 +162,7 @@ impl Founder {
             calls_listen: self.calls_listen.clone(),
             control_listen: self.control_listen.clone(),
             control_without_tls: false,
+            unconfined: false,
             trusted_proxies: self.trusted_proxies.clone(),
             domain: domain.into(),
             cores,

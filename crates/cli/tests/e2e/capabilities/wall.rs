@@ -1,8 +1,12 @@
 //! The children of a real node are confined. The tests of `torpor-cell` show what that means.
 
+use std::env::consts::ARCH;
 use std::fs;
 
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+
 use super::{deploy_both, result};
+use crate::harness::process::Owned;
 use crate::harness::{Cluster, process};
 
 #[test]
@@ -23,4 +27,27 @@ fn every_thread_that_touches_a_guest_is_under_seccomp() {
             });
         }
     }
+}
+
+#[test]
+fn a_node_runs_without_landlock_only_if_it_is_told_to() {
+    const LANDLOCK_CREATE_RULESET: i64 = 444;
+    let absent = SeccompAction::Errno(rustix::io::Errno::NOSYS.raw_os_error() as u32);
+    let (rules, machine) = ([(LANDLOCK_CREATE_RULESET, Vec::new())], ARCH.try_into().unwrap());
+    let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, absent, machine).unwrap();
+    // The filter binds only this thread, and the processes that it starts.
+    let without_landlock = || {
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        let mut cluster = Cluster::unfounded(1);
+        let flags = ["--port", "0", "--nodes", "1", "--cores", "1"];
+        let log = fs::File::create(cluster.path("refused.log")).unwrap();
+        let mut up = Owned::spawn(cluster.command(&["up"]).args(flags).stderr(log));
+        assert!(!crate::harness::wait_for("a refusal", || up.ended()).success());
+        assert!(fs::read_to_string(cluster.path("refused.log")).unwrap().contains("--unconfined"));
+
+        cluster.up(&["--unconfined"]);
+        deploy_both(&cluster, "");
+        assert_eq!(result(&cluster, "p2", "print"), "done");
+    };
+    std::thread::spawn(without_landlock).join().unwrap();
 }
