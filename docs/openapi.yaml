@@ -1011,7 +1011,7 @@ components:
         problems: {type: object, description: Calls by their code, additionalProperties: {type: integer, minimum: 1}}
         warm: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
         wake: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
-        partial: {type: boolean, description: Some of this tenant's calls may be missing}
+        partial: {type: boolean, description: Some calls may be missing}
     Latency:
       type: object
       required: [calls, p50_us, p99_us]

@@ -247,15 +247,19 @@ impl Io {
 
     /// Makes a page of what a query for a backup found. Any other result stays as it is.
     pub fn end_query(&self, group: GroupId, found: Found) -> Found {
-        let unix_ms = || WallTime::of(group, self).map(WallTime::unix_ms);
+        let unix_ms = || WallTime::agreed(group, self).map(WallTime::unix_ms);
         let content = match found {
             Found::Time(time) => unix_ms().map(|unix_ms| Content::Mark(Mark { time, unix_ms })),
             Found::Unsettled(keys) => unix_ms().map(|unix_ms| Content::Keys { keys, unix_ms }),
             other => return other,
         };
-        let unheard =
-            || Code::ShardUnavailable.because(format_args!("{group} does not know the time"));
-        content.map_or_else(|| Found::Rejected(unheard()), |content| self.page(group, content))
+        match content {
+            Ok(content) => self.page(group, content),
+            Err(doubt) => Found::Rejected(
+                Code::ShardUnavailable
+                    .because(format_args!("{group} does not know the time, as {doubt}")),
+            ),
+        }
     }
 
     fn page(&self, group: GroupId, content: Content) -> Found {

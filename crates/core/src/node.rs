@@ -148,7 +148,7 @@ impl Node {
             Event::HostBeat(host) => self.cells.host_beat(host),
             Event::HostDown(host) => {
                 self.host_calls.host_down(host, io);
-                self.cells.host_down(host, io);
+                self.cells.host_down(host, leases, io);
             }
             Event::Responded(host, responded) => self.cells.responded(host, responded, leases, io),
             Event::Finished(host, finished) => {

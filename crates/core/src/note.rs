@@ -69,6 +69,7 @@ notes! {
     QueueExpired "refused a call that waited too long for a cell",
     FiringRetried "will try a refused firing again",
     ClockSetBack "takes its schedules back, because the wall clocks were set back",
+    ClocksDisagree "cannot tell the time, as wall clocks disagree and none is outvoted, so schedules may wait",
     CodeAwaited "a call waits for code that is missing or damaged",
     CodeRepaired "fetched code that was new to it, missing or damaged",
     HostLost "a cell host died with calls on it",

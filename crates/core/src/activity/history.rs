@@ -1,11 +1,12 @@
 //! The last hour of one node's traffic, in memory.
 //!
-//! The node's totals are always whole. Tenants' tallies have a budget, which goes to the busiest
+//! The node's totals are whole from its start, or from when its clock was last set. Tenants' tallies have a budget, which goes to the busiest
 //! tenants of each slot and then to the newest slots. A slot that lost any says so.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use torpor_model::Name;
 use torpor_model::activity::{
@@ -22,6 +23,10 @@ const SLACK_SECONDS: u64 = STEP_SECONDS_MAX + SLOT_SECONDS;
 pub(super) struct History {
     /// By the second at which they began. A slot with no call is absent.
     slots: BTreeMap<u64, Slot>,
+    /// Earlier calls may be missing, or lie in other slots.
+    whole_from_seconds: u64,
+    /// When the node started, by the last reading of its clock.
+    started: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -36,6 +41,17 @@ struct Slot {
 }
 
 impl History {
+    pub fn follow_clock(&mut self, unix: Duration, uptime: Duration) {
+        let started = unix.saturating_sub(uptime);
+        match self.started.replace(started) {
+            None => self.whole_from_seconds = started.as_secs() + 1,
+            Some(before) if before.abs_diff(started).as_secs() >= SLOT_SECONDS => {
+                self.whole_from_seconds = unix.as_secs() + 1;
+            }
+            Some(_) => {}
+        }
+    }
+
     pub fn add(&mut self, start_seconds: u64, traffic: Traffic) {
         let Traffic { mut tenants, nameless: mut all, crowded_out } = traffic;
         all.add(&crowded_out);
@@ -62,7 +78,7 @@ impl History {
 
     /// The calls of a tenant, or all calls, and whether some may be missing.
     pub fn sum(&self, seconds: Range<u64>, tenant: Option<&Name>) -> (Tally, bool) {
-        let (mut sum, mut partial) = (Tally::default(), false);
+        let (mut sum, mut partial) = (Tally::default(), seconds.start < self.whole_from_seconds);
         for (_, slot) in self.slots.range(seconds) {
             let Some(tenant) = tenant else {
                 sum.add(&slot.all);
@@ -116,6 +132,19 @@ mod tests {
         assert_eq!(read(195, Some(busiest)), (busiest, false));
         assert_eq!((read(195, Some(1)), read(0, Some(busiest))), ((0, true), (0, true)));
         assert_eq!(read(0, None), (busiest * (busiest + 1) / 2, false));
+    }
+
+    #[test]
+    fn steps_from_before_a_start_or_a_jump_of_the_clock_are_partial() {
+        let (mut history, secs) = (History::default(), Duration::from_secs);
+        let partial =
+            |history: &History| [995, 1005, 1100].map(|it| history.sum(it..it + 5, None).1);
+        history.follow_clock(secs(1001), secs(1));
+        history.follow_clock(secs(1010), secs(10));
+        assert_eq!(partial(&history), [true, false, false]);
+        history.follow_clock(secs(9000), secs(20));
+        history.follow_clock(secs(1030), secs(30));
+        assert_eq!(partial(&history), [true, true, false]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Recent traffic: kept by the node that answered it, and gathered from all nodes for a reader.
 //!
-//! Nothing is sent or stored while nobody reads. A node is either in a reply once, or named as silent.
+//! Nothing is sent or stored while nobody reads. A node is either in a reply once, or named as silent. A step is
+//! partial if some node has no history of its whole length, as after a restart.
 
 mod allowance;
 mod history;
@@ -46,7 +47,8 @@ pub enum ActivityMessage {
 pub struct Question {
     tenant: Option<Name>,
     window: Window,
-    /// Since the Unix epoch. The reader's clock sets it for all nodes, so that their steps agree.
+    /// Since the Unix epoch. The reader's clock sets it for all nodes, so that their steps agree. One
+    /// whose clock is far from the reader's goes by its own.
     settled_seconds: u64,
 }
 
@@ -101,10 +103,15 @@ impl Activities {
         self.history.add(start_seconds, traffic);
     }
 
+    fn follow_clock(&mut self, io: &Io) {
+        if let Some(unix) = io.wall_clocks.read(io.config.node, io.now) {
+            self.history.follow_clock(unix, io.now - self.started);
+        }
+    }
+
     pub fn request(&mut self, id: RequestId, tenant: Option<Name>, window: Window, io: &mut Io) {
         assert!(window.is_valid(), "the driver has checked it");
-        let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or_default();
-        let settled_seconds = unix.saturating_sub(SETTLING).as_secs() / SLOT_SECONDS * SLOT_SECONDS;
+        let settled_seconds = settled_seconds(io).unwrap_or_default();
         let question = Question { tenant, window, settled_seconds };
         let members = io.config.map.members.iter().map(|member| member.id);
         let (awaited, absent): (BTreeSet<_>, _) =
@@ -128,9 +135,7 @@ impl Activities {
             ActivityMessage::Read(id, question) => {
                 let allows = |tenant| self.allowance.take(tenant, question.window, io.now);
                 let answer = match question.tenant.as_ref().is_none_or(allows) {
-                    true => {
-                        ActivityMessage::Report(id, self.report(&question, status, io.now).into())
-                    }
+                    true => ActivityMessage::Report(id, self.report(question, status, io).into()),
                     false => ActivityMessage::Refuse(id),
                 };
                 io.send_aside(from, Message::Activity(answer));
@@ -153,15 +158,27 @@ impl Activities {
     }
 
     pub fn poll(&mut self, io: &mut Io) {
+        self.follow_clock(io);
         while let Some((id, reader)) = self.readers.pop_due(io.now) {
             reader.reply(id, io);
         }
     }
 
-    fn report(&self, question: &Question, status: NodeStatus, now: Instant) -> Report {
-        let Question { tenant, window, settled_seconds } = question;
-        let step = |start| self.history.sum(start..start + window.step_seconds, tenant.as_ref());
-        let steps = question.starts().map(step).collect();
+    fn report(&mut self, mut question: Question, status: NodeStatus, io: &Io) -> Report {
+        let (now, step_seconds) = (io.now, question.window.step_seconds);
+        self.follow_clock(io);
+        let own = settled_seconds(io).unwrap_or(question.settled_seconds);
+        let starts: Vec<_> = question.starts().collect();
+        let theirs = question.settled_seconds;
+        if own.abs_diff(theirs) > SLOT_SECONDS {
+            question.settled_seconds = own;
+        }
+        let Question { tenant, settled_seconds, .. } = &question;
+        let step = |start: u64| {
+            let start = (start + settled_seconds).saturating_sub(theirs);
+            self.history.sum(start..start + step_seconds, tenant.as_ref())
+        };
+        let steps = starts.into_iter().map(step).collect();
         if tenant.is_some() {
             return Report { steps, ..Report::default() };
         }
@@ -178,6 +195,12 @@ impl Activities {
         let busiest = busiest(self.history.tenants(recent), NODE_BUSIEST_MAX);
         Report { steps, nodes: vec![node], busiest }
     }
+}
+
+/// The end of the last slot that has settled by this node's clock.
+fn settled_seconds(io: &Io) -> Option<u64> {
+    let unix = io.wall_clocks.read(io.config.node, io.now)?;
+    Some(unix.saturating_sub(SETTLING).as_secs() / SLOT_SECONDS * SLOT_SECONDS)
 }
 
 impl Report {

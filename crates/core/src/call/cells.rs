@@ -209,7 +209,7 @@ impl Cells {
         self.hosts.beat(host);
     }
 
-    pub fn host_down(&mut self, host: HostId, io: &mut Io) {
+    pub fn host_down(&mut self, host: HostId, leases: &RouteLeases, io: &mut Io) {
         self.hosts.set_up(host, false);
         // Orders that the driver has not had yet would reach the replacement.
         io.effects.retain(|effect| {
@@ -223,7 +223,8 @@ impl Cells {
             self.callers.vacate(activation);
             self.queue.vacate(&service.tenant);
             if let Some(admitted) = self.take(id, io) {
-                self.end(admitted, Code::LeaseLost.because("the call's cell host died"), io);
+                let problem = Code::LeaseLost.because("the call's cell host died");
+                self.cut(admitted, problem, leases, io);
             }
         }
     }

@@ -15,12 +15,9 @@ use crate::lease::Claim;
 use crate::map::NodeId;
 use crate::note::Note;
 use crate::planted::Bug;
-use crate::schedule::WallTime;
+use crate::schedule::Undated;
 use crate::shares::{OfTenant, Shared, Tally, may_take};
-use crate::state::{
-    CallRecord, ChangeCommand, CodeCommand, Command, Finish, Found, PruneCommand, Query,
-    TenantQuery, Token,
-};
+use crate::state::{CallRecord, CodeCommand, Command, Finish, Found, Query, TenantQuery, Token};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -224,6 +221,14 @@ impl Leader {
             }
             return;
         }
+        if let Op::Command(command, _) = &mut ask.op
+            && let Err(undated) = self.scheduler.date(command, io)
+        {
+            if let Undated::Refused(problem) = undated {
+                self.send_answer(requester, Found::Rejected(problem), io);
+            }
+            return;
+        }
         self.requests.remember(requester, &ask);
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut ask.op {
             *age = age.saturating_sub(ask.expires - io.now);
@@ -300,20 +305,6 @@ impl Leader {
                         return Err(Code::LeaseLost.because(detail));
                     }
                     finish.recorded = Code::LeaseLost.because(detail).into();
-                }
-            }
-            // Schedules start from this time, so one node's wrong clock must not set it.
-            (
-                Command::Change(ChangeCommand { unix_ms, .. })
-                | Command::Prune(PruneCommand { unix_ms, .. }),
-                _,
-            ) => {
-                *unix_ms = WallTime::of(self.group, io).map_or(*unix_ms, WallTime::unix_ms);
-            }
-            // Nor the audit trail's, which never goes back.
-            (Command::Tenant(command), _) => {
-                if let Some(unix_ms) = command.action.unix_ms() {
-                    *unix_ms = WallTime::of(self.group, io).map_or(*unix_ms, WallTime::unix_ms);
                 }
             }
             (_, Guard::Synced(synced)) => {

@@ -60,6 +60,7 @@ impl Lone {
     }
 
     fn ask(&mut self, command: Command, lasts: Duration) {
+        self.io.wall_clocks.set(self.io.config.node, Duration::ZERO, self.io.now);
         let (id, expires) = (AskId(self.io.number()), self.io.now + lasts);
         let ask =
             Ask { id, term: 1, era: self.io.era, expires, op: Op::Command(command, Guard::None) };

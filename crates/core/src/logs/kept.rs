@@ -21,7 +21,7 @@ const ANSWER_BYTES_MAX: usize = 512 << 10;
 pub struct Line {
     /// Rises with each line of one boot.
     pub(super) number: u64,
-    /// Never falls within one boot, so that sorting by it keeps each node's order.
+    /// It falls when the node's clock is set back.
     pub(super) unix_us: u64,
     pub(super) generation: Generation,
     pub(super) activation: ActivationId,
@@ -42,7 +42,6 @@ pub(super) struct Kept {
     by_bytes: BTreeSet<(usize, Name)>,
     bytes: usize,
     number: u64,
-    unix_us: u64,
 }
 
 #[derive(Default)]
@@ -62,8 +61,7 @@ struct Service {
 impl Kept {
     pub fn add(&mut self, output: Output, unix_us: u64, bytes_max: usize) {
         let Output { service: id, generation, activation, trace_id, lines } = output;
-        self.unix_us = self.unix_us.max(unix_us);
-        let (first, unix_us) = (self.number + 1, self.unix_us);
+        let first = self.number + 1;
         self.number += lines.len() as u64;
         self.change(&id.tenant, |tenant| {
             for (number, (stream, mut text)) in (first..).zip(lines) {

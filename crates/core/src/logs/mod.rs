@@ -5,7 +5,7 @@
 
 mod kept;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -53,8 +53,9 @@ struct Reader {
     unanswered: BTreeSet<NodeId>,
     /// Those of them that are not waited for.
     absent: usize,
-    /// The lines that may be on the page, by time, node and number.
-    lines: BTreeMap<(u64, NodeId, u64), (u32, Line)>,
+    /// The lines that may be on the page, each with its node and boot. They are by time, as far as that
+    /// keeps each node's in their order.
+    lines: Vec<(NodeId, u32, Line)>,
 }
 
 impl OfTenant for Reader {
@@ -102,7 +103,7 @@ impl Logs {
                 false => absent += 1,
             }
         }
-        let (tenant, lines) = (service.tenant, BTreeMap::new());
+        let (tenant, lines) = (service.tenant, Vec::new());
         let reader = Reader { tenant, wants_last, limit, next, unanswered, absent, lines };
         self.readers.insert(id, io.now + GATHER_WAIT, reader);
     }
@@ -149,18 +150,36 @@ impl Reader {
         if let Some(last) = lines.last().filter(|_| self.wants_last) {
             self.next.0.insert(node.0.into(), Position { boot, number: last.number });
         }
-        self.lines.extend(lines.into_iter().map(|it| ((it.unix_us, node, it.number), (boot, it))));
-        while self.lines.len() > self.limit {
-            _ = if self.wants_last { self.lines.pop_first() } else { self.lines.pop_last() };
+        let mut lists = [
+            std::mem::take(&mut self.lines),
+            lines.into_iter().map(|it| (node, boot, it)).collect(),
+        ];
+        // Each list is taken from its end, and the page fills from the side that the reader wants.
+        if !self.wants_last {
+            lists.iter_mut().for_each(|list| list.reverse());
+        }
+        while self.lines.len() < self.limit {
+            let ends = lists.iter_mut().filter_map(|list| {
+                Some((list.last().map(|(node, _, line)| (line.unix_us, *node))?, list))
+            });
+            let next = match self.wants_last {
+                true => ends.max_by_key(|(end, _)| *end),
+                false => ends.min_by_key(|(end, _)| *end),
+            };
+            let Some((_, list)) = next else { break };
+            self.lines.extend(list.pop());
+        }
+        if self.wants_last {
+            self.lines.reverse();
         }
     }
 
     fn reply(mut self, id: RequestId, io: &mut Io) {
         let name = |node: NodeId| io.config.map.member(node).map(|member| member.name.clone());
         let mut items = Vec::new();
-        for ((unix_us, node, number), (boot, line)) in self.lines {
+        for (node, boot, line) in self.lines {
+            let Line { number, unix_us, generation, activation, trace_id, stream, text } = line;
             self.next.0.insert(node.0.into(), Position { boot, number });
-            let Line { generation, activation, trace_id, stream, text, .. } = line;
             let line =
                 |node| LogLine { unix_us, node, generation, activation, trace_id, stream, text };
             items.extend(name(node).map(line));
@@ -168,5 +187,44 @@ impl Reader {
         let silent = self.unanswered.into_iter().filter_map(name).collect();
         let reply = Ok(ControlReply::Logs(LogPage { items, next: self.next, silent }));
         io.effects.push(Effect::ControlReply { id, reply });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::Generation;
+    use torpor_model::activation::ActivationId;
+    use torpor_model::logs::Stream;
+
+    use super::*;
+
+    /// The times on a page of three lines, if two nodes printed at these.
+    fn page(wants_last: bool, printed: [&[u64]; 2]) -> Vec<u64> {
+        let service = ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
+        let (tenant, nodes) = (service.tenant.clone(), [NodeId(1), NodeId(2)]);
+        let (next, unanswered, lines) = (Cursor::default(), nodes.into(), Vec::new());
+        let mut reader =
+            Reader { tenant, wants_last, limit: 3, next, unanswered, absent: 0, lines };
+        for (node, times) in nodes.into_iter().zip(printed) {
+            let mut kept = Kept::default();
+            for unix_us in times {
+                let output = Output {
+                    service: service.clone(),
+                    generation: Generation(1),
+                    activation: ActivationId(1),
+                    trace_id: None,
+                    lines: vec![(Stream::Stdout, String::new())],
+                };
+                kept.add(output, *unix_us, usize::MAX);
+            }
+            reader.merge(node, 0, kept.read(&service, (!wants_last).then_some(0), 3));
+        }
+        reader.lines.iter().map(|(.., line)| line.unix_us).collect()
+    }
+
+    #[test]
+    fn a_clock_that_was_ahead_dates_no_later_line_and_hides_none() {
+        assert_eq!(page(true, [&[900, 1, 3], &[2, 4, 5]]), [3, 4, 5]);
+        assert_eq!(page(false, [&[1, 900, 3], &[2]]), [1, 2, 900]);
     }
 }

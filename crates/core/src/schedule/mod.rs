@@ -4,9 +4,12 @@
 //! read ahead ──► claim (one entry per batch) ──► fire (ordinary calls) ──► record (one entry per batch)
 //! ```
 //!
+//! A tick is claimed only once it is due, because a claim is lost with the node that holds it.
+//!
 //! It holds only the ticks that it has claimed, and has one timer for all the rest. The claims of earlier
 //! leaders may have run, so it never fires them. It records them as lost once nobody renews them.
 
+mod dating;
 mod firings;
 mod former;
 mod read_ahead;
@@ -17,28 +20,22 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
+pub(crate) use self::dating::Undated;
 pub(crate) use self::firings::{Firings, is_firing};
 pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
 use self::read_ahead::ReadAhead;
-pub(crate) use self::wall::{WallClocks, WallTime};
+pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
 use crate::io::Io;
 use crate::map::GroupId;
 use crate::note::Note;
 use crate::state::schedules::{BATCH_MAX, Due, Outlook, Place, ScheduleCommand};
 
-/// A claim is proposed this long before a tick is due, so that its commit delays nothing. It is also
-/// how early a change of leader can lose a tick that had not started.
-const CLAIM_AHEAD_MS: u64 = 100;
-/// After a claim of this many ticks, the next is made further ahead. A storm's records keep the disks
-/// busy, and its claims must not wait behind them.
-const STORM_TICKS: usize = 64;
-const STORM_CLAIM_AHEAD_MS: u64 = 1000;
 /// Outcomes in one entry. Each rewrites a page of its own, while all other writes wait.
 const RECORD_FIRINGS_MAX: usize = 256;
 /// Schedules wait for a clock that went back by less than this, and follow one that went further.
 const SET_BACK_MIN_MS: u64 = 60_000;
-/// Readings that were delayed look like clocks set back, but do not last.
-const SET_BACK_TICKS: u32 = 20;
+/// Readings that were delayed look like clocks that are wrong or were set back, but do not last.
+const LASTING_TICKS: u32 = 20;
 /// How long outcomes are gathered, unless a batch is full or claims wait for room.
 const RECORD_AFTER: Duration = Duration::from_millis(50);
 
@@ -57,9 +54,10 @@ pub(crate) struct Scheduler {
     inherited: Inherited,
     /// For how many ticks the clocks have been far behind the schedules.
     behind_ticks: u32,
+    /// For how many they have disagreed, among themselves or with the operator's at a resumption.
+    disputed_ticks: u32,
     /// When to look at the outlook again.
     advance_at: Instant,
-    claim_ahead_ms: u64,
     /// The time by which the last claim was made, which also times its firings.
     claimed_at: Option<WallTime>,
     record_at: Instant,
@@ -83,6 +81,15 @@ enum Inherited {
     None,
 }
 
+/// What a shard that was restored or recovered does about the ticks that it may have lost.
+#[derive(PartialEq, Eq)]
+enum Resuming {
+    No,
+    /// Its only clock is behind the operator's, and nothing tells which is right.
+    Waits,
+    By(ScheduleCommand),
+}
+
 impl Scheduler {
     pub fn new(group: GroupId) -> Scheduler {
         Scheduler {
@@ -92,7 +99,7 @@ impl Scheduler {
             inherited: if group.is_root() { Inherited::None } else { Inherited::Unknown },
             behind_ticks: 0,
             advance_at: Instant(0),
-            claim_ahead_ms: CLAIM_AHEAD_MS,
+            disputed_ticks: 0,
             claimed_at: None,
             record_at: Instant::NEVER,
             recording: 0,
@@ -109,12 +116,31 @@ impl Scheduler {
         idle.fold(self.firings.next_due().min(self.read_ahead.next_due()), Instant::min)
     }
 
-    pub fn tick(&mut self, io: &Io) {
+    pub fn tick(&mut self, io: &mut Io) {
         self.advance_at = io.now;
-        let time = WallTime::of(self.group, io);
-        let behind =
-            time.is_some_and(|it| it.latest_ms + SET_BACK_MIN_MS < self.outlook.reached_ms);
+        let time = WallTime::agreed(self.group, io);
+        let behind = time.is_ok_and(|it| it.latest_ms + SET_BACK_MIN_MS < self.outlook.reached_ms);
         self.behind_ticks = if behind { self.behind_ticks.saturating_add(1) } else { 0 };
+        let disputed = match time {
+            Ok(time) => self.resumption(time) == Resuming::Waits,
+            Err(doubt) => doubt != Doubt::Unheard,
+        };
+        self.disputed_ticks = if disputed { self.disputed_ticks.saturating_add(1) } else { 0 };
+        if self.disputed_ticks == LASTING_TICKS {
+            io.note(Note::ClocksDisagree, self.group);
+        }
+    }
+
+    fn resumption(&self, time: WallTime) -> Resuming {
+        let Some(open) = self.outlook.resumption else { return Resuming::No };
+        let (reached_ms, latest_ms) = (time.unix_ms(), time.latest_ms);
+        match time.is_alone {
+            // Every clock is behind the state, which may itself come from a wrong future.
+            _ if open.is_ahead_of(latest_ms) => Resuming::No,
+            false => Resuming::By(ScheduleCommand::Resume { reached_ms, latest_ms }),
+            true if latest_ms < open.operator_ms => Resuming::Waits,
+            true => Resuming::By(ScheduleCommand::ResumeAlone { now_ms: latest_ms }),
+        }
     }
 
     pub fn poll(&mut self, term: u64, io: &mut Io) {
@@ -167,33 +193,35 @@ impl Scheduler {
 
     fn advance(&mut self, io: &mut Io) -> Option<ScheduleCommand> {
         let time = WallTime::of(self.group, io).filter(|_| !self.paused)?;
-        if self.outlook.resume_from_ms.is_some_and(|from_ms| time.latest_ms >= from_ms) {
-            let (reached_ms, latest_ms) = (time.unix_ms(), time.latest_ms);
-            return Some(ScheduleCommand::Resume { reached_ms, latest_ms });
+        if self.outlook.resumption.is_some() {
+            match self.resumption(WallTime::agreed(self.group, io).ok()?) {
+                Resuming::By(command) => return Some(command),
+                Resuming::Waits => return None,
+                Resuming::No => {}
+            }
         }
-        if self.outlook.rewinding || self.behind_ticks >= SET_BACK_TICKS {
+        if self.outlook.rewinding || self.behind_ticks >= LASTING_TICKS {
             if self.outlook.first_claim.is_some() {
                 return None;
             }
+            let to_ms = WallTime::agreed(self.group, io).ok()?.latest_ms;
             if std::mem::take(&mut self.behind_ticks) > 0 {
                 io.note(Note::ClockSetBack, self.group);
             }
-            return Some(ScheduleCommand::Rewind { to_ms: time.latest_ms });
+            return Some(ScheduleCommand::Rewind { to_ms });
         }
-        let (now_ms, ahead_ms) = (time.unix_ms(), self.claim_ahead_ms);
-        let claim_ms = self.outlook.next?.unix_ms.saturating_sub(ahead_ms);
-        if now_ms < claim_ms {
-            self.advance_at = time.instant(claim_ms);
+        let (now_ms, due_ms) = (time.unix_ms(), self.outlook.next?.unix_ms);
+        if now_ms < due_ms {
+            self.advance_at = time.instant(due_ms);
             return None;
         }
         // One batch may all be one tenant's, and must still leave room for others.
         let limit = self.firings.room(io).div_ceil(2).min(BATCH_MAX);
-        // A little more than must be, so that ticks close together share an entry.
-        let until_ms = now_ms + ahead_ms + ahead_ms / 4;
         self.claimed_at = Some(time);
-        (limit > 0).then(|| match self.firings.sated(io) {
-            sated if sated.is_empty() => ScheduleCommand::Claim { now_ms, until_ms, limit },
-            sated => ScheduleCommand::ClaimExcept { now_ms, until_ms, limit, sated },
+        (limit > 0).then(|| ScheduleCommand::ClaimDue {
+            now_ms,
+            limit,
+            sated: self.firings.sated(io),
         })
     }
 
@@ -202,10 +230,6 @@ impl Scheduler {
         if step == Some(Step::Record) {
             self.firings.recorded(self.recording);
             self.record_at = Instant::NEVER;
-        }
-        if step == Some(Step::Advance) {
-            let storm = outlook.claimed.len() >= STORM_TICKS;
-            self.claim_ahead_ms = if storm { STORM_CLAIM_AHEAD_MS } else { CLAIM_AHEAD_MS };
         }
         let (place, spared) = match std::mem::replace(&mut self.inherited, Inherited::None) {
             Inherited::Unknown => (Some(outlook.cursor), None),

@@ -2,8 +2,13 @@
 //!
 //! A wall clock may be wrong by any amount. No minority of them can move a group's time forward, or
 //! have it set back.
+//!
+//! This is the one place that says which clock counts. Ticks are claimed by `WallTime::of`, which is never
+//! too late. What needs the present itself, such as the start of a schedule, asks `WallTime::agreed`, and
+//! waits or refuses while there is none.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -16,6 +21,8 @@ use crate::wire::Message;
 
 /// A peer's reading is late by its transit. So this node's own is preferred, if it is this close.
 const AGREEMENT: Duration = Duration::from_millis(250);
+/// Clocks that are further apart than this disagree.
+const DISPUTE: Duration = Duration::from_secs(1);
 const REPLICAS_TO_OUTVOTE: usize = 3;
 
 /// The latest reading of each member: its time since the Unix epoch, and when that arrived.
@@ -28,7 +35,38 @@ pub(crate) struct WallTime {
     pub unix: Duration,
     /// A quorum of clocks has not passed it.
     pub latest_ms: u64,
+    /// No other clock bears it out.
+    pub is_alone: bool,
     at: Instant,
+}
+
+/// Why a group does not know the present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Doubt {
+    Unheard,
+    /// Clocks are this far apart, and too few others are known to outvote either.
+    Disputed(Duration),
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Doubt::Unheard => f.write_str("too few of its replicas' wall clocks have been heard"),
+            Doubt::Disputed(apart) => write!(
+                f,
+                "its nodes' wall clocks are {} s apart, and too few are up to tell which is right: \
+                 set the clocks right, or start the nodes that are down",
+                apart.as_secs()
+            ),
+        }
+    }
+}
+
+/// The nodes whose clocks count for a group.
+enum Voters {
+    Replicas(Vec<NodeId>),
+    /// After a recovery there is one replica, whose clock others must be able to outvote.
+    Members(Vec<NodeId>),
 }
 
 impl WallClocks {
@@ -39,6 +77,62 @@ impl WallClocks {
     pub fn read(&self, node: NodeId, now: Instant) -> Option<Duration> {
         let (unix, at) = self.0.get(&node).filter(|(_, at)| now - *at < LEASE)?;
         Some(*unix + (now - *at))
+    }
+
+    /// What a node's clock would read if it had not been set since it was last heard.
+    fn recall(&self, node: NodeId, now: Instant) -> Option<Duration> {
+        self.0.get(&node).map(|(unix, at)| *unix + (now - *at))
+    }
+
+    fn heard(&self, voters: &Voters, own: NodeId, now: Instant) -> Option<WallTime> {
+        voters.count(|node| self.read(node, now), own, now)
+    }
+
+    fn agreed(&self, voters: &Voters, own: NodeId, now: Instant) -> Result<WallTime, Doubt> {
+        let heard = self.heard(voters, own, now).ok_or(Doubt::Unheard)?;
+        if heard.span() <= DISPUTE && !heard.is_alone {
+            return Ok(heard);
+        }
+        // Silent nodes may side with a clock that is heard, but cannot stand in for one.
+        let all = voters.count(|node| self.recall(node, now), own, now).ok_or(Doubt::Unheard)?;
+        let beyond =
+            heard.unix.saturating_sub(all.unix).max(all.unix.saturating_sub(heard.latest()));
+        match all.span().max(beyond) {
+            apart if apart > DISPUTE => Err(Doubt::Disputed(apart)),
+            _ => Ok(all),
+        }
+    }
+}
+
+impl Voters {
+    /// None until a quorum of the group's replicas has been heard.
+    fn of(group: GroupId, io: &Io) -> Option<Voters> {
+        let (map, replicas) = (&io.config.map, io.config.map.replicas(group));
+        let heard = replicas.iter().filter_map(|node| io.wall_clocks.read(*node, io.now));
+        (heard.count() >= map.quorum(group)).then(|| match replicas.len() < REPLICAS_TO_OUTVOTE {
+            true => Voters::Members(map.members.iter().map(|member| member.id).collect()),
+            false => Voters::Replicas(replicas.to_vec()),
+        })
+    }
+
+    fn count(
+        &self,
+        read: impl Fn(NodeId) -> Option<Duration>,
+        own: NodeId,
+        at: Instant,
+    ) -> Option<WallTime> {
+        let (Voters::Replicas(nodes) | Voters::Members(nodes)) = self;
+        let mut readings: Vec<_> = nodes.iter().copied().filter_map(&read).collect();
+        let quorum = match self {
+            Voters::Replicas(_) => nodes.len() / 2 + 1,
+            Voters::Members(_) => readings.len() / 2 + 1,
+        };
+        readings.sort_unstable();
+        let latest_ms = readings.get(quorum - 1)?.as_millis() as u64;
+        let reached = readings[readings.len() - quorum];
+        let own = read(own).filter(|own| own.abs_diff(reached) < AGREEMENT);
+        let is_alone = readings.len() == 1;
+        Some(WallTime { unix: own.unwrap_or(reached), latest_ms, is_alone, at })
     }
 }
 
@@ -61,22 +155,23 @@ impl Io {
 }
 
 impl WallTime {
-    /// None until a quorum of the group's replicas has been heard.
+    /// Where clocks disagree, `unix` and `latest_ms` are far apart, and the present is either.
     pub fn of(group: GroupId, io: &Io) -> Option<WallTime> {
-        let (map, read) = (&io.config.map, |node| io.wall_clocks.read(node, io.now));
-        let mut readings: Vec<_> = map.replicas(group).iter().copied().filter_map(read).collect();
-        let mut quorum = map.quorum(group);
-        // After a recovery there is one replica, whose clock others must be able to outvote.
-        if readings.len() >= quorum && map.replicas(group).len() < REPLICAS_TO_OUTVOTE {
-            readings = map.members.iter().filter_map(|member| read(member.id)).collect();
-            quorum = readings.len() / 2 + 1;
-        }
-        readings.sort_unstable();
-        let latest = *readings.get(quorum - 1)?;
-        let reached = readings[readings.len() - quorum];
-        let own = read(io.config.node).filter(|own| own.abs_diff(reached) < AGREEMENT);
-        let latest_ms = latest.as_millis() as u64;
-        Some(WallTime { unix: own.unwrap_or(reached), latest_ms, at: io.now })
+        io.wall_clocks.heard(&Voters::of(group, io)?, io.config.node, io.now)
+    }
+
+    /// The present, to within a second.
+    pub fn agreed(group: GroupId, io: &Io) -> Result<WallTime, Doubt> {
+        let voters = Voters::of(group, io).ok_or(Doubt::Unheard)?;
+        io.wall_clocks.agreed(&voters, io.config.node, io.now)
+    }
+
+    fn latest(self) -> Duration {
+        Duration::from_millis(self.latest_ms)
+    }
+
+    fn span(self) -> Duration {
+        self.latest().saturating_sub(self.unix)
     }
 
     pub fn unix_ms(self) -> u64 {
@@ -102,7 +197,42 @@ mod tests {
     #[test]
     fn lateness_reaches_back_before_the_machine_started() {
         let (uptime, hour) = (Duration::from_secs(3), Duration::from_secs(3600));
-        let time = WallTime { unix: hour, latest_ms: 0, at: Instant(0) + uptime };
+        let time = WallTime { unix: hour, latest_ms: 0, is_alone: true, at: Instant(0) + uptime };
         assert_eq!(time.since(0, time.at + uptime), hour + uptime);
+    }
+
+    /// Among three nodes, of which the first are `heard`, and the next were heard a minute ago. All
+    /// readings are of the present, in seconds.
+    fn agreed(
+        voters: fn(Vec<NodeId>) -> Voters,
+        heard: &[u64],
+        silent: &[u64],
+    ) -> Result<(u64, bool), Doubt> {
+        let (mut clocks, minute) = (WallClocks::default(), Duration::from_secs(60));
+        let (nodes, now) = ([1, 2, 3].map(NodeId), Instant(0) + minute);
+        let heard = heard.iter().map(|it| (Duration::from_secs(*it), now));
+        let silent = silent.iter().map(|it| (Duration::from_secs(*it) - minute, Instant(0)));
+        for (node, (unix, at)) in nodes.into_iter().zip(heard.chain(silent)) {
+            clocks.set(node, unix, at);
+        }
+        let time = clocks.agreed(&voters(nodes.into()), nodes[0], now)?;
+        Ok((time.unix.as_secs(), time.is_alone))
+    }
+
+    #[test]
+    fn one_wrong_clock_is_outvoted_or_disputed_and_never_believed() {
+        let disputed = Err(Doubt::Disputed(Duration::from_secs(600)));
+        for wrong in [400, 1600] {
+            for voters in [Voters::Replicas, Voters::Members] {
+                assert_eq!(agreed(voters, &[wrong, 1000, 1000], &[]), Ok((1000, false)));
+                assert_eq!(agreed(voters, &[wrong, 1000], &[1000]), Ok((1000, false)));
+                assert_eq!(agreed(voters, &[1000, 1000], &[wrong]), Ok((1000, false)));
+                assert_eq!(agreed(voters, &[wrong, 1000], &[]), disputed);
+            }
+            assert_eq!(agreed(Voters::Replicas, &[wrong], &[1000, 1000]), Err(Doubt::Unheard));
+            assert_eq!(agreed(Voters::Members, &[wrong], &[1000, 1000]), disputed);
+            assert_eq!(agreed(Voters::Members, &[1000], &[wrong, 1000]), Ok((1000, false)));
+        }
+        assert_eq!(agreed(Voters::Members, &[1000], &[]), Ok((1000, true)));
     }
 }

@@ -29,6 +29,9 @@ impl Command {
             Command::Schedules(ScheduleCommand::Record(ended)) => {
                 Hash::of_service(&ended.first()?.service)
             }
+            Command::Schedules(ScheduleCommand::GiveBack { service, .. }) => {
+                Hash::of_service(service)
+            }
             Command::Mark
             | Command::AnonymousChange(_)
             | Command::Change0_3(_)

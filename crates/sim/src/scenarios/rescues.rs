@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use torpor_check::history::{FiringRun, Record};
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::map::NodeId;
+use torpor_core::note::Note;
 use torpor_core::state::TenantAction;
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::tenant::TokenId;
-use torpor_model::{Code, Digest, Generation, Instant, Outcome, ServiceId};
+use torpor_model::{Code, Digest, Generation, Outcome, ServiceId};
 
 use super::backup::{self, Backup};
 use super::losses::take_stock;
@@ -19,6 +20,7 @@ use crate::clients::{CallDraft, act};
 use crate::clock::true_unix_ms;
 use crate::dice::{ms, secs};
 use crate::network::Barrier;
+use crate::rare::State;
 use crate::setup::Setup;
 use crate::world::{Script, World, failure};
 
@@ -52,19 +54,19 @@ fn start_ticking(world: &mut World) -> Script<ServiceId> {
 }
 
 /// Sets the operator's clock wrong, or that of one of `nodes`, or none. Returns the operator's reading.
-/// `kept` is about when the state that is gone on from ends.
-fn set_one_clock_wrong(world: &mut World, nodes: &[NodeId], kept: Instant) -> u64 {
+fn set_one_clock_wrong(world: &mut World, nodes: &[NodeId]) -> u64 {
     let (unix_ms, error_ms) = (true_unix_ms(world.now), world.dice.pick(&ERRORS_MS));
-    // Nothing can tell a lone clock that is behind, but after its state, from an operator's that is ahead.
     let reading_ms = unix_ms.saturating_add_signed(error_ms);
-    let is_undecidable =
-        nodes.len() == 1 && (true_unix_ms(kept) - 3000..unix_ms).contains(&reading_ms);
-    match world.dice.number(0..=2) {
+    match world.dice.number(0..=3) {
         0 => return reading_ms,
-        1 if !is_undecidable => {
-            world.machines[world.dice.pick(nodes)].clock.set_wall_error(error_ms)
+        1 => {}
+        choice => {
+            world.machines[world.dice.pick(nodes)].clock.set_wall_error(error_ms);
+            // The command runs on that very machine.
+            if choice == 3 && nodes.len() > 1 {
+                return reading_ms;
+            }
         }
-        _ => {}
     }
     unix_ms
 }
@@ -85,6 +87,16 @@ fn await_ticks(world: &mut World, fired_early: &BTreeSet<u64>) -> Script {
         true => Ok(()),
         false => Err(failure("TicksHeldBack", format_args!("none of {present:?} fired"))),
     }
+}
+
+/// No tick may fire, and the node must say why.
+fn await_dispute(world: &mut World) -> Script {
+    world.run_for(secs(10));
+    if let Some(run) = firings(world).next() {
+        return Err(failure("FiredInDoubt", format_args!("{run:?}")));
+    }
+    let is_told = world.reached.contains_key(&State::Note(Note::ClocksDisagree));
+    is_told.then_some(()).ok_or_else(|| failure("TicksHeldBack", "and no note says why"))
 }
 
 /// Each restored cluster is lost in turn. Some are backed up first, so some backups are restored twice.
@@ -129,13 +141,17 @@ fn live_and_restore(
     let backup = own.as_ref().or(earlier).expect("the first cluster was backed up");
     let count = world.dice.pick(&[1, 3, 5]);
     backup::with_restored(world, backup, Setup::calm(count), |new, _| {
-        let operator_ms =
-            set_one_clock_wrong(new, &new.nodes().collect::<Vec<_>>(), backup.started);
+        let operator_ms = set_one_clock_wrong(new, &new.nodes().collect::<Vec<_>>());
+        // Nothing tells this from a lone node that is behind, and whose next ticks have fired already.
+        let must_wait = count == 1 && operator_ms > true_unix_ms(new.now);
         let has_jumped = new.machines.0.iter().any(|machine| machine.clock.has_jumped());
         lineage.clocks_were_right &= !has_jumped && operator_ms == true_unix_ms(new.now);
         backup.found(new, operator_ms);
         new.wait_until_ready()?;
-        await_ticks(new, &lineage.fired_early)?;
+        match must_wait {
+            true => await_dispute(new)?,
+            false => await_ticks(new, &lineage.fired_early)?,
+        }
         live_and_restore(new, Some(backup), restores_left, lineage)
     })
 }
@@ -155,7 +171,6 @@ pub fn stale_survivor(world: &mut World) -> Script {
     world.dice.shuffle(&mut lost);
     let mut survivors = lost.split_off(world.map.quorum(shard));
     survivors.push(leader);
-    let cut_at = world.now;
     let (from, to) = (survivors.iter().copied().collect(), lost.iter().copied().collect());
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, FOR_GOOD);
 
@@ -181,7 +196,7 @@ pub fn stale_survivor(world: &mut World) -> Script {
     lost.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
     world.shunned.extend(&lost);
     world.run_for(secs(3));
-    let operator_ms = set_one_clock_wrong(world, &survivors, cut_at);
+    let operator_ms = set_one_clock_wrong(world, &survivors);
     let plans = recover(world, operator_ms)?;
     await_ticks(world, &BTreeSet::new())?;
     if world.ask(None, &ControlRequest::CheckToken { tenant, token })?.is_ok() {

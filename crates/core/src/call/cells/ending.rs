@@ -31,6 +31,17 @@ impl Cells {
             true => Code::LeaseLost.because("nobody confirmed the call's success"),
             false => Code::DeadlineExceeded.because("the guest ran out of time"),
         };
+        self.cut(admitted, problem, leases, io);
+    }
+
+    /// Ends a job whose guest was stopped. A response that it had given still counts.
+    pub(super) fn cut(
+        &mut self,
+        admitted: Admitted,
+        problem: Problem,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         if let Answer::Withheld(_) = admitted.answer {
             admitted.remark_on_cut(&problem.detail, io);
             let Answer::Withheld(withheld) = admitted.answer else { unreachable!() };

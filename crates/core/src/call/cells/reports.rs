@@ -129,7 +129,7 @@ impl Cells {
             _ => {
                 self.distrust(host, io);
                 let problem = Code::LeaseLost.because("the call's cell host misbehaved");
-                return self.end(admitted, problem, io);
+                return self.cut(admitted, problem, leases, io);
             }
         };
         let refused = outcome.kind() == OutcomeKind::Refusal;

@@ -1,8 +1,8 @@
 //! A shard's schedules: a row for each, and an index that holds each one's next tick by due time.
 //!
 //! The index entries up to the timeline's cursor are *claimed*: the leader that moved the cursor over
-//! them may fire them, and no other ever will. An entry leaves the index only with its outcome or as
-//! missed, and its successor is put after the cursor. So each tick is claimed at most once, and is
+//! them may fire them, and no other will unless it gives them back unrun. An entry leaves the index only with its outcome or as
+//! missed, and its successor is put after the cursor. So each tick runs at most once, and is
 //! accounted for exactly once.
 
 mod progress;
@@ -18,8 +18,8 @@ use torpor_model::{Code, Digest, GenerationRecord, Name, Problem, Schedule, Serv
 
 use self::progress::Progress;
 pub(super) use self::progress::doubt_firings;
-use self::resumption::Resumption;
 pub(super) use self::resumption::interrupt;
+use self::resumption::{Open, Resumption};
 use self::timeline::Timeline;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
@@ -35,7 +35,7 @@ const PUT_OFF_MIN_MS: u64 = 250;
 pub enum ScheduleCommand {
     /// As `Expire`, of all claims. Only in logs of version 0.3 and before.
     Recover,
-    /// Claims up to `limit` ticks that are due by `until_ms`, or reports them as missed.
+    /// As `ClaimExcept`, with no tenant sated. Both are only in logs of version 0.4 and before.
     Claim {
         now_ms: u64,
         until_ms: u64,
@@ -46,7 +46,7 @@ pub enum ScheduleCommand {
     Rewind {
         to_ms: u64,
     },
-    /// As `Claim`, but the ticks of `sated` tenants are put off, so that others get past them.
+    /// As `ClaimDue`, of the ticks that are due by `until_ms`.
     ClaimExcept {
         now_ms: u64,
         until_ms: u64,
@@ -62,6 +62,23 @@ pub enum ScheduleCommand {
     Resume {
         reached_ms: u64,
         latest_ms: u64,
+    },
+    /// As `Resume`, where there is only one clock.
+    ResumeAlone {
+        now_ms: u64,
+    },
+    /// Claims up to `limit` ticks that are due, or reports them as missed. Those of `sated` tenants are
+    /// put off, so that others get past them.
+    ClaimDue {
+        now_ms: u64,
+        limit: usize,
+        sated: BTreeSet<Name>,
+    },
+    /// Its claimer has not run this tick and never will, so it may be claimed again.
+    GiveBack {
+        service: ServiceId,
+        place: Place,
+        tick_ms: u64,
     },
 }
 
@@ -117,8 +134,8 @@ pub(crate) struct Outlook {
     /// The latest time that the schedules have acted on.
     pub reached_ms: u64,
     pub rewinding: bool,
-    /// `Resume` is wanted, once the replicas' clocks have reached this.
-    pub resume_from_ms: Option<u64>,
+    /// While the shard has yet to learn the present, after a restore or a recovery.
+    pub resumption: Option<Open>,
 }
 
 impl ScheduleId {
@@ -233,24 +250,32 @@ impl ScheduleCommand {
             ScheduleCommand::Claim { now_ms, until_ms, limit } if timeline.rewind.is_none() => {
                 let batch = index(rows, timeline.cursor.key_after(), until_ms, limit)?;
                 claimed = claim(rows, batch, now_ms, &mut timeline)?;
+                timeline.spend_0_4(&claimed);
             }
             ScheduleCommand::ClaimExcept { now_ms, until_ms, limit, sated }
                 if timeline.rewind.is_none() =>
             {
-                let (mut batch, mut passed) = (Vec::new(), Vec::new());
-                for due in index(rows, timeline.cursor.key_after(), until_ms, BATCH_MAX)? {
-                    match sated.contains(&due.service.tenant) && now_ms <= due.expires_ms {
-                        true => passed.push(due),
-                        false if batch.len() < limit => batch.push(due),
-                        false => break,
-                    }
-                }
-                for due in passed {
-                    let pause_ms = now_ms.saturating_sub(due.due_ms).max(PUT_OFF_MIN_MS);
-                    let progress = Progress::load(rows, &due.service, due.place.id)?;
-                    progress.put_off(until_ms + pause_ms, rows)?;
-                }
+                let batch = choose(rows, (now_ms, until_ms), limit, &sated, &timeline)?;
                 claimed = claim(rows, batch, now_ms, &mut timeline)?;
+                timeline.spend_0_4(&claimed);
+            }
+            ScheduleCommand::ClaimDue { now_ms, limit, sated } if timeline.rewind.is_none() => {
+                let batch = choose(rows, (now_ms, now_ms), limit, &sated, &timeline)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline)?;
+                timeline.spend(&claimed, now_ms);
+            }
+            ScheduleCommand::GiveBack { service, place, tick_ms } => {
+                let progress = place.id.key(&service).get::<Progress>(rows)?;
+                let is_claimed = |it: &Progress| {
+                    (it.place(), it.due().tick_ms) == (place, tick_ms) && place <= timeline.cursor
+                };
+                if let Some(progress) = progress.filter(is_claimed) {
+                    progress.put_off(timeline.cursor.unix_ms + 1, rows)?;
+                }
+            }
+            ScheduleCommand::ResumeAlone { now_ms } => {
+                Resumed::skip_to(rows, now_ms)?;
+                Resumption::close_alone(rows, &mut timeline, now_ms)?;
             }
             ScheduleCommand::Resume { reached_ms, latest_ms } => {
                 Resumed::skip_to(rows, reached_ms)?;
@@ -264,6 +289,7 @@ impl ScheduleCommand {
             }
             ScheduleCommand::Claim { .. }
             | ScheduleCommand::ClaimExcept { .. }
+            | ScheduleCommand::ClaimDue { .. }
             | ScheduleCommand::Rewind { .. } => {}
         }
         Ok(Outlook { claimed, spared, ..timeline.store(rows)? })
@@ -287,6 +313,30 @@ fn expire(
         record(rows, Ended { service: due.service, place: due.place, firing }, timeline)?;
     }
     Ok(is_all)
+}
+
+/// The next ticks to claim. It puts off those of `sated` tenants that lie among them.
+fn choose(
+    rows: &mut impl RowsMut,
+    (now_ms, until_ms): (u64, u64),
+    limit: usize,
+    sated: &BTreeSet<Name>,
+    timeline: &Timeline,
+) -> Result<Vec<Due>, DiskError> {
+    let (mut batch, mut passed) = (Vec::new(), Vec::new());
+    for due in index(rows, timeline.cursor.key_after(), until_ms, BATCH_MAX)? {
+        match sated.contains(&due.service.tenant) && now_ms <= due.expires_ms {
+            true => passed.push(due),
+            false if batch.len() < limit => batch.push(due),
+            false => break,
+        }
+    }
+    for due in passed {
+        let pause_ms = now_ms.saturating_sub(due.due_ms).max(PUT_OFF_MIN_MS);
+        let progress = Progress::load(rows, &due.service, due.place.id)?;
+        progress.put_off(until_ms + pause_ms, rows)?;
+    }
+    Ok(batch)
 }
 
 fn claim(
@@ -316,7 +366,6 @@ fn claim(
         }
         progress.advance(rows, timeline)?;
     }
-    timeline.spend(&claimed);
     Ok(claimed)
 }
 

@@ -101,6 +101,10 @@ impl Progress {
         self.due.place
     }
 
+    pub fn due(&self) -> &Due {
+        &self.due
+    }
+
     pub fn into_status(self) -> ScheduleStatus {
         self.status
     }

@@ -4,6 +4,9 @@
 //! witnesses: the time that the shard's state had reached, the operator's clock, and the clocks of the
 //! shard's replicas. A clock that is behind the state is wrong. Of the other two, the earlier bars its
 //! ticks for good, and the replicas' bars the rest only until their clocks are set back.
+//!
+//! A single node's clock may well be the operator's too, so on a single node nothing is barred for good
+//! beyond the state's own time.
 
 use serde::{Deserialize, Serialize};
 use torpor_model::limits::SCHEDULE_DELAY_MAX;
@@ -25,14 +28,21 @@ pub(super) struct Resumption {
     /// Ticks up to this are missed.
     pub until_ms: u64,
     /// Until the replicas' clocks have been heard.
-    open: Option<Open>,
+    pub open: Option<Open>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Open {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Open {
     /// A clock that is before this is wrong.
     earliest_ms: u64,
-    operator_ms: u64,
+    pub operator_ms: u64,
+}
+
+impl Open {
+    /// Whether the state is ahead of both the operator's clock and one that reads `unix_ms`.
+    pub fn is_ahead_of(self, unix_ms: u64) -> bool {
+        self.operator_ms.max(unix_ms) < self.earliest_ms
+    }
 }
 
 fn key() -> Key {
@@ -42,11 +52,6 @@ fn key() -> Key {
 impl Resumption {
     pub fn load(rows: &impl Rows) -> Result<Resumption, DiskError> {
         Ok(key().get(rows)?.unwrap_or_default())
-    }
-
-    /// The replicas' clocks are wanted once they have reached this.
-    pub fn wanted_from_ms(&self) -> Option<u64> {
-        self.open.map(|it| if it.operator_ms < it.earliest_ms { it.earliest_ms } else { 0 })
     }
 
     /// A quorum of the replicas' clocks has reached `reached_ms`, and a quorum has not passed `latest_ms`.
@@ -66,6 +71,19 @@ impl Resumption {
         timeline.bar((earliest_ms, certain_ms + SKEW_MS));
         timeline.reach(reached_ms);
         key().put(rows, &Resumption { until_ms: certain_ms.max(reached_ms) + SKEW_MS, open: None })
+    }
+
+    /// The only clock reads `now_ms`, which is no earlier than the operator's reading.
+    pub fn close_alone(
+        rows: &mut impl RowsMut,
+        timeline: &mut Timeline,
+        now_ms: u64,
+    ) -> Result<(), DiskError> {
+        if Resumption::load(rows)?.open.is_none() {
+            return Ok(());
+        }
+        timeline.reach(now_ms);
+        key().put(rows, &Resumption { until_ms: now_ms + SKEW_MS, open: None })
     }
 
     pub fn set_back(rows: &mut impl RowsMut, to_ms: u64) -> Result<(), DiskError> {

@@ -12,8 +12,14 @@ use super::{Due, Outlook, Place, index};
 use crate::planted::{Bug, Planted};
 use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
 
-/// Beyond it, the two closest stretches become one. So the gap that a wrong clock jumped stays open.
+/// Beyond it, two stretches become one.
 const STRETCHES_MAX: usize = 16;
+/// Claims leave the others to restores and recoveries, which then merge none.
+const CLAIMED_STRETCHES_MAX: usize = STRETCHES_MAX - 2;
+/// Schedules do not follow a clock back into a gap as narrow as this.
+const NARROW_GAP_MS: u64 = 60_000;
+/// A gap that lies ahead is sure to be reached, so it counts as no further away than this.
+const AHEAD_MAX_MS: u64 = 24 * 3600 * 1000;
 
 /// The first and the last millisecond of each. They are in order, and apart.
 type Stretches = Vec<(u64, u64)>;
@@ -41,7 +47,7 @@ impl Timeline {
             next: index(rows, self.cursor.key_after(), u64::MAX, 1)?.pop().map(|due| due.place),
             reached_ms: self.reached_ms,
             rewinding: self.rewind.is_some(),
-            resume_from_ms: Resumption::load(rows)?.wanted_from_ms(),
+            resumption: Resumption::load(rows)?.open,
             ..Outlook::default()
         })
     }
@@ -69,25 +75,46 @@ impl Timeline {
         self.reached_ms
     }
 
-    pub fn spend(&mut self, claimed: &[Due]) {
-        let ticks = || claimed.iter().map(|due| due.tick_ms);
-        self.add_spent(ticks().min().zip(ticks().max()));
+    /// The gap that goes first is the narrowest for its distance from `now_ms`. So one that a wrong
+    /// clock has just jumped stays open, however long the shard's past pauses were.
+    pub fn spend(&mut self, claimed: &[Due], now_ms: u64) {
+        self.add_spent(stretch_of(claimed), CLAIMED_STRETCHES_MAX, |(from_ms, to_ms)| {
+            let (width, ahead) = (to_ms - from_ms, from_ms.saturating_sub(now_ms));
+            let distance = now_ms.saturating_sub(to_ms).max(ahead.min(AHEAD_MAX_MS));
+            match width <= NARROW_GAP_MS {
+                true => (false, width.into()),
+                false => (true, (u128::from(width) << 64) / (u128::from(distance) + 1)),
+            }
+        });
+    }
+
+    /// For `Claim` and `ClaimExcept`.
+    pub fn spend_0_4(&mut self, claimed: &[Due]) {
+        self.add_spent(stretch_of(claimed), STRETCHES_MAX, width);
     }
 
     /// Any tick of `stretch` may have been claimed, in entries that are lost.
     pub fn bar(&mut self, stretch: (u64, u64)) {
-        self.add_spent(Some(stretch));
+        self.add_spent(Some(stretch), STRETCHES_MAX, width);
         self.barred = self.spent.clone();
     }
 
-    fn add_spent(&mut self, stretch: Option<(u64, u64)>) {
+    /// Closes the gaps of least `worth`, until at most `count_max` stretches are left.
+    fn add_spent<W: Ord>(
+        &mut self,
+        stretch: Option<(u64, u64)>,
+        count_max: usize,
+        worth: impl Fn((u64, u64)) -> W,
+    ) {
         let spent = &mut self.spent;
         spent.extend(stretch);
         spent.sort_unstable();
-        let gap =
-            |spent: &Stretches, index: usize| spent[index].0.saturating_sub(spent[index - 1].1);
-        while let Some(index) = (1..spent.len()).min_by_key(|index| gap(spent, *index))
-            && (gap(spent, index) == 0 || spent.len() > STRETCHES_MAX)
+        let gap_worth = |spent: &Stretches, index: usize| {
+            let (from_ms, to_ms) = (spent[index - 1].1, spent[index].0);
+            (from_ms < to_ms).then(|| worth((from_ms, to_ms)))
+        };
+        while let Some(index) = (1..spent.len()).min_by_key(|index| gap_worth(spent, *index))
+            && (gap_worth(spent, index).is_none() || spent.len() > count_max)
         {
             let (_, last) = spent.remove(index);
             spent[index - 1].1 = spent[index - 1].1.max(last);
@@ -107,4 +134,13 @@ impl Timeline {
         let stretch = self.barred.iter().find(|(first, last)| (*first..=*last).contains(&tick_ms));
         stretch.map(|(_, last)| *last)
     }
+}
+
+fn stretch_of(claimed: &[Due]) -> Option<(u64, u64)> {
+    let ticks = || claimed.iter().map(|due| due.tick_ms);
+    ticks().min().zip(ticks().max())
+}
+
+fn width((from_ms, to_ms): (u64, u64)) -> u64 {
+    to_ms - from_ms
 }

@@ -42,14 +42,15 @@ impl Group {
 
     /// Claims and records until nothing is due, and returns the ticks that fired.
     fn fire(&mut self, now_ms: u64) -> Vec<u64> {
-        let mut ticks = Vec::new();
+        let (mut ticks, mut now_ms, end_ms) = (Vec::new(), now_ms, now_ms + 99);
         loop {
-            let claim = ScheduleCommand::Claim { now_ms, until_ms: now_ms + 99, limit: BATCH_MAX };
+            let claim = ScheduleCommand::ClaimDue { now_ms, limit: BATCH_MAX, sated: [].into() };
             let Outlook { claimed, next, .. } = self.step(claim);
             self.record(&claimed);
             ticks.extend(claimed.iter().map(|due| due.tick_ms));
-            if claimed.is_empty() && next.is_none_or(|next| next.unix_ms > now_ms + 99) {
-                return ticks;
+            match next.filter(|next| next.unix_ms <= end_ms) {
+                Some(next) => now_ms = now_ms.max(next.unix_ms),
+                None => return ticks,
             }
         }
     }
@@ -174,4 +175,42 @@ fn a_schedule_that_was_behind_when_the_clocks_jumped_comes_back_with_them() {
     group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
     group.fire(2 * MINUTE_MS);
     assert_eq!(group.statuses()[0].fired, 2);
+}
+
+#[test]
+fn a_jump_stays_open_however_long_the_pauses_before_it_were() {
+    const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
+    let mut group = Group::with_schedule();
+    (1..=40).for_each(|day| _ = group.fire(day * DAY_MS + 1));
+    let (present_ms, wrong_ms) = (40 * DAY_MS, 40 * DAY_MS + DAY_MS / 4);
+    (0..100).for_each(|minute| _ = group.fire(wrong_ms + minute * MINUTE_MS + 1));
+    group.step(ScheduleCommand::Rewind { to_ms: present_ms });
+    assert_eq!(group.fire(present_ms + MINUTE_MS), [present_ms + MINUTE_MS]);
+    assert_eq!(group.fire(wrong_ms + 1), []);
+}
+
+#[test]
+fn a_lone_clock_that_was_ahead_at_a_restore_bars_nothing_once_it_is_right() {
+    let mut group = Group::with_schedule();
+    group.fire(MINUTE_MS);
+    let reopen = RescueCommand::Reopen { operator_ms: YEAR_MS, suspend_tokens: false };
+    group.run(Command::Rescue(reopen));
+    group.step(ScheduleCommand::ResumeAlone { now_ms: YEAR_MS });
+    assert_eq!(group.fire(YEAR_MS), []);
+    group.step(ScheduleCommand::Rewind { to_ms: 0 });
+    assert_eq!(group.fire(2 * MINUTE_MS), [2 * MINUTE_MS]);
+}
+
+#[test]
+fn a_tick_that_is_given_back_is_claimed_once_more() {
+    let mut group = Group::with_schedule();
+    let Due { service, place, tick_ms, .. } = group.claim(MINUTE_MS).remove(0);
+    let give_back = ScheduleCommand::GiveBack { service, place, tick_ms };
+    assert_eq!(group.step(give_back.clone()).first_claim, None);
+    let again = group.claim(MINUTE_MS + 1);
+    assert_eq!(again[0].tick_ms, MINUTE_MS);
+    group.step(give_back);
+    assert_eq!(group.claim(MINUTE_MS + 2), []);
+    group.record(&again);
+    assert_eq!((group.statuses()[0].fired, group.statuses()[0].missed), (1, 0));
 }

@@ -1,0 +1,59 @@
+//! The time that a leader gives to changes. Schedules start from it, and it orders the audit trail.
+//!
+//! The clock of the node that took the request never counts by itself.
+
+use torpor_model::api::Change;
+use torpor_model::{Code, Executed, Problem};
+
+use super::{Doubt, LASTING_TICKS, Scheduler, WallTime};
+use crate::io::Io;
+use crate::state::Command;
+
+pub(crate) enum Undated {
+    /// The clocks may be heard, or agree, by the time that it is asked for again.
+    ForNow,
+    Refused(Problem),
+}
+
+impl Scheduler {
+    /// Gives the present to a command that has a time.
+    pub fn date(&self, command: &mut Command, io: &Io) -> Result<(), Undated> {
+        let (unix_ms, needs_present) = match command {
+            Command::Change(it) => (&mut it.unix_ms, may_start_schedule(&it.change)),
+            Command::Prune(it) => (&mut it.unix_ms, false),
+            Command::Tenant(it) => match it.action.unix_ms() {
+                Some(unix_ms) => (unix_ms, false),
+                None => return Ok(()),
+            },
+            _ => return Ok(()),
+        };
+        let time = match WallTime::agreed(self.group, io) {
+            Ok(time) => time,
+            // A revocation or a delete must not wait for a clock. It takes the earlier time.
+            Err(Doubt::Disputed(_)) if !needs_present => {
+                WallTime::of(self.group, io).ok_or(Undated::ForNow)?
+            }
+            Err(doubt @ Doubt::Disputed(_)) if self.disputed_ticks >= LASTING_TICKS => {
+                let detail = format_args!("{} cannot date a change, as {doubt}", self.group);
+                // An earlier attempt may have reached an earlier leader.
+                let problem = Code::ShardUnavailable.because(detail);
+                return Err(Undated::Refused(Problem { executed: Executed::Maybe, ..problem }));
+            }
+            Err(_) => return Err(Undated::ForNow),
+        };
+        *unix_ms = time.unix_ms();
+        Ok(())
+    }
+}
+
+/// As far as can be told without the service's history.
+fn may_start_schedule(change: &Change) -> bool {
+    match change {
+        Change::Deploy { revision, percent } => *percent == 100 && !revision.schedules.is_empty(),
+        Change::Rollout { percent } => *percent == 100,
+        Change::Rollback { .. }
+        | Change::RollbackWithSecrets { .. }
+        | Change::RollbackToPrevious { .. } => true,
+        Change::Delete | Change::Purge | Change::Secret { .. } => false,
+    }
+}
