@@ -572,6 +572,7 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         cluster: {$ref: "#/components/schemas/Name"}
+        removed: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Former members whose certificates are void}
         calls_port: {type: integer, minimum: 0}
         domain: {type: string}
     Node:

@@ -11,12 +11,13 @@ use std::path::PathBuf;
 use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
 use torpor_model::Name;
-use torpor_tls::Authority;
+use torpor_tls::{Authority, Members};
 
 use crate::client::{Address, Client};
 use crate::exit::Exit;
 
-pub const VERSION: u32 = 1;
+/// Version 1 names no removed members.
+pub const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Context {
@@ -25,6 +26,9 @@ pub struct Context {
     pub tenant: Name,
     pub ca: Option<PathBuf>,
     pub token: String,
+    /// The members that had been removed when it was saved. `ca` alone would go on vouching for them.
+    #[serde(default)]
+    pub removed: Vec<String>,
 }
 
 fn folder() -> anyhow::Result<PathBuf> {
@@ -61,7 +65,7 @@ impl Context {
         let damaged = || format!("the context {name} is damaged: save it again, or delete it");
         let context: Context =
             serde_json::from_slice(&on_file(name, fs::read)?).ok().with_context(damaged)?;
-        ensure!(context.version == VERSION, "the context {name} is from a newer torpor");
+        ensure!(context.version <= VERSION, "the context {name} is from a newer torpor");
         Ok(context)
     }
 
@@ -80,7 +84,9 @@ impl Context {
     }
 
     pub fn client(&self) -> anyhow::Result<Client> {
-        let authority = self.ca.clone().map_or(Authority::System, Authority::File);
+        let members = Members::AllButRemoved(self.removed.clone());
+        let authority =
+            self.ca.clone().map_or(Authority::System, |file| Authority::File { file, members });
         let address = |text: &String| anyhow::Ok(text.parse::<Address>()?.trusting(&authority));
         let servers = self.servers.iter().map(address).collect::<Result<_, _>>()?;
         Client::new(servers, Some(self.token.clone()))

@@ -133,8 +133,9 @@ impl WrittenRoute {
     fn resolve(self, folder: &Path) -> (String, PathBuf) {
         let prefix = match self.route.strip_suffix("/...") {
             Some("") => "/",
-            Some(prefix) => prefix,
-            None => &self.route,
+            // A pattern is refused, and the error should show it as it was written.
+            Some(prefix) if !torpor_model::Route::is_pattern(prefix) => prefix,
+            _ => &self.route,
         };
         (prefix.into(), folder.join(self.source))
     }

@@ -9,7 +9,7 @@ use anyhow::Context;
 use clap::Args;
 use torpor_model::cluster_file::{ClusterFile, ClusterFileNode, DEFAULT_DIR, FILE_NAME};
 use torpor_model::{Name, ServiceId};
-use torpor_tls::Authority;
+use torpor_tls::{Authority, Members};
 
 use crate::client::{Address, Client};
 use crate::context::Context as Saved;
@@ -85,7 +85,7 @@ impl Settings {
         }
         let token = token()?;
         let client = |servers: &[Address], token, usual: Authority| {
-            let authority = self.ca.clone().map_or(usual, Authority::File);
+            let authority = self.authority(usual);
             Client::new(servers.iter().map(|it| it.clone().trusting(&authority)).collect(), token)
         };
         if token.is_some() && !self.server.is_empty() && self.cluster.is_none() {
@@ -109,6 +109,15 @@ impl Settings {
         }
     }
 
+    /// `--ca` takes the place of the `usual` one, and vouches for no more members than that would.
+    fn authority(&self, usual: Authority) -> Authority {
+        match (self.ca.clone(), usual) {
+            (None, usual) => usual,
+            (Some(file), Authority::Cluster { members, .. }) => Authority::File { file, members },
+            (Some(file), _) => Authority::File { file, members: Members::ALL },
+        }
+    }
+
     /// Like [`Self::client`]. If that could ask `member`, this asks the cluster file's other nodes.
     pub fn client_beside(&self, member: &Name) -> anyhow::Result<Client> {
         let Some((path, mut file)) = self.cluster_path()?.zip(self.cluster_file()?) else {
@@ -122,8 +131,7 @@ impl Settings {
         if !asks_member || others.is_empty() || !self.server.iter().all(|it| listed.contains(it)) {
             return self.client();
         }
-        let authority =
-            self.ca.clone().map_or(Authority::of_members(&path, &file), Authority::File);
+        let authority = self.authority(Authority::of_members(&path, &file));
         let others = others.into_iter().map(|it| it.trusting(&authority)).collect();
         Client::new(others, token()?.or(Some(file.token)))
     }

@@ -15,6 +15,7 @@ pub mod header {
     pub const PREFIX: &str = "torpor-";
     pub const TIMEOUT_MS: &str = "torpor-timeout-ms";
     pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+    pub const CLUSTER: &str = "torpor-cluster";
     pub const OUTCOME: &str = "torpor-outcome";
     pub const GENERATION: &str = "torpor-generation";
     pub const REPLAYED: &str = "torpor-replayed";

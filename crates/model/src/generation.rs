@@ -211,10 +211,7 @@ impl Revision {
                     quote(prefix)
                 )));
             }
-            if prefix
-                .split('/')
-                .any(|part| ["...", "*", "**"].contains(&part) || part.starts_with(':'))
-            {
+            if Route::is_pattern(prefix) {
                 return Err(Invalid(format!(
                     "the prefix {} looks like a pattern, but is matched letter by letter: \
                      give the part before it, such as \"/api\"",
@@ -226,6 +223,13 @@ impl Revision {
             }
         }
         Ok(())
+    }
+}
+
+impl Route {
+    /// Whether it is written as other routers write a wildcard or a parameter.
+    pub fn is_pattern(prefix: &str) -> bool {
+        prefix.split('/').any(|part| ["...", "*", "**"].contains(&part) || part.starts_with(':'))
     }
 }
 

@@ -143,6 +143,7 @@ fn serve(
     let tallies = Tallies::new(sizing.call_threads);
     control.spawn(tallies.clone().report(inputs.clone()));
     let call_edge = CallEdge {
+        cluster: keyring.cluster.clone(),
         tallies,
         domain: config.domain.clone(),
         inputs: inputs.clone(),

@@ -36,29 +36,62 @@ pub fn is_loopback(address: IpAddr) -> bool {
 pub enum Authority {
     #[default]
     System,
-    File(PathBuf),
+    File {
+        file: PathBuf,
+        members: Members,
+    },
     /// The cluster's own. A node is asked for its member's certificate, whatever else it has.
     Cluster {
         file: PathBuf,
-        /// None takes any that ever was one.
-        members: Option<Vec<String>>,
+        members: Members,
     },
+}
+
+/// Whose certificates are taken, of all that a cluster's authority has ever signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Members {
+    Listed(Vec<String>),
+    AllButRemoved(Vec<String>),
+}
+
+impl Members {
+    pub const ALL: Members = Members::AllButRemoved(Vec::new());
+
+    pub fn of(listed: &ClusterFile) -> Members {
+        Members::Listed(listed.nodes.iter().map(|node| node.name.clone()).collect())
+    }
+
+    fn check(&self, member: &String) -> Result<(), String> {
+        match self {
+            Members::Listed(listed) if !listed.contains(member) => {
+                Err(format!("{member} is no member that the cluster file lists"))
+            }
+            Members::AllButRemoved(removed) if removed.contains(member) => {
+                Err(format!("{member} was removed from the cluster"))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Authority {
     pub fn beside(cluster_file: &Path) -> Authority {
-        Authority::Cluster { file: cluster_file.with_file_name(AUTHORITY_FILE_NAME), members: None }
+        Authority::Cluster {
+            file: cluster_file.with_file_name(AUTHORITY_FILE_NAME),
+            members: Members::ALL,
+        }
     }
 
     /// Vouches only for the members that the cluster file at `path` lists.
     pub fn of_members(path: &Path, listed: &ClusterFile) -> Authority {
-        let members = Some(listed.nodes.iter().map(|node| node.name.clone()).collect());
+        let members = Members::of(listed);
         Authority::Cluster { file: path.with_file_name(AUTHORITY_FILE_NAME), members }
     }
 
     fn roots(&self) -> anyhow::Result<RootCertStore> {
         let mut roots = RootCertStore::empty();
-        let (Authority::File(path) | Authority::Cluster { file: path, .. }) = self else {
+        let (Authority::File { file: path, .. } | Authority::Cluster { file: path, .. }) = self
+        else {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
             ensure!(!roots.is_empty(), "this system trusts no authority: set TORPOR_CA");
             return Ok(roots);

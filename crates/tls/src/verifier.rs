@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime};
 use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use torpor_model::cluster_file::{AUTHORITY_NAME_PREFIX, MEMBERS_DOMAIN, MEMBERS_VALID_AT};
 
-use crate::Authority;
+use crate::{Authority, Members};
 
 #[derive(Debug)]
 pub(crate) struct HostOrMember {
@@ -21,7 +21,7 @@ pub(crate) struct HostOrMember {
     hosts: Arc<WebPkiServerVerifier>,
     /// None if no cluster's authority was named.
     members: Option<Arc<WebPkiServerVerifier>>,
-    listed: Option<Vec<String>>,
+    taken: Members,
 }
 
 fn is_of_cluster(root: &TrustAnchor) -> bool {
@@ -53,11 +53,11 @@ impl HostOrMember {
             roots.roots.iter().filter(|root| is_of_cluster(root)).cloned().collect();
         let has_members = *authority != Authority::System && !clusters.is_empty();
         let members = has_members.then(|| verifier(clusters)).transpose()?;
-        let listed = match authority {
-            Authority::Cluster { members, .. } => members.clone(),
-            Authority::System | Authority::File(_) => None,
+        let taken = match authority {
+            Authority::Cluster { members, .. } | Authority::File { members, .. } => members.clone(),
+            Authority::System => Members::ALL,
         };
-        Ok(HostOrMember { host, hosts: verifier(roots)?, members, listed })
+        Ok(HostOrMember { host, hosts: verifier(roots)?, members, taken })
     }
 }
 
@@ -76,10 +76,9 @@ impl ServerCertVerifier for HostOrMember {
             Some((member, members.verify_server_cert(certificate, &[], &name, ocsp, at).ok()?))
         });
         match as_member {
-            Some((member, _)) if self.listed.as_ref().is_some_and(|it| !it.contains(&member)) => {
-                Err(Error::General(format!("{member} is no member that the cluster file lists")))
+            Some((member, verified)) => {
+                self.taken.check(&member).map(|()| verified).map_err(Error::General)
             }
-            Some((_, verified)) => Ok(verified),
             None => {
                 self.hosts.verify_server_cert(certificate, intermediates, &self.host, ocsp, now)
             }

@@ -52,6 +52,8 @@ pub struct Client {
 pub struct Health {
     pub name: Name,
     pub cluster: Option<Name>,
+    #[serde(default)]
+    pub removed: Vec<String>,
     pub calls_port: u16,
     pub domain: String,
 }

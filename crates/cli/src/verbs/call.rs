@@ -57,9 +57,12 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let Arguments { key, timeout, naming, .. } = arguments;
     let id = naming.service(service, settings)?;
 
-    let (entry, Health { domain, .. }) = settings.client()?.entry().await?;
+    let (entry, Health { domain, cluster, .. }) = settings.client()?.entry().await?;
     let host = format!("{}.{}.{domain}", id.service, id.tenant);
     request.headers_mut().insert(http::header::HOST, host.parse()?);
+    if let Some(cluster) = cluster {
+        request.headers_mut().insert(header::CLUSTER, cluster.as_str().parse()?);
+    }
 
     let wait = timeout.map_or(TIMEOUT_MAX, |timeout| timeout.min(TIMEOUT_MAX)).0 + ANSWER_GRACE;
     let advise = |stop| advise(stop, &id, key.as_ref());

@@ -39,13 +39,15 @@ async fn save(name: Name, settings: &Settings) -> anyhow::Result<()> {
         Some(token) => token,
         None => super::secret::read_value("Token: ").context("no token")?.trim().into(),
     };
-    let context = Context {
+    let mut context = Context {
         version: VERSION,
         servers: settings.server.iter().map(Address::as_written).collect(),
         tenant: settings.tenant.clone(),
         ca: settings.ca.as_ref().map(std::path::absolute).transpose()?,
         token,
+        removed: Vec::new(),
     };
+    context.removed = context.client()?.entry().await.context("nothing was saved")?.1.removed;
     let services = format!("{}/services?limit=1", tenant_path(&context.tenant));
     context.client()?.get::<serde::de::IgnoredAny>(services).await.context("nothing was saved")?;
     let value = serde_json::json!({"context": name, "file": context.save(&name)?});

@@ -237,3 +237,12 @@ fn a_command_without_a_service_says_how_to_name_one() {
     folder.cli(&["deploy"]).fails(2, "no torpor.toml here");
     folder.cli(&["delete", "a", "--name", "b"]).fails(2, "not both");
 }
+
+#[test]
+fn a_call_does_not_run_in_another_cluster_that_has_the_same_port() {
+    let local = Cluster::start(1);
+    local.deploy_hello("hi");
+    let mut health = local.anonymous(0, "/healthz").send().json(200);
+    assert!(std::mem::replace(&mut health["cluster"], "far".into()).is_string());
+    scripted(&["call", "hello"], vec![Some((200, health))]).0.fails(3, "for another cluster");
+}

@@ -66,3 +66,30 @@ fn json_is_one_line_and_all_that_stdout_gets() {
         assert_eq!(stdout.lines().count(), 1, "{verb}: {stdout}");
     }
 }
+
+#[test]
+fn a_removed_member_is_not_shown_a_token() {
+    let cluster = Cluster::start(2);
+    let [staying, removed] = [0, 1].map(|it| format!("https://{}", cluster.file.nodes[it].control));
+    cluster.cli(&["node", "remove", "n2"]).ok();
+    let cli = |arguments: &[&str]| {
+        let mut command = cluster.command(arguments);
+        command.env("XDG_CONFIG_HOME", cluster.path("config"));
+        run(command.env("TORPOR_TOKEN", &cluster.file.token))
+    };
+    let saved =
+        cli(&["context", "save", "prod", "--server", &staying, "--ca", ".torpor/ca.pem", "--json"]);
+    let path = saved.json()["file"].as_str().unwrap().to_owned();
+    // As if the removed member had got hold of that address.
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&staying, &removed)).unwrap();
+    cli(&["cluster", "status", "--context", "prod"]).fails(3, "n2 was removed");
+
+    let with_only_the_authority =
+        cli(&["cluster", "status", "--server", &removed, "--ca", ".torpor/ca.pem"]);
+    torpor_check::expect_failure(
+        "a client with only ca.pem takes a removed member's certificate",
+        || {
+            assert_ne!(with_only_the_authority.code, Some(0));
+        },
+    );
+}

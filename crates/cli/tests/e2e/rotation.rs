@@ -235,4 +235,13 @@ fn credentials_that_are_put_back_bring_no_old_token_back_with_no_peer_to_ask() {
     cluster.restart(0);
     assert_eq!(first_status(&cluster, 0, &cluster.file.token), 401);
     cluster.cli(&["cluster", "status"]).ok();
+
+    cluster.kill(0);
+    put_back();
+    fs::remove_file(cluster.data(0).join("operator-token-1.json")).unwrap();
+    cluster.restart(0);
+    let status = first_status(&cluster, 0, &cluster.file.token);
+    torpor_check::expect_failure("a node whose data is put back too takes the old token", || {
+        assert_eq!(status, 401);
+    });
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::Method;
 use http::request::Parts;
+use http::{HeaderName, Method};
 use torpor_cell::now;
-use torpor_model::call::{Call, Reply, Request, Standing, Timing, never_started};
+use torpor_model::call::{Call, Reply, Request, Standing, Timing, header, never_started};
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Code, Executed, Limits, Name, Outcome, OutcomeKind, Problem, ServiceId};
 
@@ -31,6 +31,7 @@ pub(crate) const SEAT_BYTES: usize =
     CallEdge::TASK_BYTES + HEAD_COPIES * SEATED_HEAD_BYTES_MAX + UNCOUNTED_BYTES_MAX;
 
 pub(crate) struct CallEdge {
+    pub cluster: Name,
     pub domain: String,
     pub inputs: Inputs,
     pub room: Room,
@@ -45,7 +46,8 @@ impl Edge for CallEdge {
 
     async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
         let Date { earliest: arrived, doubt, .. } = body.date;
-        let (reply, timeout, tenant) = match address(head, &self.domain) {
+        let addressed = self.is_meant(head).and_then(|()| address(head, &self.domain));
+        let (reply, timeout, tenant) = match addressed {
             Ok(call) => {
                 // For `account`, which must not call a refusal late that may be in time.
                 let timeout = call.timeout.map(|timeout| timeout + doubt);
@@ -86,6 +88,17 @@ struct Ended {
 }
 
 impl CallEdge {
+    /// A client that has guessed this address says which cluster it expects here.
+    fn is_meant(&self, head: &Parts) -> Result<(), Problem> {
+        const CLUSTER: HeaderName = HeaderName::from_static(header::CLUSTER);
+        match head.headers.get(CLUSTER) {
+            Some(meant) if meant != self.cluster.as_str() => Err(invalid(
+                "this call is for another cluster: is only the control port forwarded to that one?",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Nothing may wait between its end and the write to the client.
     async fn call(
         &self,

@@ -40,7 +40,7 @@ pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result
     client.remove_member(&node).await?;
     settings.edit_cluster_file(|nodes| nodes.retain(|it| it.name != node.as_str()))?;
     output::progress(format_args!(
-        "Clients that have only ca.pem go on trusting the certificate of {node}. \
+        "Contexts that are saved already, and clients with only ca.pem, go on trusting the certificate of {node}. \
          Destroy its credentials, or run `torpor cluster rotate certificates` afterwards."
     ));
     if no_wait {

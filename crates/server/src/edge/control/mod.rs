@@ -273,6 +273,8 @@ impl ControlEdge {
     fn health(&self) -> Answer {
         let mut health = json!(self.health);
         health["cluster"] = json!(self.keyring.cluster);
+        let map = self.watched.links.map();
+        health["removed"] = map.removed.iter().map(|member| member.name.as_str()).collect();
         render::json(StatusCode::OK, &health)
     }
 }
