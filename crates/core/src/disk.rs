@@ -136,6 +136,14 @@ pub struct Stage {
     /// Drops whatever was staged before.
     pub first: bool,
     pub rows: Vec<Row>,
+    /// The keys of staged rows that are to go.
+    pub removed: Vec<Bytes>,
+}
+
+impl Stage {
+    pub fn first(rows: Vec<Row>) -> Stage {
+        Stage { first: true, rows, removed: Vec::new() }
+    }
 }
 
 impl GroupWrite {
@@ -232,6 +240,14 @@ pub enum Read {
     /// The rows after the key `after`, up to `bytes_max` but at least one. Without `after`, it first
     /// pins the group's present state for this reader, in place of any earlier pin.
     Snapshot { group: GroupId, reader: NodeId, after: Option<Bytes>, bytes_max: usize },
+    /// The same, but only what differs from the state that was pinned for this reader at `since`.
+    Changes {
+        group: GroupId,
+        reader: NodeId,
+        since: Option<LogPosition>,
+        after: Option<Bytes>,
+        bytes_max: usize,
+    },
     /// Wanted components in the order of their digests, each with a group that names it.
     Wanted { after: Option<Digest>, limit: usize },
 }
@@ -241,6 +257,8 @@ pub enum ReadResult {
     Query(Found),
     /// None if nothing is pinned for the reader.
     Snapshot(Option<Chunk>),
+    /// None unless both states are pinned for the reader.
+    Changes(Option<Changes>),
     Wanted(Vec<(Digest, GroupId)>),
 }
 
@@ -250,4 +268,15 @@ pub struct Chunk {
     pub position: LogPosition,
     pub rows: Vec<Row>,
     pub last: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// The last entry applied to the pinned state.
+    pub position: LogPosition,
+    /// Those that are new or have another value, and the keys of those that are gone.
+    pub rows: Vec<Row>,
+    pub removed: Vec<Bytes>,
+    /// The key after which to read on. None at the end.
+    pub next: Option<Bytes>,
 }

@@ -65,7 +65,7 @@ impl World {
         if self.setup.faults.contains(&Fault::SlowDisk) && self.dice.percent(20) {
             after += self.dice.between(ms(1), ms(400));
         }
-        if let Read::Snapshot { .. } = read {
+        if let Read::Snapshot { .. } | Read::Changes { .. } = read {
             before = self.queue_for_snapshots(node, before);
         }
         self.after_in(node, before, move |world| match world.process(node).store.read(&read) {

@@ -53,7 +53,7 @@ impl<'a> Fallback<'a> {
             Step::Group(id, GroupStep::ApplyUpTo(to) | GroupStep::Compact(to)) => {
                 to.index <= last_index(id)
             }
-            Step::Group(_, GroupStep::Vote(_) | GroupStep::Whole) => true,
+            Step::Group(_, GroupStep::Vote(_) | GroupStep::Whole | GroupStep::Unstage(_)) => true,
             Step::Want(..) | Step::Map(_) => true,
         };
         is_sound.then_some(()).ok_or_else(|| self.volume.found_damage(CAUSE))

@@ -90,7 +90,7 @@ impl Store {
     pub(crate) fn make_way(&self, write: &Write) -> Result<(), DiskError> {
         self.database.freeze_at(self.database.memory_bytes)?;
         let groups = write.groups.values().map(|group| {
-            let staged = group.stage.as_ref().map_or(0, |stage| size_of(&stage.rows));
+            let staged = group.stage.as_ref().map_or(0, |it| size_of(&(&it.rows, &it.removed)));
             size_of(&group.append) + STAGED_FACTOR * staged + STEPS_BYTES
         });
         let others = size_of(&write.map) + STEPS_BYTES * write.handovers.len();

@@ -42,6 +42,8 @@ pub(crate) enum GroupStep {
     ApplyUpTo(LogPosition),
     Compact(LogPosition),
     Whole,
+    /// Removes staged rows, by their keys.
+    Unstage(Vec<Bytes>),
 }
 
 /// What belongs to no group.
@@ -142,6 +144,10 @@ impl State {
                 };
                 rows.iter().try_for_each(|row| staged.put(&row.key, &row.value))?;
             }
+            GroupStep::Unstage(keys) => {
+                let mut staged = Writer(live, Name::Staged(id));
+                keys.iter().try_for_each(|key| staged.delete(key))?;
+            }
             GroupStep::Install(position) => {
                 live.rename(Name::Staged(id), Name::Rows(id));
                 self.splits.get_mut(&id).into_iter().for_each(|split| split.rewind(live));
@@ -173,8 +179,10 @@ impl State {
 fn steps_of(write: &GroupWrite) -> impl Iterator<Item = GroupStep> {
     let GroupWrite { stage, install, append, vote, apply, work_bytes_max: _, compact, whole } =
         write;
+    let removed = stage.as_ref().map(|it| &it.removed).filter(|keys| !keys.is_empty());
     let steps = [
         stage.as_ref().map(|it| GroupStep::Stage { first: it.first, rows: it.rows.clone() }),
+        removed.map(|keys| GroupStep::Unstage(keys.clone())),
         install.map(GroupStep::Install),
         (!append.is_empty()).then(|| GroupStep::Append(append.clone())),
         vote.map(GroupStep::Vote),

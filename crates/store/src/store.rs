@@ -14,7 +14,7 @@ use crate::database::Database;
 use crate::disk::{Disk, if_room, lock};
 use crate::handover;
 use crate::scrub::Scrub;
-use crate::snapshot::{self, Pins};
+use crate::snapshot::Pins;
 use crate::split;
 use crate::state::State;
 use crate::table::{Name, Reader};
@@ -96,10 +96,14 @@ impl Store {
                     .map(ReadResult::Query)
             }
             Read::Snapshot { group, reader, after, bytes_max } => {
-                let pin = self.pins.get(*group, *reader, after.is_none().then_some(view));
-                let chunk =
-                    pin.map(|pin| snapshot::chunk(&pin, *group, after.as_deref(), *bytes_max));
+                let pin = self.pins.get(*group, *reader, None, after.is_none().then_some(view));
+                let chunk = pin.map(|pin| pin.chunk(after.as_deref(), *bytes_max));
                 chunk.transpose().map(ReadResult::Snapshot)
+            }
+            Read::Changes { group, reader, since, after, bytes_max } => {
+                let pin = self.pins.get(*group, *reader, *since, after.is_none().then_some(view));
+                let changes = pin.map(|pin| pin.changes(after.as_deref(), *bytes_max));
+                changes.transpose().map(ReadResult::Changes)
             }
             Read::Wanted { after, limit } => {
                 wanted::list(&view.tables, *after, *limit).map(ReadResult::Wanted)

@@ -61,7 +61,7 @@ impl Writer {
     /// The rows of a snapshot that was given up would take room, and keep their code from collection.
     pub fn drop_staged(&mut self) {
         if self.has_staged && !self.is_staging() && !self.is_installing() {
-            self.next.stage = Some(Stage { first: true, rows: Vec::new() });
+            self.next.stage = Some(Stage::first(Vec::new()));
         }
     }
 

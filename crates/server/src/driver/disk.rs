@@ -152,7 +152,7 @@ impl DiskThreads {
 
     pub fn read(&self, id: ReadId, read: Read) {
         let (queue, tenant) = match &read {
-            Read::Snapshot { .. } => (&self.snapshots, None),
+            Read::Snapshot { .. } | Read::Changes { .. } => (&self.snapshots, None),
             Read::Query { query, .. } => (&self.reads, tenant_of(query)),
             _ => (&self.reads, None),
         };

@@ -97,7 +97,7 @@ fn snapshot(numbers: &[u64], (upload, change): &(ControlRequest, Change)) -> Gro
     }
     let rows = table.0.into_iter().map(|(key, value)| Row { key, value }).collect();
     GroupWrite {
-        stage: Some(Stage { first: true, rows }),
+        stage: Some(Stage::first(rows)),
         install: Some(position),
         ..Default::default()
     }

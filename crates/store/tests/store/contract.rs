@@ -113,7 +113,7 @@ fn code_is_wanted_from_the_row_that_names_it_until_it_is_here() {
     assert_eq!(wanted(&opened.store, None, 9), all[1..]);
 
     let (_, receiver) = FaultyDisk::founded();
-    let staged = GroupWrite { stage: Some(Stage { first: true, rows }), ..GroupWrite::default() };
+    let staged = GroupWrite { stage: Some(Stage::first(rows)), ..GroupWrite::default() };
     assert_eq!(receiver.write(&to(SHARD, staged)).unwrap().wanted_count, 4);
 }
 

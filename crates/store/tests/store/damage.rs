@@ -71,7 +71,7 @@ fn a_row_is_accepted_only_whole_and_in_its_own_place() {
         key: [&[200 + space][..], &component(space.into()).0].concat().into(),
         value: component(u64::from(space) + 9).0.to_vec().into(),
     });
-    let stage = Some(Stage { first: true, rows: rows.to_vec() });
+    let stage = Some(Stage::first(rows.to_vec()));
     let install = Some(LogPosition { term: 1, index: 9 });
     store.write(&to(SHARD, GroupWrite { stage, install, ..GroupWrite::default() })).unwrap();
     store.rest().and_then(|()| settle(&store)).unwrap();

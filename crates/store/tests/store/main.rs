@@ -1,5 +1,6 @@
 //! The store through its public interface, on a disk that fails on cue and on real files.
 
+mod changes;
 mod contract;
 mod damage;
 mod faults;

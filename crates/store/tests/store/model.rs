@@ -64,7 +64,7 @@ pub fn vote(term: u64) -> Write {
 pub fn stage(first: bool, numbers: impl Iterator<Item = u8>) -> GroupWrite {
     let row = |number| Row { key: vec![200, number].into(), value: vec![number; 700].into() };
     GroupWrite {
-        stage: Some(Stage { first, rows: numbers.map(row).collect() }),
+        stage: Some(Stage { first, ..Stage::first(numbers.map(row).collect()) }),
         ..GroupWrite::default()
     }
 }
