@@ -2,6 +2,9 @@
 //!
 //! Each attempt is bound to one term, terms only rise, and only an answer from the latest term
 //! counts. So once a rejection is believed, no attempt that is still on its way can take effect.
+//!
+//! Within a term, an ask is sent again only once its leader says that it does not have it. The question
+//! follows the ask on its lane, and the leader's word follows any answer. So a slow link carries neither twice.
 
 mod large_outcomes;
 
@@ -14,12 +17,12 @@ use self::large_outcomes::LargeOutcomes;
 use crate::call::CallId;
 use crate::control::Warrants;
 use crate::event::RequestId;
-use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::peers::Peers;
 use crate::state::{Begin, CodeCommand, Command, Finish, Query};
-use crate::wire::{Ask, AskId, Guard, Op};
+use crate::wire::{Ask, AskId, Attempt, Guard, LeaderMessage, Op};
 
-const RESEND_AFTER: Duration = Duration::from_millis(400);
+const INQUIRE_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
@@ -52,7 +55,9 @@ struct Pending {
 struct Attempts {
     term: u64,
     first: Instant,
-    next: Instant,
+    count: u32,
+    /// When to inquire about the last of them. None if another is due.
+    inquire_at: Option<Instant>,
 }
 
 impl Asks {
@@ -99,17 +104,18 @@ impl Asks {
         Some((id, pending.asker))
     }
 
-    /// The next attempt, if one is due.
+    /// The next attempt or inquiry, if one is due.
     pub fn attempt(
         &mut self,
         id: AskId,
         leader: NodeId,
         term: u64,
+        era: Era,
         peers: &Peers,
         now: Instant,
-    ) -> Option<Ask> {
+    ) -> Option<LeaderMessage> {
         let pending = self.pending.get_mut(&id)?;
-        let due = |it: Attempts| term > it.term || (term == it.term && now >= it.next);
+        let due = |it: Attempts| term > it.term || (term == it.term && Some(now) >= it.inquire_at);
         let expires = pending.expires.min(match (pending.asker, &pending.op) {
             (Asker::Control(request), Op::Command(..)) => self.warrants.until(request, id, now),
             _ => Instant::NEVER,
@@ -118,8 +124,13 @@ impl Asks {
         {
             return None;
         }
-        let first = pending.attempts.filter(|it| it.term == term).map_or(now, |it| it.first);
-        pending.attempts = Some(Attempts { term, first, next: now + RESEND_AFTER });
+        let fresh = Attempts { term, first: now, count: 0, inquire_at: None };
+        let attempts =
+            pending.attempts.insert(pending.attempts.filter(|it| it.term == term).unwrap_or(fresh));
+        if attempts.inquire_at.replace(now + INQUIRE_AFTER).is_some() {
+            return Some(LeaderMessage::Inquire(Attempt { id, term, number: attempts.count }));
+        }
+        attempts.count += 1;
         let mut op = pending.op.clone();
         if let Op::Command(_, Guard::Fence(valid_until) | Guard::FenceWhileActing(valid_until)) =
             &mut op
@@ -131,15 +142,26 @@ impl Asks {
             *age = age.saturating_sub(pending.expires - expires);
         }
         let expires = peers.translate(leader, expires, now);
-        Some(Ask { id, term, era: Default::default(), expires, op })
+        Some(LeaderMessage::Ask(Box::new(Ask { id, term, era, expires, op })))
     }
 
-    /// Gives a command a later fence, and makes its next attempt due.
+    /// Takes a leader's word that it does not have an attempt. Returns whether the next is now due.
+    pub fn missing(&mut self, Attempt { id, term, number }: Attempt) -> bool {
+        let attempts = self.pending.get_mut(&id).and_then(|pending| pending.attempts.as_mut());
+        let latest = attempts.filter(|it| (it.term, it.count) == (term, number));
+        latest.map(|attempts| attempts.inquire_at = None).is_some()
+    }
+
+    /// Gives a command a later fence, and makes an inquiry due: the earlier fence may have stopped it.
     pub fn refence(&mut self, id: AskId, valid_until: Instant) {
         let pending = self.pending.get_mut(&id).expect("it is pending");
         let Op::Command(_, guard) = &mut pending.op else { unreachable!("a query has no fence") };
         *guard = Guard::Fence(valid_until);
-        pending.attempts.iter_mut().for_each(|attempts| attempts.next = Instant(0));
+        pending
+            .attempts
+            .iter_mut()
+            .flat_map(|it| &mut it.inquire_at)
+            .for_each(|at| *at = Instant(0));
     }
 
     /// No command that is pending is sent any more.
@@ -173,7 +195,7 @@ impl Asks {
         {
             let (service, key) = (service.clone(), key.clone());
             pending.op = Op::Query(Query::LargeCall { service, key, bytes_max: bytes });
-            attempts.next = Instant(0);
+            attempts.inquire_at = None;
         }
         true
     }

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use torpor_model::activation::ActivationId;
 use torpor_model::call::Call;
 use torpor_model::host_call::{HostCallId, HostResult};
@@ -31,7 +30,7 @@ use crate::planted::Bug;
 use crate::room::DiskSpace;
 use crate::schedule::{FormerFirings, WallClocks};
 use crate::state::Token;
-use crate::wire::{Ask, AskId, GroupMessage, LeaderMessage, Message, Op};
+use crate::wire::{AskId, GroupMessage, LeaderMessage, Message, Op, PieceRequest};
 
 pub(crate) enum Signal {
     /// A message from this node to itself.
@@ -91,7 +90,7 @@ pub(crate) enum Signal {
 pub(crate) enum Reader {
     Route(ServiceId),
     Leader { group: GroupId, term: u64, requester: Requester },
-    Snapshot { group: GroupId, reader: NodeId, after: Option<Bytes> },
+    Snapshot { group: GroupId, reader: NodeId, request: PieceRequest },
     Repair,
     Due { group: GroupId, term: u64 },
 }
@@ -239,7 +238,7 @@ impl Io {
         id
     }
 
-    /// Sends the asks whose leader changed, or whose last attempt may have been lost.
+    /// Sends the asks whose leader changed, and inquires about those whose answer is late.
     pub fn resend_asks(&mut self) {
         self.send_large_asks();
         for id in self.asks.ids() {
@@ -259,12 +258,9 @@ impl Io {
         // The first attempt rouses a leader that is merely quiet.
         let known = self.leader(group).filter(|_| self.asks.is_unsent(id));
         let Some((leader, term)) = known.or_else(|| self.seek_leader(group)) else { return };
-        if let Some(ask) = self.asks.attempt(id, leader, term, &self.peers, self.now) {
-            self.send_to_leader(
-                leader,
-                group,
-                LeaderMessage::Ask(Box::new(Ask { era: self.era, ..ask })),
-            );
+        if let Some(message) = self.asks.attempt(id, leader, term, self.era, &self.peers, self.now)
+        {
+            self.send_to_leader(leader, group, message);
         }
     }
 }

@@ -13,7 +13,7 @@ use torpor_core::map::NodeId;
 use torpor_core::wire::{self, Envelope, Lane};
 use torpor_model::Instant;
 
-use crate::dice::{ms, secs};
+use crate::dice::{ms, secs, us};
 use crate::machine::Lag;
 use crate::observer::Heard;
 use crate::process::Input;
@@ -26,9 +26,35 @@ pub struct Network {
     last_arrivals: BTreeMap<(NodeId, NodeId, Lane), Instant>,
     /// Of all that one node sends or gets on one lane.
     pub lags: BTreeMap<(NodeId, Lane), Lag>,
+    /// The nodes that get only so many bytes a second.
+    pub inlets: BTreeMap<NodeId, Narrows>,
+    /// The same for what they send.
+    pub outlets: BTreeMap<NodeId, Narrows>,
     barriers: BTreeMap<u64, (Barrier, Vec<Packet>)>,
     /// Who is about to be told that its link to whom broke.
     breaking: BTreeSet<(NodeId, NodeId)>,
+}
+
+/// Envelopes pass one after another. Those of the control lane do not wait, as theirs is a connection
+/// of its own that carries little.
+pub struct Narrows {
+    bytes_per_second: u64,
+    free_at: Instant,
+    /// All that it has been given.
+    pub bytes: u64,
+}
+
+impl Narrows {
+    pub fn new(bytes_per_second: u64) -> Narrows {
+        Narrows { bytes_per_second, free_at: Instant(0), bytes: 0 }
+    }
+
+    /// When an envelope that comes `at` has passed.
+    fn pass(&mut self, bytes: u64, at: Instant) -> Instant {
+        self.bytes += bytes;
+        self.free_at = self.free_at.max(at) + us(bytes * 1_000_000 / self.bytes_per_second);
+        self.free_at
+    }
 }
 
 /// Stops what some nodes send to some others.
@@ -85,7 +111,12 @@ impl World {
         }
         let lag = |node| self.network.lags.get(&(node, lane)).map(|lag| lag.at(self.now));
         let lag = lag(from).max(lag(to)).unwrap_or_default();
-        let arrival = self.now + wait + lag + self.link_delay();
+        let Network { outlets, inlets, .. } = &mut self.network;
+        let narrows = outlets.get_mut(&from).into_iter().chain(inlets.get_mut(&to));
+        let passed = narrows
+            .filter(|_| lane != Lane::Control)
+            .fold(self.now + wait, |at, narrows| narrows.pass(packet.bytes.len() as u64, at));
+        let arrival = passed + lag + self.link_delay();
         let last = self.network.last_arrivals.entry((from, to, lane)).or_default();
         *last = arrival.max(*last);
         let arrival = *last;
@@ -156,6 +187,8 @@ impl World {
 
     pub fn lift_all(&mut self) {
         self.network.lags.clear();
+        self.network.inlets.clear();
+        self.network.outlets.clear();
         while let Some(&id) = self.network.barriers.keys().next() {
             self.lift(id);
         }

@@ -75,6 +75,9 @@ scenarios! {
     SlowDisks       "slow-disks"        1 "Every sync takes up to a second or more, and leaders must still be elected",
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
+    NarrowSnapshot  "narrow-snapshot"   3 "A wiped node gets few bytes a second and has a slow sync, and gets each row once",
+    OutrunSnapshot  "outrun-snapshot"   3 "More is written during a snapshot than the log holds, and one snapshot is enough",
+    NarrowAsks      "narrow-asks"       3 "Large outcomes wait for a narrow link to their leader, and each crosses it once",
     LatePeers       "late-peers"       10 "Calls between all nodes are late for a while, and entries refuse none and ask little more",
     BriefOutage     "brief-outage"      3 "A follower misses several times the usual log, and needs no snapshot",
     ForgottenConfirm "forgotten-confirm" 3 "A replica confirms a change and loses power, while its leader's disk is slow",
@@ -100,6 +103,17 @@ scenarios! {
     Traffic         "traffic"           15 "Machines pay for each packet, and forward calls within their means, beyond them, and far apart",
     Activity        "activity"          3 "One node sums up the recent calls of all, and names a frozen one as silent",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",
+}
+
+impl Scenario {
+    /// For scripts that count on every node being a replica of every shard, and on how many survive.
+    fn only_sizes(self) -> Option<&'static [u16]> {
+        match self {
+            Scenario::StaleSurvivor => Some(&[3, 5]),
+            Scenario::HinderedRecovery => Some(&[5]),
+            _ => None,
+        }
+    }
 }
 
 impl Default for Scenario {
@@ -137,6 +151,14 @@ pub struct Plan {
 impl Plan {
     pub fn validate(&self) -> Result<(), Invalid> {
         let (scenario, sizes) = (self.scenario, self.scenario.sizes());
+        if let (Some(nodes), Some(only)) = (self.nodes, scenario.only_sizes())
+            && !only.contains(&nodes)
+        {
+            let only = only.iter().map(u16::to_string).collect::<Vec<_>>().join(" or ");
+            return Err(Invalid(format!(
+                "the scenario {scenario} needs {only} nodes, not {nodes}"
+            )));
+        }
         match self.nodes {
             Some(nodes) if !sizes.contains(&nodes) => Err(Invalid(format!(
                 "the scenario {scenario} needs {} to {} nodes, not {nodes}",

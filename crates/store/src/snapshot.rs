@@ -76,7 +76,8 @@ impl Pin {
         let mut new_rows = self.view.tables.rows(name, keys());
         let (mut old, mut new) = (old_rows.next().transpose()?, new_rows.next().transpose()?);
 
-        let mut changes = Changes { position: position(&self.view, self.group), ..Changes::default() };
+        let mut changes =
+            Changes { position: position(&self.view, self.group), ..Changes::default() };
         let (mut changed_bytes, mut unchanged_bytes) = (0, 0);
         while let Some(key) = old.iter().chain(&new).map(|row| &row.key).min().cloned() {
             let [was, is] = [&mut old, &mut new].map(|row| row.take_if(|row| row.key == key));

@@ -35,7 +35,10 @@ pub(crate) enum Step {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum GroupStep {
-    Stage { first: bool, rows: Vec<Row> },
+    Stage {
+        first: bool,
+        rows: Vec<Row>,
+    },
     Install(LogPosition),
     Append(Vec<LogEntry>),
     Vote(Vote),

@@ -20,6 +20,18 @@ pub(super) struct Log {
     bytes: usize,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Length {
+    pub entries: usize,
+    pub bytes: usize,
+}
+
+impl Length {
+    pub fn part(self, parts: usize, of: usize) -> Length {
+        Length { entries: self.entries * parts / of, bytes: self.bytes * parts / of }
+    }
+}
+
 impl Log {
     pub fn new(node: NodeId, voters: &[NodeId], recovered: &RecoveredGroup) -> Log {
         let at_start = HardState {
@@ -59,19 +71,25 @@ impl Log {
         (self.compacted, self.bytes) = (compacted, 0);
     }
 
-    /// Once over a bound, drops applied entries down to half of it. Returns the last one dropped.
-    pub fn compact(
-        &mut self,
-        applied: u64,
-        entries_max: usize,
-        bytes_max: usize,
-    ) -> Option<LogPosition> {
-        if self.entries.len() <= entries_max && self.bytes <= bytes_max {
+    fn fits(&self, most: Length) -> bool {
+        self.entries.len() <= most.entries && self.bytes <= most.bytes
+    }
+
+    /// Whether it has all entries after `index`, and they are no more than `most`.
+    pub fn leads_on(&self, index: u64, most: Length) -> bool {
+        let count = self.last().saturating_sub(index) as usize;
+        let bytes = self.entries.iter().rev().take(count).map(|entry| entry.data.len());
+        index >= self.compacted.index && count <= most.entries && bytes.sum::<usize>() <= most.bytes
+    }
+
+    /// Once over a bound, drops entries up to `last`, down to half of it. Returns the last one dropped.
+    pub fn compact(&mut self, last: u64, most: Length) -> Option<LogPosition> {
+        if self.fits(most) {
             return None;
         }
         let mut dropped = None;
-        while (self.entries.len() > entries_max / 2 || self.bytes > bytes_max / 2)
-            && let Some(entry) = self.entries.pop_front_if(|entry| entry.position.index <= applied)
+        while !self.fits(most.part(1, 2))
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.position.index <= last)
         {
             self.bytes -= entry.data.len();
             self.compacted = entry.position;

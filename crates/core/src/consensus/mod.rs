@@ -11,6 +11,7 @@ mod writer;
 pub(crate) use rejoin::roll_call_suffices;
 pub(crate) use replica::{Progress, Replica};
 
+pub use self::snapshot::{PieceRequest, SnapshotMessage};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::wire::{GroupMessage, Message, RaftMessage};

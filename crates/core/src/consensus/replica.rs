@@ -1,13 +1,17 @@
 //! Drives one `RawNode`: lets through only what is safe for it to see.
 
+mod probes;
 #[cfg(test)]
 mod quorum_tests;
 mod ready;
 mod rejoining;
+mod retention;
 mod salvage;
 mod succession;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, Entry, MessageType};
@@ -20,15 +24,15 @@ use super::lag::Lag;
 use super::log::Log;
 use super::rejoin::Rejoin;
 use super::reserves::Reserves;
-use super::snapshot::{Offers, Pull};
+use super::snapshot::{Offers, PieceRequest, Pull, SnapshotMessage};
 use super::writer::Writer;
 use super::{Raft, node_of};
-use crate::disk::{Chunk, LogPosition, RecoveredGroup, Trust, Vote};
+use crate::disk::{Changes, LogPosition, RecoveredGroup, Trust, Vote};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
-use crate::wire::{GroupMessage, Message};
+use crate::wire::GroupMessage;
 
 /// The silence after which a leader steps down, and before which nobody votes against it.
 const ELECTION_TICKS: usize = 5;
@@ -57,6 +61,10 @@ pub(crate) struct Replica {
     lag: Lag,
     pull: Option<Pull>,
     offers: Offers,
+    /// The last entry that all live followers have, as the leader last said.
+    held_by_live: u64,
+    /// The followers that have had an empty probe in this tick.
+    probed: BTreeSet<u64>,
     reserves: Reserves,
     /// The disk has stopped answering, so this replica neither leads nor takes in more.
     stalled: bool,
@@ -119,6 +127,8 @@ impl Replica {
             lag: Lag::default(),
             pull: None,
             offers: Offers::default(),
+            held_by_live: 0,
+            probed: BTreeSet::new(),
             reserves: Reserves::new(group, io.config.node, voters),
             stalled: false,
             term_age: (recovered.vote.term, 0),
@@ -189,6 +199,7 @@ impl Replica {
             self.led_term = self.term();
         }
         self.reserves.flush(io);
+        self.probed.clear();
         self.track_learners(io);
         self.yield_to_first(io);
         if self.leads() || self.counts_toward_election() {
@@ -201,6 +212,7 @@ impl Replica {
         }
 
         let term = self.term();
+        self.end_finished_pull();
         self.pull.take_if(|pull| !pull.tick(term, io));
         if self.pull.is_none() && !self.is_restoring() {
             self.writer.drop_staged();
@@ -228,6 +240,7 @@ impl Replica {
         let (id, next) = (u64::from(peer.0), self.last().index + 1);
         self.raft.raft.msgs.retain(|message| message.to != id);
         self.reserves.forget(id);
+        self.offers.forget(peer);
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(id) {
             progress.become_probe();
             (progress.matched, progress.next_idx) = (0, next);
@@ -247,16 +260,17 @@ impl Replica {
                 self.stand_as_first_heir();
             }
             GroupMessage::Vouch(position) => self.try_clear(Some(position), io),
-            GroupMessage::Pull { after } if self.leads() => {
-                self.offers.read(self.group, from, after, io);
-            }
-            GroupMessage::Chunk { after, chunk } => {
+            GroupMessage::Snapshot(SnapshotMessage::Pull(request)) => match self.leads() {
+                true => self.offers.request(self.group, from, request, self.applied.index, io),
+                false => self.send_piece(from, request, None, io),
+            },
+            GroupMessage::Snapshot(message) => {
                 let pull = self.pull.as_mut();
-                if let Some(stage) = pull.and_then(|pull| pull.receive(from, after, chunk, io)) {
+                if let Some(stage) = pull.and_then(|pull| pull.receive(from, message, io)) {
                     self.writer.next.stage = Some(stage);
                 }
             }
-            GroupMessage::Pull { .. } | GroupMessage::Lead(_) => {}
+            GroupMessage::Lead(_) => {}
         }
     }
 
@@ -282,11 +296,13 @@ impl Replica {
             }
             MessageType::MsgAppend if self.stalled => return,
             MessageType::MsgAppendResponse => {
-                let behind = self.last().index.saturating_sub(message.index);
-                if !message.reject && behind > io.config.bounds.log_entries as u64 / 2 {
-                    self.offers.prolong(node_of(message.from));
+                if !message.reject {
+                    self.prolong_offer(node_of(message.from), message.index, io);
                 }
+                return self.step_append_response(message);
             }
+            MessageType::MsgHeartbeat => self.hear_heartbeat(&message),
+            MessageType::MsgHeartbeatResponse => return self.step_heartbeat_response(message),
             MessageType::MsgSnapshot if self.needs_rows(&message) => {
                 if self.pull.is_none() && !self.is_restoring() && !self.writer.is_staging() {
                     self.pull = Some(Pull::start(self.group, message, io));
@@ -295,7 +311,17 @@ impl Replica {
             }
             _ => {}
         }
+        self.step_raft(message);
+    }
+
+    fn step_raft(&mut self, message: eraftpb::Message) {
         self.raft.step(message).expect("a replica of this group sent it");
+    }
+
+    /// Ends a pull whose snapshot Raft has installed, or has found outdated.
+    fn end_finished_pull(&mut self) {
+        let is_restoring = self.is_restoring();
+        self.pull.take_if(|pull| pull.is_installing() && !is_restoring);
     }
 
     /// From when Raft takes a snapshot until that is installed. Until then the staged rows must stay,
@@ -312,9 +338,16 @@ impl Replica {
             && !log.match_term(position.index, position.term)
     }
 
-    pub fn send_chunk(&mut self, to: NodeId, after: Option<Bytes>, chunk: Chunk, io: &mut Io) {
-        self.offers.touch(to);
-        io.send(to, Message::Group(self.group, GroupMessage::Chunk { after, chunk }));
+    /// Refuses the request if there is nothing to send.
+    pub fn send_piece(
+        &mut self,
+        to: NodeId,
+        request: PieceRequest,
+        changes: Option<Changes>,
+        io: &mut Io,
+    ) {
+        let outrun = changes.as_ref().is_some_and(|changes| self.is_outrun(changes, io));
+        self.offers.answer(self.group, to, request, changes.map(|it| (it, outrun)), io);
     }
 
     /// Returns the index of the first entry, or none if too much is uncommitted.

@@ -36,6 +36,10 @@ impl Lines {
         self.asks.len()
     }
 
+    pub fn has(&self, requester: Requester) -> bool {
+        self.asks.contains_key(&requester)
+    }
+
     /// A repeat takes the place of the attempt before it, as it may expire later.
     pub fn join(&mut self, tenant: Name, requester: Requester, ask: Ask) {
         if let Some((earlier, _)) = self.asks.get_mut(&requester) {

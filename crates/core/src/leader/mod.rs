@@ -161,6 +161,14 @@ impl Leader {
         let boot = io.peers.boot(from).expect("it was just heard");
         match message {
             LeaderMessage::Ask(ask) => self.take(Requester::new(from, boot, ask.id), *ask, io),
+            LeaderMessage::Inquire(attempt) => {
+                let requester = Requester::new(from, boot, attempt.id);
+                let waits =
+                    self.awaiting_turn.has(requester) || self.awaiting_standing.has(requester);
+                if attempt.term == self.term && !waits && !self.requests.is_open(requester) {
+                    io.send(from, Message::Missing(attempt));
+                }
+            }
             LeaderMessage::RenewLease { asked, applied } => {
                 self.grantor.confirm(from, applied);
                 let grant = Confirmable::Grant { holder: from, boot, asked };

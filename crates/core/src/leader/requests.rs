@@ -84,6 +84,10 @@ impl Requests {
         self.open.len() + self.rejected.len()
     }
 
+    pub fn is_open(&self, requester: Requester) -> bool {
+        self.open.contains_key(&requester)
+    }
+
     pub fn scope(&self, requester: Requester) -> Option<Scope> {
         self.open[&requester].1
     }
@@ -191,7 +195,7 @@ impl Leader {
     }
 
     pub(super) fn take(&mut self, requester: Requester, mut ask: Ask, io: &mut Io) {
-        let repeat = self.requests.open.contains_key(&requester);
+        let repeat = self.requests.is_open(requester);
         let is_stranded = ask.era < io.era && !io.planted(Bug::NoEraFence);
         // A holder that may still act sends its write again, with a later fence.
         let is_late = io.now >= ask.expires.min(write_fence(&ask));

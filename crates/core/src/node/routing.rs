@@ -127,6 +127,8 @@ impl Node {
                     self.answered(asker, ask, found, asked);
                 }
             }
+            Message::Missing(attempt) if io.asks.missing(attempt) => io.send_ask(attempt.id),
+            Message::Missing(_) => {}
             Message::ClaimsRenewed { claims, asked } => io.claims.renewed(&claims, asked, io.now),
             Message::Dispatch { id, call, terms } => {
                 let held = Held::new(call_id(id), call, terms, io.now);
@@ -266,14 +268,16 @@ impl Node {
                     let found = match result {
                         ReadResult::Query(found) => io.end_query(group, found),
                         ReadResult::Snapshot(chunk) => io.end_page(group, chunk),
-                        ReadResult::Wanted(_) => unreachable!("a leader does not read that"),
+                        ReadResult::Wanted(_) | ReadResult::Changes(_) => {
+                            unreachable!("a leader does not read that")
+                        }
                     };
                     leader.found(requester, found, io);
                 }
             }
-            (Reader::Snapshot { group, reader, after }, ReadResult::Snapshot(chunk)) => {
-                if let (Some(group), Some(chunk)) = (self.groups.get_mut(&group), chunk) {
-                    group.replica.send_chunk(reader, after, chunk, io);
+            (Reader::Snapshot { group, reader, request }, ReadResult::Changes(changes)) => {
+                if let Some(group) = self.groups.get_mut(&group) {
+                    group.replica.send_piece(reader, request, changes, io);
                 }
             }
             (Reader::Due { group, term }, ReadResult::Query(Found::Due(page))) => {

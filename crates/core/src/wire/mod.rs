@@ -14,7 +14,8 @@ pub use self::raft::RaftMessage;
 pub(crate) use self::raft::conf_state;
 use crate::activity::ActivityMessage;
 use crate::config::Boot;
-use crate::disk::{Chunk, LogPosition};
+pub use crate::consensus::{PieceRequest, SnapshotMessage};
+use crate::disk::LogPosition;
 use crate::event::RequestId;
 use crate::lease::Claim;
 use crate::logs::LogMessage;
@@ -88,6 +89,8 @@ pub enum Message {
         term: u64,
         found: Found,
     },
+    /// The leader does not have this attempt: it was lost, dropped, or answered before this.
+    Missing(Attempt),
     Dispatch {
         id: RequestId,
         call: Call,
@@ -225,13 +228,7 @@ pub enum GroupMessage {
     Present(Present),
     /// The leader has committed this entry without the receiver.
     Vouch(LogPosition),
-    Pull {
-        after: Option<Bytes>,
-    },
-    Chunk {
-        after: Option<Bytes>,
-        chunk: Chunk,
-    },
+    Snapshot(SnapshotMessage),
     Lead(LeaderMessage),
 }
 
@@ -239,6 +236,8 @@ pub enum GroupMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LeaderMessage {
     Ask(Box<Ask>),
+    /// Its answer has yet to come.
+    Inquire(Attempt),
     /// Also confirms `applied`.
     RenewLease {
         asked: Instant,
@@ -319,6 +318,14 @@ pub struct Present {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AskId(pub u64);
 
+/// One sending of an ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub id: AskId,
+    pub term: u64,
+    pub number: u32,
+}
+
 /// A request to the leader of one term. Its instants are on that leader's clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ask {
@@ -374,7 +381,7 @@ impl Message {
     }
 
     pub(crate) fn lane(&self) -> Lane {
-        use GroupMessage::{Chunk, Lead, Raft};
+        use GroupMessage::{Lead, Raft, Snapshot};
         match self {
             Message::Dispatch { call, .. } | Message::Return { call, .. } => {
                 Lane::for_body(&call.request.body)
@@ -391,7 +398,9 @@ impl Message {
             | Message::Timeout { .. }
             | Message::Disown { .. } => Lane::Calls,
             Message::Group(_, Raft(message)) if message.is_append() => Lane::Log,
-            Message::Group(_, Chunk { .. } | Lead(LeaderMessage::Ask(_))) => Lane::Log,
+            Message::Group(_, Snapshot(SnapshotMessage::Pull(_))) => Lane::Control,
+            Message::Group(_, Snapshot(_)) | Message::Missing(_) => Lane::Log,
+            Message::Group(_, Lead(LeaderMessage::Ask(_) | LeaderMessage::Inquire(_))) => Lane::Log,
             Message::Map(_) | Message::Answer { .. } | Message::ReadAhead(_) | Message::Logs(_) => {
                 Lane::Log
             }

@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig};
 use torpor_core::config::{Boot, Bounds};
 use torpor_core::map::{GroupId, Member};
-use torpor_core::wire::{GroupMessage, Message, Stamp};
+use torpor_core::wire::{GroupMessage, Message, PieceRequest, SnapshotMessage, Stamp};
 use torpor_model::{Digest, Instant};
 
 use super::*;
@@ -192,7 +192,9 @@ async fn pair(dir: &Path) -> (End, End) {
 }
 
 fn envelope(sequence: u64, padding_bytes: usize) -> Envelope {
-    let padding = GroupMessage::Pull { after: Some(Bytes::from(vec![0; padding_bytes])) };
+    let after = Some(Bytes::from(vec![0; padding_bytes]));
+    let request = PieceRequest { number: 1, since: None, after };
+    let padding = GroupMessage::Snapshot(SnapshotMessage::Pull(request));
     let messages = vec![Message::Group(GroupId::ROOT, padding)];
     let sent = Stamp { boot: Boot(1), at: Instant(0) };
     Envelope { sent, echo: None, to: None, sequence, eager: false, pace: 1, messages }

@@ -7,7 +7,7 @@ use torpor_core::control::ControlReply;
 use torpor_core::event::{Effect, Event};
 use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::state::Found;
-use torpor_core::wire::{Envelope, GroupMessage, LeaderMessage, Message};
+use torpor_core::wire::{Envelope, GroupMessage, LeaderMessage, Message, SnapshotMessage};
 
 use super::{Fault, Faults};
 use crate::dice::Dice;
@@ -62,7 +62,7 @@ pub struct Ambush {
 
 impl Topic {
     fn of(envelope: &Envelope) -> Option<Topic> {
-        use GroupMessage::{Chunk, Lead, Present, RollCall, Vouch};
+        use GroupMessage::{Lead, Present, RollCall, Snapshot, Vouch};
         envelope.messages.iter().find_map(|message| match message {
             Message::Grant { .. } => Some(Topic::Grant),
             Message::Dispatch { .. } => Some(Topic::Dispatch),
@@ -70,7 +70,7 @@ impl Topic {
             Message::Answer { found: Found::Call(_), .. } => Some(Topic::Ledger),
             Message::Group(_, Lead(LeaderMessage::Ask(_))) => Some(Topic::Ask),
             Message::Group(_, Lead(LeaderMessage::Confirm { .. })) => Some(Topic::Confirm),
-            Message::Group(_, Chunk { .. }) => Some(Topic::Snapshot),
+            Message::Group(_, Snapshot(SnapshotMessage::Piece { .. })) => Some(Topic::Snapshot),
             Message::Group(_, RollCall { .. } | Present(_) | Vouch(_)) => Some(Topic::RollCall),
             _ => None,
         })

@@ -96,11 +96,7 @@ fn snapshot(numbers: &[u64], (upload, change): &(ControlRequest, Change)) -> Gro
             .expect("no disk");
     }
     let rows = table.0.into_iter().map(|(key, value)| Row { key, value }).collect();
-    GroupWrite {
-        stage: Some(Stage::first(rows)),
-        install: Some(position),
-        ..Default::default()
-    }
+    GroupWrite { stage: Some(Stage::first(rows)), install: Some(position), ..Default::default() }
 }
 
 /// A sealed secret opens only in its own service. Each here repeats the version.

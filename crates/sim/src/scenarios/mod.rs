@@ -16,6 +16,7 @@ mod hot;
 mod leaving;
 mod load;
 mod losses;
+mod narrow;
 mod nested;
 mod outages;
 mod paused_holder;
@@ -87,6 +88,9 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown | Scenario::CutAfterRecovery => placement::setup(calm(&[15, 20])),
         Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
+        Scenario::NarrowSnapshot | Scenario::OutrunSnapshot | Scenario::NarrowAsks => {
+            narrow::setup(calm(&[3]))
+        }
         Scenario::GivenUp => hot::without(calm(&[10])),
         Scenario::FarLeader => hot::without(calm(&[25, 30])),
         Scenario::FarFromOutposts => calm(&[10, 12]),
@@ -182,6 +186,9 @@ pub fn play(world: &mut World) -> Script {
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
         Scenario::ImpatientKey => slowness::impatient_key(world)?,
         Scenario::SlowSnapshot => slowness::slow_snapshot(world)?,
+        Scenario::NarrowSnapshot => narrow::snapshot(world)?,
+        Scenario::OutrunSnapshot => narrow::outrun(world)?,
+        Scenario::NarrowAsks => narrow::asks(world)?,
         Scenario::LatePeers => slowness::late_peers(world)?,
         Scenario::BriefOutage => slowness::brief_outage(world)?,
         Scenario::ForgottenConfirm => slowness::forgotten_confirm(world)?,

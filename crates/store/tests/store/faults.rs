@@ -85,8 +85,7 @@ fn noise(bytes: u64) -> bytes::Bytes {
 fn a_crash_loses_no_reported_write_while_the_file_grows_and_shrinks() {
     let install = |index, bytes| {
         let rows = vec![Row { key: vec![200].into(), value: noise(bytes) }];
-        let (stage, install) =
-            (Some(Stage::first(rows)), Some(LogPosition { term: 1, index }));
+        let (stage, install) = (Some(Stage::first(rows)), Some(LogPosition { term: 1, index }));
         to(SHARD, GroupWrite { stage, install, ..GroupWrite::default() })
     };
     let script = [install(2, 200 << 10), install(3, 5000), install(4, 5000), vote(3), vote(4)];

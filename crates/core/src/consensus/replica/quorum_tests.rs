@@ -8,6 +8,7 @@ use crate::consensus::reserves::PATIENCE;
 use crate::disk::{Track, Trust, Written};
 use crate::event::Effect;
 use crate::map::map_of;
+use crate::wire::Message;
 
 const GROUP: GroupId = GroupId::ROOT;
 
@@ -15,6 +16,8 @@ const GROUP: GroupId = GroupId::ROOT;
 struct Five {
     replicas: Vec<(Replica, Io)>,
     frozen: Option<usize>,
+    /// Of all envelopes.
+    sent_bytes: usize,
 }
 
 impl Five {
@@ -30,8 +33,8 @@ impl Five {
             io.peers.beat(io.now);
             (Replica::new(GROUP, recovered, &io), io)
         };
-        let mut five =
-            Five { replicas: map.replicas(GROUP).iter().map(start).collect(), frozen: None };
+        let replicas = map.replicas(GROUP).iter().map(start).collect();
+        let mut five = Five { replicas, frozen: None, sent_bytes: 0 };
         five.pass(Duration::ZERO);
         five.leader().raft.campaign().unwrap();
         five.pass(Duration::ZERO);
@@ -65,6 +68,7 @@ impl Five {
 
     fn deliver(&mut self, from: NodeId, effect: Effect) {
         let Effect::Send { to, envelope, .. } = effect else { unreachable!() };
+        self.sent_bytes += crate::wire::size_of(&envelope);
         let place = self.replicas.iter().position(|(_, io)| io.config.node == to);
         let Some(place) = place.filter(|it| Some(*it) != self.frozen) else { return };
         let (replica, io) = &mut self.replicas[place];
@@ -131,6 +135,30 @@ fn little_is_kept_back() {
             five.lacking()[3]
         });
         assert_eq!(lacking.max(), Some(most), "{bytes}");
+    }
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_gets_no_entry_twice_however_many_read_and_then_catches_up() {
+    const BYTES: usize = 100 << 10;
+    for is_probed in [false, true] {
+        let mut five = Five::new();
+        five.replicas[1].0.stalled = true;
+        if is_probed {
+            let hung = five.replicas[1].1.config.node.0.into();
+            five.leader().raft.report_unreachable(hung);
+        }
+        let entries = 2 * APPENDS_IN_FLIGHT_MAX;
+        for round in 0..entries {
+            assert!(five.propose_quietly(BYTES));
+            five.leader().confirm_leadership(round as u64);
+            five.tick();
+        }
+        let window = if is_probed { 1 } else { APPENDS_IN_FLIGHT_MAX };
+        assert!(five.sent_bytes / BYTES <= 3 * entries + window + 1, "{}", five.sent_bytes / BYTES);
+        five.replicas[1].0.stalled = false;
+        five.tick();
+        assert_eq!(five.lacking(), [0; 4]);
     }
 }
 

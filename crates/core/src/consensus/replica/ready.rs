@@ -1,10 +1,9 @@
-//! Carrying out Raft's `Ready`: what is written, what is sent once it is, and how much log is kept.
+//! Carrying out Raft's `Ready`: what is written, and what is sent once it is.
 
 use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
-use crate::config::Bounds;
 use crate::consensus::writer::Held;
 use crate::consensus::{node_of, send};
 use crate::disk::{GroupWrite, LogEntry, LogPosition, Track, Vote, Written};
@@ -12,14 +11,6 @@ use crate::io::Io;
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::state::Applied;
-
-/// While a follower pulls a snapshot, the log that must follow it may grow this many times longer.
-const LOG_ENTRIES_STRETCH: usize = 64;
-const LOG_BYTES_STRETCH: usize = 8;
-/// The same while a follower is away or behind, and the log would still spare it a snapshot. A restart
-/// reads the whole log, so this is less.
-const ABSENCE_ENTRIES_STRETCH: usize = 16;
-const ABSENCE_BYTES_STRETCH: usize = 4;
 
 /// What one write did to the state.
 #[derive(Default)]
@@ -93,12 +84,16 @@ impl Replica {
             ready.take_persisted_messages().into_iter().partition(is_prompt);
         self.writer.hold(ready.number(), held);
         for mut message in ready.take_messages().into_iter().chain(prompt) {
-            if message.msg_type == MessageType::MsgSnapshot {
-                self.offers.touch(node_of(message.to));
-            }
-            // Raft leaves this field unused, and tells of no commit beyond what the follower has.
-            if message.msg_type == MessageType::MsgHeartbeat {
-                message.index = self.raft.raft.raft_log.committed;
+            match message.msg_type {
+                MessageType::MsgSnapshot => {
+                    self.offers.make(node_of(message.to), self.applied.index)
+                }
+                // Raft leaves these fields unused, and tells of no commit beyond what the follower has.
+                MessageType::MsgHeartbeat => {
+                    message.index = self.committed();
+                    message.reject_hint = self.held_by_linked(io);
+                }
+                _ => {}
             }
             self.reserves.send(message, &self.raft.raft, self.announce_to, io);
         }
@@ -119,28 +114,10 @@ impl Replica {
 
     pub fn start_write(&mut self, track: Track, io: &Io) -> Option<GroupWrite> {
         match track {
-            Track::Map => return None,
-            Track::Log => return self.writer.start_logging(),
-            Track::Apply => {}
+            Track::Map => None,
+            Track::Log => self.writer.start_logging(),
+            Track::Apply => self.start_applying(io),
         }
-        let Bounds { log_entries, log_bytes, .. } = io.config.bounds;
-        let log_bytes = log_bytes.min(io.disk.log_bytes_max());
-        let (entries_max, bytes_max) = match self.offers.is_empty() {
-            true if self.is_awaited(log_entries / 4) => {
-                (log_entries * ABSENCE_ENTRIES_STRETCH, log_bytes * ABSENCE_BYTES_STRETCH)
-            }
-            true => (log_entries, log_bytes),
-            false => (log_entries * LOG_ENTRIES_STRETCH, log_bytes * LOG_BYTES_STRETCH),
-        };
-        let log = self.raft.mut_store();
-        self.writer.start_applying(|| log.compact(self.applied.index, entries_max, bytes_max))
-    }
-
-    /// Whether this leader's log has what some follower needs that is over `entries` behind.
-    fn is_awaited(&self, entries: usize) -> bool {
-        let (raft, recent) = (&self.raft.raft, self.applied.index.saturating_sub(entries as u64));
-        let first = raft.raft_log.first_index();
-        self.leads() && raft.prs().iter().any(|(_, it)| it.matched < recent && it.next_idx >= first)
     }
 
     pub fn written(&mut self, written: &mut Written, io: &mut Io) -> Progress {
@@ -153,9 +130,9 @@ impl Replica {
         if write.staged
             && let Some(offer) = self.pull.as_mut().and_then(|pull| pull.written(io))
         {
-            self.pull = None;
-            self.raft.step(offer).expect("a replica of this group sent it");
+            self.step_raft(offer);
         }
+        self.end_finished_pull();
         if write.install.is_some() {
             io.note(Note::SnapshotInstalled, self.group);
         }

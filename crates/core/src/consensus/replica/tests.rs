@@ -47,8 +47,10 @@ impl Follower {
 
     fn pull(&mut self, index: u64) {
         self.offer(index);
-        let chunk = Chunk { position: LogPosition { term: TERM, index }, rows: vec![], last: true };
-        self.replica.receive(self.leader, GroupMessage::Chunk { after: None, chunk }, &mut self.io);
+        let request = PieceRequest { number: self.io.number() - 1, since: None, after: None };
+        let changes = Changes { position: LogPosition { term: TERM, index }, ..Changes::default() };
+        let piece = SnapshotMessage::Piece { request, changes, outrun: false };
+        self.replica.receive(self.leader, GroupMessage::Snapshot(piece), &mut self.io);
     }
 
     fn write(&mut self) -> Option<GroupWrite> {

@@ -1,0 +1,124 @@
+//! Links that carry only so many bytes a second, and lose none. Nothing may cross them twice.
+
+use std::time::Duration;
+
+use torpor_core::map::{Hash, NodeId};
+use torpor_core::note::Note;
+use torpor_model::{CallKey, ServiceId};
+
+use super::{forbid, measure, prepare, succeeded};
+use crate::audit::RECOVERY;
+use crate::clients::CallDraft;
+use crate::dice::{ms, secs};
+use crate::faults::Fault;
+use crate::machine::Lag;
+use crate::network::Narrows;
+use crate::rare::State;
+use crate::setup::Setup;
+use crate::world::{Script, World};
+
+const KIB: u64 = 1 << 10;
+/// Of each key that fills the rows, and of them all.
+const OUTCOME_BYTES: u64 = 32 * KIB;
+const ROWS_BYTES: u64 = 3 << 20;
+
+pub fn setup(mut setup: Setup) -> Setup {
+    setup.workload.services = 1;
+    for bounds in &mut setup.bounds {
+        (bounds.log_bytes, bounds.chunk_bytes) = (32 << 10, 256 << 10);
+    }
+    setup
+}
+
+/// A call whose outcome has `bytes` that no compression shrinks.
+fn record(world: &mut World, entry: NodeId, service: &ServiceId, key: CallKey, bytes: u64) {
+    let body: Vec<u8> = (0..bytes / 8).flat_map(|_| world.dice.any().to_le_bytes()).collect();
+    let draft = CallDraft { key: Some(key), body: body.into(), ..CallDraft::plain(service) };
+    world.call(entry, draft, Box::new(|_, _| {}));
+}
+
+/// Deploys a service, and returns it with its shard's leader and a follower.
+fn start(world: &mut World) -> Script<(ServiceId, NodeId, NodeId)> {
+    let service = prepare(world)?.remove(0);
+    let shard = world.shard_of(&service);
+    let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
+    let follower = world.map.replicas(shard).iter().find(|node| **node != leader);
+    Ok((service, leader, *follower.expect("there are several")))
+}
+
+fn fill(world: &mut World, entry: NodeId, service: &ServiceId, gap: Duration) -> Script {
+    for _ in 0..ROWS_BYTES / OUTCOME_BYTES {
+        let key = world.new_key();
+        record(world, entry, service, key, OUTCOME_BYTES);
+        world.run_for(gap);
+    }
+    world.wait_for_answers()
+}
+
+fn count(world: &World, note: Note) -> u64 {
+    world.reached.get(&State::Note(note)).copied().unwrap_or(0)
+}
+
+/// Each piece takes seconds, and so does one of the follower's syncs.
+pub fn snapshot(world: &mut World) -> Script {
+    const RATE: u64 = 64 * KIB;
+    let (service, leader, victim) = start(world)?;
+    fill(world, leader, &service, ms(20))?;
+    world.strike(Fault::Wipe, victim, ms(10));
+    world.network.inlets.insert(victim, Narrows::new(RATE));
+    world.run_for(secs(20));
+    world.machines[victim].disk_lag = Lag { by: secs(4), until: world.now + secs(10) };
+    world.wait_for("the rebuild", secs(ROWS_BYTES / RATE), |world| {
+        world.is_ready(victim).then_some(())
+    })?;
+    let percent = world.network.inlets[&victim].bytes * 100 / ROWS_BYTES;
+    measure(world, "bytes received for 100 of rows", percent, 110)?;
+    measure(world, "snapshots given up", count(world, Note::SnapshotAbandoned), 0)
+}
+
+/// While the rows are copied, more is written than the leader's log may hold, and old keys expire.
+pub fn outrun(world: &mut World) -> Script {
+    const GAP: Duration = ms(200);
+    const RATE: u64 = 3 * OUTCOME_BYTES * 1000 / GAP.as_millis() as u64;
+    world.setup.workload.key_retention = GAP * (ROWS_BYTES / OUTCOME_BYTES) as u32;
+    let (service, leader, victim) = start(world)?;
+    fill(world, leader, &service, GAP)?;
+    world.strike(Fault::Wipe, victim, ms(10));
+    world.network.inlets.insert(victim, Narrows::new(RATE));
+    fill(world, leader, &service, GAP)?;
+    measure(world, "nodes that are not ready", u64::from(!world.is_ready(victim)), 0)?;
+    let groups = world.map.groups_of(victim).filter(|group| !group.is_root()).count() as u64;
+    measure(world, "snapshots", count(world, Note::SnapshotInstalled), groups)?;
+    forbid(world, "a call failed", |call| !succeeded(call))
+}
+
+/// A follower's outcomes wait to reach their leader for longer than it waits for an answer.
+pub fn asks(world: &mut World) -> Script {
+    const CALLS: u64 = 4;
+    const ROUNDS: u64 = 5;
+    const BYTES: u64 = 128 * KIB;
+    let (service, _, holder) = start(world)?;
+    world.call_until_success(holder, &service)?;
+    let since = world.now;
+    world.network.outlets.insert(holder, Narrows::new(CALLS * BYTES));
+    for _ in 0..ROUNDS {
+        for _ in 0..CALLS {
+            let key = key_led_elsewhere(world, &service, holder);
+            record(world, holder, &service, key, BYTES);
+        }
+        world.wait_for_answers()?;
+    }
+    let percent = world.network.outlets[&holder].bytes * 100 / (ROUNDS * CALLS * BYTES);
+    measure(world, "bytes sent for 100 of outcomes", percent, 110)?;
+    forbid(world, "a call failed", |call| call.start >= since && !succeeded(call))
+}
+
+/// A node that led the key's ledger would send its outcome to each follower.
+fn key_led_elsewhere(world: &mut World, service: &ServiceId, node: NodeId) -> CallKey {
+    loop {
+        let key = world.new_key();
+        if world.leader_of(world.map.shard_of(Hash::of_call(service, &key))) != Some(node) {
+            return key;
+        }
+    }
+}
