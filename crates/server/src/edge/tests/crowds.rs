@@ -5,7 +5,7 @@ use tokio::task::JoinSet;
 use super::*;
 
 /// Opens an HTTP/2 connection with a call that runs, and answers that it has no window for.
-async fn hoard(address: SocketAddr, connections: &mut JoinSet<()>) {
+async fn hoard(address: SocketAddr, answers: usize, connections: &mut JoinSet<()>) {
     let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
     let mut builder = http2::Builder::new(TokioExecutor::new());
     let (mut sender, connection) =
@@ -15,7 +15,7 @@ async fn hoard(address: SocketAddr, connections: &mut JoinSet<()>) {
         sender.send_request(request.unwrap())
     };
     let asked: Vec<_> =
-        ["/flood?forever"].into_iter().chain(["/flood"; 20]).map(&mut send).collect();
+        ["/flood?forever"].into_iter().chain(vec!["/flood"; answers]).map(&mut send).collect();
     connections.spawn(async move {
         let _closed = connection.await;
         drop((sender, asked));
@@ -33,9 +33,11 @@ async fn a_flood_of_untaken_answers_closes_no_connection_of_others() {
     uploading.write_all(format!("{head}expect: 100-continue\r\n\r\n").as_bytes()).await.unwrap();
     uploading.read_exact(&mut [0]).await.unwrap();
 
-    let mut flood = JoinSet::new();
-    while flood.try_join_next().is_none() {
-        hoard(address, &mut flood).await;
+    // Their sizes differ, so that the room which they leave over is sometimes too little for anybody.
+    let (mut flood, mut sizes, mut closed) = (JoinSet::new(), (6..23).cycle(), 0);
+    while closed < 100 {
+        hoard(address, sizes.next().unwrap(), &mut flood).await;
+        closed += std::iter::from_fn(|| flood.try_join_next()).count();
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     for (stream, rest) in [(&mut uploading, "x"), (&mut silent, &format!("{head}\r\nx"))] {
