@@ -12,4 +12,4 @@ which a node that it needs room on has none. Splitting with a quorum alone would
 
 **Cost.** Shards on a short disk are not split, and a cluster whose disks are all short does not rebalance.
 
-**Test.** The scenario `crowded-moves` catches the planted bug `MoveWithoutRoom`.
+**Test.** `moves_beside_full_disks_come_to_an_end_and_learners_stay_ready` in the simulator.

@@ -15,4 +15,5 @@ round: if slow applies did, an overload could make all nodes unready at once.
 
 **Cost.** A node is ready later, and one that cannot keep up with its leader leaves its balancer.
 
-**Tests.** The scenario `catching-up` catches the planted bug `ReadyWhileBehind`. `a_replica_is_level_only_near_a_leader_that_moves_on` in the core.
+**Tests.** `a_node_is_not_ready_before_it_has_the_entries_and_the_code_that_it_missed` in the simulator.
+`a_replica_is_level_only_near_a_leader_that_moves_on` in the core.

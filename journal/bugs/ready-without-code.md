@@ -12,4 +12,4 @@ are applied.
 
 **Cost.** A node is ready later.
 
-**Test.** The second half of the scenario `catching-up`.
+**Test.** The second half of `a_node_is_not_ready_before_it_has_the_entries_and_the_code_that_it_missed` in the simulator.

@@ -14,4 +14,7 @@ filled it three times.
 
 **Cost.** A shard that fits nowhere keeps its dead replica, and has one copy fewer until there is room.
 
-**Test.** The second half of the scenario `crowded-moves`.
+**Still open.** Such a learner is unready for a tick or two now and then, probably until repair has read whose code is wanted.
+`a_learner_without_room_is_never_unready` shows that, and is expected to fail.
+
+**Test.** The second half of `moves_beside_full_disks_come_to_an_end_and_learners_stay_ready` in the simulator.

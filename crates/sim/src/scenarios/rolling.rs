@@ -1,5 +1,8 @@
 //! Every node is restarted in turn under load, and no client notices.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use torpor_check::history::{ChangeResult, Record};
