@@ -168,7 +168,7 @@ mod tests {
         world.copy_disk(restored);
         world.deploy(&service, Some(restored))?;
         world.stop(informed, FOR_GOOD);
-        world.strike(Fault::OldVolume, restored, ms(10));
+        world.strike(Fault::OldMachine, restored, ms(10));
         world.run_for(secs(3));
         world.thaw(frozen);
         world.run_for(secs(10));
