@@ -55,9 +55,9 @@ pub(crate) fn open_store(
         let effect = "there is no witness in memory, so each restart counts as a reboot";
         tracing::warn!(event = "WitnessUnavailable", %cause, "{effect}");
     }
+    disk.persist = |write| room::when_there_is_room(write, lacks_room);
     Store::make_room(&disk, &options).with_context(cannot_open)?;
-    let is_full = |error: &io::Error| error.kind() == io::ErrorKind::StorageFull;
-    room::when_there_is_room(|| files.open(), is_full)
+    room::when_there_is_room(|| files.open(), lacks_room)
         .with_context(|| format!("cannot keep code in {place}"))?;
     disk.code_needs_check = !files.is_complete();
     let disk = Arc::new(disk);
@@ -66,6 +66,10 @@ pub(crate) fn open_store(
         .with_context(cannot_open)?;
     files.checked();
     Ok(opened)
+}
+
+fn lacks_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 pub(crate) fn found_store(
