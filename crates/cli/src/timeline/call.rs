@@ -108,7 +108,9 @@ impl Call {
 
     fn activation(&mut self, node: &str, event: &str) -> Option<String> {
         let activation = (node.to_owned(), after(event, "ActivationId(", &[')'])?.to_owned());
-        if event.starts_with("> Run ") && event.contains(&format!("\"x-call\", b\"{}\"", self.id)) {
+        if event.starts_with("> Run ")
+            && event.contains(&format!("\"x-request-id\", b\"{}\"", self.id))
+        {
             self.activations.insert(activation);
             let generation = after(event, "Generation(", &[')'])?;
             return Some(format!("gives it a cell, with generation {generation}"));
