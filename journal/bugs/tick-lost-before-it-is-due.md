@@ -12,4 +12,4 @@ can close while a tick runs at most once.
 **Cost.** Every firing starts one commit later. In a storm, claims wait behind the records of earlier firings, which is what
 claiming a second ahead had avoided.
 
-**Tests.** The scenario `wrong-clock` kills a leader just before a tick.
+**Tests.** The scenario `troubled-ticks` kills a leader just before a tick.

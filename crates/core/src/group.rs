@@ -13,7 +13,7 @@ use crate::leader::Leader;
 use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId, Verdict};
 use crate::note::Note;
-use crate::schedule::Scheduler;
+use crate::schedule::{Scheduler, claim_settled};
 use crate::wire::{GroupMessage, HeirReport, LeaderMessage};
 
 pub(crate) struct Group {
@@ -43,12 +43,14 @@ impl Group {
     pub fn close(&mut self, base: Option<LogPosition>, io: &mut Io) -> bool {
         self.elected = None;
         self.end_term(io);
+        claim_settled(self.id, io);
         self.replica.close(base)
     }
 
     fn end_term(&mut self, io: &mut Io) {
         if let Some(Leader { term, mut scheduler, .. }) = self.leader.take() {
             scheduler.end_term(Vec::new(), io);
+            scheduler.deposed(io);
             self.deposed = Some((term, Box::new(scheduler)));
         }
     }
@@ -176,6 +178,10 @@ impl Group {
         if installed {
             resolver.state_replaced(self.id, io);
             leases.sublessor.state_replaced(self.id, before);
+        }
+        let is_past = |(term, _): &(u64, _)| applied.last().is_some_and(|(at, _)| at.term > *term);
+        if installed || self.deposed.as_ref().is_some_and(is_past) {
+            claim_settled(self.id, io);
         }
         let mut routes_changed = installed;
         for (position, applied) in applied {

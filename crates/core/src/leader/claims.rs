@@ -29,12 +29,16 @@ impl Claims {
 
     /// The ticks whose claims are alive, or none while any may be.
     pub fn live_ticks(&self, now: Instant) -> Option<BTreeSet<Place>> {
+        if now < self.inherited_until {
+            return None;
+        }
         let ticks = self.ends.range(Claim::Tick(Place::default())..);
-        let live = ticks.filter_map(|(claim, ends)| match claim {
-            Claim::Tick(place) if now < *ends => Some(*place),
-            _ => None,
+        let live = ticks.filter(|(_, ends)| now < **ends).map(|(claim, _)| match claim {
+            Claim::Tick(place) => Some(*place),
+            Claim::Unapplied(_) => None,
+            Claim::Key(_) => unreachable!("keys come first"),
         });
-        (now >= self.inherited_until).then(|| live.collect())
+        live.collect()
     }
 
     pub fn open(&mut self, claim: Claim, now: Instant) {

@@ -55,6 +55,8 @@ pub(crate) struct Firings {
     pub(super) ended: VecDeque<Ended>,
     /// All of the above.
     tally: Tally,
+    /// Ticks of a former term whose claims ran out before any guest had run.
+    pub(super) unrun: Vec<Due>,
     /// Until when no later leader takes these claims for lost. None once their term has ended: each is
     /// then renewed by itself.
     leads_until: Option<Instant>,
@@ -125,16 +127,19 @@ impl Firings {
             && let Some((id, mut claimed)) = self.next_in_turn()
         {
             let claimed_until = self.claim_ends(claimed.due.place, io);
+            // The claim of a former term has ended for good.
+            if io.now >= claimed_until && self.leads_until.is_none() {
+                self.tally.remove(&claimed.due.service.tenant);
+                self.unrun.push(claimed.due);
+                continue;
+            }
             if io.now > claimed.expires_at {
                 self.end(*claimed);
                 continue;
             }
+            // A leader may yet hear from its quorum.
             if io.now >= claimed_until {
-                // A leader may yet hear from its quorum. The claim of a former term has ended for good.
-                match self.leads_until {
-                    Some(_) => self.wait(claimed, io.now + TICK, io),
-                    None => self.end(*claimed),
-                }
+                self.wait(claimed, io.now + TICK, io);
                 continue;
             }
             claimed.called_at = io.now;
@@ -224,9 +229,22 @@ impl Firings {
             let claimed = self.waiting.remove(id).expect("just found");
             self.tally.remove(&claimed.due.service.tenant);
         }
+        self.past_waiting(place).for_each(|it| it.expires_at = Instant(0));
+    }
+
+    /// A change has kept its schedule, perhaps with another grace.
+    pub(super) fn revise(&mut self, due: &Due) {
+        let revise = |it: &mut Claimed| it.expires_at = it.claimed_at.instant(due.expires_ms);
+        for id in self.waiting.keys_where(|_, claimed| claimed.due.place == due.place) {
+            revise(self.waiting.get_mut(id).expect("just found"));
+        }
+        self.past_waiting(due.place).for_each(revise);
+    }
+
+    fn past_waiting(&mut self, place: Place) -> impl Iterator<Item = &mut Claimed> {
         let lined = self.lines.values_mut().flatten().map(|(_, claimed)| claimed);
-        let due = lined.chain(self.calling.values_mut());
-        due.filter(|it| it.due.place == place).for_each(|it| it.expires_at = Instant(0));
+        let all = lined.chain(self.calling.values_mut()).map(|claimed| &mut **claimed);
+        all.filter(move |claimed| claimed.due.place == place)
     }
 
     pub fn is_calling(&self, id: RequestId) -> bool {
@@ -262,7 +280,7 @@ impl Claimed {
     }
 
     fn call(&self) -> Call {
-        let Due { service, cron, path, timeout, tick_ms, .. } = &self.due;
+        let Due { service, cron, path, tick_ms, .. } = &self.due;
         let request = Request {
             method: "POST".into(),
             scheme: Scheme::Http,
@@ -277,7 +295,8 @@ impl Claimed {
         Call {
             service: service.clone(),
             key: None,
-            timeout: Some(*timeout),
+            // The holder knows that of the generation which runs.
+            timeout: None,
             doubt: Duration::ZERO,
             request,
         }

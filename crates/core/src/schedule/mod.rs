@@ -22,7 +22,9 @@ use torpor_model::Instant;
 
 pub(crate) use self::dating::Undated;
 pub(crate) use self::firings::{Firings, is_firing};
-pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
+pub(crate) use self::former::{
+    FormerFirings, claim_settled, former_recorded, poll_former, with_former,
+};
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
 use crate::io::Io;
@@ -60,6 +62,8 @@ pub(crate) struct Scheduler {
     advance_at: Instant,
     /// The time by which the last claim was made, which also times its firings.
     claimed_at: Option<WallTime>,
+    /// That claim has not been applied.
+    is_claiming: bool,
     record_at: Instant,
     /// How many of the ended firings are in the record that was last proposed.
     recording: usize,
@@ -101,6 +105,7 @@ impl Scheduler {
             advance_at: Instant(0),
             disputed_ticks: 0,
             claimed_at: None,
+            is_claiming: false,
             record_at: Instant::NEVER,
             recording: 0,
             paused: false,
@@ -217,7 +222,7 @@ impl Scheduler {
         }
         // One batch may all be one tenant's, and must still leave room for others.
         let limit = self.firings.room(io).div_ceil(2).min(BATCH_MAX);
-        self.claimed_at = Some(time);
+        (self.claimed_at, self.is_claiming) = (Some(time), limit > 0);
         (limit > 0).then(|| ScheduleCommand::ClaimDue {
             now_ms,
             limit,
@@ -231,6 +236,7 @@ impl Scheduler {
             self.firings.recorded(self.recording);
             self.record_at = Instant::NEVER;
         }
+        self.is_claiming &= step != Some(Step::Advance);
         let (place, spared) = match std::mem::replace(&mut self.inherited, Inherited::None) {
             Inherited::Unknown => (Some(outlook.cursor), None),
             Inherited::UpTo { place, spared } => (Some(place), outlook.spared.take().or(spared)),
@@ -242,6 +248,7 @@ impl Scheduler {
             self.inherited = Inherited::UpTo { place, spared };
         }
         outlook.withdrawn.iter().for_each(|place| self.firings.withdraw(*place));
+        outlook.revised.iter().for_each(|due| self.firings.revise(due));
         self.take_claims(std::mem::take(&mut outlook.claimed), io);
         (self.outlook, self.advance_at) = (outlook, io.now);
     }
@@ -249,6 +256,13 @@ impl Scheduler {
     fn take_claims(&mut self, claimed: Vec<Due>, io: &mut Io) {
         for due in claimed {
             self.firings.add(due, self.claimed_at.expect("it made the claim"), io);
+        }
+    }
+
+    /// Its replica goes on as a follower, and may yet apply its last claim.
+    pub fn deposed(&self, io: &mut Io) {
+        if self.is_claiming {
+            former::await_claim(self.group, io);
         }
     }
 

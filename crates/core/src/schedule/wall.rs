@@ -14,7 +14,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_model::cron::UNIX_SECONDS_MAX;
 
-use crate::config::LEASE;
+use crate::config::{LEASE, TICK};
 use crate::io::Io;
 use crate::map::{Era, GroupId, NodeId};
 use crate::wire::Message;
@@ -25,9 +25,17 @@ const AGREEMENT: Duration = Duration::from_millis(250);
 const DISPUTE: Duration = Duration::from_secs(1);
 const REPLICAS_TO_OUTVOTE: usize = 3;
 
-/// The latest reading of each member: its time since the Unix epoch, and when that arrived.
+/// The latest reading of each member.
 #[derive(Default)]
-pub(crate) struct WallClocks(BTreeMap<NodeId, (Duration, Instant)>);
+pub(crate) struct WallClocks(BTreeMap<NodeId, Reading>);
+
+struct Reading {
+    /// Since the Unix epoch.
+    unix: Duration,
+    arrived: Instant,
+    /// Since when later readings have been far behind this one.
+    contradicted: Option<Instant>,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct WallTime {
@@ -70,18 +78,27 @@ enum Voters {
 }
 
 impl WallClocks {
+    /// A reading that lay unread, as through a pause, looks like a clock that was set back. So that is
+    /// believed only if another says the same a tick later.
     pub fn set(&mut self, node: NodeId, unix: Duration, now: Instant) {
-        self.0.insert(node, (unix.min(Duration::from_secs(UNIX_SECONDS_MAX)), now));
+        let unix = unix.min(Duration::from_secs(UNIX_SECONDS_MAX));
+        if let Some(last) = self.0.get_mut(&node)
+            && unix + DISPUTE < last.unix + (now - last.arrived)
+            && now - *last.contradicted.get_or_insert(now) < TICK
+        {
+            return;
+        }
+        self.0.insert(node, Reading { unix, arrived: now, contradicted: None });
     }
 
     pub fn read(&self, node: NodeId, now: Instant) -> Option<Duration> {
-        let (unix, at) = self.0.get(&node).filter(|(_, at)| now - *at < LEASE)?;
-        Some(*unix + (now - *at))
+        self.0.get(&node).filter(|it| now - it.arrived < LEASE)?;
+        self.recall(node, now)
     }
 
     /// What a node's clock would read if it had not been set since it was last heard.
     fn recall(&self, node: NodeId, now: Instant) -> Option<Duration> {
-        self.0.get(&node).map(|(unix, at)| *unix + (now - *at))
+        self.0.get(&node).map(|it| it.unix + (now - it.arrived))
     }
 
     fn heard(&self, voters: &Voters, own: NodeId, now: Instant) -> Option<WallTime> {
@@ -217,6 +234,20 @@ mod tests {
         }
         let time = clocks.agreed(&voters(nodes.into()), nodes[0], now)?;
         Ok((time.unix.as_secs(), time.is_alone))
+    }
+
+    #[test]
+    fn a_late_reading_sets_no_clock_back() {
+        let (mut clocks, node, secs) = (WallClocks::default(), NodeId(1), Duration::from_secs);
+        let woken = Instant(0) + secs(60);
+        clocks.set(node, secs(1000), Instant(0));
+        clocks.set(node, secs(1000), woken);
+        assert_eq!(
+            (clocks.read(node, woken), clocks.recall(node, woken)),
+            (None, Some(secs(1060)))
+        );
+        clocks.set(node, secs(1000), woken + TICK);
+        assert_eq!(clocks.read(node, woken + TICK), Some(secs(1000)));
     }
 
     #[test]

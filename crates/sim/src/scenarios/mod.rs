@@ -4,6 +4,7 @@ mod activity;
 mod alone;
 mod backup;
 mod catalog;
+mod clocks;
 pub mod code;
 mod damage;
 mod far_faults;
@@ -81,7 +82,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::ForgottenAck => calm(&[5]),
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
         Scenario::Quotas => calm(&[3, 5]),
-        Scenario::Schedules => calm(&[3]),
+        Scenario::Schedules | Scenario::WrongClock | Scenario::TroubledTicks => calm(&[3]),
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
         Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
         Scenario::Resize | Scenario::LeftBehind => placement::setup(calm(&[3, 5])),
@@ -150,6 +151,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::RootDown => placement::root_down(world)?,
         Scenario::PausedHolder => paused_holder::play(world)?,
         Scenario::Schedules => schedules::play(world)?,
+        Scenario::WrongClock => clocks::wrong_clock(world)?,
+        Scenario::TroubledTicks => clocks::troubled_ticks(world)?,
         Scenario::CrowdedSchedules => schedules::crowded(world)?,
         Scenario::WakeStorm => catalog::wake_storm(world)?,
         Scenario::CatalogGrowth => catalog::growth(world)?,

@@ -102,6 +102,7 @@ pub struct Due {
     pub(crate) cron: String,
     pub(crate) path: String,
     pub(crate) component: Digest,
+    /// Only keeps the row's format. A firing has the timeout of the generation that runs it.
     pub(crate) timeout: Duration,
     pub(crate) tick_ms: u64,
     pub(crate) due_ms: u64,
@@ -124,6 +125,8 @@ pub(crate) struct Outlook {
     pub claimed: Vec<Due>,
     /// Claimed ticks whose schedules this entry removed.
     pub withdrawn: Vec<Place>,
+    /// Claimed ticks whose schedules this entry kept, as they are now.
+    pub revised: Vec<Due>,
     /// If this entry left no claim to expire: those that it spared.
     pub spared: Option<BTreeSet<Place>>,
     /// The first claimed tick that still lacks its outcome, and the end of all that are claimed.
@@ -214,7 +217,7 @@ pub(super) fn replace(
     if old.is_empty() && stable.is_none_or(|stable| stable.schedules.is_empty()) {
         return Ok(None);
     }
-    let mut timeline = Timeline::load(rows)?;
+    let (mut timeline, mut revised) = (Timeline::load(rows)?, Vec::new());
     for (stable, schedule) in stable.iter().flat_map(|it| it.schedules.iter().map(move |s| (it, s)))
     {
         let id = ScheduleId::of(service, schedule);
@@ -223,11 +226,12 @@ pub(super) fn replace(
             None => Progress::start(service, id, schedule, record, &mut timeline),
         };
         progress.revise(schedule, stable);
+        revised.extend((progress.place() <= timeline.cursor).then(|| progress.due().clone()));
         progress.store(rows)?;
     }
     let withdrawn = old.iter().map(Progress::place).filter(|it| *it <= timeline.cursor).collect();
     old.into_iter().try_for_each(|progress| progress.delete(rows))?;
-    Ok(Some(Outlook { withdrawn, ..timeline.store(rows)? }))
+    Ok(Some(Outlook { withdrawn, revised, ..timeline.store(rows)? }))
 }
 
 impl ScheduleCommand {

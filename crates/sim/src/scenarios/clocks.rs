@@ -1,0 +1,190 @@
+//! One wrong clock where too few others are up to outvote it, and faults at the moment of a tick.
+
+use std::time::Duration;
+
+use torpor_core::backup::Walk;
+use torpor_core::control::ControlRequest;
+use torpor_core::map::NodeId;
+use torpor_model::api::Change;
+use torpor_model::schedule::{Firing, ScheduleEvent};
+use torpor_model::{Code, OutcomeKind, Revision, Schedule, ServiceId, Span};
+
+use super::prepare;
+use crate::clock::true_unix_ms;
+use crate::dice::{ms, secs};
+use crate::machine::Lag;
+use crate::schedules::add_schedule;
+use crate::world::{Script, World, failure};
+
+const PERIOD_MS: u64 = 10_000;
+const RARELY: &str = "*/10 * * * * *";
+const OFTEN: &str = "* * * * * *";
+
+pub fn wrong_clock(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    world.call_until_success(NodeId(1), &services[0])?;
+    for error_ms in [-600_000, 600_000] {
+        after_a_pause(world, error_ms)?;
+        beside_a_dead_node(world, error_ms)?;
+    }
+    Ok(())
+}
+
+/// A change waits for a leader whose readings have all run out.
+fn after_a_pause(world: &mut World, error_ms: i64) -> Script {
+    let (service, leader) = new_service(world)?;
+    let change = uploaded(world, &service, (OFTEN, "/echo"), |_| {})?;
+    world.machines[leader].clock.set_wall_error(error_ms);
+    for node in world.nodes() {
+        world.freeze(node, ms(if node == leader { 2100 } else { 2130 }), true);
+    }
+    world.run_for(ms(2050));
+    let before_ms = true_unix_ms(world.now);
+    made(world, leader, &change)?;
+    world.machines[leader].clock.put_right();
+    expect_start(world, &service, before_ms)
+}
+
+fn beside_a_dead_node(world: &mut World, error_ms: i64) -> Script {
+    let (service, leader) = new_service(world)?;
+    let change = uploaded(world, &service, (OFTEN, "/echo"), |_| {})?;
+    // The last reading of the node that dies must be right, or two clocks would be wrong.
+    world.run_for(secs(1));
+    let nodes: Vec<_> = world.nodes().collect();
+    let dead = *nodes.iter().find(|node| **node != leader).expect("there are three");
+    world.stop(dead, secs(60));
+    world.machines[leader].clock.set_wall_error(error_ms);
+    world.run_for(secs(5));
+
+    let before_ms = true_unix_ms(world.now);
+    made(world, leader, &change)?;
+    world.machines[leader].clock.put_right();
+    expect_start(world, &service, before_ms)?;
+
+    // After a restart, nobody remembers the third clock.
+    let change = uploaded(world, &service, (OFTEN, "/echo"), |_| {})?;
+    world.machines[leader].clock.set_wall_error(error_ms);
+    nodes.iter().filter(|node| **node != dead).for_each(|node| world.stop(*node, ms(10)));
+    world.run_for(secs(10));
+    let cursor = Walk::new(world.next_id(), world.plan.planted).cursor().cloned();
+    for request in [change, ControlRequest::Backup(cursor.expect("it has begun"))] {
+        let reply = world.wait_on(secs(30), |it, then| it.control(leader, request, then))?;
+        if !reply.as_ref().is_err_and(|it| it.detail.contains("s apart")) {
+            return Err(failure("WrongTime", format_args!("with no time known: {reply:?}")));
+        }
+    }
+    world.machines[leader].clock.put_right();
+    world.start(dead);
+    world.wait_until_ready()?;
+    world.deploy(&service, None)
+}
+
+/// Its schedule must have started since `before_ms`, and by now.
+fn expect_start(world: &mut World, service: &ServiceId, before_ms: u64) -> Script {
+    let starts = before_ms - 1000..true_unix_ms(world.now) + 2000;
+    let status = world.read_schedules(service)?.remove(0);
+    let first_ms = status.next_tick_unix_ms - (status.fired + status.missed) * 1000;
+    if !starts.contains(&first_ms) {
+        return Err(failure("WrongTime", format_args!("{status:?} starts outside {starts:?}")));
+    }
+    world.deploy(service, None)
+}
+
+pub fn troubled_ticks(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    world.call_until_success(NodeId(1), &services[0])?;
+    let (service, leader) = new_service(world)?;
+    let change = uploaded(world, &service, (RARELY, "/echo"), |_| {})?;
+    made(world, leader, &change)?;
+
+    let (tick_ms, leader) = before_tick(world, &service, ms(60))?;
+    world.stop(leader, secs(1));
+    expect_success(world, &service, tick_ms, "its leader died before it was due")?;
+
+    for (ahead, stall) in [(ms(500), ms(4500)), (ms(20), secs(7))] {
+        let (tick_ms, leader) = before_tick(world, &service, ahead)?;
+        world.machines[leader].disk_lag = Lag { by: stall, until: world.now + stall };
+        world.run_for(stall);
+        expect_success(world, &service, tick_ms, "its leader's disk stalled")?;
+    }
+
+    let change = uploaded(world, &service, (RARELY, "/sleep/900/after/data"), |_| {})?;
+    made(world, leader, &change)?;
+    let (tick_ms, _) = before_tick(world, &service, ms(0))?;
+    world.run_for(ms(500));
+    for node in world.nodes() {
+        world.hosts(node).for_each(|host| world.kill_host(node, host));
+    }
+    expect_success(world, &service, tick_ms, "its cell host died after its response")?;
+
+    // The claim and the change are applied together, so the firing runs the new generation.
+    let slow = (RARELY, "/sleep/500");
+    let change = uploaded(world, &service, slow, |it| it.limits.timeout = Span(ms(200)))?;
+    made(world, leader, &change)?;
+    let change = uploaded(world, &service, slow, |it| it.limits.timeout = Span(secs(2)))?;
+    let (tick_ms, leader) = before_tick(world, &service, ms(150))?;
+    for node in world.nodes() {
+        world.machines[node].disk_lag = Lag { by: ms(300), until: world.now + ms(200) };
+    }
+    world.run_for(ms(160));
+    made(world, leader, &change)?;
+    let generation = world.clients.acknowledged[&service];
+    let firing = outcome(world, &service, tick_ms)?;
+    let is_cut =
+        |it: &Firing| it.problem.as_ref().is_some_and(|it| it.code == Code::DeadlineExceeded);
+    if firing.as_ref().is_some_and(|it| it.generation == Some(generation) && is_cut(it)) {
+        return Err(failure("WrongTimeout", format_args!("{firing:?}")));
+    }
+    world.deploy(&service, None)
+}
+
+/// Runs until a tick is only `ahead` away. Returns it, and the leader of its shard.
+fn before_tick(world: &mut World, service: &ServiceId, ahead: Duration) -> Script<(u64, NodeId)> {
+    let now_ms = true_unix_ms(world.now);
+    let tick_ms = (now_ms + 3000).next_multiple_of(PERIOD_MS);
+    world.run_for(ms(tick_ms - now_ms) - ahead);
+    let leader = world.leader_of(world.shard_of(service));
+    Ok((tick_ms, leader.ok_or_else(|| failure("Scenario", "the shard has no leader"))?))
+}
+
+fn outcome(world: &mut World, service: &ServiceId, tick_ms: u64) -> Script<Option<Firing>> {
+    world.run_for(secs(7));
+    let recent = world.read_schedules(service)?.remove(0).recent;
+    Ok(recent.into_iter().find_map(|event| match event {
+        ScheduleEvent::Fired(it) if it.tick_unix_ms == tick_ms => Some(it),
+        _ => None,
+    }))
+}
+
+fn expect_success(world: &mut World, service: &ServiceId, tick_ms: u64, trouble: &str) -> Script {
+    match outcome(world, service, tick_ms)? {
+        Some(Firing { outcome: OutcomeKind::Success, .. }) => Ok(()),
+        other => Err(failure("TickLost", format_args!("{trouble}, and a tick got {other:?}"))),
+    }
+}
+
+fn new_service(world: &mut World) -> Script<(ServiceId, NodeId)> {
+    let service = world.name_services(1).remove(0);
+    world.deploy(&service, None)?;
+    let shard = world.shard_of(&service);
+    Ok((service, world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?))
+}
+
+/// A deploy with one schedule, whose code is in place.
+fn uploaded(
+    world: &mut World,
+    service: &ServiceId,
+    (cron, path): (&str, &str),
+    adjust: impl FnOnce(&mut Revision),
+) -> Script<ControlRequest> {
+    let (upload, mut change) = world.draft_deploy(service, 100);
+    let Change::Deploy { revision, .. } = &mut change else { unreachable!("it is a deploy") };
+    add_schedule(Schedule::new(cron.parse().expect("it is valid"), path), revision);
+    adjust(revision);
+    world.ask(None, &upload)?.map_err(|it| failure("NoProgress", it))?;
+    Ok(world.keyed_change(service.clone(), change))
+}
+
+fn made(world: &mut World, entry: NodeId, change: &ControlRequest) -> Script {
+    world.ask(Some(entry), change)?.map(drop).map_err(|it| failure("NoProgress", it))
+}
