@@ -3,10 +3,13 @@
 //! Code is lacking after a missed upload, a lost disk, damage or an upgrade, and on a learner. What a
 //! call waits for is fetched alone and at once. The rest comes in batches, which the driver paces.
 
+mod lost;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use torpor_model::{Digest, Instant};
 
+use self::lost::Lost;
 use crate::arrears::{self, Arrears};
 use crate::census::Census;
 use crate::collector::Collector;
@@ -47,6 +50,8 @@ pub enum CodeEvent {
     Fetched {
         batch: u64,
         obtained: Vec<Digest>,
+        /// The source has said that it lacks all the others.
+        lacks_rest: bool,
     },
     CollectionBegun,
     /// `missing` is named by rows, and is not here. `freed` says whether the disk got room back.
@@ -74,7 +79,10 @@ pub(crate) struct Repair {
     pub obtained: Vec<Digest>,
     pub collector: Collector,
     pub census: Census,
+    /// How many passes over that table have begun. Each begins once the last has ended.
+    pub passes: u64,
     arrears: Arrears,
+    lost: Lost,
     /// Kept only during a recovery.
     pub failures: Option<Failures>,
     full: bool,
@@ -120,6 +128,8 @@ struct Batch {
     components: Vec<Digest>,
     /// Those left to try, last first.
     sources: Vec<NodeId>,
+    /// All that were tried lack what is left, and no other replica could have it.
+    is_denied: bool,
 }
 
 impl Repair {
@@ -129,7 +139,9 @@ impl Repair {
             obtained: Vec::new(),
             collector: Collector::new(io),
             census: Census::default(),
+            passes: 0,
             arrears: Arrears::new(io.now),
+            lost: Lost::default(),
             failures: None,
             full: false,
             met: (false, false),
@@ -140,6 +152,11 @@ impl Repair {
             urgent: VecDeque::new(),
             fetching: BTreeMap::new(),
         }
+    }
+
+    /// What is wanted, and may yet be had.
+    pub fn awaited(&self) -> u64 {
+        self.wanted_count.saturating_sub(self.lost.len())
     }
 
     /// Whether there are calls that this node could only refuse, until its disk has room.
@@ -174,12 +191,14 @@ impl Repair {
     pub fn tick(&mut self, is_catching_up: bool, io: &mut Io) {
         self.census.tick(io);
         self.arrears.tick(self.wanted_count, is_catching_up);
+        self.lost.tick(io.now);
         if self.wanted_count == 0 {
-            self.met = (false, false);
+            (self.met, self.lost) = ((false, false), Lost::default());
         }
         let is_idle = self.batches.is_empty() && self.obtained.is_empty() && !self.reading;
         if self.wanted_count > 0 && is_idle && self.arrears.may_fetch(io) {
             if self.cursor.is_none() {
+                self.passes += 1;
                 self.arrears.begin_pass(self.wanted_count);
             }
             self.read_page(io);
@@ -188,7 +207,9 @@ impl Repair {
 
     pub fn handle(&mut self, event: CodeEvent, io: &mut Io) {
         match event {
-            CodeEvent::Fetched { batch, obtained } => self.batch_fetched(batch, obtained, io),
+            CodeEvent::Fetched { batch, obtained, lacks_rest } => {
+                self.batch_fetched(batch, obtained, lacks_rest, io);
+            }
             CodeEvent::CollectionBegun => self.collector.begun(io.now),
             CodeEvent::Collected { missing, freed } => {
                 self.collector.swept(freed, io);
@@ -242,8 +263,12 @@ impl Repair {
         for (component, group) in others {
             match followed.contains(&group) {
                 true => wanted.extend(may_learn.then_some((component, group))),
-                false => self.obtained.push(component),
+                false => self.give_back([component], false),
             }
+        }
+        // A recovery counts its failures to fetch it, and then has the rows forget it.
+        if self.failures.is_none() {
+            wanted.retain(|(component, _)| !self.lost.set_aside(*component, io.now));
         }
         // A disk that is full is only tried, once a tick, so that the node does not pull all its code in vain.
         if self.full && !wanted.is_empty() {
@@ -270,7 +295,8 @@ impl Repair {
         {
             // Passing over a peer that is merely slow could cost a batch of compiles.
             let sources = sources(components[0], group, Peers::is_linked, io);
-            self.try_batch(Batch { group, components, sources }, io);
+            let is_denied = lost::can_judge(&holders(group, io), io);
+            self.try_batch(Batch { group, components, sources, is_denied }, io);
         }
         if self.queue.is_empty() && self.cursor.is_some() && !self.full {
             self.read_page(io);
@@ -288,11 +314,25 @@ impl Repair {
             self.batches.insert(number, batch);
         } else {
             self.failures.iter_mut().for_each(|failures| failures.add(&batch.components));
-            self.obtained.extend(batch.components);
+            self.give_back(batch.components, batch.is_denied);
         }
     }
 
-    fn batch_fetched(&mut self, number: u64, mut obtained: Vec<Digest>, io: &mut Io) {
+    /// Ends the search for these, so that the store looks whether it still wants them.
+    fn give_back(&mut self, components: impl IntoIterator<Item = Digest>, denied: bool) {
+        for component in components {
+            self.lost.searched(component, denied);
+            self.obtained.push(component);
+        }
+    }
+
+    fn batch_fetched(
+        &mut self,
+        number: u64,
+        mut obtained: Vec<Digest>,
+        lacks_rest: bool,
+        io: &mut Io,
+    ) {
         let mut batch = self.batches.remove(&number).expect("each fetch is answered once");
         if !obtained.is_empty() {
             self.arrears.obtained_some();
@@ -300,7 +340,8 @@ impl Repair {
         }
         obtained.sort();
         batch.components.retain(|component| obtained.binary_search(component).is_err());
-        self.obtained.extend(obtained);
+        batch.is_denied &= lacks_rest;
+        self.give_back(obtained, false);
         self.try_batch(batch, io);
         self.start_batches(io);
     }
@@ -336,7 +377,7 @@ impl Repair {
     pub fn fetched(&mut self, component: Digest, synced: bool, io: &mut Io) {
         let sources = self.fetching.remove(&component).expect("each fetch is answered once");
         if synced {
-            self.obtained.push(component);
+            self.give_back([component], false);
             io.note(Note::CodeRepaired, None);
             io.signal(Signal::CodeRepaired { component, whole: true });
         } else {
@@ -344,6 +385,19 @@ impl Repair {
         }
         self.start_urgent(io);
     }
+}
+
+/// The nodes that should have a group's code.
+fn holders(group: GroupId, io: &Io) -> Vec<NodeId> {
+    let (node, map) = (io.config.node, &io.config.map);
+    let mut holders = map.replicas(group).to_vec();
+    if holders.is_empty() {
+        // The group was handed over, and its heirs are among this node's.
+        holders.extend(map.groups_of(node).flat_map(|heir| map.replicas(heir)));
+        holders.sort();
+        holders.dedup();
+    }
+    holders
 }
 
 /// This node comes after the peers with its engine, because rebuilding from its own copy means compiling.
@@ -354,14 +408,7 @@ fn sources(
     is_up: fn(&Peers, NodeId, Instant) -> bool,
     io: &Io,
 ) -> Vec<NodeId> {
-    let (node, map) = (io.config.node, &io.config.map);
-    let mut sources = map.replicas(group).to_vec();
-    if sources.is_empty() {
-        // The group was handed over, and its heirs are among this node's.
-        sources.extend(map.groups_of(node).flat_map(|heir| map.replicas(heir)));
-        sources.sort();
-        sources.dedup();
-    }
+    let (node, mut sources) = (io.config.node, holders(group, io));
     sources.retain(|peer| *peer != node && is_up(&io.peers, *peer, io.now));
     let turn = component.prefix() % sources.len().max(1) as u64;
     sources.rotate_left(turn as usize);

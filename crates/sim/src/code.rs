@@ -38,7 +38,14 @@ impl World {
         let [before, after] = [(); 2].map(|()| self.dice.scale(us(100), ms(20)));
         match effect {
             CodeEffect::Fetch { batch, components, from } => {
-                let fetched = move |obtained| Event::Code(CodeEvent::Fetched { batch, obtained });
+                let can_give =
+                    |it: &&Digest| self.machines[from].disk.contents().code.can_give(**it);
+                let given = components.iter().filter(can_give).count();
+                let answers = self.machines[from].is_awake();
+                let fetched = move |obtained: Vec<Digest>| {
+                    let lacks_rest = answers && obtained.len() >= given;
+                    Event::Code(CodeEvent::Fetched { batch, obtained, lacks_rest })
+                };
                 self.obtain(node, components, from, fetched);
             }
             CodeEffect::BeginCollection => self.after_in(node, before, move |world| {

@@ -1,10 +1,9 @@
 //! A node's part in a recovery (see [`crate::recovery`]), and how it leaves an era behind.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
+use torpor_model::Code;
 use torpor_model::recovery::RecoverBody;
-use torpor_model::{Code, Instant};
 
 use super::Node;
 use crate::disk::Handover;
@@ -16,8 +15,6 @@ use crate::wire::Message;
 
 /// A late survey of one of so many earlier recoveries cannot bring that one back to life.
 const SUPERSEDED_MAX: usize = 64;
-/// A salvage waits this long for more of the node's missing code, which may be that of other groups.
-const CODE_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Rescue {
@@ -32,8 +29,8 @@ pub(super) struct Rescue {
 }
 
 struct Salvage {
-    /// The components that were wanted and the fetches that had failed, when either last changed.
-    progress: ((u64, u64), Instant),
+    /// The fetches that had failed, and the passes that had begun, when the former last changed.
+    settled: Option<(u64, u64)>,
     components_lost: u64,
 }
 
@@ -126,7 +123,6 @@ impl Node {
             return Report::Working;
         }
         let failures = self.repair.failures.get_or_insert_default();
-        let progress = (self.repair.wanted_count, failures.count);
         let Some(salvage) = &mut self.rescue.salvage else {
             for (id, group) in replicas {
                 let command = match id.is_root() {
@@ -135,13 +131,11 @@ impl Node {
                 };
                 group.replica.salvage(command, groups[id], io);
             }
-            self.rescue.salvage =
-                Some(Salvage { progress: (progress, io.now), components_lost: 0 });
+            self.rescue.salvage = Some(Salvage { settled: None, components_lost: 0 });
             return Report::Working;
         };
-        if progress != salvage.progress.0 {
-            salvage.progress = (progress, io.now);
-        }
+        salvage.settled.take_if(|(failed, _)| *failed != failures.count);
+        let (_, passes) = *salvage.settled.get_or_insert((failures.count, self.repair.passes));
         let lost = std::mem::take(&mut failures.hopeless);
         replicas.retain(|(id, _)| !id.is_root() || lost.is_empty());
         if !lost.is_empty() {
@@ -152,7 +146,9 @@ impl Node {
             }
             return Report::Working;
         }
-        if progress.0 > 0 && io.now - salvage.progress.1 < CODE_WAIT {
+        // Other groups may want code for ever. But once a whole pass has ended with no new failure, all
+        // that these groups wanted is here or forgotten.
+        if self.repair.wanted_count > 0 && self.repair.passes < passes + 2 {
             return Report::Working;
         }
         let bases = replicas.iter().map(|(id, group)| (**id, group.replica.last())).collect();

@@ -21,7 +21,8 @@ impl CodeService {
         let code = self.clone();
         Event::Code(match effect {
             CodeEffect::Fetch { batch, components, from } => {
-                CodeEvent::Fetched { batch, obtained: self.fetch_many(from, &components).await }
+                let (obtained, lacks_rest) = self.fetch_many(from, &components).await;
+                CodeEvent::Fetched { batch, obtained, lacks_rest }
             }
             CodeEffect::BeginCollection => {
                 self.pool

@@ -39,8 +39,13 @@ impl CodeService {
         .await
     }
 
-    /// Those of the components that are now here. It takes its time, to leave the disks to calls.
-    pub async fn fetch_many(self: Arc<Self>, from: NodeId, components: &[Digest]) -> Vec<Digest> {
+    /// Those of the components that are now here, and whether `from` lacks all the others.
+    /// It takes its time, to leave the disks to calls.
+    pub async fn fetch_many(
+        self: Arc<Self>,
+        from: NodeId,
+        components: &[Digest],
+    ) -> (Vec<Digest>, bool) {
         let (mut here, mut lacking) = self.sort_out(components.to_vec()).await;
         if from == self.node {
             let one = async |name| self.clone().fetch(from, name).await.then_some(name);
@@ -48,13 +53,13 @@ impl CodeService {
             let done = futures_util::stream::iter(compiles)
                 .buffer_unordered(self.compiles.capacity.processes);
             here.extend(done.collect::<Vec<_>>().await.into_iter().flatten());
-            return here;
+            return (here, true);
         }
         while let Some((client, first)) = self.client(from).zip(lacking.first().copied()) {
             let began = Instant::now();
-            let copied =
-                attempt("obtain", first, FETCH_TIMEOUT, self.copy(&client, &lacking)).await;
-            let Some((last, _)) = copied.last() else { break };
+            let copy = async { self.copy(&client, &lacking).await.map(Some) };
+            let Some(copied) = attempt("obtain", first, FETCH_TIMEOUT, copy).await else { break };
+            let Some((last, _)) = copied.last() else { return (here, true) };
             // The peer goes through them in order, so it lacks those that it passed over.
             lacking
                 .drain(..=lacking.iter().position(|name| name == last).expect("it was asked for"));
@@ -63,7 +68,7 @@ impl CodeService {
             let due = Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND);
             tokio::time::sleep_until(began + due).await;
         }
-        here
+        (here, lacking.is_empty())
     }
 
     /// The bytes that were uploaded, from this node's disk or else from one of `replicas`.

@@ -85,6 +85,14 @@ impl Replica {
         if self.learns && message.msg_type == MessageType::MsgHeartbeat {
             message.commit *= u64::from(log.match_term(message.commit, message.term));
         }
+        // Raft would count a late grant for the term that has begun toward the next, for which the sender
+        // has not entered the term before.
+        if message.msg_type == MessageType::MsgRequestPreVoteResponse
+            && !message.reject
+            && message.term != self.raft.raft.term + 1
+        {
+            return false;
+        }
         if message.msg_type == MessageType::MsgTimeoutNow {
             return self.is_ready() && !self.stalled && !self.is_restoring();
         }
