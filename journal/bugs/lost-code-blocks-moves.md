@@ -15,4 +15,4 @@ not compiling. Only one that is dead or leaving may be silent.
 
 **Cost.** A node that finds damage is unready for up to a minute, and moves wait as long.
 
-**Test.** The scenario `lost-code`.
+**Test.** `neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost`, in the simulator.

@@ -12,4 +12,4 @@ But the count moves only when a whole batch ends.
 
 **Cost.** A recovery takes as long as the fetch. It breaks off after ten minutes, and goes on from there when it is run again.
 
-**Test.** The scenario `slow-salvage`.
+**Test.** `a_recovery_gives_up_no_code_that_is_on_its_way`, in the simulator.

@@ -274,7 +274,7 @@ fn audit_signatures(new: &mut World, old: &mut World, backup: &Backup) -> Script
     Ok(())
 }
 
-fn values(world: &mut World, service: &ServiceId, keys: &[&str]) -> Vec<Option<String>> {
+pub(super) fn values(world: &mut World, service: &ServiceId, keys: &[&str]) -> Vec<Option<String>> {
     let shard = world.map.shard_at(Hash::of_service(service)).clone();
     let call = KeyValueCall {
         store: STORE.into(),

@@ -4,6 +4,9 @@
 //! lose what came before it, so the history is judged twice: up to the loss, and then in whole, less
 //! what was reported as lost and what the old replicas did among themselves.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -184,3 +184,20 @@ fn a_pre_vote_is_granted_only_once_the_term_before_it_is_durable() {
     voter.written(&mut Written::default(), io);
     assert!(grants(voter, io));
 }
+
+#[test]
+fn a_late_pre_vote_does_not_count_toward_the_next_term() {
+    let mut five = Five::new();
+    let voters = [2, 3].map(|place| five.replicas[place].1.config.node.0.into());
+    let (candidate, io) = &mut five.replicas[1];
+    let (term, to) = (candidate.term(), io.config.node.0.into());
+    candidate.raft.campaign().unwrap();
+    let mut term_after_grants = |term| {
+        for from in voters {
+            let msg_type = MessageType::MsgRequestPreVoteResponse;
+            candidate.step(eraftpb::Message { msg_type, from, to, term, ..Default::default() }, io);
+        }
+        candidate.term()
+    };
+    assert_eq!([term, term + 1].map(&mut term_after_grants), [term, term + 1]);
+}

@@ -1,0 +1,124 @@
+//! What is left after a loss: code that is gone or slow, and keys whose records and writes lie apart.
+
+use torpor_check::expect_failure;
+use torpor_model::OutcomeKind;
+
+use super::*;
+use crate::audit::RECOVERY;
+use crate::churn;
+use crate::clients::signer;
+use crate::scenarios::placement::change_members;
+use crate::scenarios::{calls, forbid, succeeded};
+use crate::{Plan, Scenario};
+
+/// Plays a script on a calm cluster, in which the observer must find nothing.
+fn run<T>(seed: u64, nodes: u16, script: fn(&mut World) -> Script<T>) -> T {
+    let plan = Plan { seed, scenario: Scenario::Recover, nodes: Some(nodes), ..Plan::default() };
+    let mut world = World::new(plan, Setup::calm(nodes), Dice::new(seed), None);
+    world.nodes().for_each(|node| world.start(node));
+    let result = script(&mut world).unwrap();
+    assert_eq!(world.report.failures, []);
+    result
+}
+
+/// Every copy of the superseded generations' code is destroyed. A disk is wiped, and the cluster grows.
+fn lost(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    let superseded = std::mem::take(&mut world.observer.uploads);
+    services.iter().try_for_each(|service| world.deploy(service, None))?;
+    for node in world.nodes() {
+        let code = &mut world.machines[node].disk.contents().code;
+        superseded.iter().for_each(|(_, component)| _ = code.present.remove(component));
+    }
+    let founders = world.nodes().count();
+    if founders > 1 {
+        world.strike(Fault::Wipe, NodeId(1), ms(10));
+        world.wait_until_ready()?;
+    }
+    (1..=2).try_for_each(|count| change_members(world, churn::join(founders + count)))?;
+    world.wait_until_placed()?;
+    world.wait_until_ready()?;
+    world.nodes().try_for_each(|entry| world.call_until_success(entry, &services[0]))
+}
+
+/// A recovery goes on from a survivor whose fetch from the other takes far longer than all else.
+fn slow_salvage(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    let nodes: Vec<_> = world.nodes().collect();
+    // Of equal logs, that of the last member is chosen.
+    let (victims, &[_, chosen]) = nodes.split_last_chunk().expect("there are five");
+    world.machines[chosen].disk.contents().code.no_room = true;
+    world.deploy(&service, None)?;
+    world.run_for(secs(1));
+    victims.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
+    world.shunned.extend(victims);
+    world.setup.code_time = secs(60);
+    world.run_for(secs(1));
+    world.machines[chosen].disk.contents().code.no_room = false;
+    world.stop(chosen, ms(10));
+    world.run_for(secs(2));
+    recover(world, Refill::Empty, None)?;
+
+    world.check_history();
+    world.history.clear();
+    world.wait_on(secs(35), |it, then| _ = it.call(chosen, CallDraft::plain(&service), then))?;
+    forbid(world, "code that was on its way was given up", |call| !succeeded(call))?;
+    world.history.clear();
+    Ok(())
+}
+
+/// A majority is lost under keyed writes. Counts the keys that then write again, and the other successes
+/// that are not replayed with their writes.
+fn tear_keys(world: &mut World) -> Script<(usize, usize)> {
+    let services = prepare(world)?;
+    let (lost, survivor, mut drafts) = ([NodeId(1), NodeId(2)], NodeId(3), Vec::new());
+    for _ in 0..60 {
+        let (key, service) = (world.new_key(), world.dice.pick(&services));
+        let (target, entry) = (signer(&key, ms(1)), world.dice.pick(&lost));
+        let draft = CallDraft { target, key: Some(key), ..CallDraft::plain(&service) };
+        world.call(entry, draft.clone(), Box::new(|_, _| {}));
+        drafts.push(draft);
+        world.run_for(ms(1));
+    }
+    lost.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+    world.shunned.extend(lost);
+    world.run_for(secs(5));
+    begin(world);
+    recover(world, Refill::Empty, None)?;
+
+    let (mut twice, mut changed) = (0, 0);
+    for draft in drafts {
+        let key = draft.key.clone().expect("it has one");
+        let has_written = backup::values(world, &draft.service, &[key.as_str()])[0].is_some();
+        let was_told = calls(world).any(|call| call.key == draft.key && succeeded(call));
+        let answer = world.wait_on(RECOVERY, |it, then| _ = it.call(survivor, draft, then))?;
+        let success = answer.filter(|answer| answer.outcome == OutcomeKind::Success);
+        match success.map(|answer| answer.replayed) {
+            Some(false) if has_written => twice += 1,
+            Some(true) if has_written => {}
+            _ => changed += usize::from(was_told),
+        }
+    }
+    Ok((twice, changed))
+}
+
+#[test]
+fn neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost() {
+    [1, 3].into_iter().for_each(|nodes| run(0, nodes, lost));
+}
+
+#[test]
+fn a_recovery_gives_up_no_code_that_is_on_its_way() {
+    run(0, 5, slow_salvage);
+}
+
+#[test]
+fn a_key_keeps_its_outcome_and_writes_once_across_a_recovery() {
+    let (twice, changed): (Vec<_>, Vec<_>) = (0..20).map(|seed| run(seed, 3, tear_keys)).unzip();
+    expect_failure("a key whose record a recovery lost writes again", || {
+        assert_eq!(twice, [0; 20]);
+    });
+    expect_failure("a success from just before the loss is not replayed with its write", || {
+        assert_eq!(changed, [0; 20]);
+    });
+}
