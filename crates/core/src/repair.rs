@@ -165,7 +165,7 @@ impl Repair {
     }
 
     pub fn lacks_room(&self) -> bool {
-        self.full && self.wanted_count > 0
+        self.full && self.awaited() > 0
     }
 
     /// What is wanted, unless only learners want any. They promise nothing.
