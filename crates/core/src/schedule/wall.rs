@@ -14,7 +14,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_model::cron::UNIX_SECONDS_MAX;
 
-use crate::config::{LEASE, TICK};
+use crate::config::{LEASE, TICK, stretch};
 use crate::io::Io;
 use crate::map::{Era, GroupId, NodeId};
 use crate::wire::Message;
@@ -101,6 +101,14 @@ impl WallClocks {
         self.0.get(&node).map(|it| it.unix + (now - it.arrived))
     }
 
+    /// The end of `heard` that a silent node's clock is as good as, or else its own time. That is only as
+    /// exact as this node's count of the time since.
+    fn side(&self, node: NodeId, heard: WallTime, now: Instant) -> Option<Duration> {
+        let (unix, age) = (self.recall(node, now)?, now - self.0.get(&node)?.arrived);
+        let nearest = std::cmp::min_by_key(heard.unix, heard.latest(), |end| end.abs_diff(unix));
+        Some(if nearest.abs_diff(unix) <= DISPUTE + (stretch(age) - age) { nearest } else { unix })
+    }
+
     fn heard(&self, voters: &Voters, own: NodeId, now: Instant) -> Option<WallTime> {
         voters.count(|node| self.read(node, now), own, now)
     }
@@ -111,7 +119,8 @@ impl WallClocks {
             return Ok(heard);
         }
         // Silent nodes may side with a clock that is heard, but cannot stand in for one.
-        let all = voters.count(|node| self.recall(node, now), own, now).ok_or(Doubt::Unheard)?;
+        let recall = |node| self.read(node, now).or_else(|| self.side(node, heard, now));
+        let all = voters.count(recall, own, now).ok_or(Doubt::Unheard)?;
         let beyond =
             heard.unix.saturating_sub(all.unix).max(all.unix.saturating_sub(heard.latest()));
         match all.span().max(beyond) {
@@ -264,6 +273,7 @@ mod tests {
             assert_eq!(agreed(Voters::Members, &[wrong], &[1000, 1000]), disputed);
             assert_eq!(agreed(Voters::Members, &[1000], &[wrong, 1000]), Ok((1000, false)));
         }
+        assert_eq!(agreed(Voters::Members, &[1000], &[1002, 1002]), Ok((1000, false)));
         assert_eq!(agreed(Voters::Members, &[1000], &[]), Ok((1000, true)));
     }
 }
