@@ -76,6 +76,7 @@ const successes = (point) => point.calls - sum(Object.values(point.problems));
 function figures(points, step) {
   const [latest, calls] = [points[points.length - 1], sum(points.map((it) => it.calls))];
   const minutes = `${(step * POINTS) / 60} min`;
+  const atLeast = points.some((it) => it.partial) ? "at least " : "";
   const good = sum(points.map(successes));
   /** @param {string} label @param {"warm" | "wake"} kind */
   function latency(label, kind) {
@@ -85,11 +86,11 @@ function figures(points, step) {
     return figure(label, micros(point[kind].p50_us), `${when} · p99 ${micros(point[kind].p99_us)}`);
   }
   return [
-    figure("Calls", rate(latest.calls / step), `${count(calls)} in ${minutes}`),
+    figure("Calls", rate(latest.calls / step), `${atLeast}${count(calls)} in ${minutes}`),
     figure(
       "Succeeded",
       calls ? percent(good, calls) : "–",
-      `${count(calls - good)} did not, in ${minutes}`,
+      `${atLeast}${count(calls - good)} did not, in ${minutes}`,
       good < 0.99 * calls ? "warn" : "plain",
     ),
     latency("Warm latency", "warm"),
@@ -169,7 +170,7 @@ export function activity(path, visit, more = () => []) {
       partial &&
         notice(
           "plain",
-          "Some points may be low: a busy node keeps the history of its busiest tenants only. Usage is counted apart from this.",
+          "Some points may be low. A node has no history from before it started or its clock was set, and a busy one keeps that of its busiest tenants only. Usage is counted apart from this.",
         ),
     );
     fill(top, ...more(answer), ...figures(points, step));

@@ -58,11 +58,14 @@ async function send(path, { signal, ...options }, token) {
 
 /** @param {string} path @param {Options} options @returns {Promise<any>} */
 export async function request(path, options) {
+  const token = sessionStorage.getItem(TOKEN);
   try {
-    return await send(path, options, sessionStorage.getItem(TOKEN));
+    return await send(path, options, token);
   } catch (error) {
     const revoked = error instanceof Problem && error.code === "unauthorized";
-    if (revoked && isSignedIn()) signOut("The cluster no longer takes that token.");
+    // Another token may have signed in meanwhile.
+    const isCurrent = token !== null && token === sessionStorage.getItem(TOKEN);
+    if (revoked && isCurrent) signOut("The cluster no longer takes that token.");
     throw error;
   }
 }

@@ -5,6 +5,10 @@ import { fill, h } from "./dom.js";
 import { notice } from "./widgets.js";
 
 export const REFRESH_MS = 5000;
+/** A node waits a second for a silent peer. What takes longer than this to refresh is marked as old. */
+const SLOW_MS = 3000;
+/** After these, nothing that was shown is true, or the user's to see. */
+const VOIDING = ["unauthorized", "forbidden", "service_not_found", "not_found"];
 
 /** @param {number} ms @param {AbortSignal} signal */
 async function rest(ms, signal) {
@@ -18,7 +22,7 @@ async function rest(ms, signal) {
 
 /**
  * Shows what `draw` makes of what `load` gives, again every `everyMs` if that is set. After a
- * failure the last good content stays, dimmed and under the reason.
+ * failure, or while an answer is late, the last good content stays, dimmed and under the reason.
  * @template T
  * @param {AbortSignal} signal @param {() => Promise<T>} load @param {(loaded: T) => Child[]} draw
  * @param {number} [everyMs]
@@ -28,7 +32,17 @@ export function live(signal, load, draw, everyMs) {
   const content = h("div", { class: "stack" }, h("p", { class: "empty loading" }, "Loading…"));
   let shown = "";
 
+  /** @param {Tone} tone @param {string} reason @param {Child} [retry] */
+  function doubt(tone, reason, retry) {
+    const text = shown ? `${reason} This is what was last known.` : reason;
+    if (retry || trouble.textContent !== text) fill(trouble, notice(tone, text, retry));
+    if (shown) content.classList.add("stale");
+    else content.replaceChildren();
+  }
+
   async function refresh() {
+    const late = () => shown && !trouble.firstChild && doubt("warn", "The answer is late.");
+    const timer = setTimeout(late, SLOW_MS);
     try {
       const loaded = await load();
       // Drawing the same again would take the user's selection away.
@@ -39,11 +53,10 @@ export function live(signal, load, draw, everyMs) {
       content.classList.remove("stale");
     } catch (error) {
       if (!(error instanceof Problem)) throw error;
-      const retry = !everyMs && h("button", { click: refresh }, "Try again");
-      const text = shown ? `${error.message} This is what was last known.` : error.message;
-      if (retry || trouble.textContent !== text) fill(trouble, notice("bad", text, retry));
-      if (shown) content.classList.add("stale");
-      else content.replaceChildren();
+      if (VOIDING.includes(error.code)) shown = "";
+      doubt("bad", error.message, !everyMs && h("button", { click: refresh }, "Try again"));
+    } finally {
+      clearTimeout(timer);
     }
   }
 

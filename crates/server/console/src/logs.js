@@ -4,9 +4,11 @@ import { get } from "./api.js";
 import { fill, h } from "./dom.js";
 import { clock, date, visible } from "./format.js";
 import { live } from "./live.js";
-import { card, empty, silence } from "./widgets.js";
+import { card, empty, notice, silence } from "./widgets.js";
 
-const LINES_MAX = 1000;
+const PAGE_LINES = 1000;
+/** About what a node keeps of one service. */
+const LINES_MAX = 4000;
 const FOLLOW_MS = 1500;
 
 /** @param {LogLine} line */
@@ -39,16 +41,35 @@ export function logs(path, signal) {
     type: "search",
     placeholder: "Filter",
     "aria-label": "Filter the lines",
-    input: sift,
+    input: () => keepingEnd(sift),
   });
   const follow = h("input", { type: "checkbox", checked: true });
-  /** @type {LogPage & {afresh: boolean} | undefined} */
+  /** @type {LogPage | undefined} */
   let last;
+  /** Whether earlier lines are left out, and whether the view stays at the latest line. */
+  let [isCut, atEnd] = [false, true];
+  /** @type {LogPage | undefined} */
+  let drawn;
+  const isAtEnd = () => lines.scrollTop + lines.clientHeight >= lines.scrollHeight - 8;
+
+  /** @param {() => void} change */
+  function keepingEnd(change) {
+    if (!lines.hidden) atEnd = isAtEnd();
+    change();
+    const scroll = () => atEnd && (lines.scrollTop = lines.scrollHeight);
+    // At first it is not yet in the page.
+    if (lines.isConnected) scroll();
+    else queueMicrotask(scroll);
+  }
 
   function sift() {
     const wanted = filter.value.toLowerCase();
     const rows = [...lines.querySelectorAll("div")];
     rows.forEach((it) => (it.hidden = !it.textContent.toLowerCase().includes(wanted)));
+    // Lines that the filter hides make room first.
+    const byWorth = [...rows.filter((it) => it.hidden), ...rows.filter((it) => !it.hidden)];
+    byWorth.slice(0, -LINES_MAX).forEach((it) => it.remove());
+    isCut ||= rows.length > LINES_MAX;
     lines.hidden = rows.every((it) => it.hidden);
     nothing.hidden = !lines.hidden;
     nothing.textContent = rows.length
@@ -56,27 +77,35 @@ export function logs(path, signal) {
       : "Nothing printed lately. New lines appear here.";
   }
 
+  /** The latest lines at first, and then all that follow, as far as they fit. */
   async function load() {
     if (last && !follow.checked) return last;
-    // After a full page it is far behind, so it skips to the latest lines and starts afresh.
-    const after = last && last.items.length < LINES_MAX ? last.next : null;
-    /** @type {LogPage} */
-    const page = await get(`${path}/logs`, signal, {
-      after,
-      limit: after ? LINES_MAX : LINES_MAX / 2,
-    });
-    return (last = { ...page, afresh: !after });
+    /** @param {string | null} after @returns {Promise<LogPage>} */
+    const read = (after) => get(`${path}/logs`, signal, { after, limit: PAGE_LINES });
+    let page = await read(last?.next ?? null);
+    const items = [...page.items];
+    isCut ||= !last && items.length === PAGE_LINES;
+    while (last && page.items.length === PAGE_LINES && items.length < LINES_MAX) {
+      page = await read(page.next);
+      items.push(...page.items);
+    }
+    return (last = { ...page, items });
   }
 
-  /** @param {LogPage & {afresh: boolean}} page */
-  function draw({ items, silent, afresh }) {
-    const atEnd = lines.scrollTop + lines.clientHeight >= lines.scrollHeight - 8;
-    if (afresh) lines.replaceChildren();
-    lines.append(...items.map(row));
-    while (lines.childElementCount > LINES_MAX) lines.firstChild?.remove();
-    sift();
-    fill(notices, silence(silent, "Lines"));
-    if (atEnd) requestAnimationFrame(() => (lines.scrollTop = lines.scrollHeight));
+  /** @param {LogPage} page */
+  function draw(page) {
+    // A page is drawn again after a failure has cleared the card.
+    const [items, silent] = [page === drawn ? [] : page.items, page.silent];
+    drawn = page;
+    keepingEnd(() => {
+      lines.append(...items.map(row));
+      sift();
+    });
+    fill(
+      notices,
+      silence(silent, "Lines"),
+      isCut && notice("plain", "Some earlier lines are left out here."),
+    );
     return [notices, lines, nothing];
   }
 

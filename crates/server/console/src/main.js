@@ -114,6 +114,14 @@ function frame(reason) {
 document.documentElement.dataset.theme = localStorage.getItem(THEME) ?? "";
 session.addEventListener("change", (event) => frame(/** @type {CustomEvent} */ (event).detail));
 addEventListener("hashchange", navigate);
+// Back can revive this document after another token has signed in, so it keeps nothing while away.
+addEventListener("pagehide", () => {
+  leaving.abort();
+  main.replaceChildren();
+  document.body.replaceChildren();
+  document.title = "Torpor";
+});
+addEventListener("pageshow", (event) => event.persisted && frame());
 addEventListener("keydown", (event) => {
   if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
   event.preventDefault();

@@ -3,7 +3,15 @@
 import { visible, words } from "./format.js";
 
 /** @param {string} digest */
-export const shortDigest = (digest) => digest.slice("sha256:".length).slice(0, 12);
+const shortDigest = (digest) => digest.slice("sha256:".length).slice(0, 12);
+
+/** @param {Revision} revision */
+const components = ({ routes }) => routes.map((it) => shortDigest(it.component)).join("+");
+
+/** As in `torpor history`. @param {Release} release */
+export const codeOf = ({ stable, canary }) =>
+  components(stable) +
+  (canary ? `, canary ${components(canary.revision)} at ${canary.percent}%` : "");
 
 /** @param {Generation} generation */
 export const causeOf = ({ cause }) =>

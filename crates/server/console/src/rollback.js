@@ -8,17 +8,26 @@ import { fill, h } from "./dom.js";
 import { differences, settingsOf } from "./release.js";
 import { facts, notice } from "./widgets.js";
 
-/** @param {Problem} problem @param {number} seen */
-function explain(problem, seen) {
+/** The second tap of a double tap must not confirm. */
+const UNREAD_MS = 600;
+
+/** `inDoubt` is whether this attempt or an earlier one may have taken effect.
+ * @param {Problem} problem @param {number} seen @param {boolean} inDoubt */
+function explain(problem, seen, inDoubt) {
   if (problem.code === "generation_mismatch") {
-    return `The service has changed since generation ${seen}, so nothing was rolled back. Close this and look again.`;
+    const fate = inDoubt ? "perhaps by an earlier attempt" : "so nothing was rolled back";
+    return `The service has changed since generation ${seen}, ${fate}. Close this and look again.`;
   }
-  const fate =
-    problem.executed === "no"
-      ? "This attempt changed nothing."
-      : "The rollback may have been made. Trying again is safe: it happens once at most.";
+  const fate = inDoubt
+    ? "The rollback may have been made. Trying again is safe: it happens once at most."
+    : "This attempt changed nothing.";
   return `${problem.message} ${fate}`;
 }
+
+/** @param {Release | null} release */
+const secretsOf = (release) => [
+  ...new Set([...(release?.stable.secrets ?? []), ...(release?.canary?.revision.secrets ?? [])]),
+];
 
 /**
  * `closed` is given the acknowledgment, if there was one.
@@ -32,6 +41,7 @@ export function confirmRollback(path, signal, current, target, closed) {
   };
   /** @type {Acknowledgment | undefined} */
   let made;
+  let inDoubt = false;
 
   async function send() {
     // Another choice of secrets would be another change, under the same key.
@@ -42,7 +52,8 @@ export function confirmRollback(path, signal, current, target, closed) {
       dialog.close();
     } catch (error) {
       if (!(error instanceof Problem)) throw error;
-      fill(trouble, notice("bad", explain(error, current.generation)));
+      inDoubt ||= error.executed !== "no";
+      fill(trouble, notice("bad", explain(error, current.generation, inDoubt)));
       [confirm.textContent, cancel.textContent] = ["Try again", "Close"];
       confirm.hidden = error.code === "generation_mismatch";
       confirm.disabled = cancel.disabled = false;
@@ -54,8 +65,17 @@ export function confirmRollback(path, signal, current, target, closed) {
     ({ name }) => !/^(Canary · )?Secrets$/.test(name),
   );
   const canary = target.release?.canary;
-  const secrets = (canary?.revision ?? target.release?.stable)?.secrets ?? [];
-  const old = h("input", { type: "checkbox" });
+  const secrets = secretsOf(target.release);
+  const later = secretsOf(current.release).filter((name) => !secrets.includes(name));
+  const loss = h("div", { role: "status" });
+  const warn = () =>
+    fill(
+      loss,
+      old.checked &&
+        later.length > 0 &&
+        notice("warn", `This removes the secrets that it did not have: ${later.join(", ")}.`),
+    );
+  const old = h("input", { type: "checkbox", change: warn });
   const trouble = h("div", { role: "alert" });
   const confirm = h("button", { class: "primary", click: send }, "Roll back");
   const cancel = h("button", { autofocus: true, click: () => dialog.close() }, "Cancel");
@@ -90,10 +110,13 @@ export function confirmRollback(path, signal, current, target, closed) {
         old,
         `Also bring back its old secrets (${secrets.join(", ")}), in place of the present ones`,
       ),
+    loss,
     trouble,
     h("footer", {}, cancel, confirm),
   );
   signal.addEventListener("abort", () => dialog.close());
   document.body.append(dialog);
   dialog.showModal();
+  dialog.classList.add("unread");
+  setTimeout(() => dialog.classList.remove("unread"), UNREAD_MS);
 }

@@ -5,7 +5,7 @@ import { fill, h } from "./dom.js";
 import { date } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
 import { logs } from "./logs.js";
-import { causeOf, settingsOf, shortDigest } from "./release.js";
+import { causeOf, codeOf, settingsOf } from "./release.js";
 import { confirmRollback } from "./rollback.js";
 import {
   badge,
@@ -22,8 +22,10 @@ import {
 } from "./widgets.js";
 
 const GENERATIONS_PER_PAGE = 10;
+const ABSENT = ["generation_not_found", "invalid_request", "not_found"];
 
-/** @typedef {{current: Generation, shown: Generation, page: Page<Generation>}} Standing */
+/** In place of a generation that is not kept, `shown` says so.
+ * @typedef {{current: Generation, shown: Generation | string, page: Page<Generation>}} Standing */
 
 /** @param {string} path @param {Visit} visit @returns {Promise<Standing>} */
 async function standing(path, { query, signal }) {
@@ -44,11 +46,17 @@ async function standing(path, { query, signal }) {
     });
   const page = after ? await history(after) : newest;
   const listed = chosen ? page.items.find((it) => it.generation === chosen) : current;
-  return { current, page, shown: listed ?? (await get(`${path}/generations/${chosen}`, signal)) };
+  const absent = (/** @type {unknown} */ error) => {
+    if (error instanceof Problem && ABSENT.includes(error.code)) return error.message;
+    throw error;
+  };
+  const shown = listed ?? (await get(`${path}/generations/${chosen}`, signal).catch(absent));
+  return { current, page, shown };
 }
 
-/** @param {Generation} generation */
+/** @param {Standing["shown"]} generation */
 function contents(generation) {
+  if (typeof generation === "string") return card("No such generation", null, empty(generation));
   const settings = [...settingsOf(generation.release)];
   const body = settings.length
     ? facts(settings.map(([name, it]) => [name, h("code", {}, it)]))
@@ -78,9 +86,12 @@ export function servicePage(visit, tenant, service) {
   ];
   const log = h("div", {});
   let reading = new AbortController();
+  /** The generation that the news tells of. */
+  let told = Infinity;
 
   /** @param {Standing} standing */
   function draw({ current, shown, page }) {
+    if (current.generation > told) fill(news);
     /** @param {Acknowledgment} [made] */
     const closed = (made) => {
       const missing = made?.missing_secrets?.join(", ");
@@ -90,6 +101,7 @@ export function servicePage(visit, tenant, service) {
         missing && notice("warn", `Its code had secrets that it now lacks: ${missing}.`),
       );
       if (!made) return;
+      told = made.generation;
       read();
       news.focus();
     };
@@ -99,13 +111,13 @@ export function servicePage(visit, tenant, service) {
         {
           href: here({ generation: String(it.generation) }),
           class: "chip",
-          "aria-current": it.generation === shown.generation && "true",
+          "aria-current": typeof shown !== "string" && it.generation === shown.generation && "true",
           "aria-label": `Show generation ${it.generation}`,
         },
         String(it.generation),
       ),
       causeOf(it),
-      h("code", {}, it.release ? shortDigest(it.release.stable.routes[0].component) : "–"),
+      h("code", {}, it.release ? codeOf(it.release) : "–"),
       date(it.created_unix_ms),
       it.generation === current.generation
         ? state(it.release)

@@ -4,7 +4,7 @@ import { activity, spanChooser } from "./activity.js";
 import { get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
 import { bytes, count, date, micros, visible, words } from "./format.js";
-import { live } from "./live.js";
+import { REFRESH_MS, live } from "./live.js";
 import { card, empty, facts, heading, link, pager, remark, table } from "./widgets.js";
 
 const TENANTS_PER_PAGE = 120;
@@ -22,7 +22,7 @@ export function tenantsPage({ query, signal }) {
       : empty("No tenants here. Make one with ", h("code", {}, "torpor tenant create NAME"));
     return [card("By name", remark("press / to jump to one"), body, pager(query, next))];
   };
-  return [heading([], "Tenants"), live(signal, load, draw)];
+  return [heading([], "Tenants"), live(signal, load, draw, REFRESH_MS)];
 }
 
 /** @param {TenantStatus} status */
@@ -68,18 +68,35 @@ export function tenantPage(visit, tenant) {
   const { query, signal } = visit;
   const path = `v1/${place(tenant)}`;
   const account = h("div", {}, empty("–"));
-  const countAll = () =>
+  let counting = new AbortController();
+  /** @type {boolean | undefined} */
+  let wasLarge;
+
+  /** @param {number} [everyMs] */
+  function countAll(everyMs) {
+    const until = AbortSignal.any([signal, counting.signal]);
+    const again = h("button", { click: () => countAll() }, "Count again");
+    const draw = (/** @type {TenantStatus} */ status) => [
+      ...holdings(status),
+      !everyMs && h("footer", {}, remark(`As of ${date(Date.now())}`), again),
+    ];
     fill(
       account,
-      live(signal, () => get(path, signal), holdings),
+      live(until, () => get(path, until), draw, everyMs),
     );
+  }
 
   /** @param {Page<ServiceSummary>} page */
   function services({ items, next }) {
     // The count reads every service of the tenant, so a large one is counted only on request.
-    if (next || query.has("after"))
-      fill(account, empty(h("button", { click: countAll }, "Count services and show usage")));
-    else countAll();
+    const isLarge = Boolean(next) || query.has("after");
+    if (isLarge !== wasLarge) {
+      counting.abort();
+      [counting, wasLarge] = [new AbortController(), isLarge];
+      const ask = h("button", { click: () => countAll() }, "Count services and show usage");
+      if (isLarge) fill(account, empty(ask));
+      else countAll(REFRESH_MS);
+    }
     const rows = items.map((it) => [
       link(place(tenant, it.name), it.name),
       String(it.generation),
@@ -104,7 +121,7 @@ export function tenantPage(visit, tenant) {
     h(
       "div",
       { class: "columns ragged" },
-      card("Services", remark("by name"), live(signal, list, services)),
+      card("Services", remark("by name"), live(signal, list, services, REFRESH_MS)),
       h(
         "div",
         { class: "stack" },
@@ -112,7 +129,7 @@ export function tenantPage(visit, tenant) {
         card(
           "Latest changes",
           null,
-          live(signal, trail, (page) => changes(tenant, page)),
+          live(signal, trail, (page) => changes(tenant, page), REFRESH_MS),
         ),
       ),
     ),

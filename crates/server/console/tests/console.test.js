@@ -1,22 +1,11 @@
 // The console in Chromium, against three real nodes. The last test kills two of them.
-//
-// Every test also fails on an error in the page, on a breach of its content security policy, on a
-// request to another origin, and on a token in a URL.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { launch } from "./browser.js";
-import { startCluster } from "./cluster.js";
-
-/** @typedef {import("playwright-core").Page} Tab */
+import { cluster, shows, signIn, visit } from "./suite.js";
 
 const MARKUP = `<img src=x onerror="document.title='run'"><b>bold</b>`;
-const WAIT_MS = 60_000;
 
-const browser = await launch();
-const cluster = await startCluster();
 const { api, call, deploy } = cluster;
-after(() => Promise.all([browser.close(), cluster.stop()]));
 
 await deploy("acme", "shop", { variables: { note: MARKUP } });
 await deploy("rival", "plans");
@@ -26,51 +15,6 @@ for (let number = 0; number < 12; number++) {
   assert.equal((await call(number % 3, "absent.rival", "echo")).status, 404);
 }
 assert.equal((await call(2, "plans.rival", "trap")).status, 502);
-
-/**
- * Runs a test in a new tab that was opened at `path` on the second node.
- * @param {string} name @param {string} path @param {(page: Tab) => Promise<void>} body
- * @param {import("playwright-core").BrowserContextOptions} options
- */
-function visit(name, path, body, options = {}) {
-  test(name, async () => {
-    const origin = `http://${cluster.nodes[1].control}`;
-    const context = await browser.newContext({ ...options, baseURL: `${origin}/console/` });
-    context.setDefaultTimeout(WAIT_MS);
-    const page = await context.newPage();
-    /** @type {string[]} */
-    const faults = [];
-    page.on("pageerror", (error) => faults.push(String(error.stack)));
-    page.on(
-      "console",
-      (it) =>
-        it.type() === "error" && !it.text().startsWith("Failed to load") && faults.push(it.text()),
-    );
-    page.on(
-      "request",
-      (it) =>
-        (!it.url().startsWith(origin) || it.url().includes("torpor_")) && faults.push(it.url()),
-    );
-    try {
-      await page.goto(`/${path}`);
-      await body(page);
-      assert(!page.url().includes("torpor_"));
-    } finally {
-      await context.close();
-      assert.deepEqual(faults, []);
-    }
-  });
-}
-
-/** @param {Tab} page */
-async function signIn(page, token = cluster.token) {
-  await page.getByLabel("Token").fill(token);
-  await page.keyboard.press("Enter");
-}
-
-/** Waits for a text inside the card or the figure with that name. @param {Tab} page @param {string} name @param {string | RegExp} text */
-const shows = (page, name, text) =>
-  page.getByLabel(name, { exact: true }).filter({ hasText: text }).first().waitFor();
 
 /** @param {string} service */
 const current = (service) => api("GET", `tenants/acme/services/${service}`);
