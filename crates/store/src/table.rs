@@ -2,6 +2,7 @@
 //!
 //! So the ledger's churn never rewrites the catalog, and looking for a route meets only routes.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use torpor_core::map::GroupId;
 use torpor_core::state::{DiskError, Row, Rows, RowsMut};
 
-use crate::tree::{Keys, Run, Sequence, Tree, TreeId};
+use crate::tree::{Entry, Keys, Run, Sequence, Tree, TreeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Name {
@@ -65,6 +66,46 @@ impl Rows for Reader<'_> {
 
     fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
         self.0.rows(self.1, between(start, end)).take(limit).collect()
+    }
+}
+
+/// A reader whose scans end early once they have passed over so many deletions in all.
+pub(crate) struct BriefReader<'a> {
+    reader: Reader<'a>,
+    deletions_left: Cell<usize>,
+}
+
+impl<'a> BriefReader<'a> {
+    pub fn new(reader: Reader<'a>, deletions_max: usize) -> Self {
+        BriefReader { reader, deletions_left: Cell::new(deletions_max) }
+    }
+
+    /// If so, what was read may lack rows.
+    pub fn gave_up(&self) -> bool {
+        self.deletions_left.get() == 0
+    }
+}
+
+impl Rows for BriefReader<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.reader.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
+        let (Reader(tables, name), keys, mut rows) =
+            (&self.reader, between(start, end), Vec::new());
+        let mut entries =
+            tables.trees_for(*name, &keys).flat_map(|tree| tree.entries(&keys, tables.sequence));
+        while rows.len() < limit
+            && !self.gave_up()
+            && let Some(Entry { key, value }) = entries.next().transpose()?
+        {
+            match value {
+                Some(value) => rows.push(Row { key, value }),
+                None => self.deletions_left.update(|left| left - 1),
+            }
+        }
+        Ok(rows)
     }
 }
 

@@ -86,15 +86,20 @@ impl Tree {
         Ok(found.next().transpose()?.flatten())
     }
 
+    /// The rows and the deletions.
+    pub fn entries(&self, keys: &Keys, as_of: Sequence) -> Merged {
+        let in_memory = self.memtables().map(|memtable| memtable.entries(keys.clone(), as_of));
+        let on_disk = self.runs.iter().map(|run| run.entries(keys.clone()));
+        Merged::new(in_memory.chain(on_disk))
+    }
+
     pub fn rows(
         &self,
         keys: &Keys,
         as_of: Sequence,
     ) -> impl Iterator<Item = Result<Row, DiskError>> + use<> {
-        let in_memory = self.memtables().map(|memtable| memtable.entries(keys.clone(), as_of));
-        let on_disk = self.runs.iter().map(|run| run.entries(keys.clone()));
         let row = |Entry { key, value }| Some(Row { key, value: value? });
-        Merged::new(in_memory.chain(on_disk)).filter_map(move |entry| entry.map(row).transpose())
+        self.entries(keys, as_of).filter_map(move |entry| entry.map(row).transpose())
     }
 
     /// The first `limit` rows among `keys`, for the writer alone.

@@ -6,7 +6,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use torpor_core::config::Boot;
 use torpor_core::disk::{GroupWrite, LogEntry, LogPosition, Read, ReadResult};
-use torpor_core::state::{self, Begin, Command, Finish, GroupTime, Query, Token};
+use torpor_core::state::{
+    self, Access, Begin, Command, Finish, GroupTime, KeyValueCommand, Query, Token,
+};
+use torpor_model::key_value::{KeyValueCall, KeyValueOp};
 use torpor_model::{CallKey, Code, Generation, ServiceId};
 use torpor_store::{Condition, Options, Store};
 
@@ -110,6 +113,36 @@ fn a_write_stops_applying_at_its_bound_and_a_restart_repeats_only_that_much() {
     let mut model = MapRows::default();
     all.apply.iter().for_each(|it| _ = state::apply(&mut model, it, Default::default()).unwrap());
     assert_eq!(rows_of(&opened.store, SHARD).unwrap(), model);
+}
+
+#[test]
+fn a_brief_read_gives_up_over_many_deletions_and_never_answers_with_less() {
+    let store = Store::open(
+        FaultyDisk::default().shared(),
+        &Options { memory_bytes: 64 << 20, ..options() },
+    )
+    .unwrap()
+    .store;
+    let (service, _) = call(0);
+    let access = |op| {
+        let call = KeyValueCall { store: "default".into(), op };
+        Access { service: service.clone(), generation: Generation(1), call }
+    };
+    let write = |number, op| {
+        let token = Token { boot: Boot(0), number };
+        let command = KeyValueCommand { access: access(op), token, quota_bytes: u64::MAX };
+        store.write(&to(SHARD, batch(number, [Command::KeyValue(command)].into_iter()))).unwrap();
+    };
+    let keys = |range: std::ops::Range<u32>| range.map(|number| format!("{number:05}"));
+    let list = |cursor: &str| {
+        let access = access(KeyValueOp::Keys { cursor: Some(cursor.into()) });
+        Read::Query { group: SHARD, query: Query::KeyValue { access, bytes_max: usize::MAX } }
+    };
+    write(1, KeyValueOp::Set(keys(0..20_001).map(|key| (key, "".into())).collect()));
+    write(2, KeyValueOp::Delete(keys(0..20_000).collect()));
+    let whole = store.read(&list("")).unwrap();
+    assert_eq!(store.read_briefly(&list("")).unwrap(), None);
+    assert_eq!(store.read_briefly(&list("19000")).unwrap(), Some(whole));
 }
 
 /// The bytes that opening reads, and the calls to the disk for 200 lookups after it.
