@@ -35,6 +35,8 @@ pub struct Machine {
     pub reads_done_at: Instant,
     /// When it has paid for all the packets and events so far.
     pub busy_until: Instant,
+    /// It lies in memory, so it outlasts a process.
+    pub usage_journal: Vec<u8>,
     pub process: Option<Process>,
     /// How many processes have started here.
     pub starts: u64,
@@ -87,6 +89,7 @@ impl Machine {
             read_cost: Duration::ZERO,
             reads_done_at: Instant(0),
             busy_until: Instant(0),
+            usage_journal: Vec::new(),
             process: None,
             starts: 0,
             upkeep_of: None,
@@ -189,7 +192,8 @@ impl World {
             planted: self.plan.planted,
             secret_key: Some(crate::clients::SECRET_KEY),
         };
-        let core = Node::new(config, recovered, self.clock(node));
+        let mut core = Node::new(config, recovered, self.clock(node));
+        core.resume_usage(&self.machines[node].usage_journal);
         self.machines[node].process =
             Some(Process::new(core, store, bounds, self.machines.0.len()));
         self.machines[node].starts += 1;
@@ -245,6 +249,7 @@ impl World {
         trace!(self, "n{} loses power", node.0);
         self.stop(node, downtime);
         self.machines[node].clock.reboot(self.now);
+        self.machines[node].usage_journal.clear();
         self.machines[node].disk.contents().memory = 0;
         self.drop_page_cache(node);
     }

@@ -171,6 +171,12 @@ impl World {
         let mut effects = Vec::from(std::mem::take(&mut process.outbox));
         process.node.poll(clock.read(true_now), &mut effects);
         (process.outbox, process.must_poll) = (effects.into(), false);
+        if let Some(steps) = process.node.take_usage() {
+            let journal = &mut self.machines[node].usage_journal;
+            journal.truncate(if steps.replaces { 0 } else { journal.len() });
+            journal.extend(steps.bytes);
+        }
+        let process = self.process(node);
         let timer = clock.when(process.node.next_wakeup()).max(true_now);
         if timer < process.timer {
             process.timer = timer;

@@ -119,7 +119,8 @@ fn sweep(is_over: impl Fn(&Path, &Path) -> bool) {
     let entries = fs::read_dir(FOLDER).into_iter().flatten().flatten();
     let is_witness =
         |entry: &fs::DirEntry| entry.file_name().as_bytes().starts_with(PREFIX.as_bytes());
-    for path in entries.filter(is_witness).map(|entry| entry.path()) {
+    let paths = entries.filter(is_witness).map(|entry| entry.path());
+    for path in paths.filter(|path| path.extension().is_none()) {
         let is_over = || {
             let content = read(&path).ok()?;
             let data = content.get(COUNT_BYTES..)?.splitn(3, |byte| *byte == b'\n').nth(2)?;
@@ -129,13 +130,13 @@ fn sweep(is_over: impl Fn(&Path, &Path) -> bool) {
             && let Ok(file) = options().open(&path)
             && file.try_lock().is_ok()
         {
-            _ = fs::remove_file(&path);
+            crate::usage::paths(&path).iter().chain([&path]).for_each(|it| _ = fs::remove_file(it));
         }
     }
 }
 
 /// Anybody can put anything in the folder, such as a link or a pipe.
-fn options() -> fs::OpenOptions {
+pub(crate) fn options() -> fs::OpenOptions {
     let mut options = File::options();
     options.read(true).mode(MODE).custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32);
     options

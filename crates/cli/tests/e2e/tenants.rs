@@ -120,6 +120,23 @@ fn the_storage_quota_counts_code_and_data() {
 }
 
 #[test]
+fn usage_outlasts_a_kill() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    for _ in 0..3 {
+        (0..5).for_each(|_| cluster.assert_hello(0..1, 1, "hi"));
+        // A call is metered when its guest has ended.
+        cluster.wait_busy(0, 0);
+        cluster.kill(0);
+        cluster.restart(0);
+        cluster.wait_ready(0);
+    }
+    let calls = || cluster.cli(&["tenant", "show", "--json"]).json()["usage"]["calls"].as_u64();
+    wait_until("the calls to be reported", || calls() >= Some(15));
+    assert_eq!(calls(), Some(15));
+}
+
+#[test]
 fn a_call_over_the_concurrency_quota_is_refused_and_calls_are_billed_once() {
     let cluster = Cluster::start(1);
     cluster.deploy("probe", PROBE, "limits.timeout = '15m'");

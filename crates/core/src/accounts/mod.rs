@@ -11,7 +11,8 @@ pub(crate) mod standing;
 use torpor_model::{Instant, Name};
 
 use self::key_value::{InFlight, Operation};
-use self::meter::{Meter, Tab};
+use self::meter::Meter;
+pub use self::meter::UsageSteps;
 pub use self::share::{Demand, Share};
 pub use self::standing::Standing;
 use self::standing::Standings;
@@ -26,7 +27,7 @@ use crate::wire::{AskId, Op};
 #[derive(Default)]
 pub(crate) struct Accounts {
     standings: Standings,
-    meter: Meter,
+    pub meter: Meter,
     in_flight: InFlight,
     /// Each of the three above bounds its own.
     asks: Timed<AskId, Purpose>,
@@ -41,7 +42,7 @@ impl Accounts {
 
 enum Purpose {
     Standing(Name),
-    Report(Name, Tab),
+    Report(Name),
     Operation(Operation),
 }
 
@@ -66,7 +67,7 @@ pub(crate) fn answered(id: AskId, found: Found, io: &mut Io) {
 fn end(purpose: Purpose, answer: Result<Found, Silence>, io: &mut Io) {
     match purpose {
         Purpose::Standing(tenant) => standing::learn(&tenant, answer.ok(), io),
-        Purpose::Report(tenant, tab) => meter::reported(tenant, tab, answer, io),
+        Purpose::Report(tenant) => meter::reported(tenant, answer, io),
         Purpose::Operation(operation) => operation.end(answer, io),
     }
 }

@@ -1,7 +1,8 @@
-//! A node's writes: one at a time on each [`Track`], for all its groups together.
+//! A node's writes: one at a time on each [`Track`], for all its groups together. And its journal of usage.
 
 use super::Node;
 use super::sync_times::SyncTimes;
+use crate::accounts::UsageSteps;
 use crate::disk::{Track, Write, Written};
 use crate::event::Effect;
 use crate::map::GroupId;
@@ -32,6 +33,16 @@ impl Writes {
 }
 
 impl Node {
+    /// After each poll, and before its effects: what the driver must add to its journal of usage.
+    pub fn take_usage(&mut self) -> Option<UsageSteps> {
+        self.io.accounts.meter.take_journal()
+    }
+
+    /// Before the first event: takes the whole journal of the last process, and never an earlier one.
+    pub fn resume_usage(&mut self, journal: &[u8]) {
+        self.io.accounts.meter.resume(journal, self.io.now);
+    }
+
     pub(super) fn start_writes(&mut self) {
         for track in Track::ALL {
             if self.writes.ticks[track as usize].is_none() {

@@ -26,7 +26,8 @@ use torpor_core::config::{Bounds, Config, TICK};
 use torpor_core::disk::Recovered;
 use torpor_core::event::{Effect, Event, RequestId};
 use torpor_core::map::NodeId;
-use torpor_model::Instant;
+use torpor_model::{Digest, Instant};
+use torpor_store::UsageJournal;
 
 use self::desk::Desk;
 use self::disk::DiskThreads;
@@ -73,6 +74,7 @@ struct Driver {
     inputs: Inputs,
     outputs: Outputs,
     inbox: Inbox,
+    usage: UsageJournal,
     /// The inputs of this turn, and room for its effects.
     batch: Vec<Input>,
     effects: Vec<Effect>,
@@ -92,7 +94,10 @@ pub(crate) fn start(
     workers: &Workers,
 ) -> io::Result<CoreThread> {
     let (turns, wall_clock_due) = (inputs.turns.clone(), Instant(0));
-    let (bounds, node) = (config.bounds, Node::new(config, recovered, now()));
+    let cluster = Digest::of(outputs.links.credentials.charter.cluster_id.as_str().as_bytes());
+    let (usage, usage_left) = UsageJournal::open(cluster, config.node);
+    let (bounds, mut node) = (config.bounds, Node::new(config, recovered, now()));
+    node.resume_usage(&usage_left);
     let (batch, effects, controls, dropped) = Default::default();
     turns.open(Driver {
         node,
@@ -100,6 +105,7 @@ pub(crate) fn start(
         inputs,
         outputs,
         inbox,
+        usage,
         batch,
         effects,
         wall_clock_due,
@@ -144,6 +150,12 @@ impl Driver {
             }
         }
         self.node.poll(now(), &mut effects);
+        if let Some(steps) = self.node.take_usage()
+            && let Err(cause) = self.usage.write(steps.replaces, &steps.bytes)
+        {
+            let effect = "a kill would lose the usage that this node has yet to report";
+            tracing::warn!(event = "UsageNotKept", %cause, "{effect}");
+        }
         effects.drain(..).for_each(|effect| self.carry_out(effect, errands));
         (self.batch, self.effects) = (batch, effects);
         self.node.next_wakeup()

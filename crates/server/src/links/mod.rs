@@ -73,7 +73,7 @@ struct Peer {
 }
 
 pub(crate) struct Links {
-    credentials: Credentials,
+    pub credentials: Credentials,
     addresses: BTreeMap<Name, String>,
     map: watch::Sender<Arc<ClusterMap>>,
     peers: RwLock<BTreeMap<NodeId, Linked>>,

@@ -17,7 +17,10 @@ use super::once::once_for_client;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::{Found, Token, audit};
 use crate::accounts::Demand;
-use crate::map::Hash;
+use crate::map::{Hash, NodeId};
+
+/// For so many boots of a node, the shard knows the last report that it has counted.
+const REPORTING_BOOTS_MAX: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantCommand {
@@ -42,8 +45,8 @@ pub enum TenantAction {
         unix_ms: u64,
     },
     Charge(Charge),
-    /// What one node has metered since its last report.
-    Report {
+    /// Only in logs of version 0.4 and before, which never sent one again after its receipt had gone.
+    Report0_4 {
         usage: Vec<(Name, Usage)>,
         grown_bytes: i64,
     },
@@ -51,6 +54,12 @@ pub enum TenantAction {
     ReinstateToken {
         id: TokenId,
         unix_ms: u64,
+    },
+    /// What one node has metered since its last report. It may come again at any later time.
+    Report {
+        node: NodeId,
+        usage: Vec<(Name, Usage)>,
+        grown_bytes: i64,
     },
 }
 
@@ -157,7 +166,13 @@ impl TenantCommand {
             TenantAction::Charge(charge) => {
                 Book::edit(rows, tenant, |book| book.charge(tenant, charge, now))
             }
-            TenantAction::Report { usage, grown_bytes } => {
+            TenantAction::Report { node, .. }
+                if !is_new_report(rows, tenant, *node, self.token)? =>
+            {
+                Ok(Verdict::Done { created: false })
+            }
+            TenantAction::Report0_4 { usage, grown_bytes }
+            | TenantAction::Report { usage, grown_bytes, .. } => {
                 add_usage(rows, tenant, usage)?;
                 Book::edit(rows, tenant, |book| book.grow(*grown_bytes))?;
                 Ok(Verdict::Done { created: false })
@@ -193,6 +208,24 @@ fn put(
 /// Holds the tenant's total. The row of each service follows it.
 fn usage_key(tenant: &Name) -> Key {
     Key::of_tenant(Space::Metered, tenant)
+}
+
+/// Notes the report as counted. A node has one open at a time, so its tokens rise.
+fn is_new_report(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    node: NodeId,
+    token: Token,
+) -> Result<bool, DiskError> {
+    let key = Key::of_tenant(Space::Once, tenant).number(node.0.into());
+    let mut counted: Vec<Token> = key.get(rows)?.unwrap_or_default();
+    if counted.iter().any(|last| last.boot == token.boot && last.number >= token.number) {
+        return Ok(false);
+    }
+    counted.retain(|last| last.boot != token.boot);
+    counted.insert(0, token);
+    counted.truncate(REPORTING_BOOTS_MAX);
+    key.put(rows, &counted).map(|()| true)
 }
 
 fn add_usage(

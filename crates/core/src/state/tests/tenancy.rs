@@ -168,6 +168,23 @@ fn neither_a_prune_nor_further_changes_push_an_audit_entry_out() {
 }
 
 #[test]
+fn a_report_counts_once_however_late_it_comes_again() {
+    let (mut group, tenant) = (Group::default(), service("s").tenant);
+    let reports = [(1, 1, 5), (1, 1, 5), (2, 2, 1), (1, 3, 1), (1, 1, 5), (1, 3, 2), (1, 3, 1)];
+    let counted = reports.map(|(node, boot, number)| {
+        let usage = vec![(service("s").service, Usage { calls: 1, ..Usage::default() })];
+        let action = TenantAction::Report { node: crate::map::NodeId(node), usage, grown_bytes: 0 };
+        let token = Token { boot: Boot(boot), number };
+        group.run(Command::Tenant(TenantCommand { tenant: tenant.clone(), token, action }));
+        group.sweep_at(group.time.0 + DAY_MS);
+        let status = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Status };
+        let Ok(Found::Tenant { usage, .. }) = query(&group, &status) else { panic!() };
+        usage.calls
+    });
+    assert_eq!(counted, [1, 1, 2, 3, 3, 4, 4]);
+}
+
+#[test]
 fn a_census_does_not_forget_what_was_charged_while_it_ran() {
     let mut group = Group::default();
     group.act(TenantAction::Put { quotas: [(Quota::Services, Some(2))].into(), unix_ms: 0 });
