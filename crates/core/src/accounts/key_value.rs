@@ -10,7 +10,7 @@ use std::time::Duration;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::{Code, Instant, Name, Problem};
 
-use super::{Purpose, Silence, standing};
+use super::{Purpose, Silence, meter, standing};
 use crate::io::{Io, Signal};
 use crate::planted::Bug;
 use crate::shares::may_take;
@@ -158,7 +158,7 @@ impl Operation {
         }
         let result = match answer {
             Ok(Found::KeyValue(accessed)) => {
-                io.accounts.meter.grow(&self.tenant, accessed.grown_bytes, io.now);
+                meter::record_growth(&self.tenant, accessed.grown_bytes, io);
                 Ok(HostReply::KeyValue(accessed.reply))
             }
             Ok(Found::Larger { bytes }) => {

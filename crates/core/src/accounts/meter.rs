@@ -15,7 +15,7 @@ use torpor_model::activation::{Ending, Finished};
 use torpor_model::tenant::Usage;
 use torpor_model::{Executed, Instant, Name, ServiceId};
 
-use super::{Purpose, Silence};
+use super::{Purpose, Silence, standing};
 use crate::config::CONTROL_TIMEOUT;
 use crate::io::Io;
 use crate::map::Hash;
@@ -156,11 +156,9 @@ impl Meter {
         }
     }
 
-    /// What the tenant stores grew or shrank.
-    pub fn grow(&mut self, tenant: &Name, bytes: i64, now: Instant) {
-        if bytes != 0 {
-            self.take(tenant, Step::Grow(bytes), now);
-        }
+    pub(super) fn unreported_growth(&self, tenant: &Name) -> u64 {
+        let tabs = self.tabs.get(tenant).into_iter().chain(self.open.get(tenant).map(|it| &it.1));
+        tabs.map(|tab| tab.grown_bytes).sum::<i64>().max(0) as u64
     }
 
     fn may_send(&self) -> bool {
@@ -168,9 +166,12 @@ impl Meter {
     }
 }
 
-/// What a tenant stores in a shard that this node leads has changed, and nobody else will report it.
+/// What a tenant stores has grown or shrunk, and nobody else will report it.
 pub(crate) fn record_growth(tenant: &Name, bytes: i64, io: &mut Io) {
-    io.accounts.meter.grow(tenant, bytes, io.now);
+    if bytes != 0 {
+        io.accounts.meter.take(tenant, Step::Grow(bytes), io.now);
+        hurry(tenant, io);
+    }
 }
 
 /// A call is billed if its guest had memory to run in, also when its client has left.
@@ -198,14 +199,32 @@ pub(super) fn report(io: &mut Io) {
         let may_send = meter.may_send();
         let is_due = |(opened, _): &mut (Instant, Name)| may_send && io.now - *opened >= age;
         let Some((opened, tenant)) = meter.oldest_first.pop_front_if(is_due) else { return };
-        if !meter.open.contains_key(&tenant) && has_leader(&tenant, io) {
-            let token = io.token();
-            io.accounts.meter.take(&tenant, Step::Open(token), io.now);
-            send(tenant.clone(), io);
-        }
+        open_report(&tenant, io);
         if io.accounts.meter.tabs.contains_key(&tenant) {
             io.accounts.meter.oldest_first.push_back((opened, tenant));
         }
+    }
+}
+
+/// Reports at once if the tenant has grown by much of what its quota leaves.
+pub(super) fn hurry(tenant: &Name, io: &mut Io) {
+    let meter = &io.accounts.meter;
+    if standing::portion(tenant, io).is_some_and(|it| meter.unreported_growth(tenant) > it)
+        && meter.may_send()
+    {
+        let has_place = meter.tabs.contains_key(tenant);
+        open_report(tenant, io);
+        if has_place {
+            io.accounts.meter.tabs.entry(tenant.clone()).or_default();
+        }
+    }
+}
+
+fn open_report(tenant: &Name, io: &mut Io) {
+    if !io.accounts.meter.open.contains_key(tenant) && has_leader(tenant, io) {
+        let token = io.token();
+        io.accounts.meter.take(tenant, Step::Open(token), io.now);
+        send(tenant.clone(), io);
     }
 }
 
@@ -227,7 +246,10 @@ fn send(tenant: Name, io: &mut Io) {
 
 pub(super) fn reported(tenant: Name, answer: Result<Found, Silence>, io: &mut Io) {
     match answer {
-        Ok(Found::Stored { .. }) => io.accounts.meter.take(&tenant, Step::Close, io.now),
+        Ok(Found::Stored { .. }) => {
+            io.accounts.meter.take(&tenant, Step::Close, io.now);
+            hurry(&tenant, io);
+        }
         _ => io.accounts.meter.unsent.push_back(tenant),
     }
 }

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::KEY_VALUE_BYTES_DEFAULT;
 use torpor_model::{Instant, Name};
 
-use super::Purpose;
 use super::key_value::{Basis, Write};
 use super::share::{BURST_CALLS, Demand, LULL, Peak, Share, Verdict};
+use super::{Purpose, meter};
 use crate::config::{TICK, shrink};
 use crate::io::{Io, Signal};
 use crate::map::Hash;
@@ -50,8 +50,9 @@ pub struct Standing {
     pub share: Option<Share>,
     /// For each service. Zero while the tenant's storage is full.
     pub key_value_bytes: u64,
-    /// The quota on storage, and whether the tenant seems to have reached it.
+    /// The quota on storage, how much of it seems to be left, and whether the tenant seems to have reached it.
     pub storage_bytes: Option<u64>,
+    pub storage_left_bytes: u64,
     pub is_full: bool,
     /// The node is to count what the tenant stores.
     pub recount: bool,
@@ -63,6 +64,7 @@ impl Standing {
         share: None,
         key_value_bytes: KEY_VALUE_BYTES_DEFAULT,
         storage_bytes: None,
+        storage_left_bytes: 0,
         is_full: false,
         recount: false,
     };
@@ -92,6 +94,10 @@ struct Known {
     /// As of the last tick, or the last call that came or ended.
     running: u64,
     peak: Peak,
+    /// What the tenant has added in shards that this node leads, and `standing` may not show.
+    grown_bytes: u64,
+    /// The part of that which the open ask's answer will show.
+    shown_bytes: u64,
     /// While an ask is open: the writes that wait for it.
     asking: Option<Vec<Write>>,
 }
@@ -144,6 +150,8 @@ impl Standings {
                 answered: false,
                 running: 0,
                 peak: Peak::default(),
+                grown_bytes: 0,
+                shown_bytes: 0,
                 asking: None,
             }
         })
@@ -258,6 +266,8 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     }
     calls.wanted = calls.wanted.max(known.peak.get(io.now));
     known.running = calls.running;
+    known.shown_bytes =
+        known.grown_bytes.saturating_sub(io.accounts.meter.unreported_growth(tenant));
     (known.asking, known.asked) = (Some(Vec::new()), Some((io.now, calls)));
     if let Some(share) = &mut known.standing.share {
         share.is_capped &= calls.wanted > 0;
@@ -324,10 +334,42 @@ pub(crate) fn awaits_fresh(tenant: &Name, io: &mut Io) -> bool {
     expects_news(tenant, io)
 }
 
+/// How much a tenant with a quota on storage may add here before its shard must hear of it. All shards
+/// together then add at most half of what was left.
+pub(super) fn portion(tenant: &Name, io: &Io) -> Option<u64> {
+    let standing = io.accounts.standings.known.get(tenant)?.standing;
+    standing.storage_bytes.filter(|_| !standing.is_full)?;
+    Some(standing.storage_left_bytes / (2 * io.config.map.shards.len() as u64))
+}
+
+/// Whether the tenant has used up its portion, so that it may add more only under a newer standing.
+pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
+    let Some(portion) = portion(tenant, io) else { return false };
+    let Known { grown_bytes, answered, .. } = io.accounts.standings.known[tenant];
+    if grown_bytes <= portion || !answered || !is_leader_heard(tenant, io) {
+        return false;
+    }
+    match io.accounts.meter.unreported_growth(tenant) > portion {
+        true => meter::hurry(tenant, io),
+        false if io.accounts.standings.has_room_for(tenant) => {
+            refresh(tenant, demand(tenant, io), true, io)
+        }
+        false => return false,
+    }
+    true
+}
+
+pub(crate) fn use_portion(tenant: &Name, bytes: u64, io: &mut Io) {
+    if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
+        known.grown_bytes += bytes;
+    }
+}
+
 /// The tenant stores much more than it did, so even a quota that was set just now must bind it.
 pub(crate) fn grew(tenant: &Name, io: &mut Io) {
     if io.accounts.standings.has_room_for(tenant) {
-        refresh(tenant, demand(tenant, io), true, io);
+        let is_urgent = portion(tenant, io).is_none();
+        refresh(tenant, demand(tenant, io), is_urgent, io);
     }
 }
 
@@ -339,6 +381,7 @@ pub(super) fn learn(tenant: &Name, found: Option<Found>, io: &mut Io) {
     (known.learned, known.answered) = (Some(io.now), matches!(found, Some(Found::Standing(_))));
     if let Some(Found::Standing(standing)) = found {
         (known.standing, known.fresh_until) = (standing, asked_at + shrink(FRESH_FOR));
+        known.grown_bytes -= known.shown_bytes;
     }
     let (quota_bytes, basis) = (known.standing.key_value_bytes, known.basis(io.now));
     let recount = std::mem::take(&mut known.standing.recount);

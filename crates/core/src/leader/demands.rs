@@ -105,7 +105,9 @@ impl Demands {
         let quota = book.quota(Quota::KeyValueBytes).unwrap_or(KEY_VALUE_BYTES_DEFAULT);
         let (storage_bytes, is_full) = (book.quota(Quota::StorageBytes), full == Some(true));
         let key_value_bytes = if is_full { 0 } else { quota };
-        Standing { share, key_value_bytes, storage_bytes, is_full, recount }
+        let held = book.held.map_or(0, |held| held.storage_bytes);
+        let storage_left_bytes = storage_bytes.unwrap_or(0).saturating_sub(held);
+        Standing { share, key_value_bytes, storage_bytes, storage_left_bytes, is_full, recount }
     }
 
     pub fn tick(&mut self, now: Instant) {

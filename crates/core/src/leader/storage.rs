@@ -77,7 +77,9 @@ impl Storage {
         let Op::Command(command, _) = op else { return None };
         let tenant = command.growing_tenant()?;
         let waits = match command {
-            Command::Begin(_) => standing::was_full(tenant, io),
+            Command::Begin(_) | Command::KeyValue(_) => {
+                standing::was_full(tenant, io) || standing::awaits_portion(tenant, io)
+            }
             _ => is_unchecked_change(command) && standing::awaits_fresh(tenant, io),
         };
         waits.then_some(tenant)
@@ -91,6 +93,7 @@ impl Storage {
             }
             if *bytes > 0 {
                 standing::grew(tenant, io);
+                standing::use_portion(tenant, *bytes as u64, io);
             }
         }
     }
@@ -99,7 +102,8 @@ impl Storage {
     pub fn admit(&mut self, command: &Command, io: &mut Io) -> Option<Limit> {
         let tenant = command.growing_tenant()?;
         // All else has been held to the tenant's book by its sender.
-        let is_unchecked = matches!(command, Command::Begin(_)) || is_unchecked_change(command);
+        let is_unchecked = matches!(command, Command::Begin(_) | Command::KeyValue(_))
+            || is_unchecked_change(command);
         let quota = standing::of_storage(tenant, io).and_then(|it| {
             it.storage_bytes
                 .map(|quota| Limit::Quota(if it.is_full && is_unchecked { 0 } else { quota }))

@@ -90,6 +90,7 @@ pub fn play(world: &mut World) -> Script {
     world.run_for(CALL + GIVING_BACK);
     forbid_refusals(world, start, "after a raise")?;
 
+    fill_storage(world, &nodes)?;
     set_quota(world, &service, SMALL_QUOTA)?;
     world.run_for(FORGETTING);
     hold_burst(world, &service, &nodes, "at a node that knew no quota")?;
@@ -104,6 +105,25 @@ pub fn play(world: &mut World) -> Script {
     nodes.iter().for_each(|node| burst(world, &service, *node, 1));
     world.run_for(CALL + secs(1));
     hold_burst(world, &service, &nodes, "far from the tenant's leader")
+}
+
+/// Calls with keys and large answers, one after another. Their outcomes lie in all shards.
+fn fill_storage(world: &mut World, nodes: &[NodeId]) -> Script {
+    const ANSWER_BYTES: u64 = 200_000;
+    const FITTING: u64 = 20;
+    let service = add_tenant(world, "hoarder", 1)?.remove(0);
+    let quota = (Quota::StorageBytes, Some(FITTING * ANSWER_BYTES));
+    world.set_quotas(service.tenant.clone(), [quota].into())?;
+    let start = world.now;
+    for &entry in nodes.iter().cycle().take(3 * FITTING as usize) {
+        let (key, target) = (Some(world.new_key()), format!("/bytes/{ANSWER_BYTES}"));
+        let draft = CallDraft { key, target, ..CallDraft::plain(&service) };
+        world.wait_on(secs(10), |world, then| _ = world.call(entry, draft, then))?;
+    }
+    let stored = calls(world).filter(|call| call.start >= start && succeeded(call)).count() as u64;
+    measure(world, "outcomes short of the quota", FITTING.saturating_sub(stored), 2)?;
+    measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), 2)?;
+    world.set_quotas(service.tenant, [(Quota::StorageBytes, None)].into())
 }
 
 /// Sends each node far more calls than `SMALL_QUOTA` at once.
