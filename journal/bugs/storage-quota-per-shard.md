@@ -7,11 +7,11 @@
 **Cause.** Each shard's leader allowed the whole quota. The sum reached the tenant's shard with the usage report, 2 to 60 s later.
 
 **Fix.** A standing says how much is left. A leader adds a portion of that, half divided by the shards. Then its claims and writes wait until the growth is
-reported, which now happens at once, and a newer standing has come. So near the quota each large item is known to the tenant's shard before the next.
+reported, which now happens at once, and a newer standing has come.
 
 We also worked out handing the quota to the leaders in exact grants. Near the quota, or under a small one, only one leader at a time could then write, and the others' calls would miss their deadlines.
 
-**Left.** Calls that are already running still record their outcomes. A shard that was idle may use a portion that is up to 1.5 s old.
+**Left.** We had expected the quota to be passed by at most two items, and the simulator showed one for each shard. Calls that are already running still record their outcomes. A shard that was idle may use a portion that is up to 1.5 s old.
 
 **Cost.** A tenant with a storage quota waits for one commit and one read each time that it has used a portion.
 
