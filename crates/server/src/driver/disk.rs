@@ -1,5 +1,5 @@
-//! The threads that work on the store: a writer for each track, some readers, one for snapshots, one
-//! for upkeep and one that watches the room on the disk.
+//! The threads that work on the store: a writer for each track, some readers, one for long reads,
+//! one for snapshots, one for upkeep and one that watches the room on the disk.
 //!
 //! The core bounds the reads that it has outstanding, so the queues here need no bound of their
 //! own. A write waits while the disk is full. Any other error ends the process, because nobody knows
@@ -89,9 +89,12 @@ fn options(charter: &Charter, node: NodeId) -> Options {
 enum Job {
     Write(Write),
     Read(ReadId, Read),
+    /// If it turns out long, it goes to this queue, so that it holds up no brief read.
+    BriefRead(ReadId, Read, Queue),
     ReleaseSnapshot(GroupId, NodeId),
 }
 
+#[derive(Clone)]
 struct Queue {
     jobs: Arc<Jobs<Job>>,
     progress: Arc<Progress>,
@@ -110,6 +113,7 @@ pub(crate) struct DiskThreads {
     applies: Queue,
     maps: Queue,
     reads: Queue,
+    long_reads: Queue,
     /// One thread keeps pins and releases in order, and bulk out of the way of lookups.
     snapshots: Queue,
 }
@@ -141,6 +145,7 @@ impl DiskThreads {
             applies: Queue::start("store-apply", 1, &worker)?,
             maps: Queue::start("store-map", 1, &worker)?,
             reads: Queue::start("store-read", readers, &worker)?,
+            long_reads: Queue::start("store-long-read", 1, &worker)?,
             snapshots: Queue::start("store-snapshot", 1, &worker)?,
         })
     }
@@ -155,12 +160,15 @@ impl DiskThreads {
     }
 
     pub fn read(&self, id: ReadId, read: Read) {
-        let (queue, tenant) = match &read {
-            Read::Snapshot { .. } | Read::Changes { .. } => (&self.snapshots, None),
-            Read::Query { query, .. } => (&self.reads, tenant_of(query)),
-            _ => (&self.reads, None),
-        };
-        queue.submit(tenant.cloned(), Job::Read(id, read));
+        match read {
+            Read::Snapshot { .. } | Read::Changes { .. } => {
+                self.snapshots.submit(None, Job::Read(id, read))
+            }
+            _ => self.reads.submit(
+                tenant_of(&read).cloned(),
+                Job::BriefRead(id, read, self.long_reads.clone()),
+            ),
+        }
     }
 
     pub fn release_snapshot(&self, group: GroupId, reader: NodeId) {
@@ -176,8 +184,9 @@ impl DiskThreads {
     }
 }
 
-/// Whose turn a query takes.
-fn tenant_of(query: &Query) -> Option<&Name> {
+/// Whose turn a read takes.
+fn tenant_of(read: &Read) -> Option<&Name> {
+    let Read::Query { query, .. } = read else { return None };
     match query {
         Query::Generations { service, .. }
         | Query::Call { service, .. }
@@ -257,6 +266,10 @@ impl Worker {
                 Event::Written(written)
             }
             Job::Read(id, read) => Event::Read { id, result: or_exit("read", store.read(&read)) },
+            Job::BriefRead(id, read, long) => match or_exit("read", store.read_briefly(&read)) {
+                Some(result) => Event::Read { id, result },
+                None => return long.submit(tenant_of(&read).cloned(), Job::Read(id, read)),
+            },
             Job::ReleaseSnapshot(group, reader) => return store.release_snapshot(group, reader),
         });
     }
