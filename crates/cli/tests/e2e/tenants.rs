@@ -104,7 +104,7 @@ fn quotas_on_services_and_deploys_hold_across_shards() {
 fn the_storage_quota_counts_code_and_data() {
     let cluster = Cluster::start(1);
     let code = std::fs::metadata(repo(CAPABLE)).unwrap().len();
-    cluster.cli(&["tenant", "quota", "--storage", &(code + 1000).to_string()]).ok();
+    cluster.cli(&["tenant", "quota", "--storage", &(code + 3500).to_string()]).ok();
     cluster.deploy("a", CAPABLE, STORES);
     cluster.cli(&["deploy", &repo(HELLO)]).fails(3, "would pass its quota");
     let kv = |command: &str| guest(&cluster, 0, "a", &format!("kv default {command}"));
@@ -112,11 +112,11 @@ fn the_storage_quota_counts_code_and_data() {
     let mut turn = 0;
     let mut add_key = || {
         turn += 1;
-        kv(&format!("set k\n{}", "x".repeat(turn)))
+        kv(&format!("set k\n{}", "x".repeat(200 * turn)))
     };
     wait_until("the quota to be noticed", || add_key().contains("quota_exceeded"));
     assert_eq!(kv("delete-many large k"), "done");
-    wait_until("the room to be noticed", || add_key() == "done");
+    wait_until("the room to be noticed", || kv(&format!("set k\n{}", "x".repeat(2000))) == "done");
 }
 
 #[test]
