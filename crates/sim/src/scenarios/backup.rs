@@ -99,7 +99,13 @@ fn ask_page(world: &mut World, taking: Taking) {
     let Some(entry) = world.any_entry() else {
         return world.after(ms(100), |world| ask_page(world, taking));
     };
-    let then = move |world: &mut World, result| {
+    let then = move |world: &mut World, result: crate::clients::ControlResult| {
+        // Once the faults have ended, the operator does what that refusal asks for.
+        if world.winding_down
+            && result.as_ref().is_err_and(|it| it.detail.contains("set the clocks right"))
+        {
+            world.machines.0.iter_mut().for_each(|machine| machine.clock.put_right());
+        }
         let Ok(ControlReply::Page(page)) = result else {
             return world.after(ms(100), |world| ask_page(world, taking));
         };
