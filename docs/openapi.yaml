@@ -643,7 +643,7 @@ components:
         moves: {type: integer, minimum: 0}
     Member:
       type: object
-      required: [name, zone, peer, alive, ready, membership, groups]
+      required: [name, zone, peer, alive, ready, membership, groups, finishing]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         zone: {type: string}
@@ -653,6 +653,7 @@ components:
         membership: {enum: [joining, active, dead, draining, leaving]}
         boot: {type: [string, "null"], description: Differs after each start of its process. Null if it has not been heard.}
         groups: {type: integer, minimum: 0}
+        finishing: {type: boolean, description: "It is being drained or removed, and its calls have yet to end. A drain is done once this is false and `groups` is 0."}
     Group:
       type: object
       required: [group, root, leader, replicas]

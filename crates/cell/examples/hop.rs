@@ -67,6 +67,7 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
             turn_by: never,
             start_by: never,
             deadline: never,
+            may_be_extended: false,
         },
         service: ServiceId { tenant: "t".parse()?, service: "s".parse()? },
         component,

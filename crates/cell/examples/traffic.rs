@@ -148,7 +148,14 @@ impl Stream {
         let service = format!("s{}", random.random_range(0..self.services)).parse()?;
         let (method, authority, target) = ("GET".into(), "s.t.localhost".into(), target.into());
         Ok(Activation {
-            lease: ActivationLease { id, generation, turn_by, start_by: deadline, deadline },
+            lease: ActivationLease {
+                id,
+                generation,
+                turn_by,
+                start_by: deadline,
+                deadline,
+                may_be_extended: false,
+            },
             service: ServiceId { tenant, service },
             component,
             limits: Limits::default(),

@@ -63,7 +63,9 @@ pub(crate) enum Signal {
     Nest(Client, Call),
     /// The callee may act until then.
     Inherit(RequestId, Instant),
-    /// The entry's reply to that.
+    /// The callee's deadline moves to then.
+    Extend(RequestId, Instant),
+    /// The entry's reply to the call.
     Nested(RequestId, FencedReply),
     /// The guest no longer waits for it.
     HangUp(RequestId),

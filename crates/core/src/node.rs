@@ -2,6 +2,7 @@
 
 mod awaited;
 mod bearings;
+mod leaving;
 mod rescue;
 mod reshape;
 mod routing;
@@ -150,7 +151,11 @@ impl Node {
                 self.host_calls.host_down(host, io);
                 self.cells.host_down(host, leases, io);
             }
-            Event::Responded(host, responded) => self.cells.responded(host, responded, leases, io),
+            Event::Responded(host, responded) => {
+                let activation = responded.id;
+                self.cells.responded(host, responded, leases, io);
+                self.host_calls.extend(activation, &mut self.cells, io);
+            }
             Event::Finished(host, finished) => {
                 let activation = finished.id;
                 if self.cells.finished(host, finished, leases, io) {
@@ -273,6 +278,7 @@ impl Node {
         for peer in io.peers.take_departed(io.now) {
             self.part_with(peer);
         }
+        self.tick_leaving();
         self.tick_stop();
     }
 }

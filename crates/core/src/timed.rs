@@ -72,6 +72,10 @@ impl<K: Copy + Ord + Hash, V> Timed<K, V> {
         Some((key, self.remove(key).expect("the first deadline has its entry")))
     }
 
+    pub fn any(&self, matches: impl Fn(&V) -> bool) -> bool {
+        self.entries.values().any(|(_, value)| matches(value))
+    }
+
     /// The keys of the entries that match, collected so that the table can then be changed.
     pub fn keys_where(&self, matches: impl Fn(K, &V) -> bool) -> Vec<K> {
         let matching = self.entries.iter().filter(|(key, (_, value))| matches(**key, value));

@@ -27,6 +27,16 @@ pub struct ActivationLease {
     /// The guest may not start at or after this: its route may be stale, or its caller gone.
     pub start_by: Instant,
     pub deadline: Instant,
+    /// Its caller may yet give it more time. Its node then keeps the deadline, and its host only the
+    /// service's `timeout`.
+    pub may_be_extended: bool,
+}
+
+impl ActivationLease {
+    /// When its host stops a guest that has not responded, and that began at `start`.
+    pub fn host_deadline(&self, start: Instant, limits: &Limits) -> Instant {
+        if self.may_be_extended { start + limits.timeout.0 } else { self.deadline }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -252,10 +252,18 @@ pub struct MemberStatus {
     pub alive: bool,
     pub ready: bool,
     pub membership: Membership,
-    /// The groups that it replicates, or is about to. A drain is done at zero.
+    /// The groups that it replicates, or is about to.
     pub groups: u32,
+    /// It is being drained or removed, and has yet to say that the calls which it had have ended.
+    pub finishing: bool,
     /// Differs after each start of its process. None if it has not been heard.
     pub boot: Option<String>,
+}
+
+impl MemberStatus {
+    pub fn is_drained(&self) -> bool {
+        self.membership >= Membership::Draining && self.groups == 0 && !self.finishing
+    }
 }
 
 /// What the root has decided about a member. Only an active one is given replicas.

@@ -176,7 +176,8 @@ impl World {
         }
         let (place, ending, took) = self.run_guest(node, &call.activation);
         let sleep = guests::sleep_of(request).min(took);
-        Ok(Guest { place, work: took - sleep, sleep, ending, stops_at: lease.deadline })
+        let stops_at = lease.host_deadline(self.clock(node), &call.activation.limits);
+        Ok(Guest { place, work: took - sleep, sleep, ending, stops_at })
     }
 
     fn leave_cpu(&mut self, cell @ (node, host, id): Cell, ending: Ending) {

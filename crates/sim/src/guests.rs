@@ -109,7 +109,8 @@ impl World {
             }),
             false => {
                 let own_limit = goes_on(request).then_some(activation.limits.timeout.0);
-                let time_left = own_limit.unwrap_or(lease.deadline - now);
+                let time_left =
+                    own_limit.unwrap_or(lease.host_deadline(now, &activation.limits) - now);
                 model(activation, self.dice.scale(us(50), ms(2)), time_left)
             }
         };

@@ -66,6 +66,7 @@ fn run<const N: usize>(streams: [Vec<Call>; N]) -> [Results; N] {
                 turn_by,
                 start_by: deadline,
                 deadline,
+                may_be_extended: false,
             };
             let (tenant, service) = call.service.split_once('/').unwrap();
             let service =
@@ -198,8 +199,14 @@ fn quick_calls_pass_their_own_services_spinners() {
 fn arrive_alone(turns: &mut Turns, id: u64, cold: bool) {
     let (tenant, service) = (format!("t{id}").parse().unwrap(), "s".parse().unwrap());
     let (id, generation, never) = (ActivationId(id), Generation(1), Instant::NEVER);
-    let lease =
-        ActivationLease { id, generation, turn_by: never, start_by: never, deadline: never };
+    let lease = ActivationLease {
+        id,
+        generation,
+        turn_by: never,
+        start_by: never,
+        deadline: never,
+        may_be_extended: false,
+    };
     turns.arrive(Instant(0), &ServiceId { tenant, service }, &lease, cold);
 }
 
@@ -242,8 +249,14 @@ fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
     let flood = ServiceId::from_host("s.flood.c", "c").unwrap();
     for id in (8..1000).map(ActivationId) {
         let generation = Generation(1);
-        let lease =
-            ActivationLease { id, generation, turn_by: never, start_by: never, deadline: never };
+        let lease = ActivationLease {
+            id,
+            generation,
+            turn_by: never,
+            start_by: never,
+            deadline: never,
+            may_be_extended: false,
+        };
         turns.arrive(now, &flood, &lease, false);
     }
     let mut waited = Duration::ZERO;

@@ -111,7 +111,8 @@ pub(crate) async fn run(
         }
         Err(failure(error, store.data()))
     };
-    let time_up = sequel::time_up(&*machine, answer, lease.deadline, (now, limits.timeout));
+    let deadline = lease.host_deadline(now, &limits);
+    let time_up = sequel::time_up(&*machine, answer, deadline, (now, limits.timeout));
     let mut metered = pin!(meter::run(&*machine, &holding, guest, limits.cpu, time_up));
     let mut has_responded = false;
     let turns = poll_fn(|context| {

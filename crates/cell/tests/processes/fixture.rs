@@ -71,6 +71,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
             turn_by: far,
             start_by: far,
             deadline: far,
+            may_be_extended: false,
         },
         service: ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() },
         component: Digest::of(component),

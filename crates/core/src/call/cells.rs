@@ -98,6 +98,11 @@ impl Cells {
         self.jobs.len() + self.verdicts.len()
     }
 
+    pub fn has_call_from_before(&self, time: Instant) -> bool {
+        self.jobs.any(|it| it.job.held.deadline.arrived <= time)
+            || self.verdicts.any(|it| it.0.held.deadline.arrived <= time)
+    }
+
     pub fn next_due(&self) -> Instant {
         self.jobs.next_due().min(self.verdicts.next_due())
     }
@@ -147,7 +152,17 @@ impl Cells {
     }
 
     pub fn timeout_of(&self, id: CallId) -> Option<Duration> {
-        Some(self.jobs.get(id)?.job.held.deadline.timeout)
+        Some(self.jobs.get(id)?.job.held.deadline.longest)
+    }
+
+    /// Returns the activation, if it runs and has yet to respond.
+    pub fn extend(&mut self, id: CallId, timeout: Duration) -> Option<ActivationId> {
+        let admitted = self.jobs.get_mut(id).filter(|it| matches!(it.answer, Answer::Owed))?;
+        admitted.job.extend(timeout);
+        let (activation, due) = (admitted.activation()?, admitted.job.stops_at);
+        let admitted = self.jobs.remove(id).expect("just found");
+        self.jobs.insert(id, due, admitted);
+        Some(activation)
     }
 
     /// Undoes what the job's stage set up.

@@ -12,7 +12,7 @@ use super::dispatched::{Client, Dispatched, Questions};
 use super::gate::Gate;
 use super::heat::Heat;
 use super::spill::{Given, SlowHolders, choose_holder};
-use super::{Cells, Conclusion, Deadline, ROUTE_WAIT};
+use super::{Cells, Conclusion, Deadline, ROUTE_WAIT, is_nested};
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
@@ -74,6 +74,11 @@ impl Client {
         let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
         Client { id, keyed, deadline, redirects: 0, inherited }
     }
+
+    /// A guest's call is never given more time than the guest `asked` for.
+    pub(super) fn within(self, asked: Option<Duration>) -> Client {
+        Client { deadline: self.deadline.capped(asked.unwrap_or(Duration::MAX)), ..self }
+    }
 }
 
 /// While all nodes stop, none offers a shard. But each stays until this one, which stops too, has no call left.
@@ -89,6 +94,11 @@ impl Entry {
         self.unplaced.len() + self.dispatched.len()
     }
 
+    pub fn has_call_from_before(&self, time: Instant) -> bool {
+        self.unplaced.any(|it| it.client.deadline.arrived <= time)
+            || self.dispatched.any(|it| it.client.deadline.arrived <= time)
+    }
+
     pub fn next_due(&self) -> Instant {
         self.unplaced.next_due().min(self.dispatched.next_due())
     }
@@ -101,6 +111,9 @@ impl Entry {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
+        if io.stopping.leaving.is_some_and(|it| it.is_closed) && !is_nested(client.id) {
+            return client.reject(Code::RouteUnavailable.because("this node is being removed"), io);
+        }
         let (tenant, bound) = (&call.service.tenant, io.config.bounds.calls);
         if !self.dispatched.has_room(tenant, bound.saturating_sub(self.unplaced.len()))
             || !self.unplaced.has_room(tenant, bound)
@@ -139,8 +152,9 @@ impl Entry {
     }
 
     /// A firing comes directly here, because its scheduler has bounded and placed it.
-    pub fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
+    pub fn dispatch(&mut self, client: Client, mut call: Call, holder: NodeId, io: &mut Io) {
         let (id, deadline) = (client.id, client.deadline);
+        call.timeout = call.timeout.and(Some(deadline.timeout));
         let dispatched = Dispatched::new(client, &call, holder, io);
         let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
         let accept_by = io.peers.translate(holder, accept_by, io.now);
@@ -269,6 +283,20 @@ impl Entry {
     pub fn renew_patience(&mut self, id: RequestId, inherited: Instant, io: &mut Io) {
         if let Some(dispatched) = self.dispatched.get_mut(id) {
             dispatched.renew_patience(inherited, io);
+        }
+    }
+
+    /// The guest that made the call has more time now.
+    pub fn extend(&mut self, id: RequestId, until: Instant, io: &mut Io) {
+        let extend =
+            |Client { deadline, .. }: &mut Client| deadline.extend(until - deadline.arrived);
+        if let Some(unplaced) = self.unplaced.get_mut(id) {
+            extend(&mut unplaced.client);
+        } else if let Some(mut dispatched) = self.dispatched.remove(id) {
+            extend(&mut dispatched.client);
+            let (timeout, lane) = (dispatched.client.deadline.timeout, dispatched.lane);
+            io.send(dispatched.holder, Message::Extend { id, timeout, lane });
+            self.wait(dispatched, io);
         }
     }
 

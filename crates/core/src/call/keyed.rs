@@ -13,7 +13,7 @@ use super::{
     Arrival, CallId, CallLease, Cells, Conclusion, Deadline, Held, Job, never_started, rejection,
 };
 use crate::asks::Asker;
-use crate::config::LEASE;
+use crate::config::{LEASE, TICK};
 use crate::io::{Io, Signal};
 use crate::lease::Claim;
 use crate::map::{Hash, NodeId};
@@ -24,11 +24,15 @@ use crate::state::{Begin, CallRecord, Command, Finish, Found, Query, Recorded, T
 use crate::wire::{AskId, Guard, Op};
 
 /// The guest stops this long before the deadline, so that even a timeout is recorded in time.
-const RECORD_MARGIN: Duration = Duration::from_millis(50);
+pub(super) const RECORD_MARGIN: Duration = Duration::from_millis(50);
 /// A call that had less than this to start in has run out of time, whatever the load.
 const START_TIME_MIN: Duration = Duration::from_millis(10);
 /// How long an outcome is offered to a ledger that does not answer.
 const RECORD_FOR: Duration = LEASE.saturating_mul(2);
+/// A call waits so many ticks, which outlast an election, for a ledger of which it hears no leader.
+const LEADERLESS_TICKS_MAX: u8 = 20;
+/// A guest starts only on a claim with enough left for a renewal.
+const CLAIM_LEFT_MIN: Duration = Duration::from_millis(500);
 /// A duplicate looks again after a quarter of the time that it has waited, within these bounds.
 const LOOK_AFTER_MIN: Duration = Duration::from_millis(5);
 const LOOK_AFTER_MAX: Duration = Duration::from_millis(100);
@@ -54,10 +58,11 @@ struct KeyedCall {
     ask: Option<AskId>,
     /// While it is claiming.
     place: Option<Place>,
+    leaderless_ticks: u8,
 }
 
 enum Stage {
-    Claiming(Box<Job>),
+    Claiming(Box<Claimant>),
     Running {
         /// Its claim left it next to no time in which to start.
         is_pressed: bool,
@@ -73,9 +78,20 @@ enum Stage {
     Recalling(Problem),
 }
 
+struct Claimant {
+    job: Job,
+    begin: Begin,
+    /// The ledger has had it open, and is asked whether it still does.
+    is_repeat: bool,
+}
+
 impl Keyed {
     pub fn len(&self) -> usize {
         self.calls.len()
+    }
+
+    pub fn has_call_from_before(&self, time: Instant) -> bool {
+        self.calls.any(|call| call.deadline.arrived <= time)
     }
 
     pub fn next_due(&self) -> Instant {
@@ -83,7 +99,15 @@ impl Keyed {
     }
 
     pub fn timeout_of(&self, id: CallId) -> Option<Duration> {
-        Some(self.calls.get(id)?.deadline.timeout)
+        Some(self.calls.get(id)?.deadline.longest)
+    }
+
+    pub fn extend(&mut self, id: CallId, timeout: Duration) {
+        let Some(call) = self.calls.get_mut(id) else { return };
+        call.deadline.extend(timeout);
+        if let Stage::Claiming(claimant) = &mut call.stage {
+            claimant.job.extend(timeout);
+        }
     }
 
     fn open(&self, held: &Held, io: &mut Io) -> Option<KeyedCall> {
@@ -103,6 +127,7 @@ impl Keyed {
             stage: Stage::Watching,
             ask: None,
             place: None,
+            leaderless_ticks: 0,
         })
     }
 
@@ -128,7 +153,7 @@ impl Keyed {
             request: call.request.fingerprint(credentials, io.config.secret_key.as_ref()),
             token: call.token,
             generation: job.record.generation,
-            timeout: call.deadline.timeout,
+            timeout: call.deadline.longest,
             retention: job.revision().limits.key_retention.0,
             quota_bytes: io.config.bounds.ledger_bytes,
             refusal,
@@ -137,10 +162,17 @@ impl Keyed {
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
         (job.held.lease, job.stops_at) =
             (CallLease::Claim { claim: call.claim(), until }, job.held.deadline.at());
-        call.stage = Stage::Claiming(Box::new(job));
-        call.place = Some(self.backlog.join(ledger, io.now));
-        call.ask(Op::Command(Command::Begin(begin), Guard::None), call.deadline.at(), io);
-        self.wait(call);
+        self.begin(call, Box::new(Claimant { job, begin, is_repeat: false }), io);
+    }
+
+    /// No ledger has the claim before now, so it is held from now, and renewed while it commits.
+    fn begin(&mut self, mut call: KeyedCall, claimant: Box<Claimant>, io: &mut Io) {
+        io.claims.hold(call.claim(), call.ledger, io.now + LEASE);
+        call.place = Some(self.backlog.join(io.config.map.shard_of(call.ledger), io.now));
+        let begin = Command::Begin(claimant.begin.clone());
+        call.ask(Op::Command(begin, Guard::None), call.deadline.latest(), io);
+        call.stage = Stage::Claiming(claimant);
+        self.wait(call, io);
     }
 
     pub fn recall(&mut self, held: Held, problem: Problem, io: &mut Io) {
@@ -173,14 +205,22 @@ impl Keyed {
         self.finish(call, Recorded { outcome, timing: reply.timing }, guard, io);
     }
 
-    /// The deadline came before the claim, which may still commit. Left open, it would end as
-    /// `lease_lost`. That is also true, so a ledger that is behind is spared the entry.
-    fn withdraw(&mut self, mut call: KeyedCall, io: &mut Io) {
+    /// Gives up on a claim that may still commit. Left open, it would end as `lease_lost`, although
+    /// its guest never ran.
+    fn withdraw(&mut self, mut call: KeyedCall, outcome: Problem, io: &mut Io) {
+        let Stage::Claiming(claimant) = &call.stage else { unreachable!("it has no claim") };
+        let is_repeat = claimant.is_repeat;
         let was_sent = call.ask.take().is_some_and(|ask| io.asks.cancel(ask));
+        self.leave_backlog(&mut call);
         call.give_up(unavailable(), io);
-        if was_sent && !self.is_behind(&call, io) {
-            self.finish(call, never_started().into(), Guard::None, io);
+        match was_sent || is_repeat {
+            true => self.finish(call, outcome.into(), Guard::None, io),
+            false => io.claims.release(call.claim()),
         }
+    }
+
+    fn leave_backlog(&mut self, call: &mut KeyedCall) {
+        call.place.take().into_iter().for_each(|place| self.backlog.leave(place));
     }
 
     fn is_behind(&self, call: &KeyedCall, io: &Io) -> bool {
@@ -199,16 +239,16 @@ impl Keyed {
             until,
             io,
         );
-        self.wait(call);
+        self.wait(call, io);
     }
 
     /// Keeps a call until its reply is due, or else for as long as its stage may last.
-    fn wait(&mut self, call: KeyedCall) {
+    fn wait(&mut self, call: KeyedCall, io: &Io) {
         let due = match (&call.stage, call.awaited) {
             (Stage::Running { .. }, _) => Instant::NEVER,
             (Stage::Recording { until, .. }, true) => call.deadline.at().min(*until),
             (Stage::Recording { until, .. }, false) => *until,
-            _ => call.deadline.at(),
+            _ => call.deadline.at().min(io.now + TICK),
         };
         self.calls.insert(call.id, due, call);
     }
@@ -220,15 +260,21 @@ impl Keyed {
         if let Some(place) = call.place.take() {
             self.backlog.answered(place, io.now);
         }
+        let claim_ends =
+            io.claims.ends(call.claim(), io.now).unwrap_or_default().max(asked + LEASE);
         io.claims.release(call.claim());
         match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
             // Its own record expired, and another request has the key now. This one did run.
             (Found::Call(record), Stage::Recording { .. }) if record.token != call.token => {
                 call.give_up(expired(), io);
             }
-            (Found::Call(record), stage) => self.follow(call, record, stage, asked, io),
+            (Found::Call(record), stage) => self.follow(call, record, stage, claim_ends, io),
             // Its result was late, and its claim must now run out.
             (Found::Rejected(_), Stage::Recording { .. }) => self.watch(call, io),
+            (Found::Rejected(problem), Stage::Claiming(claimant)) if claimant.is_repeat => {
+                call.give_up(problem.clone(), io);
+                self.finish(call, problem.into(), Guard::None, io);
+            }
             (Found::Nothing, Stage::Recalling(problem))
             | (Found::Rejected(problem), Stage::Claiming(_)) => call.give_up(problem, io),
             (_, Stage::Recalling(_)) => call.give_up(unavailable(), io),
@@ -242,7 +288,7 @@ impl Keyed {
         mut call: KeyedCall,
         record: CallRecord,
         stage: Stage,
-        asked: Instant,
+        claim_ends: Instant,
         io: &mut Io,
     ) {
         let own = record.token == call.token;
@@ -262,12 +308,20 @@ impl Keyed {
                 }
                 call.reply(reply, io);
             }
-            (None, Stage::Claiming(job)) if own => {
-                io.claims.hold(call.claim(), call.ledger, asked + LEASE);
+            // Somebody may have closed it since. Only the log can tell, as a new leader renews any claim.
+            (None, Stage::Claiming(mut claimant))
+                if own && claim_ends - io.now < CLAIM_LEFT_MIN =>
+            {
+                claimant.is_repeat = true;
+                self.begin(call, claimant, io);
+            }
+            (None, Stage::Claiming(claimant)) if own => {
+                let job = claimant.job;
+                io.claims.hold(call.claim(), call.ledger, claim_ends);
                 let is_pressed = job.held.deadline.refuse_by() - io.now < START_TIME_MIN;
-                io.signal(Signal::Admit(*job));
+                io.signal(Signal::Admit(job));
                 call.stage = Stage::Running { is_pressed };
-                self.wait(call);
+                self.wait(call, io);
             }
             (None, _) => self.watch(call, io),
         }
@@ -289,30 +343,39 @@ impl Keyed {
         let Some(mut call) = self.calls.remove(id) else { return };
         call.awaited = false;
         match &mut call.stage {
-            Stage::Claiming(job) => job.orphan(io.now),
+            Stage::Claiming(claimant) => claimant.job.orphan(io.now),
             Stage::Running { .. } | Stage::Recording { .. } => {}
             Stage::Watching | Stage::Recalling(_) => return call.cancel_ask(io),
         }
-        self.wait(call);
+        self.wait(call, io);
     }
 
     pub fn poll(&mut self, io: &mut Io) {
         while let Some((_, mut call)) = self.calls.pop_due(io.now) {
-            if let Some(place) = call.place.take() {
-                self.backlog.leave(place);
-            }
+            let (has_time, is_stranded) = (io.now < call.deadline.at(), call.is_leaderless(io));
             match &call.stage {
-                Stage::Watching if io.now < call.deadline.at() => {
-                    call.look(io);
-                    self.wait(call);
+                Stage::Claiming(_) if has_time && is_stranded => {
+                    let problem = Code::RouteUnavailable.because("the key's ledger had no leader");
+                    self.withdraw(call, problem, io);
+                }
+                Stage::Claiming(_) if has_time => self.wait(call, io),
+                Stage::Watching if has_time && is_stranded => call.give_up(unavailable(), io),
+                Stage::Watching if has_time => {
+                    if call.ask.is_none() {
+                        call.look(io);
+                    }
+                    self.wait(call, io);
+                }
+                Stage::Recording { until, .. } if has_time && io.now < *until => {
+                    self.wait(call, io)
                 }
                 // The client can wait no longer, but its next request can still get this outcome.
                 Stage::Recording { until, .. } if io.now < *until => {
                     call.reply(Reply::unrecorded(unavailable(), true), io);
-                    self.wait(call);
+                    self.wait(call, io);
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
-                Stage::Claiming(_) => self.withdraw(call, io),
+                Stage::Claiming(_) => self.withdraw(call, never_started(), io),
                 Stage::Recalling(_) | Stage::Recording { .. } => {
                     io.claims.release(call.claim());
                     call.give_up(unavailable(), io);
@@ -334,6 +397,15 @@ impl KeyedCall {
         Claim::Key(self.token)
     }
 
+    /// Counts the ticks, and not the time, for which its ask has had no leader: a frozen node hears nobody.
+    fn is_leaderless(&mut self, io: &Io) -> bool {
+        let leader = io.leader(io.config.map.shard_of(self.ledger));
+        let is_heard = leader.is_some_and(|(leader, _)| io.peers.is_responsive(leader, io.now));
+        self.leaderless_ticks =
+            if is_heard || self.ask.is_none() { 0 } else { self.leaderless_ticks + 1 };
+        self.leaderless_ticks >= LEADERLESS_TICKS_MAX
+    }
+
     fn ask(&mut self, op: Op, expires: Instant, io: &mut Io) {
         assert!(self.ask.is_none(), "one ask at a time");
         self.ask =
@@ -343,7 +415,7 @@ impl KeyedCall {
     fn look(&mut self, io: &mut Io) {
         let query =
             Query::Call { service: self.request.service.clone(), key: self.request.key.clone() };
-        self.ask(Op::Query(query), self.deadline.at(), io);
+        self.ask(Op::Query(query), self.deadline.latest(), io);
     }
 
     fn cancel_ask(&mut self, io: &mut Io) {

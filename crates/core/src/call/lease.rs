@@ -92,7 +92,7 @@ impl Job {
                 if runs_short && io.now >= patience.ask_at {
                     patience.ask_at = io.now + TICK;
                     id.tell(
-                        Message::RenewPatience { id: id.request, timeout: deadline.timeout },
+                        Message::RenewPatience { id: id.request, timeout: deadline.longest },
                         io,
                     );
                 }

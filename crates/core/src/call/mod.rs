@@ -27,9 +27,9 @@ mod spill;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::call::{Call, Reply};
-use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
-use torpor_model::{Code, Digest, Executed, GenerationRecord, Instant, Name, Problem, Revision};
+use torpor_model::call::{Call, Reply, never_started};
+use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX, TIMEOUT_MAX};
+use torpor_model::{Code, Digest, GenerationRecord, Instant, Name, Problem, Revision};
 
 pub(crate) use self::backlog::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::cells::Cells;
@@ -66,17 +66,28 @@ pub(crate) struct CallId {
 pub(crate) struct Deadline {
     arrived: Instant,
     timeout: Duration,
+    /// The most that `timeout` can become. Only a guest's call is ever given more time.
+    longest: Duration,
 }
 
 impl Deadline {
     /// The deadline of a call whose service is not known yet.
     fn new(call: &Call, arrived: Instant) -> Deadline {
-        let longest = torpor_model::limits::TIMEOUT_MAX.0;
-        Deadline { arrived, timeout: call.timeout.map_or(longest, |asked| asked.min(longest)) }
+        let timeout = call.timeout.map_or(TIMEOUT_MAX.0, |asked| asked.min(TIMEOUT_MAX.0));
+        let longest = if call.request.depth() > 0 { TIMEOUT_MAX.0 } else { timeout };
+        Deadline { arrived, timeout, longest }
     }
 
     fn capped(self, timeout: Duration) -> Deadline {
-        Deadline { timeout: self.timeout.min(timeout), ..self }
+        Deadline { timeout: self.timeout.min(timeout), longest: self.longest.min(timeout), ..self }
+    }
+
+    fn extend(&mut self, timeout: Duration) {
+        self.timeout = self.timeout.max(timeout.min(self.longest));
+    }
+
+    fn latest(self) -> Instant {
+        self.arrived + self.longest
     }
 
     fn at(self) -> Instant {
@@ -85,7 +96,8 @@ impl Deadline {
 
     /// Leaves `margin` for what must follow, but takes at most a quarter of the call's time.
     fn less(self, margin: Duration) -> Deadline {
-        Deadline { timeout: self.timeout - margin.min(self.timeout / 4), ..self }
+        let less = |span: Duration| span - margin.min(span / 4);
+        Deadline { timeout: less(self.timeout), longest: less(self.longest), ..self }
     }
 
     fn refuse_by(self) -> Instant {
@@ -151,6 +163,23 @@ impl Job {
         let claiming = (entered - self.held.deadline.arrived).min(wait / 2);
         let left = if self.is_keyed() { wait - claiming } else { wait };
         self.held.deadline.refuse_by().min(entered + left)
+    }
+
+    /// Its caller has more time now, and gives it `timeout` from its arrival.
+    fn extend(&mut self, timeout: Duration) {
+        let Held { deadline, earliest_arrival, lease, .. } = &mut self.held;
+        if let CallLease::Claim { until, .. } = lease {
+            deadline.extend(timeout.saturating_sub(keyed::RECORD_MARGIN));
+            *until = (*until).max(*earliest_arrival + deadline.timeout);
+        } else {
+            deadline.extend(timeout);
+        }
+        self.stops_at = deadline.at();
+    }
+
+    /// Its guest is stopped by then, whenever it responds and whatever time it is given.
+    fn stops_by(&self, now: Instant) -> Instant {
+        now + self.revision().limits.timeout.0
     }
 
     /// Nobody waits for this keyed call. It may still start at once, because its client is likely to
@@ -232,11 +261,6 @@ impl Held {
             io,
         );
     }
-}
-
-fn never_started() -> Problem {
-    let problem = Code::DeadlineExceeded.because("the deadline passed before the guest started");
-    Problem { executed: Executed::No, ..problem }
 }
 
 /// The reply to a call that ends before it has a cell or a claim.

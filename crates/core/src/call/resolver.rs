@@ -36,6 +36,10 @@ impl Resolver {
         self.waiting.len()
     }
 
+    pub fn has_call_from_before(&self, time: Instant) -> bool {
+        self.waiting.any(|held| held.deadline.arrived <= time)
+    }
+
     pub fn next_due(&self) -> Instant {
         self.waiting.next_due()
     }
@@ -143,18 +147,25 @@ impl Resolver {
 
     /// A snapshot may have changed any route of `group`.
     pub fn state_replaced(&mut self, group: GroupId, io: &mut Io) {
-        self.cache = RouteCache::default();
+        self.cache.keep_shards(|shard| shard != group);
         self.lookups.read_again(Some(group), io);
     }
 
     /// This node has other groups now, and what it was reading may have been in none of them.
     pub fn groups_replaced(&mut self, io: &mut Io) {
-        self.cache = RouteCache::default();
+        let (map, node) = (&io.config.map, io.config.node);
+        self.cache
+            .keep_shards(|shard| map.group(shard).is_some_and(|it| it.replicas.contains(&node)));
         self.lookups.read_again(None, io);
     }
 
     fn learn(&mut self, service: &ServiceId, route: Route, leases: &RouteLeases, io: &mut Io) {
-        self.cache.put(service, route.clone(), io.config.bounds.route_cache_bytes);
+        self.cache.put(
+            service,
+            io.shard_of(service),
+            route.clone(),
+            io.config.bounds.route_cache_bytes,
+        );
         let calls = self.lookups.end(service, io.now);
         for held in calls.into_iter().filter_map(|id| self.waiting.remove(id)) {
             match leases.current(io.shard_of(service), io.now) {
@@ -166,6 +177,10 @@ impl Resolver {
 
     pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {
         self.waiting.keys_where(|id, _| id.entry == entry)
+    }
+
+    pub fn extend(&mut self, id: CallId, timeout: Duration) {
+        self.waiting.get_mut(id).into_iter().for_each(|held| held.deadline.extend(timeout));
     }
 
     pub fn abandon(&mut self, id: CallId) {
@@ -207,7 +222,7 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
         return unrouted(held, problem, io);
     };
     let timeout = revision.limits.timeout.0;
-    let is_short = timeout < held.deadline.timeout.min(LEASE);
+    let is_short = timeout < held.deadline.longest.min(LEASE);
     held.deadline = held.deadline.capped(timeout);
     if let Err(problem) =
         held.call.check_date(io.now - held.deadline.arrived, held.deadline.timeout)

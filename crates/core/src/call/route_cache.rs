@@ -9,7 +9,7 @@ use std::sync::Arc;
 use torpor_model::{GenerationRecord, ServiceId};
 
 use super::lookups::key;
-use crate::map::Hash;
+use crate::map::{GroupId, Hash};
 use crate::wire;
 
 /// None for a service that never existed.
@@ -30,6 +30,8 @@ pub(super) struct RouteCache {
 
 struct Slot {
     route: Route,
+    /// The shard whose rows it is in step with.
+    shard: GroupId,
     used: bool,
 }
 
@@ -53,8 +55,14 @@ impl RouteCache {
         self.slots.contains_key(&key(service))
     }
 
+    pub fn keep_shards(&mut self, keeps: impl Fn(GroupId) -> bool) {
+        let dropped = self.slots.extract_if(.., |_, slot| !keeps(slot.shard));
+        self.bytes -= dropped.map(|(_, slot)| weight(&slot.route)).sum::<usize>();
+        self.oldest_first.retain(|key| self.slots.contains_key(key));
+    }
+
     /// Keeps the newer of `route` and what is there: a read can be ahead of the reported writes.
-    pub fn put(&mut self, service: &ServiceId, route: Route, bytes_max: usize) {
+    pub fn put(&mut self, service: &ServiceId, shard: GroupId, route: Route, bytes_max: usize) {
         let key = key(service);
         let generation = |route: &Route| route.as_ref().map(|record| record.generation);
         match self.slots.get_mut(&key) {
@@ -65,7 +73,7 @@ impl RouteCache {
             }
             None => {
                 self.bytes += weight(&route);
-                self.slots.insert(key.clone(), Slot { route, used: false });
+                self.slots.insert(key.clone(), Slot { route, shard, used: false });
                 self.oldest_first.push_back(key);
             }
         }
@@ -86,12 +94,25 @@ impl RouteCache {
 mod tests {
     use super::*;
 
+    fn service(number: u32) -> ServiceId {
+        ServiceId::from_host(&format!("s{number}.t.d"), "d").unwrap()
+    }
+
+    #[test]
+    fn the_routes_of_one_shard_go_and_leave_their_room_to_others() {
+        let (mut cache, bytes_max) = (RouteCache::default(), 4 * weight(&None));
+        (0..4).for_each(|n| cache.put(&service(n), GroupId(n % 2), None, bytes_max));
+        cache.keep_shards(|shard| shard != GroupId(0));
+        (4..7).for_each(|n| cache.put(&service(n), GroupId(1), None, bytes_max));
+        let kept: Vec<_> = (0..7).filter(|n| cache.contains(&service(*n))).collect();
+        assert_eq!(kept, [3, 4, 5, 6]);
+    }
+
     #[test]
     fn a_scan_stays_within_the_bound_and_spares_a_route_in_use() {
-        let service = |n| ServiceId::from_host(&format!("s{n}.t.d"), "d").unwrap();
         let (mut cache, bytes_max) = (RouteCache::default(), 10 * weight(&None));
         for n in 0..100 {
-            cache.put(&service(n), None, bytes_max);
+            cache.put(&service(n), GroupId(1), None, bytes_max);
             assert!(cache.get(&service(0)).is_some());
         }
         assert_eq!(cache.slots.len(), 10);

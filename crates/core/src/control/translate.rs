@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::api::{Acknowledgment, ClusterStatus, GroupStatus, MemberStatus};
+use torpor_model::api::{Acknowledgment, ClusterStatus, GroupStatus, MemberStatus, Membership};
 use torpor_model::call::Standing;
 use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
@@ -205,7 +205,10 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
         let ready = alive && io.peers.advert(id, io.now).is_some_and(|advert| advert.ready);
         let (membership, groups) = (map.seats[&id].membership, groups.get(&id).map_or(0, |it| *it));
         let boot = io.peers.boot(id).map(Boot::name);
-        MemberStatus { name, zone, peer, alive, ready, membership, groups, boot }
+        let is_done =
+            io.peers.advert(id, io.now).is_some_and(|it| it.carried_out >= Some(membership));
+        let finishing = alive && membership >= Membership::Draining && !is_done;
+        MemberStatus { name, zone, peer, alive, ready, membership, groups, finishing, boot }
     };
     let group = |group: GroupId| GroupStatus {
         group: group.0,

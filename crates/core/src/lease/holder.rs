@@ -93,10 +93,6 @@ impl RouteLeases {
         true
     }
 
-    pub fn lingers(&self) -> bool {
-        !self.lingering.is_empty()
-    }
-
     /// Keeps the leases of ended shards alive through their heirs, for as long as calls need them.
     pub fn linger(&mut self, has_calls: bool, io: &mut Io) {
         for (ancestor, (start, until)) in self.lingering.clone() {

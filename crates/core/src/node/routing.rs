@@ -49,6 +49,7 @@ impl Node {
                     self.entry.call(client, call, &self.cells, leases, io)
                 }
                 Signal::Inherit(id, until) => self.entry.renew_patience(id, until, io),
+                Signal::Extend(id, until) => self.entry.extend(id, until, io),
                 Signal::Nested(id, reply) => self.host_calls.replied(id, reply, io),
                 Signal::HangUp(id) => self.entry.hung_up(id, io),
                 Signal::Answer(id, result) => {
@@ -170,6 +171,13 @@ impl Node {
                 receive_sublease(service, stay, message, &mut self.leases, &mut self.resolver, io);
             }
             Message::Abandon { id, .. } => self.abandon(call_id(id)),
+            Message::Extend { id, timeout, .. } => {
+                self.resolver.extend(call_id(id), timeout);
+                self.keyed.extend(call_id(id), timeout);
+                if let Some(activation) = self.cells.extend(call_id(id), timeout) {
+                    self.host_calls.extend(activation, &mut self.cells, io);
+                }
+            }
             Message::Disown { id } => self.entry.lose(id, io),
             Message::Logs(message) => self.logs.receive(from, message, io),
             Message::Activity(message) => {

@@ -4,6 +4,7 @@ use torpor_model::Instant;
 use torpor_model::api::{ClusterStatus, NodeStatus, ReplicaStatus};
 
 use super::Node;
+use super::leaving::Leaving;
 use crate::config::Config;
 use crate::group::Group;
 use crate::map::GroupId;
@@ -42,7 +43,7 @@ impl Node {
             serves: self.groups.keys().copied().filter(serves).collect(),
             ready: self.is_ready(now),
             map: self.io.gossip.version(),
-            lingers: self.leases.lingers() || self.io.former_firings.len() > 0,
+            carried_out: self.io.stopping.leaving.and_then(Leaving::carried_out),
             stopping: self.io.stopping.has_begun(),
             engine: Some(self.io.config.engine),
             lacks_code: self.repair.is_behind(&self.io),

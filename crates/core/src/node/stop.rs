@@ -17,6 +17,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 
 use super::Node;
+use super::leaving::Leaving;
 use crate::config::{LEASE, TICK};
 use crate::event::Stop;
 use crate::map::NodeId;
@@ -32,6 +33,8 @@ pub(crate) struct Stopping {
     pub closed: bool,
     /// Each with whether that peer was stopping when it said so.
     pub farewells: BTreeMap<NodeId, bool>,
+    /// Of a drain or a removal, which the process outlives.
+    pub leaving: Option<Leaving>,
     idle_since: Option<Instant>,
     given_back_at: Option<Instant>,
 }
@@ -90,11 +93,7 @@ impl Node {
     }
 
     fn has_finished_calls(&self) -> bool {
-        let mut leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
-        self.io.stopping.closed
-            && self.entry.len() + self.resolver.len() + self.keyed.len() + self.cells.len() == 0
-            && self.io.former_firings.len() == 0
-            && leaders.all(|leader| !leader.has_firings())
+        self.io.stopping.closed && !self.has_calls_from_before(Instant::NEVER)
     }
 
     fn owes_nothing(&self) -> bool {

@@ -91,7 +91,7 @@ impl Health {
             io.peers.greet(*node, io.now);
             match io.peers.advert(*node, io.now) {
                 Some(advert) if advert.ready && !io.planted(Bug::ReadyWhenRemoved) => false,
-                Some(advert) => advert.serves.is_empty() && !advert.lingers,
+                Some(advert) => advert.carried_out == Some(Membership::Leaving),
                 None => self.silent.contains_key(node),
             }
         });

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_model::api::Membership;
 use torpor_model::call::{Call, Reply};
 use torpor_model::{Digest, Generation, GenerationRecord, Instant, Outcome, ServiceId, limits};
 
@@ -123,6 +124,12 @@ pub enum Message {
     /// Takes the `lane` of its dispatch, so that it cannot overtake that unnoticed.
     Abandon {
         id: RequestId,
+        lane: Lane,
+    },
+    /// A guest's call has this `timeout` now. It takes the `lane` of its dispatch too.
+    Extend {
+        id: RequestId,
+        timeout: Duration,
         lane: Lane,
     },
     /// The holder took its entry for gone, and dropped the call.
@@ -284,8 +291,8 @@ pub struct Advert {
     pub serves: Vec<GroupId>,
     pub ready: bool,
     pub map: MapVersion,
-    /// Calls may still run here for shards that it has handed over.
-    pub lingers: bool,
+    /// The order to drain or to leave, once it holds no group and has no call that this must wait for.
+    pub carried_out: Option<Membership>,
     pub stopping: bool,
     pub engine: Option<u64>,
     /// It is behind with its code, whether or not others can take its calls.
@@ -389,7 +396,7 @@ impl Message {
             Message::Result {
                 reply: Reply { outcome: Outcome::Success(response), .. }, ..
             } => Lane::for_body(&response.body),
-            Message::Abandon { lane, .. } => *lane,
+            Message::Abandon { lane, .. } | Message::Extend { lane, .. } => *lane,
             Message::Result { .. }
             | Message::RenewPatience { .. }
             | Message::Patience { .. }

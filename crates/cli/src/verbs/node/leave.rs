@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use torpor_model::Name;
-use torpor_model::api::{ClusterStatus, MemberStatus, Membership};
+use torpor_model::api::{ClusterStatus, MemberStatus};
 
 use crate::client::Client;
 use crate::output;
@@ -29,7 +29,7 @@ pub async fn drain(arguments: Arguments, settings: &Settings) -> anyhow::Result<
     if no_wait {
         return report(&node, "draining", settings);
     }
-    wait(&client, &node, |it| it.membership >= Membership::Draining && it.groups == 0).await?;
+    wait(&client, &node, MemberStatus::is_drained).await?;
     report(&node, "drained", settings)
 }
 
@@ -66,7 +66,10 @@ async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> 
              give another one with --server"
         );
         if shown.replace(member.groups) != Some(member.groups) {
-            output::progress(format_args!("{node} still has {} groups", member.groups));
+            match member.groups {
+                0 => output::progress(format_args!("{node} has no groups, and finishes its calls")),
+                groups => output::progress(format_args!("{node} still has {groups} groups")),
+            }
         }
         tokio::time::sleep(LOOK_AFTER).await;
     }

@@ -93,8 +93,16 @@ impl Cells {
         let passage = BODY_PASSAGE_PER_KIB * (job.held.call.request.body.len() >> 10) as u32;
         let wait = io.config.bounds.queue_wait + passage;
         let turn_by = job.waits_until(entered, wait);
+        let may_be_extended = deadline < job.held.deadline.latest();
         let run = Activation {
-            lease: ActivationLease { id: activation, generation, turn_by, start_by, deadline },
+            lease: ActivationLease {
+                id: activation,
+                generation,
+                turn_by,
+                start_by,
+                deadline,
+                may_be_extended,
+            },
             service: job.held.call.service.clone(),
             component: job.component,
             limits: revision.limits,

@@ -137,7 +137,7 @@ impl HostCalls {
                         io.signal(Signal::Answer(id, Ok(HostReply::KeyValue(KeyValueReply::Done))));
                     }
                     KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. } => {
-                        key_value::read(id, access, job.stops_at, io);
+                        key_value::read(id, access, job.stops_by(io.now), io);
                     }
                     _ => return Ok(Work::Write(Some(Box::new(access)))),
                 }
@@ -211,6 +211,16 @@ impl HostCalls {
         let waits = |id: &HostCallId| self.pending.get(*id).is_some_and(|pending| pending.waits);
         for id in self.of(activation).filter(waits).collect::<Vec<_>>() {
             self.refence(id, cells, leases, io);
+        }
+    }
+
+    /// The activation is stopped later than it was going to be, and so are the services that it has called.
+    pub fn extend(&self, activation: ActivationId, cells: &mut Cells, io: &mut Io) {
+        let Some((_, job)) = cells.running(activation) else { return };
+        for pending in self.of(activation).filter_map(|id| self.pending.get(id)) {
+            if let Work::Service { request, call: None, .. } = pending.work {
+                io.signal(Signal::Extend(request, service::deadline(job, io.now)));
+            }
         }
     }
 
@@ -305,7 +315,7 @@ impl Pending {
             Work::Read | Work::Abandoned => unreachable!("it needs no fence"),
             Work::Write(access) => {
                 match access.take() {
-                    Some(access) => key_value::write(id, *access, fence, job.stops_at, io),
+                    Some(access) => key_value::write(id, *access, fence, job.stops_by(io.now), io),
                     None => key_value::refence(id, fence, io),
                 }
                 return fence;
@@ -318,8 +328,9 @@ impl Pending {
                 Some(mut call) => {
                     // Most callees need no more, and then their caller's failure need not wait for more.
                     self.fence = fence.min(io.now + FIRST_PATIENCE);
+                    let asked = call.timeout;
                     service::limit(&mut call, job, io.now);
-                    let client = Client::new(*request, &call, io.now, self.fence);
+                    let client = Client::new(*request, &call, io.now, self.fence).within(asked);
                     io.signal(Signal::Nest(client, *call));
                 }
                 None => io.signal(Signal::Inherit(*request, fence)),

@@ -2,6 +2,7 @@
 //!
 //! Its caller and its depth travel in `Torpor-*` headers, which neither clients nor guests can set.
 //! Its deadline falls just before its caller's, so that the caller can still answer a timeout.
+//! It moves with the caller's, as when that responds and goes on under its service's `timeout`.
 
 use std::time::Duration;
 
@@ -52,9 +53,13 @@ pub(super) fn prepare(
 
 /// Holds a call that is made just now to its caller's time.
 pub(super) fn limit(call: &mut Call, caller: &Job, now: Instant) {
-    let left = caller.stops_at - now;
-    let left = left - CALLER_MARGIN.min(left / 4);
+    let left = deadline(caller, now) - now;
     call.timeout = Some(call.timeout.map_or(left, |asked| asked.min(left)));
+}
+
+/// The latest for a callee, as its caller's time stands now.
+pub(super) fn deadline(caller: &Job, now: Instant) -> Instant {
+    caller.stops_at - CALLER_MARGIN.min((caller.stops_at - now) / 4)
 }
 
 /// A guest that knows nothing of tracing still keeps its caller's trace whole.

@@ -1,0 +1,60 @@
+//! Which calls a node must see to their end before it goes, whether it is stopped, drained or removed.
+//!
+//! Those are all that it has any part in: as their entry or their holder, under a route lease or a
+//! sublease, before or after their response, and the firings that it has claimed.
+//!
+//! A drained node goes on as an entry, so its drain waits only for the calls that came before it gave up
+//! its last shard. A node that is being removed waits for those too. Then it refuses its clients' new
+//! calls, and waits for the rest.
+
+use torpor_model::Instant;
+use torpor_model::api::Membership;
+
+use super::Node;
+
+/// Exists while the root wants the node to hold no group, and it holds none.
+#[derive(Clone, Copy)]
+pub(crate) struct Leaving {
+    order: Membership,
+    since: Instant,
+    pub is_closed: bool,
+    is_done: bool,
+}
+
+impl Leaving {
+    /// The order for which no call is left to wait for.
+    pub fn carried_out(self) -> Option<Membership> {
+        self.is_done.then_some(self.order)
+    }
+}
+
+impl Node {
+    pub(super) fn has_calls_from_before(&self, time: Instant) -> bool {
+        let mut leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
+        self.entry.has_call_from_before(time)
+            || self.resolver.has_call_from_before(time)
+            || self.keyed.has_call_from_before(time)
+            || self.cells.has_call_from_before(time)
+            || self.io.former_firings.len() > 0
+            || leaders.any(|leader| leader.has_firings())
+    }
+
+    /// It goes by the newest map that it knows of, which a hung disk may keep from coming into force.
+    pub(super) fn tick_leaving(&mut self) {
+        let (map, node, now) = (self.io.gossip.known(), self.io.config.node, self.io.now);
+        let order = map.seats.get(&node).map(|seat| seat.membership).filter(|order| {
+            *order >= Membership::Draining
+                && map.followed_by(node).next().is_none()
+                && self.groups.keys().all(|id| self.leases.current(*id, now).is_none())
+        });
+        self.io.stopping.leaving = order.map(|order| {
+            let earlier = self.io.stopping.leaving.filter(|it| it.order == order);
+            let (since, was_closed) = earlier.map_or((now, false), |it| (it.since, it.is_closed));
+            let is_clear = !self.has_calls_from_before(since);
+            let is_closed = order == Membership::Leaving && (was_closed || is_clear);
+            let is_done =
+                if is_closed { !self.has_calls_from_before(Instant::NEVER) } else { is_clear };
+            Leaving { order, since, is_closed, is_done }
+        });
+    }
+}
