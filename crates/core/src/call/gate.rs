@@ -4,8 +4,9 @@
 //! gate takes the lower quartile of each *round*: the least hides a queue, and the median takes jitter for
 //! one. A network that is far has a long transit. One that is full has a transit that goes on rising.
 //!
-//! The gate is open until it sees that. It then admits about as many calls as holders serve, a few
-//! fewer while a queue is left. It cuts the tenants with the most calls first.
+//! The gate is open until it sees more of that than a burst makes. It then admits
+//! about as many calls as holders serve, a few fewer while a queue is left. It cuts the tenants with
+//! the most calls first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,10 @@ const STEADY_AFTER: Duration = Duration::from_millis(700);
 const DISTANCE_MAX: Duration = Duration::from_millis(400);
 /// The gate closes in on a queue of this length, and then keeps it so, so that the way is never idle.
 const QUEUE_TARGET: Duration = Duration::from_millis(20);
+/// A queue that is this short and ends this soon is a burst, which every busy machine has now and then.
+/// It costs calls less than the gate would, which refuses all until its next tick when it closes.
+const BURST_QUEUE_MAX: Duration = Duration::from_millis(120);
+const BURST_SPAN_MAX: Duration = Duration::from_millis(250);
 /// The time in which a queue beyond the target is to drain.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// With no queue at all, the rate grows by this part in each `RATE_SPAN`.
@@ -44,6 +49,8 @@ pub(super) struct Gate {
     /// The transit without a queue.
     base: Duration,
     climb: Climb,
+    /// Since when each round has shown a queue.
+    queued_since: Option<Instant>,
     limit: Option<Limit>,
 }
 
@@ -128,9 +135,13 @@ impl Gate {
             && (queue > 2 * QUEUE_TARGET || self.limit.is_none())
         {
             (self.base, self.climb.largest, self.limit) = (transit, Default::default(), None);
+            self.queued_since = None;
             return;
         }
-        if self.limit.is_none() && queue < self.climb.distance() + QUEUE_TARGET {
+        let is_queue = queue >= self.climb.distance() + QUEUE_TARGET;
+        self.queued_since = is_queue.then(|| self.queued_since.unwrap_or(now));
+        let stands = |since: Instant| queue > BURST_QUEUE_MAX || now - since > BURST_SPAN_MAX;
+        if self.limit.is_none() && !self.queued_since.is_some_and(stands) {
             return;
         }
         let limit = self.limit.get_or_insert_with(|| Limit::new(self.delivered, now));
@@ -260,10 +271,27 @@ mod tests {
     }
 
     #[test]
-    fn a_way_that_is_far_refuses_nothing_and_heavy_jitter_costs_little() {
+    fn a_burst_that_drains_by_itself_refuses_nothing() {
+        let burst = |at: u64| 1 + 80_u64.saturating_sub(at.abs_diff(3000) / 2);
+        assert_eq!(admitted(&[3], burst, 0).0, [100]);
+    }
+
+    #[test]
+    fn a_way_that_becomes_longer_during_a_burst_refuses_nothing() {
+        let burst = |at: u64| 1 + 80_u64.saturating_sub(at.abs_diff(3500) / 2);
+        let further = |at: u64| 75 * (u64::from(at > 3000) + u64::from(at > 3200));
+        assert_eq!(admitted(&[3], further, 0).0, [100]);
+        let both = admitted(&[3], |at| further(at) + burst(at), 0).0;
+        torpor_check::expect_failure("a step in delay that meets a burst closes the gate", || {
+            assert_eq!(both, [100]);
+        });
+    }
+
+    #[test]
+    fn a_way_that_is_far_or_jittery_refuses_nothing() {
         let further = |at| if at > 2000 { 300 } else { 1 };
         let jittery = |at| further(at) + if at > 2000 { Hash(at).mix(0) % 100 } else { 0 };
         assert_eq!(admitted(&[3], further, 0).0, [100]);
-        assert!(admitted(&[3], jittery, 4000).0[0] >= 98);
+        assert_eq!(admitted(&[3], jittery, 0).0, [100]);
     }
 }

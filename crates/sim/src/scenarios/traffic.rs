@@ -70,10 +70,9 @@ pub fn play(world: &mut World) -> Script {
     beside.calls.retain(|call| call.service.tenant != modest[0].tenant);
     world.run_for(secs(3));
 
-    // A gate that the flood has closed far may take a little over a second to open.
-    for (phase, one_in) in [(&before, 1000), (&after, 500), (&beside, 1000), (&far, 1000)] {
+    for phase in [&before, &after, &beside, &far] {
         let failed = phase.calls.iter().filter(|call| !succeeded(call)).count() as u64;
-        let allowed = phase.calls.len() as u64 / one_in;
+        let allowed = phase.calls.len() as u64 / 1000;
         measure(world, &format!("{}: calls failed", phase.name), failed, allowed)?;
     }
     for phase in [&before, &flood, &far] {
