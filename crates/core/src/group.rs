@@ -186,7 +186,7 @@ impl Group {
         let mut routes_changed = installed;
         for (position, applied) in applied {
             if let Some((service, record)) = &applied.route {
-                resolver.route_changed(service, record, leases, io);
+                resolver.route_changed(service, record, applied.earlier_timeout, leases, io);
                 leases.sublessor.route_changed(self.id, position.index, service, record, io);
                 routes_changed = true;
             }

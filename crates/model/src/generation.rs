@@ -40,6 +40,14 @@ pub struct GenerationRecord {
     pub release: Option<Release>,
 }
 
+impl GenerationRecord {
+    /// Of its revisions. None once the service is deleted.
+    pub fn longest_timeout(&self) -> Option<std::time::Duration> {
+        let release = self.release.as_ref()?;
+        [0, Release::STABLE_LOT].map(|lot| release.revision(lot).limits.timeout.0).into_iter().max()
+    }
+}
+
 /// The kind of change that made a generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

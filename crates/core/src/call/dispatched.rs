@@ -14,6 +14,7 @@ use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem,
 
 use super::host_calls::is_nested;
 use super::lease::FIRST_PATIENCE;
+use super::timeouts::LastTimeouts;
 use super::{Deadline, home, never_started, rejection};
 use crate::config::{LEASE, TICK};
 use crate::event::{Effect, FencedReply, RequestId};
@@ -32,6 +33,8 @@ const ASK_FIRST_AFTER: Duration = Duration::from_millis(18);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(6);
 /// Doubles after each further question, up to a tick.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(18);
+/// With no answer at all, a silent holder is given up this long after the service's last known `timeout`.
+const UNHEARD_GRACE: Duration = Duration::from_millis(500);
 /// A question and its answer are two envelopes, as are a call and its result.
 const CALLS_PER_QUESTION: u32 = 25;
 const QUESTIONS_AT_ONCE: u32 = 32;
@@ -158,7 +161,16 @@ impl Dispatched {
         }
     }
 
-    /// `pinned` is the holder's word. Any other is of the generation that was current just then.
+    /// Whether nobody answers, and the call is over unless its service's `timeout` has been raised. As
+    /// it may have been, such a call is lost, and not out of time.
+    pub fn is_unheard(&self, last_timeouts: &LastTimeouts, io: &Io) -> bool {
+        let is_over = |timeout| io.now - self.client.deadline.arrived >= timeout + UNHEARD_GRACE;
+        self.timeout.is_none()
+            && !io.peers.is_responsive(self.holder, io.now)
+            && last_timeouts.get(Hash::of_service(&self.service)).is_some_and(is_over)
+    }
+
+    /// `pinned` is the holder's word. Any other is the longest of the generations that it may have chosen.
     pub fn learn_timeout(&mut self, timeout: Duration, pinned: bool) {
         if pinned || self.pause.is_some() {
             (self.timeout, self.pause) = (Some(timeout), self.pause.filter(|_| !pinned));

@@ -12,6 +12,7 @@ use super::dispatched::{Client, Dispatched, Questions};
 use super::gate::Gate;
 use super::heat::Heat;
 use super::spill::{Given, SlowHolders, choose_holder};
+use super::timeouts::LastTimeouts;
 use super::{Cells, Conclusion, Deadline, ROUTE_WAIT, is_nested};
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
@@ -49,6 +50,7 @@ pub(crate) struct Entry {
     gate: Gate,
     slow_holders: SlowHolders,
     questions: Questions,
+    last_timeouts: LastTimeouts,
 }
 
 struct Unplaced {
@@ -280,6 +282,12 @@ impl Entry {
         }
     }
 
+    pub fn remember_timeout(&mut self, id: RequestId, timeout: Duration) {
+        if let Some(dispatched) = self.dispatched.get(id) {
+            self.last_timeouts.set(Hash::of_service(&dispatched.service), timeout);
+        }
+    }
+
     pub fn renew_patience(&mut self, id: RequestId, inherited: Instant, io: &mut Io) {
         if let Some(dispatched) = self.dispatched.get_mut(id) {
             dispatched.renew_patience(inherited, io);
@@ -314,7 +322,12 @@ impl Entry {
         while let Some((_, mut dispatched)) = self.dispatched.pop_due(io.now) {
             if io.now < dispatched.given_up_at() {
                 dispatched.ask_timeout(&mut self.questions, io);
+                let (id, is_unheard) =
+                    (dispatched.client.id, dispatched.is_unheard(&self.last_timeouts, io));
                 self.wait(dispatched, io);
+                if is_unheard {
+                    self.lose(id, io);
+                }
                 continue;
             }
             self.count_out(&dispatched);

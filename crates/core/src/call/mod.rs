@@ -23,6 +23,7 @@ mod queue;
 mod resolver;
 mod route_cache;
 mod spill;
+mod timeouts;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,11 +123,13 @@ pub(crate) struct Held {
     arrival: Arrival,
 }
 
-/// When a dispatch was sent, on its entry's clock, and when it came. Its result tells the entry both.
+/// When a dispatch was sent, on its entry's clock, and when it came. Its result tells the entry.
 #[derive(Clone, Copy)]
 struct Arrival {
     sent: Instant,
     received: Instant,
+    /// The service's, once the call is pinned.
+    timeout: Option<Duration>,
 }
 
 /// A call that is pinned to a generation, under the route lease that vouched for it.
@@ -205,8 +208,9 @@ impl CallId {
     fn conclude(self, conclusion: Conclusion, arrival: Arrival, io: &mut Io) {
         let Conclusion { reply, valid_until, goes_on } = conclusion;
         let valid_until = io.peers.translate(self.entry, valid_until, io.now);
-        let (id, sent, held) = (self.request, arrival.sent, io.now - arrival.received);
-        self.tell(Message::Result { id, reply, valid_until, goes_on, sent, held }, io);
+        let Arrival { sent, received, timeout } = arrival;
+        let (id, held) = (self.request, io.now - received);
+        self.tell(Message::Result { id, reply, valid_until, goes_on, sent, held, timeout }, io);
     }
 
     /// Tells the entry that no result will come, in case it has not given up itself.
@@ -241,7 +245,7 @@ impl Held {
     pub fn new(id: CallId, call: Call, terms: Terms, now: Instant) -> Held {
         let Terms { sent, waited, arrived, accept_by, patience, .. } = terms;
         let (deadline, lease) = (Deadline::new(&call, now - waited), CallLease::first(patience));
-        let arrival = Arrival { sent, received: now };
+        let arrival = Arrival { sent, received: now, timeout: None };
         Held { id, call, deadline, earliest_arrival: arrived, accept_by, lease, arrival }
     }
 

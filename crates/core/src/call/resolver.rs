@@ -10,6 +10,7 @@ use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, Se
 
 use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
+use super::timeouts::Changes;
 use super::{BEHIND_CALLS, CallId, Held, Job, ROUTE_WAIT};
 use crate::config::{LEASE, shrink};
 use crate::disk::ReadId;
@@ -21,11 +22,13 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
 use crate::state::{self, Found};
+use crate::wire::Message;
 
 #[derive(Default)]
 pub(crate) struct Resolver {
     cache: RouteCache,
     lookups: Lookups,
+    changes: Changes,
     waiting: Shared<CallId, Held>,
     /// Calls of this tick whose entries do not know how soon they end.
     pub short_timeouts: Vec<CallId>,
@@ -54,12 +57,12 @@ impl Resolver {
         let service = &held.call.service;
         let Some(lease) = leases.current(io.shard_of(service), io.now) else {
             return match leases.outposts.route(service, io.now) {
-                Some((lease, record)) => pin(held, Some(record.clone()), lease, io),
+                Some((lease, record)) => pin(held, Some(record.clone()), lease, &self.changes, io),
                 None => held.send_back(io),
             };
         };
         if let Some(route) = self.cache.get(service) {
-            return pin(held, route, lease, io);
+            return pin(held, route, lease, &self.changes, io);
         }
         let has_room = self.waiting.has_room(held.tenant(), io.config.bounds.calls);
         let Some(lookup) = has_room.then(|| self.lookups.join(service, io)).flatten() else {
@@ -98,7 +101,7 @@ impl Resolver {
         Some((self.at_hand(service, io)?, lease_ends))
     }
 
-    /// The longest that a call of the current generation may take.
+    /// The longest that a recent call may take, whichever replica has it.
     pub fn timeout_of(
         &mut self,
         service: &ServiceId,
@@ -110,8 +113,11 @@ impl Resolver {
             return None;
         }
         let (record, _) = self.current(service, leases, io)?;
-        let release = record.release.as_ref()?;
-        [0, Release::STABLE_LOT].map(|lot| release.revision(lot).limits.timeout.0).into_iter().max()
+        self.changes.longest(service, io.shard_of(service), record.longest_timeout()?)
+    }
+
+    pub fn forget_old_changes(&mut self, now: Instant) {
+        self.changes.tick(now);
     }
 
     pub fn read(
@@ -132,9 +138,13 @@ impl Resolver {
         &mut self,
         service: &ServiceId,
         record: &Arc<GenerationRecord>,
+        earlier_timeout: Option<Duration>,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
+        if let Some(earlier) = earlier_timeout.filter(|it| Some(*it) != record.longest_timeout()) {
+            self.changes.replace(service, earlier, io.now);
+        }
         // A read that is under way may have missed the change, so its result will be ignored.
         let overtaken = self.lookups.get(service).is_some();
         if overtaken {
@@ -148,6 +158,7 @@ impl Resolver {
     /// A snapshot may have changed any route of `group`.
     pub fn state_replaced(&mut self, group: GroupId, io: &mut Io) {
         self.cache.keep_shards(|shard| shard != group);
+        self.changes.replace_all(group, io.now);
         self.lookups.read_again(Some(group), io);
     }
 
@@ -169,7 +180,7 @@ impl Resolver {
         let calls = self.lookups.end(service, io.now);
         for held in calls.into_iter().filter_map(|id| self.waiting.remove(id)) {
             match leases.current(io.shard_of(service), io.now) {
-                Some(lease) => pin(held, route.clone(), lease, io),
+                Some(lease) => pin(held, route.clone(), lease, &self.changes, io),
                 None => held.send_back(io),
             }
         }
@@ -200,7 +211,7 @@ impl Resolver {
     }
 }
 
-fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
+fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mut Io) {
     let service = &held.call.service;
     let Some((record, release)) = route.as_ref().and_then(|it| Some((it, it.release.as_ref()?)))
     else {
@@ -229,7 +240,12 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, io: &mut Io) {
     {
         return held.reject(problem, io);
     }
-    if is_short && held.id.entry != io.config.node {
+    held.arrival.timeout = Some(timeout);
+    let (id, is_forwarded) = (held.id, held.id.entry != io.config.node);
+    if is_forwarded && changes.concern(&held.call.service, lease.group) {
+        // Its entry may have another generation's timeout from a replica.
+        id.tell(Message::Timeout { id: id.request, timeout, pinned: true }, io);
+    } else if is_forwarded && is_short {
         io.signal(Signal::ShortTimeout(held.id));
     }
     // A firing is tried again when it is refused, so it never waits long on a schedule that may be gone.

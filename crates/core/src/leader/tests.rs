@@ -22,6 +22,7 @@ struct Lone {
 
 fn applied(work_bytes: usize) -> Applied {
     Applied {
+        earlier_timeout: None,
         found: Found::Nothing,
         route: None,
         clock: GroupClock::default(),

@@ -147,9 +147,10 @@ impl Node {
                     self.host_calls.resume(activation, &mut self.cells, &self.leases, io);
                 }
             }
-            Message::Result { id, reply, valid_until, goes_on, sent, held } => {
+            Message::Result { id, reply, valid_until, goes_on, sent, held, timeout } => {
                 if from != io.config.node {
                     self.entry.observe(from, &reply, sent, held, io.now);
+                    timeout.into_iter().for_each(|it| self.entry.remember_timeout(id, it));
                 }
                 self.entry.result(from, id, Conclusion { reply, valid_until, goes_on }, io);
             }
@@ -235,6 +236,7 @@ impl Node {
 
     /// Most of these calls have ended, and cost no message.
     pub(super) fn tell_short_timeouts(&mut self) {
+        self.resolver.forget_old_changes(self.io.now);
         for id in std::mem::take(&mut self.resolver.short_timeouts) {
             if let Some(timeout) = self.keyed.timeout_of(id).or(self.cells.timeout_of(id)) {
                 id.tell(Message::Timeout { id: id.request, timeout, pinned: true }, &mut self.io);

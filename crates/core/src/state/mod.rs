@@ -32,6 +32,7 @@ mod work;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -234,6 +235,8 @@ pub struct Applied {
     pub(crate) found: Found,
     /// The service whose route this entry changed, and its new generation.
     pub(crate) route: Option<(ServiceId, Arc<GenerationRecord>)>,
+    /// The longest `timeout` of the generation before that one.
+    pub(crate) earlier_timeout: Option<Duration>,
     pub(crate) clock: GroupClock,
     pub(crate) schedules: Option<Box<Outlook>>,
     pub(crate) placement: Option<Box<Learned>>,
@@ -276,8 +279,10 @@ pub fn apply(
     let mut clock = GroupClock::load(rows)?;
     clock.now = clock.now.max(time);
     let (mut route, mut outlook) = (None, None);
-    let mut learned = None;
+    let (mut learned, mut earlier_timeout) = (None, None);
     let mut change = |command: ChangeCommand, rules| -> Result<Found, DiskError> {
+        let earlier = catalog::current(rows, &command.service)?;
+        earlier_timeout = earlier.and_then(|it| it.longest_timeout());
         let found;
         (found, route) = command.apply(rows, &mut clock, entry.position.index, rules, planted)?;
         Ok(found)
@@ -336,6 +341,7 @@ pub fn apply(
         is_booked,
         limited,
         route,
+        earlier_timeout,
         clock,
         schedules: outlook.map(Box::new),
         placement: learned,

@@ -116,6 +116,8 @@ pub enum Message {
         /// The dispatch's own `sent`, and how long the call was at its holder.
         sent: Instant,
         held: Duration,
+        /// The `timeout` of the revision that it was given to.
+        timeout: Option<Duration>,
     },
     /// The entry has taken a success whose activation goes on.
     Succeeded {

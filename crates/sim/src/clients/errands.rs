@@ -1,7 +1,8 @@
 //! Guests as clients: of other services, and of servers outside the cluster.
 //!
-//! The path tells a guest its errand: `/sleep/MS/call/SERVICE/PATH`, or `/sleep/MS/fetch/HOST`. A
-//! call from a guest enters the history like any other, so every checker judges it.
+//! The path tells a guest its errand: `/sleep/MS/call/SERVICE/PATH`, or `/sleep/MS/fetch/HOST`. With
+//! `/after` before `/call`, it responds while that call is under way. A call from a guest enters the
+//! history like any other, so every checker judges it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +43,8 @@ struct Caller {
     service: Name,
     depth: u32,
     time_left: Duration,
+    /// It or one of its own callers responds early, which gives it its whole `timeout`.
+    outlives_deadline: bool,
 }
 
 impl World {
@@ -82,7 +85,9 @@ impl World {
     /// A guest starts.
     pub fn run_errand(&mut self, node: NodeId, activation: &Activation, actor: Actor) {
         self.check_callee(node, activation);
-        let parts: Vec<_> = activation.request.target.splitn(6, '/').collect();
+        let Activation { request, .. } = activation;
+        let target = request.target.replacen("/after/", "/", guests::goes_on(request).into());
+        let parts: Vec<_> = target.splitn(6, '/').collect();
         match parts[..] {
             ["", "sleep", _, "call", callee, rest] => {
                 self.call_service(node, (activation, actor), callee, rest)
@@ -114,7 +119,14 @@ impl World {
     ) {
         let (activation, actor) = guest;
         let Activation { service, request, lease, .. } = activation;
-        let (depth, time_left) = (request.depth(), lease.deadline - self.clock(node));
+        let (depth, above) =
+            (request.depth(), self.clients.errands.callers.get(&guests::call_of(request)));
+        let outlives_deadline =
+            guests::goes_on(request) || above.is_some_and(|it| it.outlives_deadline);
+        let time_left = match outlives_deadline {
+            true => activation.limits.timeout.0,
+            false => lease.deadline - self.clock(node),
+        };
         let name: Name = callee.parse().expect("it is a service's name");
         let id = ServiceId { tenant: service.tenant.clone(), service: name.clone() };
         let draft = CallDraft {
@@ -125,7 +137,8 @@ impl World {
         };
         let (number, mut call) = self.open_call(node, draft, Box::new(|_, _| {}));
         self.observe_forwarding(number);
-        let caller = Caller { service: service.service.clone(), depth, time_left };
+        let caller =
+            Caller { service: service.service.clone(), depth, time_left, outlives_deadline };
         self.clients.errands.callers.insert(number.0, caller);
         self.observer.effects.callers.insert(number.0, actor.clone());
         let headers = &mut call.request.headers;

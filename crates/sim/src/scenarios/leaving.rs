@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::map::NodeId;
+use torpor_model::{Code, Instant, ServiceId};
 
 use super::far_faults::{WRITER, spread};
-use super::{forbid, succeeded};
-use crate::clients::CallDraft;
+use super::{forbid, measure_ms, prepare, succeeded};
+use crate::churn;
+use crate::clients::{CallDraft, Stream};
 use crate::dice::{ms, secs};
 use crate::restart::Restart;
-use crate::world::{Script, World};
+use crate::world::{Script, World, failure};
 
 /// All nodes are stopped one shortly after another. The last has long calls of each kind.
 pub fn stop_all(world: &mut World) -> Script {
@@ -50,4 +53,57 @@ pub fn stop_all(world: &mut World) -> Script {
     forbid(world, "a call failed", |call| call.start >= since && !succeeded(call))?;
     world.run_for(downtime + secs(5));
     world.wait_until_ready()
+}
+
+/// A node is drained and then removed, with calls of each kind, while its clients do not notice.
+pub fn drain_and_remove(world: &mut World) -> Script {
+    world.setup.workload.services = 3;
+    let services = prepare(world)?;
+    let (hot, cold, steady) = (&services[0], &services[1], &services[2]);
+    let node = world.dice.pick(world.map.clone().replicas(world.shard_of(cold)));
+    let other = world.nodes().find(|it| *it != node).expect("there are several");
+    let stream = world.stream(std::slice::from_ref(steady), "/sleep/1500", 4);
+    world.start_stream(Stream { entries: vec![node], ..stream }, secs(40));
+
+    let until = call_long(world, node, cold, "/sleep/9000/data");
+    world.ask(Some(other), &churn::drain(node))?.map_err(|it| failure("Scenario", it))?;
+    while !is_drained(world, other, node)? {
+        measure_ms(world, "that the drain outlasted its calls", world.now - until, secs(10))?;
+        world.run_for(ms(250));
+    }
+    measure_ms(world, "that calls outlasted the drain", until - world.now, Duration::ZERO)?;
+
+    spread(world, hot, &[node], secs(1))?;
+    let forwarded = world.dice.pick(&["/sleep/3000/data", "/sleep/9000/data"]);
+    let until = call_long(world, node, hot, "/sleep/6000/after/data")
+        .max(call_long(world, node, cold, forwarded));
+    world.run_for(ms(100));
+    let ordered = world.now;
+    world.ask(Some(other), &churn::remove(node))?.map_err(|it| failure("Scenario", it))?;
+    world.wait_for("the removal", secs(15), |world| world.map.is_removed(node).then_some(()))?;
+    measure_ms(world, "that calls outlasted the removal", until - world.now, Duration::ZERO)?;
+    world.run_for(secs(3));
+    forbid(world, "a call failed", |call| {
+        let is_refused = call.answer().is_some_and(|it| it.code == Some(Code::RouteUnavailable));
+        !(succeeded(call) || is_refused && call.start > ordered)
+    })
+}
+
+/// Calls with a key and without. Returns until when their guests sleep, at the least.
+fn call_long(world: &mut World, entry: NodeId, service: &ServiceId, target: &str) -> Instant {
+    for key in [None, Some(world.new_key())] {
+        let draft = CallDraft { key, target: target.into(), ..CallDraft::plain(service) };
+        world.call(entry, draft, Box::new(|_, _| {}));
+    }
+    let sleep = target.split('/').nth(2).and_then(|it| it.parse().ok()).expect("it sleeps");
+    world.now + ms(sleep) * 98 / 100
+}
+
+fn is_drained(world: &mut World, entry: NodeId, node: NodeId) -> Script<bool> {
+    let Ok(ControlReply::Cluster(status)) = world.ask(Some(entry), &ControlRequest::Cluster)?
+    else {
+        return Ok(false);
+    };
+    let name = churn::member(node.0.into()).name;
+    Ok(status.members.iter().any(|member| member.name == name && member.is_drained()))
 }

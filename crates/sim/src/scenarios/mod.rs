@@ -4,9 +4,11 @@ mod activity;
 mod alone;
 mod backup;
 mod catalog;
+mod claims;
 mod clocks;
 pub mod code;
 mod damage;
+mod deadlines;
 mod far_faults;
 mod fleet;
 mod forgotten;
@@ -95,6 +97,10 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::GivenUp => hot::without(calm(&[10])),
         Scenario::FarLeader => hot::without(calm(&[25, 30])),
         Scenario::FarFromOutposts => calm(&[10, 12]),
+        Scenario::DrainAndRemove => placement::setup(calm(&[4, 5, 20])),
+        Scenario::SlowClaims | Scenario::UnheardLedger => calm(&[10]),
+        Scenario::LateCallees => calm(&[1, 10, 10]),
+        Scenario::ChangedTimeout => hot::without(calm(&[10])),
         Scenario::StopAll => calm(&[3, 10, 25]),
         Scenario::DrainFirings => placement::setup(calm(&[4, 5])),
         Scenario::LatePeers => hot::without(calm(&[20, 30])),
@@ -141,6 +147,11 @@ pub fn play(world: &mut World) -> Script {
         Scenario::GivenUp => given_up::play(world)?,
         Scenario::FarLeader => far_faults::ledger_leader(world)?,
         Scenario::FarFromOutposts => far_faults::outposts(world)?,
+        Scenario::DrainAndRemove => leaving::drain_and_remove(world)?,
+        Scenario::SlowClaims => claims::slow(world)?,
+        Scenario::UnheardLedger => claims::unheard(world)?,
+        Scenario::LateCallees => deadlines::callees(world)?,
+        Scenario::ChangedTimeout => deadlines::changed_timeout(world)?,
         Scenario::StopAll => leaving::stop_all(world)?,
         Scenario::DrainFirings => given_up::drain(world)?,
         Scenario::Resize => placement::resize(world)?,

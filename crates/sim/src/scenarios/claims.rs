@@ -1,0 +1,118 @@
+//! Calls with keys whose ledger is slow, or cannot be heard.
+
+use std::collections::BTreeSet;
+
+use torpor_core::config::LEASE;
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::map::{GroupId, NodeId};
+use torpor_model::call::Reply;
+use torpor_model::{Code, Outcome, OutcomeKind, ServiceId};
+
+use super::far_faults::key_in;
+use super::load::offer;
+use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use crate::clients::{CallDraft, Stream};
+use crate::dice::{ms, secs};
+use crate::machine::Lag;
+use crate::network::Barrier;
+use crate::world::{Script, World};
+
+/// A service, one of its replicas that has its route at hand, and a ledger that lies on other nodes.
+fn far_ledger(world: &mut World) -> Script<(ServiceId, NodeId, GroupId)> {
+    world.setup.workload.services = 1;
+    let service = prepare(world)?.remove(0);
+    let holders = world.map.replicas(world.shard_of(&service)).to_vec();
+    let apart =
+        world.map.shards.iter().find(|it| !it.replicas.iter().any(|it| holders.contains(it)));
+    let ledger = apart.expect("the cluster is large").group;
+    world.call_until_success(holders[0], &service)?;
+    Ok((service, holders[0], ledger))
+}
+
+fn writer(world: &mut World, service: &ServiceId, ledger: GroupId) -> CallDraft {
+    let (key, target) = (Some(key_in(world, service, ledger)), "/sleep/1000/data".into());
+    CallDraft { key, target, ..CallDraft::plain(service) }
+}
+
+/// Claims take about a lease or longer, first to commit and then to be answered. No key is lost.
+pub fn slow(world: &mut World) -> Script {
+    let (service, holder, ledger) = far_ledger(world)?;
+    let replicas = world.map.replicas(ledger).to_vec();
+    let lag = Lag { by: ms(2800), until: world.now + secs(8) };
+    replicas.iter().for_each(|node| world.machines[*node].disk_lag = lag);
+    let draft = writer(world, &service, ledger);
+    let (first, again) = (world.now, draft.clone());
+    world.wait_on(secs(30), |world, then| _ = world.call(holder, draft, then))?;
+    // Its outcome may take too long to record as well, and is then left for the next request.
+    measure_ms(world, "until the slow claim's call is answered", world.now - first, secs(12))?;
+    world.run_for(secs(8));
+    world.wait_on(secs(30), |world, then| _ = world.call(holder, again, then))?;
+
+    let draft = writer(world, &service, ledger);
+    world.wait_on(secs(30), |world, then| _ = world.call(holder, draft, then))?;
+    let (from, to) = (replicas.into_iter().collect(), [holder].into());
+    world.raise(Barrier { from, to, both_ways: false, lane: None, holds: true }, ms(1990));
+    let draft = writer(world, &service, ledger);
+    world.wait_on(secs(30), |world, then| _ = world.call(holder, draft, then))?;
+    forbid(world, "a call failed", |call| call.start > first && !succeeded(call))?;
+
+    // Most of these run out of time behind one another's claims.
+    let lag = Lag { by: ms(150), until: world.now + secs(3) };
+    world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+    let stream = world.stream(&[service], "/echo", 4000);
+    offer(
+        world,
+        Stream { entries: vec![holder], keyed: true, timeout: ms(200), ..stream },
+        secs(1),
+    );
+    world.run_for(LEASE * 2);
+    let mut lost = 0;
+    for (service, key) in world.clients.keys.clone().into_keys().step_by(8) {
+        let reply = world.ask(Some(holder), &ControlRequest::Outcome { service, key })?;
+        let Ok(ControlReply::Outcome(Reply { outcome: Outcome::Problem(problem), .. })) = reply
+        else {
+            continue;
+        };
+        lost += u64::from(problem.code == Code::LeaseLost);
+    }
+    measure(world, "keys that never ran and were lost", lost, 0)
+}
+
+/// A holder is cut off from a ledger. It says so in time for the client to try another node.
+pub fn unheard(world: &mut World) -> Script {
+    let (service, holder, ledger) = far_ledger(world)?;
+    let other = world.map.replicas(world.shard_of(&service))[1];
+    let running = CallDraft { target: "/sleep/20000".into(), ..writer(world, &service, ledger) };
+    let since = world.now;
+    world.call(other, running.clone(), Box::new(|_, _| {}));
+    world.run_for(ms(100));
+    world.call(holder, running, Box::new(|_, _| {}));
+    world.run_for(ms(500));
+
+    let to: BTreeSet<_> = world.map.replicas(ledger).iter().copied().collect();
+    let from = [holder].into();
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(25));
+    for pause in [LEASE * 2, ms(0)] {
+        let draft = writer(world, &service, ledger);
+        let again = draft.clone();
+        let elsewhere =
+            move |world: &mut World, _| _ = world.call(other, again, Box::new(|_, _| {}));
+        world.call(holder, draft, Box::new(elsewhere));
+        world.run_for(pause);
+    }
+    world.run_for(secs(25));
+    world.wait_for_answers()?;
+    let (fine, cut_off): (Vec<_>, Vec<_>) =
+        calls(world).filter(|it| it.start >= since).cloned().partition(succeeded);
+    let is_undecided =
+        |it: &&_| super::Call::answer(it).is_some_and(|it| it.outcome == OutcomeKind::Undecided);
+    measure(world, "calls at the other node that failed", 3 - fine.len() as u64, 0)?;
+    measure(
+        world,
+        "calls that were not undecided",
+        3 - cut_off.iter().filter(is_undecided).count() as u64,
+        0,
+    )?;
+    let longest = cut_off.iter().map(|call| call.end - call.start).max().unwrap_or_default();
+    measure_ms(world, "until the holder gives up", longest, secs(3) + ms(500))
+}

@@ -1,0 +1,90 @@
+//! Deadlines that move, and timeouts that change, while a call is under way.
+
+use std::time::Duration;
+
+use torpor_core::map::NodeId;
+use torpor_model::{Code, ServiceId};
+
+use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
+use crate::audit::RECOVERY;
+use crate::clients::CallDraft;
+use crate::dice::{ms, secs};
+use crate::faults::Fault;
+use crate::world::{Script, World};
+
+/// Guests call a service, respond, and wait for it far beyond their client's deadline.
+pub fn callees(world: &mut World) -> Script {
+    world.clients.errands.granted_percent = 100;
+    world.setup.workload.keyed_percent = 50;
+    world.wait_until_ready()?;
+    let services = world.name_services_of("app", 3);
+    services.iter().try_for_each(|service| world.deploy(service, None))?;
+    let [front, middle, back] = [0, 1, 2].map(|it| &services[it].service);
+    let (since, mut sent) = (world.now, 0);
+    for entry in world.nodes() {
+        for (path, depth) in [
+            (format!("{middle}/sleep/2500/data"), 1),
+            (format!("{middle}/sleep/3500/call/{back}/sleep/2500/data"), 2),
+            (format!("{front}/sleep/3500/after/call/{back}/sleep/2500/data"), 2),
+        ] {
+            let (key, timeout) = (world.dice.percent(50).then(|| world.new_key()), Some(secs(1)));
+            let target = format!("/sleep/5000/after/call/{path}");
+            let draft = CallDraft { key, timeout, target, ..CallDraft::plain(&services[0]) };
+            world.call(entry, draft, Box::new(|_, _| {}));
+            sent += 1 + depth;
+        }
+        world.run_for(ms(500));
+    }
+    world.run_for(secs(6));
+    forbid(world, "a call failed", |call| !succeeded(call))?;
+    let ended = calls(world).filter(|call| call.start >= since).count() as u64;
+    measure(world, "calls that were never made", sent - ended, 0)
+}
+
+/// A holder freezes with calls that its entry has not asked about, and their timeout is lowered. Then
+/// the entry hears no replica at all.
+pub fn changed_timeout(world: &mut World) -> Script {
+    const SHORT: Duration = ms(200);
+    world.setup.workload.services = 1;
+    let service = prepare(world)?.remove(0);
+    let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
+    let entry = world.nodes().find(|node| !replicas.contains(node)).expect("there are ten");
+    world.call_until_success(entry, &service)?;
+    let usual = std::mem::replace(&mut world.setup.workload.timeout, SHORT);
+    let lowered = world.draft_deploy(&service, 100);
+    world.setup.workload.timeout = usual;
+
+    let holder = send_sleepers(world, entry, &service, 60)?;
+    world.strike(Fault::Freeze, holder, ms(900));
+    world.deploy_draft(&service, Some(entry), lowered)?;
+    world.wait_for_answers()?;
+    forbid(world, "a call of the earlier generation failed", |call| !succeeded(call))?;
+
+    world.run_for(secs(5));
+    world.call_until_success(entry, &service)?;
+    replicas.iter().for_each(|replica| world.strike(Fault::Freeze, *replica, secs(3)));
+    let start = world.now;
+    let draft = CallDraft::plain(&service);
+    let answer = world.wait_on(RECOVERY, |world, then| _ = world.call(entry, draft, then))?;
+    measure_ms(world, "to answer with no replica heard", world.now - start, SHORT + ms(700))?;
+    let is_lost = answer.is_some_and(|answer| answer.code == Some(Code::LeaseLost));
+    measure(world, "answers that claim to know the timeout", u64::from(!is_lost), 0)?;
+    world.wait_until_ready()?;
+    world.deploy(&service, None)
+}
+
+/// Returns their holder, once they run there.
+fn send_sleepers(
+    world: &mut World,
+    entry: NodeId,
+    service: &ServiceId,
+    count: usize,
+) -> Script<NodeId> {
+    let dispatched = world.observer.dispatches.len();
+    let draft = CallDraft { target: "/sleep/2000".into(), ..CallDraft::plain(service) };
+    (0..count).for_each(|_| _ = world.call(entry, draft.clone(), Box::new(|_, _| {})));
+    world.run_for(ms(100));
+    world.wait_for("a dispatch", RECOVERY, |world| {
+        Some(world.observer.dispatches.get(dispatched)?.holder)
+    })
+}

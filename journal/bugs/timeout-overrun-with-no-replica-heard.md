@@ -1,0 +1,17 @@
+# An entry that heard no replica overran a short `timeout` by 2 s
+
+**Found by** an independent tester who tried the known issues.
+
+**How it showed.** With a timeout of 100 ms and all replicas paused, a call was answered after 2 s. The promise allows 700 ms more than the timeout.
+
+**Cause.** The entry learned the timeout anew for each call, and had nobody to ask.
+
+**Fix.** Each result carries the service's timeout, and the entry keeps the short ones in a table of fixed size. When the holder is silent and no replica answers, it gives
+the call up 500 ms after that timeout. It says `lease_lost`, because a deploy may have raised the timeout since. The first idea was to hold each call to the remembered value, which
+would have brought back [another generation's timeout](new-timeout-ends-older-call.md).
+
+An entry that has never had a result of the service, and hears no replica, still takes 2 s. It cannot know the timeout without a copy of the catalog.
+
+**Cost.** A few bytes in each result, and a lookup for each forwarded call.
+
+**Test.** The second part of the scenario `changed-timeout`.
