@@ -12,6 +12,7 @@ mod sync_times;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use torpor_model::Instant;
 use torpor_model::host_call::FromGuest;
@@ -66,7 +67,11 @@ pub struct Node {
 
 impl Node {
     pub fn new(mut config: Config, mut recovered: Recovered, now: Instant) -> Node {
-        let map = recovered.map.unwrap_or(config.map);
+        let mut map = recovered.map.unwrap_or_else(|| config.map.clone());
+        // Version 0.4 could store a recovery's map that lacks this very node.
+        if !map.ever_members().any(|member| member.id == config.node) {
+            Arc::make_mut(&mut map).add_roster(&config.map);
+        }
         config.map = map.clone();
         let mut io = Io::new(config, now);
         io.effects.push(Effect::Map(map.clone()));
@@ -203,7 +208,7 @@ impl Node {
             self.stirred = true;
             self.groups
                 .values_mut()
-                .for_each(|group| group.poll(self.repair.wanted_count, &self.reshape.copied, io));
+                .for_each(|group| group.poll(self.repair.awaited(), &self.reshape.copied, io));
             let closed_some = self.follow_map();
             self.cells.stands_aside =
                 self.io.stopping.has_begun() || self.repair.stands_aside(&self.io);
