@@ -40,6 +40,15 @@ fn the_firings_of_shards_that_a_wipe_spares_are_judged_across_the_recovery() {
     assert!(summary.held(), "{summary}");
 }
 
+#[test]
+fn no_single_wrong_clock_spoils_a_restore_or_a_recovery() {
+    // A seed picks which clock is wrong, and by how much.
+    for scenario in [Scenario::Restores, Scenario::StaleSurvivor] {
+        let summary = sweep_of(Plan { scenario, ..Plan::default() }, 40, 0);
+        assert!(summary.held(), "{scenario}: {summary}");
+    }
+}
+
 #[derive(Clone, Default)]
 struct Shared(Rc<RefCell<Vec<u8>>>);
 

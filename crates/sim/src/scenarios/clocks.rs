@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use torpor_core::backup::Walk;
 use torpor_core::control::ControlRequest;
+use torpor_core::event::Event;
 use torpor_core::map::NodeId;
+use torpor_model::activation::HostId;
 use torpor_model::api::Change;
-use torpor_model::schedule::{Firing, ScheduleEvent};
-use torpor_model::{Code, OutcomeKind, Revision, Schedule, ServiceId, Span};
+use torpor_model::schedule::ScheduleEvent;
+use torpor_model::{OutcomeKind, Revision, Schedule, ServiceId, Span};
 
 use super::prepare;
 use crate::clock::true_unix_ms;
@@ -112,30 +114,28 @@ pub fn troubled_ticks(world: &mut World) -> Script {
     made(world, leader, &change)?;
     let (tick_ms, _) = before_tick(world, &service, ms(0))?;
     world.run_for(ms(500));
-    for node in world.nodes() {
-        world.hosts(node).for_each(|host| world.kill_host(node, host));
-    }
+    each_host(world, World::kill_host);
     expect_success(world, &service, tick_ms, "its cell host died after its response")?;
 
-    // The claim and the change are applied together, so the firing runs the new generation.
+    // The firing is refused for lack of cells, until a change has raised its timeout.
     let slow = (RARELY, "/sleep/500");
     let change = uploaded(world, &service, slow, |it| it.limits.timeout = Span(ms(200)))?;
     made(world, leader, &change)?;
     let change = uploaded(world, &service, slow, |it| it.limits.timeout = Span(secs(2)))?;
-    let (tick_ms, leader) = before_tick(world, &service, ms(150))?;
-    for node in world.nodes() {
-        world.machines[node].disk_lag = Lag { by: ms(300), until: world.now + ms(200) };
-    }
-    world.run_for(ms(160));
+    let (tick_ms, leader) = before_tick(world, &service, ms(50))?;
+    each_host(world, |world, node, host| world.tell(node, Event::HostDown(host)));
+    world.run_for(ms(100));
     made(world, leader, &change)?;
-    let generation = world.clients.acknowledged[&service];
-    let firing = outcome(world, &service, tick_ms)?;
-    let is_cut =
-        |it: &Firing| it.problem.as_ref().is_some_and(|it| it.code == Code::DeadlineExceeded);
-    if firing.as_ref().is_some_and(|it| it.generation == Some(generation) && is_cut(it)) {
-        return Err(failure("WrongTimeout", format_args!("{firing:?}")));
-    }
+    world.run_for(ms(500));
+    each_host(world, World::kill_host);
+    expect_success(world, &service, tick_ms, "its timeout was raised")?;
     world.deploy(&service, None)
+}
+
+fn each_host(world: &mut World, act: impl Fn(&mut World, NodeId, HostId)) {
+    for node in world.nodes() {
+        world.hosts(node).for_each(|host| act(world, node, host));
+    }
 }
 
 /// Runs until a tick is only `ahead` away. Returns it, and the leader of its shard.
@@ -147,19 +147,16 @@ fn before_tick(world: &mut World, service: &ServiceId, ahead: Duration) -> Scrip
     Ok((tick_ms, leader.ok_or_else(|| failure("Scenario", "the shard has no leader"))?))
 }
 
-fn outcome(world: &mut World, service: &ServiceId, tick_ms: u64) -> Script<Option<Firing>> {
+fn expect_success(world: &mut World, service: &ServiceId, tick_ms: u64, trouble: &str) -> Script {
     world.run_for(secs(7));
     let recent = world.read_schedules(service)?.remove(0).recent;
-    Ok(recent.into_iter().find_map(|event| match event {
-        ScheduleEvent::Fired(it) if it.tick_unix_ms == tick_ms => Some(it),
-        _ => None,
-    }))
-}
-
-fn expect_success(world: &mut World, service: &ServiceId, tick_ms: u64, trouble: &str) -> Script {
-    match outcome(world, service, tick_ms)? {
-        Some(Firing { outcome: OutcomeKind::Success, .. }) => Ok(()),
-        other => Err(failure("TickLost", format_args!("{trouble}, and a tick got {other:?}"))),
+    let succeeded = |event: &ScheduleEvent| {
+        matches!(event, ScheduleEvent::Fired(it)
+            if (it.tick_unix_ms, it.outcome) == (tick_ms, OutcomeKind::Success))
+    };
+    match recent.iter().any(succeeded) {
+        true => Ok(()),
+        false => Err(failure("TickLost", format_args!("{tick_ms}, as {trouble}: {recent:?}"))),
     }
 }
 
