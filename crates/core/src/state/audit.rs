@@ -19,6 +19,7 @@ use crate::map::Hash;
 
 /// Entries about a tenant itself. Beyond it, the oldest is forgotten.
 const TENANT_ENTRIES_MAX: usize = 1000;
+const SKEW_MAX_MS: u64 = 60_000;
 /// For an entry that has no generation any more, or never had one.
 const RETENTION: Duration = Duration::from_secs(90 * 24 * 3600);
 
@@ -127,7 +128,7 @@ pub(super) fn retained_bytes(rows: &impl Rows, service: &ServiceId) -> Result<u6
 pub(super) fn record_tenant(
     rows: &mut impl RowsMut,
     tenant: &Name,
-    unix_ms: u64,
+    (unix_ms, rules): (u64, Rules),
     action: AuditAction,
     detail: String,
 ) -> Result<(), DiskError> {
@@ -136,8 +137,13 @@ pub(super) fn record_tenant(
     };
     let index = Key::of_tenant(Space::AuditIndex, tenant);
     let mut kept: VecDeque<(u64, u64)> = index.get(rows)?.unwrap_or_default();
-    // The clocks of the nodes that took two requests need not agree on their order.
-    let place = kept.back().map_or((unix_ms, 0), |last| (unix_ms.max(last.0), last.1 + 1));
+    // Two leaders' clocks need not agree on the order of two requests. But an entry from a wrong future
+    // must not put all later ones before the changes of services.
+    let keeps_order =
+        |last_ms| rules < Rules::Current || last_ms <= unix_ms.saturating_add(SKEW_MAX_MS);
+    let place = kept.back().map_or((unix_ms, 0), |&(last_ms, number)| {
+        (if keeps_order(last_ms) { unix_ms.max(last_ms) } else { unix_ms }, number + 1)
+    });
     kept.push_back(place);
     if kept.len() > TENANT_ENTRIES_MAX {
         rows.delete(&key(kept.pop_front().expect("it is full")).0)?;

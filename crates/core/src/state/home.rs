@@ -37,6 +37,7 @@ impl Command {
             | Command::Change0_3(_)
             | Command::Change0_4(_)
             | Command::Prune0_4(_)
+            | Command::Tenant0_4(_)
             | Command::Sweep0_4
             | Command::Sweep
             | Command::Rescue(_)

@@ -104,7 +104,7 @@ pub enum Command {
     /// Only in logs of versions 0.2 and 0.3.
     Change0_3(ChangeCommand),
     KeyValue(KeyValueCommand),
-    Tenant(TenantCommand),
+    Tenant0_4(TenantCommand),
     Code(CodeCommand),
     Rescue(RescueCommand),
     Change0_4(ChangeCommand),
@@ -113,6 +113,7 @@ pub enum Command {
     /// Forgets records whose time is up, and frees erased data.
     Sweep,
     Prune(PruneCommand),
+    Tenant(TenantCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -312,7 +313,8 @@ pub fn apply(
         Command::Change0_4(command) => change(command, Rules::V0_4)?,
         Command::Change(command) => change(command, Rules::Current)?,
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
-        Command::Tenant(command) => command.apply(rows, &mut clock)?,
+        Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4)?,
+        Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current)?,
         Command::Rescue(command) => command.apply(rows, planted).map(|()| Found::Nothing)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock, record_bytes_max)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, record_bytes_max, planted)?,

@@ -10,6 +10,7 @@ pub(super) enum Rules {
     /// A deploy or a prune erases a deleted service's data, and audit entries go with their generations.
     /// Each sweep of erased data starts at its first key, a review of code is bounded by count, a
     /// bare rollback may take secrets from before a canary, and schedules are not charged.
+    /// The trail of a tenant follows no clock back.
     V0_4,
     Current,
 }

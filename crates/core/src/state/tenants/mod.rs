@@ -15,6 +15,7 @@ pub(super) use self::tokens::{
 use super::expiry::{GroupClock, GroupTime};
 use super::once::once_for_client;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
+use super::rules::Rules;
 use super::{Found, Token, audit};
 use crate::accounts::Demand;
 use crate::map::{Hash, NodeId};
@@ -113,7 +114,8 @@ impl TenantAction {
         match self {
             TenantAction::Put { unix_ms, .. }
             | TenantAction::AddToken { unix_ms, .. }
-            | TenantAction::RevokeToken { unix_ms, .. } => Some(unix_ms),
+            | TenantAction::RevokeToken { unix_ms, .. }
+            | TenantAction::ReinstateToken { unix_ms, .. } => Some(unix_ms),
             _ => None,
         }
     }
@@ -128,9 +130,10 @@ impl TenantCommand {
         &self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
+        rules: Rules,
     ) -> Result<Found, DiskError> {
         let now = clock.now;
-        let (name, act) = ((self.hash(), self.token), |rows: &mut _| self.act(rows, now));
+        let (name, act) = ((self.hash(), self.token), |rows: &mut _| self.act(rows, now, rules));
         let was_done = |verdict: &_| matches!(verdict, Verdict::Done { .. });
         Ok(match once_for_client(rows, clock, name, act, was_done)? {
             Verdict::Done { .. } if self.shows_no_token(rows)? => {
@@ -149,19 +152,24 @@ impl TenantCommand {
         Ok(self.token.is_a_clients() && rows.get(&token_key(&self.tenant, token).0)?.is_none())
     }
 
-    fn act(&self, rows: &mut impl RowsMut, now: GroupTime) -> Result<Verdict, DiskError> {
+    fn act(
+        &self,
+        rows: &mut impl RowsMut,
+        now: GroupTime,
+        rules: Rules,
+    ) -> Result<Verdict, DiskError> {
         let tenant = &self.tenant;
         match &self.action {
-            TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, *unix_ms),
+            TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, (*unix_ms, rules)),
             TenantAction::AddToken { token, label, unix_ms } => {
-                put(rows, tenant, &QuotaChanges::new(), *unix_ms)?;
-                tokens::add(rows, tenant, *token, label, *unix_ms)
+                put(rows, tenant, &QuotaChanges::new(), (*unix_ms, rules))?;
+                tokens::add(rows, tenant, *token, label, (*unix_ms, rules))
             }
             TenantAction::RevokeToken { id, unix_ms } => {
-                tokens::change(rows, tenant, *id, AuditAction::RevokeToken, *unix_ms)
+                tokens::change(rows, tenant, *id, AuditAction::RevokeToken, (*unix_ms, rules))
             }
             TenantAction::ReinstateToken { id, unix_ms } => {
-                tokens::change(rows, tenant, *id, AuditAction::ReinstateToken, *unix_ms)
+                tokens::change(rows, tenant, *id, AuditAction::ReinstateToken, (*unix_ms, rules))
             }
             TenantAction::Charge(charge) => {
                 Book::edit(rows, tenant, |book| book.charge(tenant, charge, now))
@@ -189,18 +197,18 @@ fn put(
     rows: &mut impl RowsMut,
     tenant: &Name,
     changes: &QuotaChanges,
-    unix_ms: u64,
+    dated: (u64, Rules),
 ) -> Result<Verdict, DiskError> {
     let created = roster::create(rows, tenant)?;
     if created {
-        audit::record_tenant(rows, tenant, unix_ms, AuditAction::CreateTenant, String::new())?;
+        audit::record_tenant(rows, tenant, dated, AuditAction::CreateTenant, String::new())?;
     }
     if Book::edit(rows, tenant, |book| book.change_quotas(changes))? {
         let settings = changes.iter().map(|(quota, limit)| {
             format!("{}={}", quota.as_str(), limit.map_or("none".into(), |it| it.to_string()))
         });
         let detail = settings.collect::<Vec<_>>().join(" ");
-        audit::record_tenant(rows, tenant, unix_ms, AuditAction::SetQuotas, detail)?;
+        audit::record_tenant(rows, tenant, dated, AuditAction::SetQuotas, detail)?;
     }
     Ok(Verdict::Done { created })
 }

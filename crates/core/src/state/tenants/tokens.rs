@@ -7,6 +7,7 @@ use torpor_model::{Code, Digest, Name};
 use super::Verdict;
 use crate::state::audit;
 use crate::state::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use crate::state::rules::Rules;
 
 /// Its value is a label and a time, or empty from before those were recorded. Once a recovery has
 /// suspended it, a third field says whether it still is.
@@ -43,11 +44,11 @@ pub(super) fn add(
     tenant: &Name,
     token: Digest,
     label: &str,
-    unix_ms: u64,
+    dated @ (unix_ms, _): (u64, Rules),
 ) -> Result<Verdict, DiskError> {
     token_key(tenant, token).put(rows, &(label, Some(unix_ms)))?;
     let id = TokenId::of(token).to_string();
-    audit::record_tenant(rows, tenant, unix_ms, AuditAction::AddToken, id)?;
+    audit::record_tenant(rows, tenant, dated, AuditAction::AddToken, id)?;
     Ok(Verdict::Done { created: true })
 }
 
@@ -57,7 +58,7 @@ pub(super) fn change(
     tenant: &Name,
     id: TokenId,
     action: AuditAction,
-    unix_ms: u64,
+    dated: (u64, Rules),
 ) -> Result<Verdict, DiskError> {
     let Some(row) = scan(rows, tenant, id.0, 1)?.pop().filter(|row| id_of(row) == id) else {
         let detail = format_args!("{tenant} has no token with the ID {id}");
@@ -67,7 +68,7 @@ pub(super) fn change(
         AuditAction::RevokeToken => rows.delete(&row.key)?,
         _ => set_suspended(rows, &row, false)?,
     }
-    audit::record_tenant(rows, tenant, unix_ms, action, id.to_string())?;
+    audit::record_tenant(rows, tenant, dated, action, id.to_string())?;
     Ok(Verdict::Done { created: false })
 }
 

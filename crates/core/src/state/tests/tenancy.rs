@@ -312,3 +312,24 @@ fn a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many
     group.sweep_at(25 * 3_600_000);
     assert_eq!(prune(&mut group, "s", 2000), Ok(()));
 }
+
+#[test]
+fn an_audit_entry_from_a_wrong_future_takes_no_later_one_with_it() {
+    let times = |command_of: fn(TenantCommand) -> Command| {
+        let (mut group, tenant) = (Group::default(), service("s").tenant);
+        for (number, unix_ms) in [(1, 9 * DAY_MS), (2, DAY_MS)] {
+            let quotas = [(Quota::Services, Some(number))].into();
+            let (token, action) = (token(number), TenantAction::Put { quotas, unix_ms });
+            group.run(command_of(TenantCommand { tenant: tenant.clone(), token, action }));
+        }
+        group.upload("s", "code", 0);
+        let deploy = command("s", deploy("code", 100), 3);
+        group.run(Command::Change(ChangeCommand { unix_ms: 2 * DAY_MS, ..deploy }));
+        let survey = Survey { topic: Topic::Audit(tenant), after: Bytes::new(), limit: 9 };
+        let Ok(Found::Survey(trail)) = query(&group, &Query::Survey(survey)) else { panic!() };
+        let day = |item: &Item| if let Item::Audit(it) = item { it.unix_ms / DAY_MS } else { 0 };
+        trail.values().map(day).collect::<Vec<_>>()
+    };
+    assert_eq!(times(Command::Tenant), [9, 9, 2, 1]);
+    assert_eq!(times(Command::Tenant0_4), [1, 9, 9, 2]);
+}
