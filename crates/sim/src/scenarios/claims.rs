@@ -9,9 +9,8 @@ use torpor_model::call::Reply;
 use torpor_model::{Code, Outcome, OutcomeKind, ServiceId};
 
 use super::far_faults::key_in;
-use super::load::offer;
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
-use crate::clients::{CallDraft, Stream};
+use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
 use crate::machine::Lag;
 use crate::network::Barrier;
@@ -56,18 +55,20 @@ pub fn slow(world: &mut World) -> Script {
     world.wait_on(secs(30), |world, then| _ = world.call(holder, draft, then))?;
     forbid(world, "a call failed", |call| call.start > first && !succeeded(call))?;
 
-    // Most of these run out of time behind one another's claims.
+    // The patient calls show the holder that the ledger is behind, while the others run out of time.
     let lag = Lag { by: ms(150), until: world.now + secs(3) };
     world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
-    let stream = world.stream(&[service], "/echo", 4000);
-    offer(
-        world,
-        Stream { entries: vec![holder], keyed: true, timeout: ms(200), ..stream },
-        secs(1),
-    );
+    for _ in 0..50 {
+        for timeout in [Some(ms(100)), None].repeat(10) {
+            let key = Some(key_in(world, &service, ledger));
+            let draft = CallDraft { key, timeout, ..CallDraft::plain(&service) };
+            world.call(holder, draft, Box::new(|_, _| {}));
+        }
+        world.run_for(ms(20));
+    }
     world.run_for(LEASE * 2);
     let mut lost = 0;
-    for (service, key) in world.clients.keys.clone().into_keys().step_by(8) {
+    for (service, key) in world.clients.keys.clone().into_keys() {
         let reply = world.ask(Some(holder), &ControlRequest::Outcome { service, key })?;
         let Ok(ControlReply::Outcome(Reply { outcome: Outcome::Problem(problem), .. })) = reply
         else {
@@ -106,11 +107,11 @@ pub fn unheard(world: &mut World) -> Script {
         calls(world).filter(|it| it.start >= since).cloned().partition(succeeded);
     let is_undecided =
         |it: &&_| super::Call::answer(it).is_some_and(|it| it.outcome == OutcomeKind::Undecided);
-    measure(world, "calls at the other node that failed", 3 - fine.len() as u64, 0)?;
+    measure(world, "calls at the other node that failed", fine.len().abs_diff(3) as u64, 0)?;
     measure(
         world,
         "calls that were not undecided",
-        3 - cut_off.iter().filter(is_undecided).count() as u64,
+        cut_off.iter().filter(is_undecided).count().abs_diff(3) as u64,
         0,
     )?;
     let longest = cut_off.iter().map(|call| call.end - call.start).max().unwrap_or_default();
