@@ -17,4 +17,4 @@ could not answer its own callee's timeout any more.
 
 **Cost.** One message for each callee that is under way at a response.
 
-**Test.** The scenario `late-callees`.
+**Test.** The scenario `late-callees`, and for the host `a_deadline_that_may_be_extended_is_left_to_the_node`.

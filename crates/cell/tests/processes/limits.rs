@@ -104,6 +104,22 @@ async fn the_deadline_stops_a_guest_that_runs_or_waits() {
 }
 
 #[tokio::test]
+async fn a_deadline_that_may_be_extended_is_left_to_the_node() {
+    let mut node = one_cell(&[PROBE, PROBE_P3]).await;
+    for probe in [PROBE, PROBE_P3] {
+        let overdue = |target| {
+            let mut call = get(probe, target);
+            (call.lease.deadline, call.lease.may_be_extended) = (now(), true);
+            call
+        };
+        assert_eq!(text(node.call(overdue("/sleep/50")).await), "slept");
+        let mut endless = overdue("/sleep/4000000000");
+        endless.limits.timeout = Span(Duration::from_millis(50));
+        assert_failed(node.call(endless).await, Code::DeadlineExceeded, "deadline");
+    }
+}
+
+#[tokio::test]
 async fn a_response_may_reach_its_limits_but_not_pass_them() {
     let mut node = one_cell(&[PROBE, PROBE_P3]).await;
     for probe in [PROBE, PROBE_P3] {
