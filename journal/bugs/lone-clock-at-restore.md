@@ -16,3 +16,7 @@ a correction.
 
 **Tests.** `a_lone_clock_that_was_ahead_at_a_restore_bars_nothing_once_it_is_right`, and the scenario `restores`, which has the
 lone wrong clock again.
+
+**What failed.** The first fix also made a node wait that was restored with `--data`, though there the command's clock is the node's own and
+had only been set right since. `a_restore_by_a_wrong_clock_neither_repeats_ticks_nor_holds_them_back` showed that. Such a restore now says so in
+the log, by `SameClock`.

@@ -80,6 +80,8 @@ pub enum ScheduleCommand {
         place: Place,
         tick_ms: u64,
     },
+    /// The operator's reading at a restore came from the shard's only clock, so a later one replaces it.
+    SameClock,
 }
 
 /// From a schedule's service, expression and path. Tenants cannot make two collide.
@@ -277,6 +279,7 @@ impl ScheduleCommand {
                     progress.put_off(timeline.cursor.unix_ms + 1, rows)?;
                 }
             }
+            ScheduleCommand::SameClock => Resumption::forget_operator(rows)?,
             ScheduleCommand::ResumeAlone { now_ms } => {
                 Resumed::skip_to(rows, now_ms)?;
                 Resumption::close_alone(rows, &mut timeline, now_ms)?;

@@ -86,6 +86,12 @@ impl Resumption {
         key().put(rows, &Resumption { until_ms: now_ms + SKEW_MS, open: None })
     }
 
+    pub fn forget_operator(rows: &mut impl RowsMut) -> Result<(), DiskError> {
+        let Resumption { until_ms, open } = Resumption::load(rows)?;
+        let open = open.map(|open| Open { operator_ms: 0, ..open });
+        key().put(rows, &Resumption { until_ms, open })
+    }
+
     pub fn set_back(rows: &mut impl RowsMut, to_ms: u64) -> Result<(), DiskError> {
         match Resumption::load(rows)? {
             it if it.until_ms > to_ms => key().put(rows, &Resumption { until_ms: to_ms, ..it }),
