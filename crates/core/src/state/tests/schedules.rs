@@ -214,3 +214,36 @@ fn a_tick_that_is_given_back_is_claimed_once_more() {
     group.record(&again);
     assert_eq!((group.statuses()[0].fired, group.statuses()[0].missed), (1, 0));
 }
+
+/// A shard that fired its first tick, and goes on from there at `present_ms` by `resume`.
+fn restored(present_ms: u64, resume: ScheduleCommand) -> Group {
+    let mut group = Group::with_schedule();
+    group.fire(MINUTE_MS);
+    group.run(Command::Rescue(RescueCommand::Reopen {
+        operator_ms: present_ms,
+        suspend_tokens: false,
+    }));
+    group.step(resume);
+    assert_eq!(group.fire(present_ms), []);
+    group
+}
+
+#[test]
+fn a_lone_clock_that_is_wrongly_set_back_after_a_restore_repeats_no_lost_tick() {
+    let now_ms = 10 * MINUTE_MS;
+    let mut group = restored(now_ms, ScheduleCommand::ResumeAlone { now_ms });
+    group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
+    let fired = group.fire(3 * MINUTE_MS);
+    torpor_check::expect_failure("it is taken for a correction", || assert_eq!(fired, []));
+}
+
+#[test]
+fn clocks_that_were_all_ahead_at_a_restore_bar_nothing_once_they_are_right() {
+    let resume = ScheduleCommand::Resume { reached_ms: YEAR_MS, latest_ms: YEAR_MS };
+    let mut group = restored(YEAR_MS, resume);
+    group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
+    let fired = group.fire(3 * MINUTE_MS);
+    torpor_check::expect_failure("the ticks up to their time stay barred", || {
+        assert_eq!(fired, [3 * MINUTE_MS]);
+    });
+}
