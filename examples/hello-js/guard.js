@@ -6,6 +6,23 @@
 
 /** @type {WeakSet<ReadableStream>} */
 const checkedStreams = new WeakSet();
+/** @type {WeakSet<ReadableStream>} */
+const touchedStreams = new WeakSet();
+const EngineResponse = Response;
+
+// Nothing public tells whether a stream has been read from.
+for (const name of ["getReader", "cancel", "pipeTo", "values", Symbol.asyncIterator]) {
+  const method = Reflect.get(ReadableStream.prototype, name);
+  if (method) {
+    const noting = new Proxy(method, {
+      apply: (own, stream, given) => {
+        touchedStreams.add(stream);
+        return Reflect.apply(own, stream, given);
+      },
+    });
+    Reflect.set(ReadableStream.prototype, name, noting);
+  }
+}
 
 /**
  * The same body. If it is a stream, each chunk has a buffer of its own, and any other value is an error.
@@ -15,6 +32,10 @@ const checkedStreams = new WeakSet();
 function checked(body) {
   if (!(body instanceof ReadableStream) || checkedStreams.has(body)) {
     return body;
+  }
+  if (body.locked || touchedStreams.has(body)) {
+    // The engine throws if the stream is no longer whole.
+    void new EngineResponse(body);
   }
   /** @type {ReadableStreamDefaultReader | undefined} */
   let reader;
@@ -44,8 +65,18 @@ function checked(body) {
  * @returns {RequestInit | undefined}
  */
 function withCheckedBody(options) {
-  const body = options?.body;
-  return body instanceof ReadableStream ? Object.create(options ?? null, { body: { value: checked(body) } }) : options;
+  if (!(options?.body instanceof ReadableStream)) {
+    return options;
+  }
+  // The options may be a `Request`, whose getters work on no other object.
+  const body = checked(options.body);
+  return new Proxy(
+    {},
+    {
+      get: (_, name) => (name === "body" ? body : Reflect.get(options, name)),
+      has: (_, name) => name in options,
+    },
+  );
 }
 
 globalThis.Response = new Proxy(Response, {

@@ -62,6 +62,23 @@ export const endings = {
   "upload-stalls": (_, url) => fetch(url, { method: "POST", body: halves(() => new Promise(() => {})) }),
   clones: async ({ request }) => new Response(request.headers.get("x-name") + (await request.clone().text())),
   unzips: ({ request }) => new Response(request.body?.pipeThrough(new DecompressionStream("gzip"))),
+  forwards: ({ request }, url) => fetch(url, request),
+  "gives-a-used-stream": async () => {
+    const stream = halves((controller) => last(controller, encoder.encode("the rest")));
+    const reader = stream.getReader();
+    await reader.read();
+    reader.releaseLock();
+    try {
+      return new Response(stream);
+    } catch {
+      return new Response("refused");
+    }
+  },
+  "aborts-many": async (_, url) => {
+    const giveUp = () => fetch(`${url}/silent`, { signal: AbortSignal.timeout(20) }).catch(() => {});
+    await Promise.all(Array.from({ length: 16 }, giveUp));
+    return fetch(url);
+  },
   copies: async ({ request }) => new Response(await new Request(request).text()),
   stalls: () => new Response(halves(() => new Promise(() => {}))),
   "timer-throws": () => new Response(halves(() => new Promise(() => setTimeout(fail)))),

@@ -4,7 +4,8 @@
 //! rest is for tenants within an equal share of the common part, and for a call that is alone.
 //!
 //! A call that has started is never stopped to make room, so shortage falls on newcomers. Each starts
-//! only with what its service has lately needed, and leaves some of the common part for growth.
+//! only if there is room for what it and the others are likely to grow to. Such guesses never stand in
+//! the way of real growth.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,20 +15,22 @@ use torpor_model::{Instant, Name, ServiceId};
 
 /// The part of the budget that is not common, and the part of the common one that no start takes.
 const RESERVE_DIVISOR: u64 = 8;
-/// Less growth than this is not remembered.
+/// Less growth than this counts as none.
 const GROWTH_BYTES_MIN: u64 = 1 << 20;
-/// Refused calls teach nothing, so a peak that can refuse them has to lapse.
-const PEAK_LIFE: Duration = Duration::from_secs(10);
-const PEAKS_MAX: usize = 1024;
+/// A guess is a moving mean over about this many calls.
+const GUESS_CALLS: u64 = 8;
+/// Refused calls teach nothing, so a guess that can refuse them has to lapse.
+const GUESS_LIFE: Duration = Duration::from_secs(10);
+const GUESSES_MAX: usize = 1024;
 
 pub struct Memory {
     budget_bytes: u64,
-    total_bytes: u64,
     calls: BTreeMap<ActivationId, Holding>,
-    /// Only those that hold something.
-    tenants: BTreeMap<Name, u64>,
-    /// What the calls of a service have lately grown to, and when that lapses.
-    peaks: BTreeMap<ServiceId, (u64, Instant)>,
+    held: Tally,
+    /// For each call, what it holds or is likely to.
+    likely: Tally,
+    /// By how much the calls of a service have lately grown, and when that lapses.
+    guesses: BTreeMap<ServiceId, (u64, Instant)>,
     /// The time of the latest admission.
     now: Instant,
 }
@@ -35,19 +38,61 @@ pub struct Memory {
 struct Holding {
     service: ServiceId,
     needed_bytes: u64,
-    held_bytes: u64,
-    /// It holds more while it has not taken all that was set aside.
+    likely_bytes: u64,
     taken_bytes: u64,
+}
+
+impl Holding {
+    fn held(&self) -> u64 {
+        self.taken_bytes.max(self.needed_bytes)
+    }
+
+    fn likely(&self) -> u64 {
+        self.taken_bytes.max(self.likely_bytes)
+    }
+
+    fn growth(&self) -> u64 {
+        Some(self.held() - self.needed_bytes).filter(|it| *it >= GROWTH_BYTES_MIN).unwrap_or(0)
+    }
+}
+
+#[derive(Default)]
+struct Tally {
+    total_bytes: u64,
+    /// Only those that have something.
+    tenants: BTreeMap<Name, u64>,
+}
+
+impl Tally {
+    fn of(&self, tenant: &Name) -> u64 {
+        self.tenants.get(tenant).copied().unwrap_or(0)
+    }
+
+    fn is_within_share(&self, tenant: &Name, more: u64, common_bytes: u64) -> bool {
+        let tenants = self.tenants.len() as u64 + u64::from(self.of(tenant) == 0);
+        self.of(tenant).saturating_add(more) <= common_bytes / tenants
+    }
+
+    fn free_of(&self, ceiling_bytes: u64) -> u64 {
+        ceiling_bytes.saturating_sub(self.total_bytes)
+    }
+
+    fn change(&mut self, tenant: &Name, from: u64, to: u64) {
+        self.total_bytes = self.total_bytes - from + to;
+        match self.of(tenant) - from + to {
+            0 => self.tenants.remove(tenant),
+            bytes => self.tenants.insert(tenant.clone(), bytes),
+        };
+    }
 }
 
 impl Memory {
     pub fn new(budget_bytes: u64) -> Memory {
-        let (total_bytes, calls, tenants, peaks, now) = Default::default();
-        Memory { budget_bytes, total_bytes, calls, tenants, peaks, now }
+        let (calls, held, likely, guesses, now) = Default::default();
+        Memory { budget_bytes, calls, held, likely, guesses, now }
     }
 
-    /// Sets aside what a call needs to start, or what it is likely to grow to. Either way, the call
-    /// must be released.
+    /// Sets aside what a call needs to start.
     #[must_use]
     pub fn admit(
         &mut self,
@@ -57,82 +102,78 @@ impl Memory {
         now: Instant,
     ) -> bool {
         self.now = now;
-        let bytes = needed_bytes.max(self.peak(service));
-        let service = service.clone();
-        self.calls.insert(id, Holding { service, needed_bytes, held_bytes: 0, taken_bytes: 0 });
-        self.hold(id, bytes, less_reserve(less_reserve(self.budget_bytes)))
+        let (tenant, likely) = (&service.tenant, &self.likely);
+        let likely_bytes = needed_bytes.saturating_add(self.guess(service));
+        let common_bytes = less_reserve(less_reserve(self.budget_bytes));
+        // Beyond the common part, a tenant leaves as much free as it has, for those who come after it.
+        let fits = likely_bytes <= likely.free_of(common_bytes)
+            || (likely.is_within_share(tenant, likely_bytes, common_bytes)
+                && likely.of(tenant) + likely_bytes <= likely.free_of(self.budget_bytes))
+            || (likely.total_bytes == 0 && needed_bytes <= self.budget_bytes);
+        if fits {
+            self.held.change(tenant, 0, needed_bytes);
+            self.likely.change(tenant, 0, likely_bytes);
+            let service = service.clone();
+            self.calls.insert(id, Holding { service, needed_bytes, likely_bytes, taken_bytes: 0 });
+        }
+        fits
     }
 
     /// Draws first on what was set aside. A call that is released gets nothing.
     #[must_use]
     pub fn take(&mut self, id: ActivationId, bytes: u64) -> bool {
-        let Some(call) = self.calls.get(&id) else { return false };
-        let taken_bytes = call.taken_bytes.saturating_add(bytes);
-        let more = taken_bytes.saturating_sub(call.held_bytes);
-        if !self.hold(id, more, less_reserve(self.budget_bytes)) {
-            return false;
-        }
-        let call = self.calls.get_mut(&id).expect("just found");
-        call.taken_bytes = taken_bytes;
-        if more > 0 && taken_bytes >= call.needed_bytes + GROWTH_BYTES_MIN {
-            let service = call.service.clone();
-            self.remember(service, |peak| peak.max(taken_bytes));
-        }
-        true
-    }
-
-    fn hold(&mut self, id: ActivationId, more: u64, common_bytes: u64) -> bool {
+        let Some(call) = self.calls.get_mut(&id) else { return false };
+        let (held, likely, growth) = (call.held(), call.likely(), call.growth());
+        let more = call.taken_bytes.saturating_add(bytes).saturating_sub(held);
         if more == 0 {
+            call.taken_bytes += bytes;
             return true;
         }
-        let call = self.calls.get_mut(&id).expect("it is not released");
-        let held = self.tenants.get(&call.service.tenant).copied();
-        let share = common_bytes / (self.tenants.len() as u64 + u64::from(held.is_none()));
-        let modest = held.unwrap_or(0).saturating_add(more) <= share;
-        let alone = call.held_bytes == self.total_bytes;
-        let ceiling = if modest || alone { self.budget_bytes } else { common_bytes };
-        if more > ceiling.saturating_sub(self.total_bytes) {
+        let (tenant, common_bytes) = (&call.service.tenant, less_reserve(self.budget_bytes));
+        let is_alone = held == self.held.total_bytes;
+        let has_reserve = is_alone || self.held.is_within_share(tenant, more, common_bytes);
+        if more > self.held.free_of(if has_reserve { self.budget_bytes } else { common_bytes }) {
             return false;
         }
-        self.tenants.insert(call.service.tenant.clone(), held.unwrap_or(0) + more);
-        self.total_bytes += more;
-        call.held_bytes += more;
+        call.taken_bytes += bytes;
+        self.held.change(tenant, held, call.held());
+        self.likely.change(tenant, likely, call.likely());
+        if call.growth() > growth {
+            let (service, more) = (call.service.clone(), call.growth() - growth);
+            self.learn(service, growth == 0, more);
+        }
         true
     }
 
-    /// Says how much the call took.
+    /// Says how much the call held.
     pub fn release(&mut self, id: ActivationId) -> u64 {
-        let Some(call) = self.calls.remove(&id).filter(|call| call.held_bytes > 0) else {
-            return 0;
-        };
-        self.total_bytes -= call.held_bytes;
-        let held = self.tenants.get_mut(&call.service.tenant).expect("it holds something");
-        *held -= call.held_bytes;
-        if *held == 0 {
-            self.tenants.remove(&call.service.tenant);
+        let Some(call) = self.calls.remove(&id) else { return 0 };
+        let held = call.held();
+        self.held.change(&call.service.tenant, held, 0);
+        self.likely.change(&call.service.tenant, call.likely(), 0);
+        if call.growth() == 0 && self.guess(&call.service) > 0 {
+            self.learn(call.service, true, 0);
         }
-        // One small call among large ones lowers the peak only a little.
-        if self.peaks.contains_key(&call.service) {
-            self.remember(call.service, |peak| call.taken_bytes.max(less_reserve(peak)));
-        }
-        call.taken_bytes
+        held
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.budget_bytes - self.total_bytes
+        self.held.free_of(self.budget_bytes)
     }
 
-    fn peak(&self, service: &ServiceId) -> u64 {
-        self.peaks.get(service).filter(|(_, lapses)| self.now < *lapses).map_or(0, |it| it.0)
+    fn guess(&self, service: &ServiceId) -> u64 {
+        self.guesses.get(service).filter(|(_, lapses)| self.now < *lapses).map_or(0, |it| it.0)
     }
 
-    fn remember(&mut self, service: ServiceId, change: impl FnOnce(u64) -> u64) {
-        let peak = (change(self.peak(&service)), self.now + PEAK_LIFE);
-        self.peaks.insert(service, peak);
-        if self.peaks.len() > PEAKS_MAX {
-            let mut lapses: Vec<_> = self.peaks.values().map(|(_, lapses)| *lapses).collect();
-            let middle = *lapses.select_nth_unstable(PEAKS_MAX / 2).1;
-            self.peaks.retain(|_, (_, lapses)| *lapses > middle);
+    /// A call counts once: when it first grows, or else when it ends.
+    fn learn(&mut self, service: ServiceId, is_new_call: bool, growth_bytes: u64) {
+        let old = self.guess(&service);
+        let kept = if is_new_call { old - old.div_ceil(GUESS_CALLS) } else { old };
+        self.guesses.insert(service, (kept + growth_bytes / GUESS_CALLS, self.now + GUESS_LIFE));
+        if self.guesses.len() > GUESSES_MAX {
+            let mut lapses: Vec<_> = self.guesses.values().map(|(_, lapses)| *lapses).collect();
+            let middle = *lapses.select_nth_unstable(GUESSES_MAX / 2).1;
+            self.guesses.retain(|_, (_, lapses)| *lapses > middle);
         }
     }
 }
@@ -149,11 +190,7 @@ mod tests {
 
     fn admit_at(memory: &mut Memory, id: u64, tenant: &str, bytes: u64, now: Instant) -> bool {
         let service = ServiceId { tenant: tenant.parse().unwrap(), service: "s".parse().unwrap() };
-        let admitted = memory.admit(ActivationId(id), &service, bytes, now);
-        if !admitted {
-            memory.release(ActivationId(id));
-        }
-        admitted
+        memory.admit(ActivationId(id), &service, bytes, now)
     }
 
     fn admit(memory: &mut Memory, id: u64, tenant: &str, bytes: u64) -> bool {
@@ -174,29 +211,57 @@ mod tests {
     #[test]
     fn calls_that_would_not_fit_once_grown_are_refused() {
         let mut memory = Memory::new(100 * MIB);
-        assert!(admit(&mut memory, 0, "a", MIB) && memory.take(ActivationId(0), 5 * MIB));
-        let started: Vec<_> = (1..100).filter(|id| admit(&mut memory, *id, "a", MIB)).collect();
-        assert_eq!(started.len(), 14);
-        assert!(started.iter().all(|id| memory.take(ActivationId(*id), 5 * MIB)));
+        for id in 0..100 {
+            assert!(!admit(&mut memory, id, "a", MIB) || memory.take(ActivationId(id), 5 * MIB));
+        }
+        (0..100).for_each(|id| _ = memory.release(ActivationId(id)));
+        let burst: Vec<_> = (0..100).filter(|id| admit(&mut memory, *id, "a", MIB)).collect();
+        assert!(burst.len() > 10, "{burst:?}");
+        assert!(burst.iter().all(|id| memory.take(ActivationId(*id), 5 * MIB)));
     }
 
     #[test]
-    fn one_large_call_does_not_keep_its_service_out() {
+    fn one_large_call_keeps_out_neither_small_ones_nor_anothers_growth() {
+        let mut memory = Memory::new(100 * MIB);
+        assert!(admit(&mut memory, 0, "a", MIB) && memory.take(ActivationId(0), 13 * MIB));
+        memory.release(ActivationId(0));
+        assert!((1..=20).all(|id| admit(&mut memory, id, "a", MIB)));
+        assert!(admit(&mut memory, 21, "b", MIB) && memory.take(ActivationId(21), 60 * MIB));
+    }
+
+    #[test]
+    fn a_guess_lapses() {
         let mut memory = Memory::new(100 * MIB);
         assert!(admit(&mut memory, 0, "a", MIB) && memory.take(ActivationId(0), 100 * MIB));
         memory.release(ActivationId(0));
-        assert!(admit(&mut memory, 1, "b", MIB) && !admit(&mut memory, 2, "a", MIB));
-        assert!(admit_at(&mut memory, 3, "a", MIB, Instant(0) + PEAK_LIFE));
-        assert!(memory.take(ActivationId(3), MIB) && memory.release(ActivationId(3)) == MIB);
+        assert!(admit(&mut memory, 1, "b", 90 * MIB) && !admit(&mut memory, 2, "a", MIB));
+        assert!(admit_at(&mut memory, 3, "a", MIB, Instant(0) + GUESS_LIFE));
+    }
+
+    /// Each hog takes what it can, and keeps it.
+    fn admits_a_modest_tenant_beside(hogs: u64) -> bool {
+        let mut memory = Memory::new(100_000);
+        let stays_open = (0..hogs * 100).all(|id| {
+            admit(&mut memory, id, &format!("hog{}", id / 100), 1000);
+            assert!(memory.held.total_bytes <= memory.budget_bytes);
+            admit(&mut memory, u64::MAX, "modest", 500)
+                && memory.release(ActivationId(u64::MAX)) > 0
+        });
+        (0..hogs * 100).for_each(|id| _ = memory.release(ActivationId(id)));
+        for tally in [&memory.held, &memory.likely] {
+            assert_eq!((tally.total_bytes, tally.tenants.len()), (0, 0));
+        }
+        stays_open
     }
 
     #[test]
-    fn no_hog_shuts_out_a_modest_tenant() {
-        let mut memory = Memory::new(100_000);
-        for id in 0..5000 {
-            admit(&mut memory, id, &format!("hog{}", id / 1000), 1000);
-            assert!(memory.total_bytes <= memory.budget_bytes);
-        }
-        assert!(admit(&mut memory, u64::MAX, "modest", 500));
+    fn a_few_hogs_do_not_shut_out_a_modest_tenant() {
+        assert!(admits_a_modest_tenant_beside(4));
+    }
+
+    #[test]
+    fn known_issue_many_hogs_shut_out_a_modest_tenant() {
+        let is_admitted = admits_a_modest_tenant_beside(50);
+        torpor_check::expect_failure("it is refused until they end", || assert!(is_admitted));
     }
 }

@@ -24,7 +24,9 @@ impl Mask {
     pub fn new(secrets: &Secrets) -> Mask {
         // A brace on a line of its own tells nothing, and is in every line of JSON.
         let lines = secrets.0.values().flat_map(|value| {
-            let tells = |line: &&str| *line == value.trim() || line.contains(char::is_alphanumeric);
+            let has_letters = |text: &str| text.contains(char::is_alphanumeric);
+            let is_all_signs = !has_letters(value);
+            let tells = move |line: &&str| is_all_signs || has_letters(line);
             value.lines().map(str::trim).filter(tells)
         });
         let as_quoted = |line: &str| {
@@ -130,7 +132,7 @@ mod tests {
     #[test]
     fn text_that_only_resembles_a_secret_stays() {
         assert_eq!(mask("{\n  \"key\": 1\n}").line("{} \"key\": 1", true), "{} [secret]");
-        assert_eq!(mask("?!").line("what?!", true), "what[secret]");
+        assert_eq!(mask("?!\n--").line("what?!", true), "what[secret]");
         let url = mask("postgres://app:password@db");
         assert_eq!(url.line("connected to postgres", true), "connected to postgres");
         assert_eq!(url.line("at postgres://app:pass", false), "at [secret]");

@@ -29,6 +29,8 @@ fn gives_a_whole_body_or_a_failure(component: &str) {
     wait_logged(&cluster, "js", r#"Exception: (new Error("as asked""#);
     assert_eq!(call("proxies").post("passed on").send().text(), "passed on");
     assert_eq!(origin.requests().len(), 1, "half an upload was sent");
+    assert_eq!(call("forwards").post("as options").send().text(), "as options");
+    assert_eq!(call("gives-a-used-stream").send().text(), "refused");
 }
 
 /// The host knows a broken stream by the words of one engine, so users must get the one that is tested.
@@ -100,4 +102,14 @@ fn known_issue_the_engine_takes_a_cut_gzip_for_whole() {
     let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
     let answer = cluster.call(0, "js", "/unzips").post(CUT).send();
     expect_failure("half the data is a success", || assert_ne!(answer.status, 200));
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_the_engine_keeps_the_fetches_that_were_aborted() {
+    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
+    assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
+    let call = cluster.call(0, "js", &format!("/aborts-many?{}", origin.url));
+    let answer = call.header("torpor-timeout-ms", "3000").send();
+    expect_failure("the next fetch waits for them", || assert_eq!(answer.status, 200));
 }
