@@ -364,6 +364,17 @@ mod tests {
     }
 
     #[test]
+    fn an_outcome_stored_without_credentials_is_kept_from_strangers() {
+        let stored = request("authorization: alice").request.into();
+        let response = Response { status: 200, headers: headers("age: 0"), body: "hers".into() };
+        let replay =
+            request("authorization: bob").check(&stored, Some(&Outcome::Success(response)), None);
+        torpor_check::expect_failure("an outcome of 0.3.0 is replayed to any credentials", || {
+            assert!(replay.is_err());
+        });
+    }
+
+    #[test]
     fn both_forms_survive_and_the_first_is_a_digest() {
         let alice = request("x-user: alice");
         let old = Fingerprint::from(alice.request);
