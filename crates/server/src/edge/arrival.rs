@@ -117,11 +117,12 @@ impl Arrivals {
     /// For a socket that has just been accepted, and may have waited for that.
     pub fn new(socket: &TcpStream) -> Arrivals {
         let (lookout, now) = (Lookout::of_this_thread(), now());
-        let earliest = now - TcpSilence::of(socket.as_fd()).outgoing;
+        let is_empty = rustix::io::ioctl_fionread(socket) == Ok(0);
+        let earliest = if is_empty { now } else { now - TcpSilence::of(socket.as_fd()).outgoing };
         Arrivals {
             lookout,
             earliest,
-            is_awaited: false,
+            is_awaited: is_empty,
             last_read: now,
             is_tls: false,
             bytes_read: 0,
@@ -132,7 +133,8 @@ impl Arrivals {
     /// The first request is next. If the connection had to wait for it, it was not there before.
     pub fn opened(&mut self, is_tls: bool) {
         let waited = self.lookout.earliest(now()) - self.last_read;
-        (self.is_tls, self.is_awaited) = (is_tls, is_tls || waited > UNCOUNTED_WAIT_MAX);
+        self.is_tls = is_tls;
+        self.is_awaited |= is_tls || waited > UNCOUNTED_WAIT_MAX;
     }
 
     /// A read found nothing.
@@ -194,5 +196,32 @@ impl Arrivals {
     pub fn mark(&mut self, queued: u64) {
         let buffered = if self.is_tls { TLS_BUFFER_BYTES } else { 0 };
         self.mark.get_or_insert((self.bytes_read + queued + buffered, self.last_read));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_is_not_dated_back_to_when_its_socket_was_still_empty() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, _) = listener.accept().await.unwrap();
+        // The second wait is far longer than a tick of the kernel's clock.
+        tokio::time::sleep(2 * UNCOUNTED_WAIT_MAX).await;
+        let still_empty = now();
+        tokio::time::sleep(2 * UNCOUNTED_WAIT_MAX).await;
+
+        let mut arrivals = Arrivals::new(&socket);
+        client.write_all(b"GET").await.unwrap();
+        socket.readable().await.unwrap();
+        arrivals.opened(false);
+        let (Arrived::Now(earliest) | Arrived::Earlier(Date { earliest, .. })) =
+            arrivals.date(&socket, now());
+        assert!(earliest > still_empty);
     }
 }
