@@ -6,7 +6,7 @@
 
 **Cause.** The room stayed with those who did not read, and the newest response was the one that was lost. Admission did not look at that room.
 
-**Fix.** A service with unsent responses is refused new calls once its tenant could not hold as much again. A response that still finds no room has stalled answers and
+**Fix.** A service with unsent responses is refused new calls once its tenant could not hold as much again. A response that still finds no room has its own tenant's stalled answers and
 uploads given up for it.
 
 **Not chosen.** Refusing all calls of the tenant: a few readers with no token could then stop all its services.

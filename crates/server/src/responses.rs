@@ -3,7 +3,7 @@
 //! Its size is known only once its guest has run, and then a refusal would come too late. So a service
 //! whose responses pile up takes no new calls while its tenant still has room for as much again. A
 //! response that finds the share full all the same waits briefly, and is counted apart while it does.
-//! In both cases, transfers that have stalled give way.
+//! In both cases, the same tenant's transfers that have stalled give way.
 
 use std::hash::Hash;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -51,7 +51,7 @@ pub(crate) struct Lodging {
     _counted: Counted,
 }
 
-/// Room that transfers are to give up, if they have stalled for so long.
+/// Room that a tenant's transfers are to give up, if they have stalled for so long.
 pub(crate) struct Wanted {
     pub tenant: Tenant,
     pub bytes: usize,

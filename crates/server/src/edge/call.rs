@@ -110,7 +110,7 @@ impl CallEdge {
         // Most refusals happen here, before anything is copied or read.
         let (tenant, arrived, read) = (&call.service.tenant, body.date.earliest, now());
         occupant.serve(head, Some(tenant))?;
-        let reclaim = |wanted| occupant.occupancy.reclaim(wanted, &self.room.bodies);
+        let reclaim = |wanted| occupant.occupancy.reclaim(wanted);
         self.room.admit(&call.service, reclaim)?;
         let seat = self.inputs.seat(&call, read)?;
         body.count_for(tenant);

@@ -196,9 +196,9 @@ impl Occupancy {
         !staying.reaches(self.crowded)
     }
 
-    /// Gives up stalled transfers to free what is wanted: first its own tenant's, and then those of
-    /// tenants that hold more of the `bodies`.
-    pub(super) fn reclaim(&self, wanted: Wanted, bodies: &Shares) {
+    /// Gives up a tenant's stalled transfers to free what it wants. Never those of another tenant:
+    /// the kernel takes bytes in large steps, so a slow and steady client can look stalled.
+    pub(super) fn reclaim(&self, wanted: Wanted) {
         let (mut register, now) = (self.register(), Instant::now());
         if register.reclaimed_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
             return;
@@ -206,17 +206,16 @@ impl Occupancy {
         let mut stalled = Vec::new();
         for shared in register.present.values() {
             let activity = shared.lock();
-            let long = activity.stalls(now).filter(|(stall, _)| *stall >= wanted.stalled_for);
+            let long = activity.stalls(now).filter(|(stall, transfer)| {
+                transfer.tenant == wanted.tenant && *stall >= wanted.stalled_for
+            });
             stalled.extend(long.map(|(stall, transfer)| (stall, transfer, shared)));
         }
-        stalled
-            .sort_unstable_by_key(|(stall, it, _)| (it.tenant != wanted.tenant, Reverse(*stall)));
-        let (held, mut freed) = (bodies.held(&wanted.tenant), 0);
+        stalled.sort_unstable_by_key(|(stall, ..)| Reverse(*stall));
+        let mut freed = 0;
         for (_, transfer, shared) in stalled {
             let bytes = transfer.progress().bytes;
-            let may_lose =
-                || transfer.tenant == wanted.tenant || bodies.held(&transfer.tenant) > held;
-            if freed < wanted.bytes && bytes > 0 && may_lose() {
+            if freed < wanted.bytes && bytes > 0 {
                 shared.lock().give_up(&transfer, now);
                 freed += bytes;
             }

@@ -103,11 +103,20 @@ async fn stalled_transfers_of_a_tenant_give_up_their_room_and_anothers_stay() {
     until(|| {
         let wanted =
             Wanted { tenant: tenant("acme"), bytes: usize::MAX, stalled_for: Duration::ZERO };
-        occupancy.reclaim(wanted, &room);
+        occupancy.reclaim(wanted);
         room.held(&tenant("acme")) == MIB
     })
     .await;
     assert_eq!(unfinished.await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
     drop(end);
     assert_eq!(other.await.unwrap().collect().await.unwrap().to_bytes().len(), MIB);
+}
+
+#[tokio::test]
+async fn no_transfer_is_given_up_for_another_tenant() {
+    let (address, _, occupancy) = generous().await;
+    let download = connect(address).await.send_request(whole("acme")).await.unwrap();
+    let wanted = Wanted { tenant: tenant("other"), bytes: usize::MAX, stalled_for: Duration::ZERO };
+    occupancy.reclaim(wanted);
+    assert_eq!(download.collect().await.unwrap().to_bytes().len(), MIB);
 }
