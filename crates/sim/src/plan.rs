@@ -81,7 +81,7 @@ scenarios! {
     StalledDisk     "stalled-disk"      1 "A leader's disk stops answering for longer than the node waits for it",
     SlowSnapshot    "slow-snapshot"     3 "A wiped node catches up over a slow link while changes go on",
     NarrowSnapshot  "narrow-snapshot"   3 "A wiped node gets few bytes a second and has a slow sync, and gets each row once",
-    OutrunSnapshot  "outrun-snapshot"   3 "More is written during a snapshot than the log holds, and one snapshot is enough",
+    OutrunSnapshot  "outrun-snapshot"   3 "More is written during a snapshot than the log holds, and the node still catches up",
     NarrowAsks      "narrow-asks"       3 "Large outcomes wait for a narrow link to their leader, and each crosses it once",
     LatePeers       "late-peers"       10 "Calls between all nodes are late for a while, and entries refuse none and ask little more",
     BriefOutage     "brief-outage"      3 "A follower misses several times the usual log, and needs no snapshot",

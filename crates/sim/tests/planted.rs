@@ -9,13 +9,14 @@ const SEEDS_MAX: u64 = 2000;
 const NOT_CHECKERS: [&str; 4] = ["Panic", "NoProgress", "Leak", "Scenario"];
 
 fn assert_caught(bug: Bug) {
-    // The random scenario catches these too, and takes longer.
+    // The random scenario meets these too seldom.
     let scenario = match bug {
         Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
         Bug::ActWithoutClaim | Bug::ActWithoutPatience | Bug::FireWithoutClaim => Scenario::GivenUp,
         Bug::Impatient | Bug::HastyVerdict | Bug::ReadPastWrite => Scenario::GivenUp,
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,
+        Bug::ReadBeforeApply => Scenario::ForgottenConfirm,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::CollectWhileBehind => Scenario::SlowCollector,

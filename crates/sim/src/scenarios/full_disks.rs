@@ -64,7 +64,20 @@ pub fn play(world: &mut World) -> Script {
     let again = taken_bytes(world, &greedy) - taken;
     measure(world, "times that the first flood was larger", taken / again.max(1), 1)?;
     forbid(world, "a light tenant's call failed", |it| it.service == light && !succeeded(it))?;
+    call_side_by_side(world, &light)?;
     fill_and_restart(world, greedy)
+}
+
+/// Reports what the light tenant is refused if it does not wait for each answer.
+fn call_side_by_side(world: &mut World, light: &ServiceId) -> Script {
+    let since = world.now;
+    for _ in 0..BURST_CALLS {
+        let (entry, key) = (world.any_entry().expect("the nodes are up"), Some(world.new_key()));
+        world.call(entry, CallDraft { key, ..CallDraft::plain(light) }, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers()?;
+    let failed = calls(world).filter(|call| call.start >= since && !succeeded(call)).count();
+    measure(world, "light calls refused side by side", failed as u64, u64::MAX)
 }
 
 fn taken_bytes(world: &World, service: &ServiceId) -> u64 {

@@ -23,6 +23,8 @@ const CELLS: u32 = 64;
 
 /// What a call may take beyond its guest's own time, while its tenant is within its means.
 const OVERHEAD_MAX: Duration = ms(10);
+/// One queue wait, and the hops and commits around it.
+const REFUSAL_MAX: Duration = ms(115);
 /// A spilled call may wait for a cell once, and then share a CPU.
 const SPILL_OVERHEAD_MAX: Duration = ms(115);
 /// From the end of an overload until all is normal.
@@ -109,7 +111,12 @@ pub fn overload(world: &mut World) -> Script {
         // One queue wait, on top of the hops and commits that any such call has.
         let most = world.setup.bounds[0].queue_wait + usual.saturating_sub(kind.takes);
         let refusal = took(99, sent_in(world, &overloaded).iter().filter(|it| !succeeded(it)));
-        measure_ms(world, &format!("p99 refusal, {what}"), refusal, most + OVERHEAD_MAX)?;
+        measure_ms(
+            world,
+            &format!("p99 refusal, {what}"),
+            refusal,
+            REFUSAL_MAX.min(most + OVERHEAD_MAX),
+        )?;
     }
     require_no_election(world, elections)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_check::history::Answer;
+use torpor_check::history::{Answer, Call};
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
 use torpor_core::wire::Lane;
@@ -78,6 +78,12 @@ pub fn slow_leader(world: &mut World) -> Script {
         let is_fine = succeeded(call) || call.answer().is_some_and(is_repeat);
         call.start > since && call.entry != node_index(slow) && !is_fine
     })?;
+    let is_refused = |call: &&Call| {
+        let is_refusal = call.answer().is_some_and(|it| it.outcome == OutcomeKind::Refusal);
+        call.start > since && call.entry == node_index(slow) && is_refusal
+    };
+    let refused = calls(world).filter(is_refused).count() as u64;
+    measure(world, "calls refused through the slow node", refused, u64::MAX)?;
     measure(world, "elections beside one slow disk", world.observer.work.elections - elections, 0)?;
     let all = lag(world, secs(2));
     for (lag, span) in [(all, secs(20)), (Lag::default(), secs(10))] {
@@ -174,8 +180,10 @@ pub fn late_peers(world: &mut World) -> Script {
     for node in world.nodes() {
         world.network.lags.insert((node, Lane::Calls), Lag { by: ms(150), until: end });
     }
-    // The other lanes are not late, and carry reports of usage in some seconds only.
     let sent = |world: &World| world.observer.work.call_envelopes;
+    // These lanes carry a wave of usage reports every two seconds, so they are judged over as long.
+    let others = |world: &World| world.observer.work.envelopes - sent(world);
+    let others_before = others(world);
     world.run_for(secs(1));
     let (before, slept) = (sent(world), world.now);
     let entries: Vec<_> = world.nodes().collect();
@@ -184,12 +192,16 @@ pub fn late_peers(world: &mut World) -> Script {
         world.call(entry, draft, Box::new(|_, _| {}));
     }
     world.run_for(secs(1));
-    let late = sent(world) - before;
-    world.run_for(secs(2));
+    let (late, late_others) = (sent(world) - before, others(world) - others_before);
+    world.run_for(secs(1));
+    let others_before = others(world);
+    world.run_for(secs(1));
     let before = sent(world);
     world.run_for(secs(1));
     // Questions have a budget of 4%, and the sleepers add three messages each.
     measure(world, "envelopes in a late second", late, (sent(world) - before) * 21 / 20 + 3 * 400)?;
+    let calm_others = others(world) - others_before;
+    measure(world, "other envelopes in two late seconds", late_others, calm_others * 21 / 20)?;
     world.run_for(secs(1));
 
     let slowest = calls(world).filter(|it| it.start == slept).map(|it| it.end - slept).max();
@@ -253,5 +265,18 @@ pub fn forgotten_confirm(world: &mut World) -> Script {
         world.heal();
         world.wait_until_ready()?;
     }
+    reads_behind_followers(world, &service)
+}
+
+/// Followers run each change before their leader's disk has it, and clients read meanwhile.
+fn reads_behind_followers(world: &mut World, service: &ServiceId) -> Script {
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
+    let workload = &mut world.setup.workload;
+    (workload.call_gap, workload.read_gap, workload.change_gap) = (ms(5), ms(5), ms(300));
+    let end = world.now + secs(3);
+    world.machines[leader].disk_lag = Lag { by: ms(60), until: end };
+    world.start_workload(end);
+    world.run_for(end - world.now);
     Ok(())
 }

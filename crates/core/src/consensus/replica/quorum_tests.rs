@@ -8,7 +8,7 @@ use crate::consensus::reserves::PATIENCE;
 use crate::disk::{Track, Trust, Written};
 use crate::event::Effect;
 use crate::map::map_of;
-use crate::wire::Message;
+use crate::wire::{Lane, Message};
 
 const GROUP: GroupId = GroupId::ROOT;
 
@@ -16,6 +16,8 @@ const GROUP: GroupId = GroupId::ROOT;
 struct Five {
     replicas: Vec<(Replica, Io)>,
     frozen: Option<usize>,
+    /// The replica whose envelopes on the log's lane are all lost.
+    muted: Option<NodeId>,
     /// Of all envelopes.
     sent_bytes: usize,
 }
@@ -34,7 +36,7 @@ impl Five {
             (Replica::new(GROUP, recovered, &io), io)
         };
         let replicas = map.replicas(GROUP).iter().map(start).collect();
-        let mut five = Five { replicas, frozen: None, sent_bytes: 0 };
+        let mut five = Five { replicas, frozen: None, muted: None, sent_bytes: 0 };
         five.pass(Duration::ZERO);
         five.leader().raft.campaign().unwrap();
         five.pass(Duration::ZERO);
@@ -67,7 +69,10 @@ impl Five {
     }
 
     fn deliver(&mut self, from: NodeId, effect: Effect) {
-        let Effect::Send { to, envelope, .. } = effect else { unreachable!() };
+        let Effect::Send { to, lane, envelope } = effect else { unreachable!() };
+        if (Some(from), lane) == (self.muted, Lane::Log) {
+            return;
+        }
         self.sent_bytes += crate::wire::size_of(&envelope);
         let place = self.replicas.iter().position(|(_, io)| io.config.node == to);
         let Some(place) = place.filter(|it| Some(*it) != self.frozen) else { return };
@@ -160,6 +165,40 @@ fn a_follower_whose_disk_hangs_gets_no_entry_twice_however_many_read_and_then_ca
         five.tick();
         assert_eq!(five.lacking(), [0; 4]);
     }
+}
+
+#[test]
+fn a_follower_that_answers_no_append_is_sent_about_one_usual_log() {
+    const BYTES: usize = 500 << 10;
+    let mut five = Five::new();
+    five.replicas[0].1.config.bounds.log_bytes = 8 * BYTES;
+    five.replicas[1].0.stalled = true;
+    for _ in 0..APPENDS_IN_FLIGHT_MAX {
+        assert!(five.propose_quietly(BYTES));
+        five.tick();
+    }
+    let appends = five.sent_bytes / BYTES - 3 * APPENDS_IN_FLIGHT_MAX;
+    torpor_check::expect_failure(
+        "a window of full appends fills a small node's send queues",
+        || {
+            assert!(appends <= 9, "{appends}");
+        },
+    );
+}
+
+#[test]
+fn a_leader_whose_appends_are_all_lost_gives_way() {
+    let mut five = Five::new();
+    five.muted = Some(five.replicas[0].1.config.node);
+    assert!(!five.propose_quietly(1));
+    for _ in 0..600 {
+        five.replicas.iter_mut().for_each(|(replica, io)| replica.tick(false, io));
+        five.pass(crate::config::TICK);
+    }
+    let has_given_way = five.replicas[1..].iter().any(|(replica, _)| replica.leads());
+    torpor_check::expect_failure("heartbeats alone keep a leader that can commit nothing", || {
+        assert!(has_given_way);
+    });
 }
 
 #[test]

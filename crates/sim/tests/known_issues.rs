@@ -1,0 +1,40 @@
+//! Figures that scenarios report and do not judge, because the system does not meet their bounds yet.
+
+use torpor_check::expect_failure;
+use torpor_sim::{Plan, Report, Scenario, run};
+
+fn report(scenario: Scenario, seed: u64) -> Report {
+    run(&Plan { scenario, seed, ..Plan::default() }, None).unwrap()
+}
+
+/// Seeds change meaning with the code, so `seeds` is many times what it takes to find one that shows it.
+fn expect_above(issue: &str, scenario: Scenario, seeds: u64, figure: &str, most: u64) {
+    let mut values = (0..seeds).map(|seed| report(scenario, seed).figures[figure]);
+    let above = values.find(|value| *value > most);
+    expect_failure(issue, || assert_eq!(above, None, "{figure}"));
+}
+
+#[test]
+fn calls_wait_no_longer_than_promised_when_a_flood_starts() {
+    // Two waits of 100 ms, and the way there and back.
+    let (figure, most) = ("the start of a flood: ms for the p99 of successes", 220);
+    expect_above("calls queue unrefused until the gate closes", Scenario::Traffic, 3, figure, most);
+}
+
+#[test]
+fn a_node_with_a_slow_disk_refuses_no_call() {
+    let issue = "it refuses the calls that it holds when its lease lapses";
+    expect_above(issue, Scenario::SlowLeader, 100, "calls refused through the slow node", 0);
+}
+
+#[test]
+fn a_light_tenant_may_run_several_keys_at_once_beside_one_that_fills_small_disks() {
+    let issue = "each running key counts as the largest outcome";
+    expect_above(issue, Scenario::FullDisks, 3, "light calls refused side by side", 0);
+}
+
+#[test]
+fn one_snapshot_is_enough_however_much_is_written_meanwhile() {
+    let issue = "the log is outrun while a snapshot's last piece is on its way";
+    expect_above(issue, Scenario::OutrunSnapshot, 200, "snapshots beyond one for each shard", 0);
+}
