@@ -157,8 +157,12 @@ impl Meter {
     }
 
     pub(super) fn unreported_growth(&self, tenant: &Name) -> u64 {
+        self.unreported_change(tenant).max(0) as u64
+    }
+
+    fn unreported_change(&self, tenant: &Name) -> i64 {
         let tabs = self.tabs.get(tenant).into_iter().chain(self.open.get(tenant).map(|it| &it.1));
-        tabs.map(|tab| tab.grown_bytes).sum::<i64>().max(0) as u64
+        tabs.map(|tab| tab.grown_bytes).sum()
     }
 
     fn may_send(&self) -> bool {
@@ -206,10 +210,12 @@ pub(super) fn report(io: &mut Io) {
     }
 }
 
-/// Reports at once if the tenant has grown by much of what its quota leaves.
+/// Reports at once if the tenant has grown or shrunk by much of what its quota leaves. What one node
+/// frees must cancel what another adds, or the sum would pass the quota while the tenant holds little.
 pub(super) fn hurry(tenant: &Name, io: &mut Io) {
     let meter = &io.accounts.meter;
-    if standing::portion(tenant, io).is_some_and(|it| meter.unreported_growth(tenant) > it)
+    if standing::portion(tenant, io)
+        .is_some_and(|it| meter.unreported_change(tenant).unsigned_abs() > it)
         && meter.may_send()
     {
         let has_place = meter.tabs.contains_key(tenant);

@@ -275,6 +275,11 @@ impl Keyed {
                 call.give_up(problem.clone(), io);
                 self.finish(call, problem.into(), Guard::None, io);
             }
+            // A large outcome is asked for by itself, and expired meanwhile. So the key is new.
+            (Found::Nothing, Stage::Claiming(mut claimant)) => {
+                claimant.is_repeat = true;
+                self.begin(call, claimant, io);
+            }
             (Found::Nothing, Stage::Recalling(problem))
             | (Found::Rejected(problem), Stage::Claiming(_)) => call.give_up(problem, io),
             (_, Stage::Recalling(_)) => call.give_up(unavailable(), io),

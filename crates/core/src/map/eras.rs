@@ -150,6 +150,18 @@ mod tests {
     use crate::map::{Hash, map_of};
 
     #[test]
+    fn known_issue_two_recoveries_that_know_nothing_of_each_other_name_the_same_groups() {
+        let heir_on = |node| {
+            let mut map = map_of(3);
+            let era = map.next_era().unwrap();
+            map.seal(GroupId(1), era);
+            map.replace(GroupId(1), (era, 1), NodeId(node), Some(LogPosition::default()))
+        };
+        let (first, second) = (heir_on(3), heir_on(2));
+        torpor_check::expect_failure("their logs are taken for one", || assert_ne!(first, second));
+    }
+
+    #[test]
     fn a_recovery_outranks_all_that_the_old_replicas_do_afterwards() {
         let (mut old, mut new) = (map_of(3), map_of(3));
         let era = new.next_era().unwrap();
