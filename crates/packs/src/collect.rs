@@ -1,7 +1,8 @@
 //! Dropping the records that nobody names, and giving their room back.
 //!
 //! A collection keeps what its caller marks, whatever was stored or claimed since it began, and the
-//! shared records that those need. It runs beside all other work, but not beside another collection.
+//! shared records that those need. Only a record tells what it needs, so all shared ones stay while one
+//! that is marked cannot be found. It runs beside all other work, but not beside another collection.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::{fs, io};
@@ -70,11 +71,13 @@ impl Packs {
         let _alone = lock(&self.collecting);
         marks.keys.sort_unstable();
         marks.keys.dedup();
+        let lacks_named = with_room(lend, 0, || self.find_marked(&marks))?;
         let (mut records, mut shared) = (0, HashMap::new());
         let unmarked = |slot: &&Slot| !marks.has(slot.key.high);
         self.index().walk(|slots| {
             for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)).filter(unmarked) {
                 match slot.is(Slot::SHARED) {
+                    true if lacks_named => {}
                     true => _ = shared.insert(slot.key.high, *slot),
                     false => records += u64::from(self.drop_unclaimed(*slot)?),
                 }
@@ -89,6 +92,26 @@ impl Packs {
         }
         *lock(&self.claimed) = None;
         Ok(Collected { records, freed_bytes: self.compact(&marks, lend)? })
+    }
+
+    /// Looks in all packs for the marked records that have no slot. Returns whether any is still missing.
+    fn find_marked(&self, marks: &Marks) -> io::Result<bool> {
+        if !self.lacks_marked(marks)? {
+            return Ok(false);
+        }
+        let all: Vec<_> = self.write(|writer| Ok(writer.packs.keys().copied().collect()))?;
+        self.rescue(&all, |key| marks.has(key), false)?;
+        self.lacks_marked(marks)
+    }
+
+    fn lacks_marked(&self, marks: &Marks) -> io::Result<bool> {
+        let mut marked = 0;
+        self.index().walk(|slots| {
+            let is_marked = |slot: &&Slot| !slot.is(Slot::SHAPE) && marks.has(slot.key.high);
+            marked += slots.iter().filter(is_marked).count();
+            Ok(())
+        })?;
+        Ok(marked < marks.keys.len())
     }
 
     fn drop_unclaimed(&self, slot: Slot) -> io::Result<bool> {
@@ -135,10 +158,9 @@ impl Packs {
             Ok((writer.packs.clone(), writer.broken.clone(), u64::from(writer.options.pack_bytes)))
         })?;
         let mut live: BTreeMap<u32, (u64, u64)> = BTreeMap::new();
-        let (mut marked, mut lacks_shared) = (0, false);
+        let (lacks_named, mut lacks_shared) = (self.lacks_marked(marks)?, false);
         self.index().walk(|slots| {
             for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)) {
-                marked += usize::from(marks.has(slot.key.high));
                 lacks_shared |= *slot == Slot::of_absent(slot.key);
                 let (count, bytes) = live.entry(slot.pack).or_default();
                 (*count, *bytes) = (*count + 1, *bytes + u64::from(slot.record_bytes));
@@ -159,8 +181,8 @@ impl Packs {
             Ok(())
         })?;
         // What is missing may lie where nothing can find it, and an operator may.
-        let with_gaps = self.rescue(&due, |key| marks.has(key))?;
-        let lacks_any = marked < marks.keys.len() || lacks_shared;
+        let with_gaps = self.rescue(&due, |key| marks.has(key), lacks_named)?;
+        let lacks_any = lacks_named || lacks_shared;
         due.retain(|pack| !(lacks_any && with_gaps.contains(pack)));
         let (mut freed_bytes, mut batch, mut batch_slots) = (0, Vec::new(), 0);
         for pack in due {

@@ -160,13 +160,7 @@ fn replay(
         if usable || earlier.filter(elsewhere).is_none_or(|it| sound && it.is(Slot::UNUSABLE)) {
             slots.into_iter().try_for_each(|slot| writer.set(slot))?;
         }
-        // So that a missing shared record is found out as a damaged one is. A later copy replaces this.
-        for need in header.needs {
-            let key = writer.index.table.key(need);
-            if writer.index.get(key).is_none() {
-                writer.set(Slot::of_absent(key))?;
-            }
-        }
+        writer.note_absent(&header.needs)?;
     }
     Ok(())
 }

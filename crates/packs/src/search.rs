@@ -32,18 +32,21 @@ impl Packs {
         Ok(found)
     }
 
-    /// Gives slots again to those records in `packs` that are `named`, or shared and needed. Returns the
-    /// packs that could not be read to their ends.
+    /// Gives slots again to those records in `packs` that are `named`, or shared and needed. With
+    /// `needs_all`, every shared one is. Returns the packs that could not be read to their ends.
     pub(crate) fn rescue(
         &self,
         packs: &[u32],
         named: impl Fn(u64) -> bool,
+        needs_all: bool,
     ) -> io::Result<Vec<u32>> {
         let (table, mut shared, mut with_gaps) = (self.index().table, Vec::new(), Vec::new());
         for &pack in packs {
             let has_gap = self.each_unindexed(pack, |offset, header| {
                 match table.key(header.name).high {
-                    key if named(key) => _ = self.index_again(pack, offset, &header)?,
+                    key if named(key) || (needs_all && header.shared) => {
+                        self.index_again(pack, offset, &header)?;
+                    }
                     key if header.shared => shared.push((key, pack, offset, header)),
                     _ => {}
                 }
@@ -94,6 +97,7 @@ impl Packs {
             if !writer.index.get(slots[0].key).is_none_or(is_worse) {
                 return Ok(false);
             }
+            writer.note_absent(&header.needs)?;
             slots.into_iter().try_for_each(|slot| writer.set(slot)).map(|()| true)
         })
     }

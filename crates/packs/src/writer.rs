@@ -9,6 +9,8 @@ use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use torpor_model::Digest;
+
 use crate::index::{Index, Slot};
 use crate::layout::{self, PAGE_BYTES};
 use crate::packs::Options;
@@ -120,6 +122,17 @@ impl Writer {
         self.changed = true;
         while !self.index.set(slot)? {
             self.index = Arc::new(self.index.doubled(&self.dir)?);
+        }
+        Ok(())
+    }
+
+    /// So that a missing shared record is found out as a damaged one is. A later copy replaces the note.
+    pub fn note_absent(&mut self, needs: &[Digest]) -> io::Result<()> {
+        for need in needs {
+            let key = self.index.table.key(*need);
+            if self.index.get(key).is_none() {
+                self.set(Slot::of_absent(key))?;
+            }
         }
         Ok(())
     }

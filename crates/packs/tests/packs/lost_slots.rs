@@ -38,9 +38,9 @@ fn lost(dir: &Path) -> Vec<u64> {
 }
 
 /// Gives `check` a folder in which a bit of each slot in turn is flipped, and each page of the index zeroed.
-fn with_each_damage_to_the_index(check: impl Fn(&Path)) {
+fn with_each_damage_to(fill: fn(&Path), check: impl Fn(&Path)) {
     let first = tempfile::tempdir().unwrap();
-    filled(first.path());
+    fill(first.path());
     let index = fs::read(first.path().join("index")).unwrap();
     let slots = (0..index.len()).step_by(32).filter(|at| index[*at..][..32] != [0; 32]);
     let pages = (0..index.len()).step_by(PAGE_BYTES);
@@ -61,7 +61,7 @@ fn with_each_damage_to_the_index(check: impl Fn(&Path)) {
 
 #[test]
 fn a_collection_keeps_every_named_or_needed_record_whose_slot_is_lost() {
-    with_each_damage_to_the_index(|dir| {
+    with_each_damage_to(filled, |dir| {
         let packs = open(dir);
         collect(&packs, SERVICES);
         assert!(!packs.has(name(200)));
@@ -72,7 +72,7 @@ fn a_collection_keeps_every_named_or_needed_record_whose_slot_is_lost() {
 
 #[test]
 fn a_search_finds_every_record_whose_slot_is_lost() {
-    with_each_damage_to_the_index(|dir| {
+    with_each_damage_to(filled, |dir| {
         let packs = open(dir);
         packs.search().unwrap();
         assert_eq!((lost(dir), packs.search().unwrap()), (Vec::new(), 0));
@@ -179,4 +179,58 @@ fn a_lost_pack_that_is_put_back_is_not_taken_for_an_emptied_one() {
     fs::rename(&away, &pack).unwrap();
     collect(&open(dir.path()), SERVICES);
     assert_eq!(lost(dir.path()), [0; 0]);
+}
+
+/// The only user of an engine lies in a later pack, all of which is in use.
+fn filled_apart(dir: &Path) {
+    let packs = open(dir);
+    packs.put(&[shared(ENGINE_RECORD)]).unwrap();
+    put(&packs, 200..210);
+    let packs = open(dir);
+    put(&packs, 0..10);
+    packs.put(&[needing(10, ENGINE_RECORD)]).unwrap();
+    packs.set_complete();
+    packs.checkpoint().unwrap();
+}
+
+#[test]
+fn an_engine_stays_when_its_only_user_loses_its_slot_in_a_pack_that_stays() {
+    with_each_damage_to(filled_apart, |dir| {
+        let packs = open(dir);
+        collect(&packs, 0..=10);
+        assert!(!packs.has(name(200)));
+        packs.search().unwrap();
+        assert!(loads(dir, 10) && loads(dir, ENGINE_RECORD));
+    });
+}
+
+#[test]
+fn an_engine_stays_while_the_pack_of_its_only_user_is_away() {
+    for loses_slots in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        filled_apart(dir.path());
+        let (pack, away) = (pack_files(dir.path()).remove(1), dir.path().join("away"));
+        fs::rename(&pack, &away).unwrap();
+        let packs = open(dir.path());
+        if loses_slots {
+            edit(&dir.path().join("index"), |bytes| bytes[PAGE_BYTES..].fill(0));
+        }
+        collect(&packs, 0..=10);
+        fs::rename(&away, &pack).unwrap();
+        let packs = open(dir.path());
+        packs.search().unwrap();
+        assert!(loads(dir.path(), 10) && loads(dir.path(), ENGINE_RECORD), "{loses_slots}");
+        collect(&packs, 0..10);
+        assert!(!packs.has(name(ENGINE_RECORD)));
+    }
+}
+
+#[test]
+fn a_dropped_record_that_is_named_again_lacks_the_engine_that_went_with_it() {
+    let dir = tempfile::tempdir().unwrap();
+    filled_apart(dir.path());
+    let packs = open(dir.path());
+    collect(&packs, 0..10);
+    collect(&packs, 0..=10);
+    assert!(packs.lacking().unwrap()(name(10)));
 }

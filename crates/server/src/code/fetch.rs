@@ -162,7 +162,7 @@ impl CodeService {
         records.inspect_err(|_| self.unanswered.store(true, Ordering::Relaxed))
     }
 
-    async fn search_for(&self, name: Digest) {
+    pub(super) async fn search_for(&self, name: Digest) {
         let (_alone, files) = (self.searching.lock().await, self.files.clone());
         self.pool.run(move || files.search_for(name)).await;
     }

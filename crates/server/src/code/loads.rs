@@ -23,7 +23,22 @@ impl CodeService {
     }
 
     /// The same, unless the disk hangs. It may still wait for room, which only transfers hold.
-    pub(super) async fn load_for_peer(&self, names: Vec<Digest>) -> Result<Vec<Record>, Elapsed> {
+    ///
+    /// The peer takes a name that is passed over to be gone, so the packs are searched for it first.
+    pub(super) async fn load_for_peer(
+        self: &Arc<Self>,
+        names: Vec<Digest>,
+    ) -> Result<Vec<Record>, Elapsed> {
+        let (files, asked) = (self.files.clone(), names.clone());
+        let find = self
+            .readers
+            .run(move || asked.into_iter().find(|name| files.size_bytes(*name).is_none()));
+        if let Some(name) = tokio::time::timeout(PATIENCE, find).await? {
+            // It outlasts the wait, so that a slow one keeps its turn and takes only one thread.
+            let code = self.clone();
+            let search = self.runtime.spawn(async move { code.search_for(name).await });
+            _ = tokio::time::timeout(PATIENCE, search).await?;
+        }
         self.load_within(names, PATIENCE).await
     }
 

@@ -90,3 +90,18 @@ async fn code_whose_slot_is_lost_is_found_for_a_call_a_read_and_a_backup() {
         assert!(found, "{purpose}");
     }
 }
+
+#[tokio::test]
+async fn a_peer_is_not_denied_code_whose_slot_is_lost() {
+    let ((dir, code), record) = (start(), record(b"component"));
+    code.store(vec![record.clone()]).await.unwrap();
+    let index = std::fs::File::options().write(true).open(dir.path().join("code/index"));
+    std::os::unix::fs::FileExt::write_all_at(&index.unwrap(), &[0; 4 * 4096], 4096).unwrap();
+    let given = loop {
+        // A slow machine gives no answer at first, and a peer asks again.
+        if let Ok(given) = code.load_for_peer(vec![record.name()]).await {
+            break given;
+        }
+    };
+    assert_eq!(given, [record]);
+}

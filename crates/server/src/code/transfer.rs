@@ -118,7 +118,7 @@ impl CodeService {
         }
     }
 
-    async fn give(&self, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
+    async fn give(self: &Arc<Self>, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
         let loaded = self.load_for_peer(receive_names(body).await?).await;
         Ok((StatusCode::OK, join_records(loaded.context("this node's disk does not answer")?)))
     }
