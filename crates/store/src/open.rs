@@ -46,6 +46,8 @@ pub struct Options {
     pub memory_bytes: usize,
     /// Opening checks this much of the rows for damage, and leaves the rest to [`Store::scrub`].
     pub verify_bytes: u64,
+    /// Is told why a database was set aside, at once: the rest of that open may fail for lack of room.
+    pub on_set_aside: fn(&str),
     pub planted: Planted,
 }
 
@@ -58,6 +60,7 @@ impl Options {
             cache_bytes: CACHE_BYTES,
             memory_bytes: MEMORY_BYTES,
             verify_bytes: VERIFY_BYTES,
+            on_set_aside: |_| {},
             planted: Planted::default(),
         }
     }
@@ -167,6 +170,7 @@ impl Store {
         match attempt(file, label) {
             Err(OpenError::Disk(DiskError::Damaged(cause))) => {
                 disk.set_aside().map_err(failed)?;
+                (options.on_set_aside)(&cause);
                 let opened = attempt(disk.open(Part::Database).map_err(failed)?, None)?;
                 Ok(Opened { condition: Condition::Damaged(cause), ..opened })
             }

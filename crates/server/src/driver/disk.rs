@@ -49,7 +49,7 @@ pub(crate) fn open_store(
         .with_context(cannot_open)?;
     // Changes gather twice over while a checkpoint is written.
     let (cache_bytes, memory_bytes) = (memory.caches / 4, memory.caches / 8);
-    let options = Options { cache_bytes, memory_bytes, ..options(charter, node) }
+    let options = Options { cache_bytes, memory_bytes, on_set_aside, ..options(charter, node) }
         .within(disk_bytes(&config.data));
     if let Some(cause) = disk.keep_witness(&options).with_context(cannot_open)? {
         let effect = "there is no witness in memory, so each restart counts as a reboot";
@@ -66,6 +66,12 @@ pub(crate) fn open_store(
         .with_context(cannot_open)?;
     files.checked();
     Ok(opened)
+}
+
+fn on_set_aside(cause: &str) {
+    let advice = "If no peer has its shards, that file is their only copy";
+    let kept = "is kept in the data folder as the newest `store.damaged`";
+    tracing::warn!(event = "StoreSetAside", cause, "the store is damaged, and {kept}. {advice}");
 }
 
 fn lacks_room(error: &io::Error) -> bool {

@@ -1,5 +1,6 @@
 //! A disk that is full, by the store's own rows or by something else.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -168,9 +169,13 @@ fn a_damaged_store_on_a_full_disk_is_set_aside_once_and_the_next_waits_for_room(
     disk.state().database.bytes[20] ^= 1;
     let damaged = disk.copy_database().bytes;
     disk.state().hidden_bytes = u64::MAX;
+    static CAUSES: Mutex<Vec<String>> = Mutex::new(Vec::new());
+    let options =
+        Options { on_set_aside: |it| CAUSES.lock().unwrap().push(it.into()), ..options() };
     for _ in 0..3 {
-        let opened = Store::open(disk.shared(), &options());
+        let opened = Store::open(disk.shared(), &options);
         assert!(matches!(opened, Err(OpenError::Disk(DiskError::Full))));
+        assert_eq!(*CAUSES.lock().unwrap(), ["its label is unreadable"]);
     }
     disk.state().hidden_bytes = 0;
     assert_eq!(disk.reopen().condition, Condition::Fresh);
