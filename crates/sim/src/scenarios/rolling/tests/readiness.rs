@@ -49,6 +49,24 @@ pub fn play(world: &mut World) -> Script {
     Ok(())
 }
 
+/// A node misses one upload, too briefly for its log to fall behind, and fetches it slowly.
+pub fn with_slow_code(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    let shard = world.shard_of(&service);
+    let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
+    let victim = *world.map.replicas(shard).iter().find(|it| **it != leader).expect("it has three");
+    world.run_for(secs(5));
+    world.freeze(victim, secs(3600), true);
+    world.nodes().for_each(|peer| world.break_link(peer, victim));
+    world.deploy(&service, Some(leader))?;
+    let code_time = std::mem::replace(&mut world.setup.code_time, secs(20));
+    world.heal();
+    world.run_for(secs(10));
+    world.setup.code_time = code_time;
+    world.wait_for("it to be ready", secs(60), |it| it.is_ready(victim).then_some(()))?;
+    check(world, victim, &service, 0)
+}
+
 fn check(world: &mut World, node: NodeId, service: &ServiceId, missed: u64) -> Script {
     let shard = world.shard_of(service);
     let applied = world.state_of(node, shard).expect("it is up").position.index;
