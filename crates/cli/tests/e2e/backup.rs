@@ -297,12 +297,7 @@ fn damage(file: &Path) {
     fs::write(file, bytes).unwrap();
 }
 
-#[test]
-fn a_cluster_under_up_is_recovered_and_its_earlier_backup_is_not_replaced() {
-    let mut cluster = Cluster::start(1);
-    cluster.deploy_hello("kept");
-    cluster.cli(&["cluster", "backup", "saved"]).ok();
-    let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
+fn lose_all_and_recover(cluster: &mut Cluster) {
     cluster.down();
     fs::remove_dir_all(cluster.data(0)).unwrap();
     fs::remove_file(cluster.path(".torpor/cluster.json")).unwrap();
@@ -316,12 +311,36 @@ fn a_cluster_under_up_is_recovered_and_its_earlier_backup_is_not_replaced() {
     cluster.cli(&[&recover[..], &["--confirm", &code]].concat()).ok();
     wait_until("the cluster to be ready", || cluster.path(".torpor/cluster.json").exists());
     cluster.read_file(".torpor/cluster.json");
+}
+
+#[test]
+fn a_cluster_under_up_is_recovered_and_its_earlier_backup_is_not_replaced() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy_hello("kept");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
+    lose_all_and_recover(&mut cluster);
 
     // By now its log is longer than the one that was lost.
     (0..20).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
     cluster.cli(&["cluster", "backup", "saved"]).fails(1, "before the cluster was recovered");
     assert_eq!(fs::read(cluster.path("saved/backup.json")).unwrap(), manifest);
     (0..2).for_each(|_| _ = cluster.cli(&["cluster", "backup", "later"]).ok());
+}
+
+#[test]
+fn a_backup_from_between_two_losses_of_all_disks_is_not_replaced() {
+    let mut cluster = Cluster::start(1);
+    lose_all_and_recover(&mut cluster);
+    cluster.deploy_hello("kept");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
+    lose_all_and_recover(&mut cluster);
+
+    // The era is the same as before, and the log is longer.
+    (0..30).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
+    cluster.cli(&["cluster", "backup", "saved"]).fails(1, "before the cluster was recovered");
+    assert_eq!(fs::read(cluster.path("saved/backup.json")).unwrap(), manifest);
 }
 
 #[test]
@@ -337,6 +356,12 @@ fn a_cluster_that_was_put_back_in_time_does_not_replace_a_later_backup() {
     fs::rename(cluster.path("copy"), cluster.path(".torpor")).unwrap();
     cluster.up(&[]);
     cluster.cli(&["cluster", "backup", "saved"]).fails(1, "put back in time");
+
+    (0..100).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
+    let again = cluster.cli(&["cluster", "backup", "saved"]);
+    torpor_check::expect_failure("once its log has caught up, it replaces that backup", || {
+        assert_eq!(again.code, Some(1));
+    });
 }
 
 fn first_rows(cluster: &Cluster) -> std::path::PathBuf {

@@ -146,6 +146,12 @@ impl Row {
         keys.map(amendment).chain([time]).collect()
     }
 
+    /// If it records the last restore or recovery of its shard, a number that tells that from any other.
+    pub fn resumption(&self) -> Option<Generation> {
+        let is_record = self.key == resumed_key().0;
+        is_record.then(|| rows::decode::<Resumed>(&self.value).ok())?.map(|it| it.generation)
+    }
+
     /// The token that it is, if any, after its tenant.
     pub fn token(&self) -> Option<(Name, TokenSummary)> {
         let names = self.key.strip_prefix(&[Space::Token as u8])?.get(size_of::<Hash>()..)?;

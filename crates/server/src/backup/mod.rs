@@ -15,15 +15,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use torpor_core::backup::Part;
-use torpor_core::map::Era;
-use torpor_model::{Digest, Name};
+use torpor_core::map::{Era, Hash};
+use torpor_model::{Digest, Generation, Name};
 
 pub use self::plant::{Contents, KeyFit, Restoring, TenantToken};
 pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
 pub use self::take::{Made, back_up};
 use crate::durable::write_durably;
 
-/// Of the folder. In version 1, no rows amend the ledger. Up to version 2, it has no era and no key.
+/// Of the folder. In version 1, no rows amend the ledger. Up to version 2, it has no era, key or resumptions.
 const VERSION: u8 = 3;
 const MANIFEST_FILE: &str = "backup.json";
 const ROWS_PREFIX: &str = "rows-";
@@ -40,7 +40,7 @@ pub struct Manifest {
     /// The fingerprint of the native code, which names the folder of code.
     engine: u64,
     shards: Vec<ShardFile>,
-    /// It rises with each recovery of the cluster.
+    /// It rises with each recovery of the cluster, but one that lost its map counts from the start.
     #[serde(skip_serializing_if = "Option::is_none")]
     era: Option<Era>,
     /// The check value of the cluster's key of secrets.
@@ -57,6 +57,9 @@ struct ShardFile {
     part: Part,
     rows: u64,
     checksum: Digest,
+    /// Tells the shard's last restore or recovery from any other.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resumption: Option<Generation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,12 +113,20 @@ impl Manifest {
 
     /// Whether the cluster may have lost something that `earlier` holds. That is then its only copy.
     fn may_lack(&self, earlier: &Manifest) -> bool {
-        let parts = || earlier.shards.iter().map(|shard| shard.part);
-        let went_back = |ShardFile { part, .. }: &ShardFile| {
-            part.index < earlier.shards[Part::place_of(parts(), part.start)].part.index
+        let went_back = |now: &ShardFile| {
+            let then = earlier.shard_at(now.part.start);
+            now.part.index < then.part.index || now.resumption != then.resumption
         };
+        // Shards never merge.
+        let is_unsplit =
+            |then: &ShardFile| self.shard_at(then.part.start).part.start != then.part.start;
         self.era.unwrap_or_default() != earlier.era.unwrap_or_default()
             || self.shards.iter().any(went_back)
+            || (!self.shards.is_empty() && earlier.shards.iter().any(is_unsplit))
+    }
+
+    fn shard_at(&self, hash: Hash) -> &ShardFile {
+        &self.shards[Part::place_of(self.shards.iter().map(|shard| shard.part), hash)]
     }
 
     fn write(&self, dir: &Path) -> anyhow::Result<()> {
@@ -143,5 +154,41 @@ fn lock(dir: &Path, take: fn(&File) -> Result<(), TryLockError>) -> anyhow::Resu
         Ok(()) => Ok(folder),
         Err(TryLockError::WouldBlock) => bail!("another backup or restore is using it"),
         Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each shard is its start, its index, and its resumption or zero.
+    fn manifest(shards: &[(u64, u64, u64)]) -> Manifest {
+        let file = |&(start, index, resumption): &(u64, u64, u64)| ShardFile {
+            part: Part { start: Hash(start), index },
+            rows: 0,
+            checksum: Digest::of(b""),
+            resumption: (resumption > 0).then_some(Generation(resumption)),
+        };
+        Manifest {
+            cluster: "c".parse().unwrap(),
+            domain: String::new(),
+            started_unix_ms: 0,
+            id: 0,
+            engine: 0,
+            shards: shards.iter().map(file).collect(),
+            era: None,
+            key: None,
+            version: VERSION,
+        }
+    }
+
+    #[test]
+    fn a_longer_log_hides_neither_a_recovery_nor_a_split_that_was_undone() {
+        let earlier = manifest(&[(0, 5, 0), (100, 5, 7)]);
+        assert!(!manifest(&[(0, 9, 0), (100, 9, 7), (200, 9, 7)]).may_lack(&earlier));
+        for resumption in [0, 6, 8] {
+            assert!(manifest(&[(0, 9, 0), (100, 9, resumption)]).may_lack(&earlier));
+        }
+        assert!(manifest(&[(0, 9, 0)]).may_lack(&earlier));
     }
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use torpor_core::backup::Part;
 use torpor_core::state::Row;
 use torpor_core::wire::ENVELOPE_BYTES_MAX;
-use torpor_model::Digest;
+use torpor_model::{Digest, Generation};
 
 use super::{ShardFile, decode, encode};
 
@@ -25,21 +25,28 @@ pub(super) struct Writer {
     file: File,
     rows: u64,
     checksum: Digest,
+    resumption: Option<Generation>,
 }
 
 impl Writer {
     /// Empties the file.
     pub fn create(path: &Path) -> io::Result<Writer> {
-        Ok(Writer { file: File::create(path)?, rows: 0, checksum: FIRST_LINK })
+        Ok(Writer { file: File::create(path)?, rows: 0, checksum: FIRST_LINK, resumption: None })
     }
 
     /// Goes on at the end of a file that was finished as `shard`.
     pub fn reopen(path: &Path, shard: &ShardFile) -> io::Result<Writer> {
         let file = File::options().append(true).open(path)?;
-        Ok(Writer { file, rows: shard.rows, checksum: shard.checksum })
+        Ok(Writer {
+            file,
+            rows: shard.rows,
+            checksum: shard.checksum,
+            resumption: shard.resumption,
+        })
     }
 
     pub fn append(&mut self, rows: &[Row]) -> io::Result<()> {
+        self.resumption = self.resumption.or_else(|| rows.iter().find_map(Row::resumption));
         let page = encode(&rows);
         (self.rows, self.checksum) = (self.rows + rows.len() as u64, link(self.checksum, &page));
         self.file.write_all(&(page.len() as u32).to_le_bytes())?;
@@ -48,7 +55,12 @@ impl Writer {
 
     pub fn finish(self, part: Part) -> io::Result<ShardFile> {
         self.file.sync_data()?;
-        Ok(ShardFile { part, rows: self.rows, checksum: self.checksum })
+        Ok(ShardFile {
+            part,
+            rows: self.rows,
+            checksum: self.checksum,
+            resumption: self.resumption,
+        })
     }
 }
 
