@@ -245,3 +245,38 @@ fn credentials_that_are_put_back_bring_no_old_token_back_with_no_peer_to_ask() {
         assert_eq!(status, 401);
     });
 }
+
+#[test]
+fn credentials_from_before_both_rotations_bring_no_old_token_back() {
+    let mut cluster = Cluster::start(1);
+    let put_back = copy_credentials(&cluster, "n1");
+    cluster.cli(&["cluster", "rotate", "certificates"]).ok();
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    cluster.kill(0);
+    put_back();
+    cluster.restart(0);
+    assert_eq!(first_status(&cluster, 0, &cluster.file.token), 401);
+    let new = fs::read_to_string(cluster.path(".torpor/operator.token")).unwrap();
+    assert_eq!(first_status(&cluster, 0, new.trim()), 200);
+}
+
+#[test]
+fn secrets_from_the_middle_of_a_rotation_bring_no_void_token_back() {
+    let cluster = Cluster::start(1);
+    let rotation = Rotation::open(&cluster.path(".torpor"), Rotated::Token).unwrap();
+    rotation.begin().unwrap();
+    let void = rotation.new_token().unwrap().to_owned();
+    drop(rotation);
+    fs::create_dir(cluster.path("safe")).unwrap();
+    let secrets = fs::read_dir(cluster.path(".torpor")).unwrap().map(Result::unwrap);
+    for file in secrets.filter(|it| it.path().is_file()) {
+        fs::copy(file.path(), cluster.path("safe").join(file.file_name())).unwrap();
+    }
+    (0..2).for_each(|_| _ = cluster.cli(&["cluster", "rotate", "token"]).ok());
+    assert_eq!(first_status(&cluster, 0, &void), 401);
+    let _may_refuse = cluster.cli(&["cluster", "rotate", "token", "--secrets", "safe"]);
+    let status = first_status(&cluster, 0, &void);
+    torpor_check::expect_failure("the copy's unfinished rotation is taken up again", || {
+        assert_eq!(status, 401);
+    });
+}

@@ -136,7 +136,12 @@ impl Keyring {
         let copy = read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?));
         // A node that was made from a join token takes any record, and so only a peer's.
         match copy.ok().filter(|_| stored.charter.operator().serial().is_some()) {
-            Some(copy) => self.take_if_newer(copy, &mut stored),
+            // It was verified before it was written, perhaps by an authority that put-back
+            // credentials do not know.
+            Some(copy) => self.take_if_newer(copy, &mut stored, |_, signed| {
+                let update = serde_json::from_str::<Update>(&signed.update);
+                update.is_ok_and(|it| it.holder.cluster == self.cluster)
+            }),
             None => self.copy_record(&stored),
         }
     }
@@ -174,17 +179,22 @@ impl Keyring {
     /// Takes a peer's record of the operator's token, if that is newer. Waits for the disk.
     pub fn learn(&self, told: OperatorToken) {
         let is_record = told.serial().is_some();
-        self.take_if_newer(told, &mut self.stored.lock().expect(UNPOISONED));
+        self.take_if_newer(told, &mut self.stored.lock().expect(UNPOISONED), Stored::vouches_for);
         self.compared.send_modify(|compared| *compared |= is_record);
     }
 
-    fn take_if_newer(&self, told: OperatorToken, stored: &mut Stored) {
+    fn take_if_newer(
+        &self,
+        told: OperatorToken,
+        stored: &mut Stored,
+        is_genuine: impl Fn(&Stored, &SignedUpdate) -> bool,
+    ) {
         let own = stored.charter.operator().serial();
         let vouched = match &told.origin {
             _ if told.serial() <= own => None,
             // The authority that signed it may have been replaced since.
             _ if own.is_none() => Some(told),
-            Origin::Rotation { update, .. } if stored.vouches_for(update) => {
+            Origin::Rotation { update, .. } if is_genuine(stored, update) => {
                 OperatorToken::rotated_by(update).filter(|it| it.serial() > own)
             }
             _ => None,
