@@ -48,6 +48,19 @@ impl Inputs {
             bearer: None,
         })
     }
+
+    /// For a request of `bearer` about what `owner` has. The operator falls back on its own share.
+    pub fn bearers_seat(
+        &self,
+        bearer: Option<Bearer>,
+        owner: Tenant,
+    ) -> Result<ControlSeat<'_>, Problem> {
+        let seat = match self.control_seat(owner) {
+            Err(_) if matches!(bearer, Some(Bearer::Operator { .. })) => self.control_seat(None),
+            seat => seat,
+        };
+        Ok(ControlSeat { bearer, ..seat? })
+    }
 }
 
 impl ControlSeat<'_> {
@@ -137,6 +150,8 @@ mod tests {
         let (inputs, _inbox) = inputs();
         let seat = |number| inputs.control_seat(Some(format!("t{number}").parse().unwrap())).ok();
         let taken: Vec<_> = (0..).map_while(seat).collect();
+        let rollback = |bearer| inputs.bearers_seat(bearer, "acme".parse().ok()).is_ok();
+        assert!(rollback(Some(Bearer::Operator { serial: 0 })) && !rollback(None));
         let operators: Vec<_> = std::iter::from_fn(|| inputs.control_seat(None).ok()).collect();
         assert!(operators.len() > 16);
         assert!(taken.len() + operators.len() <= inputs.controls.max_capacity());

@@ -114,8 +114,8 @@ impl ControlEdge {
             Route::Metrics => Ok(self.metrics(head).await),
             route => {
                 occupant.serve(head, route.owner())?;
-                let mut seat = self.inputs.control_seat(route.owner().cloned())?;
-                seat.bearer = Some(bearer.clone());
+                let seat =
+                    self.inputs.bearers_seat(Some(bearer.clone()), route.owner().cloned())?;
                 self.ask(route, seat, head, body).await
             }
         };
@@ -249,8 +249,7 @@ impl ControlEdge {
         let room = ControlRequest::Room { service: service.clone(), component: digest, size_bytes };
         let (tenant, bearer) = (seat.tenant(), seat.bearer.clone());
         seat.ask(room, None).await?;
-        let mut seat = self.inputs.control_seat(tenant)?;
-        seat.bearer = bearer;
+        let seat = self.inputs.bearers_seat(bearer, tenant)?;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
         let request = ControlRequest::Upload { service, component: digest, facts };
         let reply = seat.ask(request, Some(bundle));
