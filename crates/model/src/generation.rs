@@ -237,7 +237,8 @@ impl Revision {
 impl Route {
     /// Whether it is written as other routers write a wildcard or a parameter.
     pub fn is_pattern(prefix: &str) -> bool {
-        prefix.split('/').any(|part| ["...", "*", "**"].contains(&part) || part.starts_with(':'))
+        prefix.contains(['*', '{', '<'])
+            || prefix.split('/').any(|part| part == "..." || part.starts_with(':'))
     }
 }
 
@@ -265,6 +266,7 @@ mod tests {
             revision.validate().is_ok()
         };
         assert_eq!(["/api/...", "/api/*", "/api/:id/x", "/**"].map(check), [false; 4]);
+        assert_eq!(["/a/{id}", "/a/<id>", "/a/*rest", "/a*", "/*.js"].map(check), [false; 5]);
         assert_eq!(["/", "/v1/files:copy", "/a...b"].map(check), [true; 3]);
     }
 
