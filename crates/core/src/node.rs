@@ -208,7 +208,7 @@ impl Node {
             self.stirred = true;
             self.groups
                 .values_mut()
-                .for_each(|group| group.poll(self.repair.awaited(), &self.reshape.copied, io));
+                .for_each(|group| group.poll(self.repair.wanted_count, &self.reshape.copied, io));
             let closed_some = self.follow_map();
             self.cells.stands_aside =
                 self.io.stopping.has_begun() || self.repair.stands_aside(&self.io);
