@@ -171,7 +171,7 @@ fn a_node_that_goes_away_between_two_requests_is_tried_again() {
 fn a_removal_that_was_ordered_and_cannot_be_watched_exits_5() {
     let member = |name, alive| {
         json!({"name": name, "zone": "", "peer": "", "alive": alive, "ready": false,
-               "membership": "leaving", "groups": 0})
+               "membership": "leaving", "groups": 0, "finishing": true})
     };
     let members = [member("n1", true), member("n2", false)];
     let alone = Some((200, json!({"map_epoch": 1, "members": members, "groups": [], "moves": 0})));

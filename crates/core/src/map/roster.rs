@@ -136,6 +136,19 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_an_old_removal_hits_the_node_that_a_recovery_went_on_from() {
+        let (mut lost, mut new) = (map_of(3), map_of(3));
+        lost.remove(|node| node == NodeId(3));
+        let era = new.next_era().unwrap();
+        new.seal(GroupId::ROOT, era);
+        new.replace(GroupId::ROOT, (era, 0), NodeId(3), Some(crate::disk::LogPosition::default()));
+        let both = new.merged(&lost);
+        torpor_check::expect_failure("the only replica is shut out", || {
+            assert!(!both.is_removed(NodeId(3)));
+        });
+    }
+
+    #[test]
     fn a_member_that_knew_it_was_leaving_still_is_after_a_recovery() {
         let (mut own, new) = (map_of(3), recovered());
         own.seats.get_mut(&NodeId(2)).unwrap().membership = Membership::Leaving;
