@@ -3,7 +3,7 @@
 //! No node can admit another by itself, so a machine that is broken into cannot add more.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -41,7 +41,7 @@ pub struct Inviter {
     charter: Charter,
     authority: Authority,
     dir: PathBuf,
-    _no_rotation: Option<File>,
+    _no_rotation: Option<super::rotation::Lock>,
 }
 
 impl Inviter {

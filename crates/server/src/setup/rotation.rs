@@ -126,7 +126,7 @@ pub fn operator_tokens(dir: &Path) -> anyhow::Result<Vec<String>> {
 
 /// Keeps rotations from beginning, as one would miss the member that is being admitted.
 /// None for a folder that cannot be written, where none can begin.
-pub(super) fn hold_back_rotations(dir: &Path) -> anyhow::Result<Option<File>> {
+pub(super) fn hold_back_rotations(dir: &Path) -> anyhow::Result<Option<Lock>> {
     let lock = match File::options().read(true).append(true).create(true).open(dir.join(LOCK_FILE))
     {
         Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
@@ -135,7 +135,7 @@ pub(super) fn hold_back_rotations(dir: &Path) -> anyhow::Result<Option<File>> {
         lock => lock?,
     };
     lock.try_lock_shared().context("a rotation is running")?;
-    Ok(Some(lock))
+    Ok(Some(Lock(lock)))
 }
 
 /// The authority that admits members. While a rotation is open, there is none.
@@ -160,15 +160,24 @@ pub struct Rotation {
     new: Authority,
     /// The new key or token.
     secret: String,
-    _lock: File,
+    _lock: Lock,
+}
+
+/// Closing the file would not free it while a child that another thread is starting has a copy.
+pub(super) struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 impl Rotation {
     /// Takes up an unfinished rotation, or else prepares one. Nothing changes before [`Self::begin`].
     pub fn open(dir: &Path, rotated: Rotated) -> anyhow::Result<Rotation> {
         let charter = Charter::read(&dir.join(CHARTER_FILE))?;
-        let _lock = File::create(dir.join(LOCK_FILE))?;
-        _lock.try_lock().context("another rotation, or an invitation, is running")?;
+        let _lock = Lock(File::create(dir.join(LOCK_FILE))?);
+        _lock.0.try_lock().context("another rotation, or an invitation, is running")?;
         let (next, old) = (dir.join(rotated.next_file()), authority(dir, &charter)?);
         let secret = match rotated {
             _ if next.try_exists()? => fs::read_to_string(next)?,
