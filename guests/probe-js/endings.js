@@ -61,7 +61,13 @@ export const endings = {
   },
   "upload-stalls": (_, url) => fetch(url, { method: "POST", body: halves(() => new Promise(() => {})) }),
   clones: async ({ request }) => new Response(request.headers.get("x-name") + (await request.clone().text())),
-  unzips: ({ request }) => new Response(request.body?.pipeThrough(new DecompressionStream("gzip"))),
+  unzips: ({ request }, format) =>
+    new Response(request.body?.pipeThrough(new DecompressionStream(/** @type {CompressionFormat} */ (format)))),
+  rezips: ({ request }, query) => {
+    const format = /** @type {CompressionFormat} */ (query);
+    const packed = request.body?.pipeThrough(new CompressionStream(format));
+    return new Response(packed?.pipeThrough(new DecompressionStream(format)));
+  },
   forwards: ({ request }, url) => fetch(url, request),
   "gives-a-used-stream": async () => {
     const stream = halves((controller) => last(controller, encoder.encode("the rest")));

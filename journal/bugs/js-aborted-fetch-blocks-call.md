@@ -2,8 +2,12 @@
 
 **Found by** an independent tester of [the fix for dropped requests](abandoned-requests-block-call.md). Each fetch is rejected on time, but its socket stays open, and the next one waits until the deadline.
 
-**Cause.** The host hears of no drop. Presumably the engine keeps the response's future after an abort. We have not read its source.
+**Cause.** On an abort, the engine drops its pollable and keeps the response's future. To the host these are 16 requests that the guest may still ask for.
 
-**Open.** To the host these are 16 requests that the guest still waits for. Nothing has been tried.
+**Open.** We looked at two ways, and built neither.
+
+- Call a request off when its pollable is dropped. Rust guests drop one and subscribe again as a matter of course, so they would lose requests.
+  The host would have to know which engine a guest has, and act differently for it.
+- Mend it in `guard.js`. JavaScript has no hold on the future, so the guard would have to replace `fetch` with its own client on `wasi:http`.
 
 **Test.** `javascript::known_issue_the_engine_keeps_the_fetches_that_were_aborted`, an expected failure.

@@ -1,10 +1,16 @@
-# JavaScript takes a cut gzip for whole
+# JavaScript took a cut gzip for whole
 
-**Found by** an independent tester of clients and connectors. Half a gzip file through `DecompressionStream` gives 200 with half the data.
+**Found by** an independent tester of clients and connectors. Half a gzip file through `DecompressionStream` gave 200 with half the data.
 
-**Cause.** The engine closes the stream without asking whether the compressed data had ended.
+**Cause.** The engine ignores what zlib returns. It only throws at the end, if input was left unread. So it misses data that is cut short, and a fault that
+shows in the very last byte, such as a wrong checksum of the `deflate` format. No host can see this: the guest closes a stream.
 
-**Open.** The host sees a guest that closes a stream, and the data never passes it in compressed form if it comes from elsewhere. `guard.js` would have to parse the
-compressed format itself to find its end. We did not try that.
+**Fix.** `guard.js` wraps `DecompressionStream`, and checks the end: gzip's length, and zlib's Adler-32. Raw blocks have no trailer, so a twin decompresses
+them with one byte more. The engine leaves that byte unread, and throws, only if the last block had ended.
 
-**Test.** `javascript::known_issue_the_engine_takes_a_cut_gzip_for_whole`, an expected failure.
+**Wrong guesses.** We first thought that the guard would have to parse the format. Then that the twin would do for all three formats, but it takes a fault
+in the last byte for the end. That remains for raw blocks, which promise no check of their content.
+
+**Cost.** Raw blocks are decompressed twice, and the checksum of `deflate` is added up in JavaScript. Not timed. The bare engine is as it was.
+
+**Tests.** Three cases of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, which try every cut and every byte of the trailer. The same cases are expected failures without the guard.

@@ -59,7 +59,7 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
 type Case = fn(&Cluster, &Origin);
 
 /// What only `guard.js` puts right.
-const GUARDED: [(&str, Case); 4] = [
+const GUARDED: [(&str, Case); 7] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
         assert_eq!(cluster.call(0, "js", "/gives-a-view").send().text(), "the first half, public");
     }),
@@ -75,7 +75,41 @@ const GUARDED: [(&str, Case); 4] = [
     ("a request cannot be copied", |cluster, _| {
         assert_eq!(cluster.call(0, "js", "/copies").post("body").send().text(), "body");
     }),
+    ("a cut gzip is taken for whole", |cluster, _| {
+        unpacks_only_whole(
+            cluster,
+            "gzip",
+            b"\x1f\x8b\x08\0\0\0\0\0\0\x03",
+            b"\xf4\x58\x63\xfe\x0a\x00\x00\x00",
+        );
+    }),
+    ("a cut zlib stream is taken for whole", |cluster, _| {
+        unpacks_only_whole(cluster, "deflate", b"\x78\x01", b"\x15\xbd\x03\xfe");
+    }),
+    ("cut raw blocks are taken for whole", |cluster, _| {
+        unpacks_only_whole(cluster, "deflate-raw", b"", b"");
+    }),
 ];
+
+fn unpacks_only_whole(cluster: &Cluster, format: &str, header: &[u8], trailer: &[u8]) {
+    const STORED_BLOCKS: &[u8] = b"\0\x04\0\xfb\xfftwo \x01\x06\0\xf9\xffhalves";
+    let whole = [header, STORED_BLOCKS, trailer].concat();
+    let unpack = |packed: &[u8]| {
+        cluster.call(0, "js", &format!("/unzips?{format}")).post(packed.to_vec()).send()
+    };
+    assert_eq!(unpack(&whole).text(), "two halves");
+    let long: String = (0..30_000u64).map(|it| (it * it).to_string()).collect();
+    let again = cluster.call(0, "js", &format!("/rezips?{format}")).post(long.clone()).send();
+    assert!(again.text() == long, "{format} came back as {} bytes", again.text().len());
+    for length in 0..whole.len() {
+        unpack(&whole[..length]).problem(502, "guest_trapped");
+    }
+    for at in whole.len() - trailer.len()..whole.len() {
+        let mut damaged = whole.clone();
+        damaged[at] ^= 1;
+        unpack(&damaged).problem(502, "guest_trapped");
+    }
+}
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
@@ -92,16 +126,6 @@ fn known_issue_the_bare_engine_mishandles_streams_and_copies_of_requests() {
     for (issue, case) in GUARDED {
         expect_failure(issue, || case(&cluster, &origin));
     }
-}
-
-#[test]
-#[ignore = "needs the components that `guests/build.sh large` builds"]
-fn known_issue_the_engine_takes_a_cut_gzip_for_whole() {
-    /// The header, and one stored block that is not the last.
-    const CUT: &[u8] = b"\x1f\x8b\x08\0\0\0\0\0\0\x03\0\x04\0\xfb\xffhalf";
-    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
-    let answer = cluster.call(0, "js", "/unzips").post(CUT).send();
-    expect_failure("half the data is a success", || assert_ne!(answer.status, 200));
 }
 
 #[test]
