@@ -1,10 +1,11 @@
 //! Reading all of a cluster's rows while it serves, and what a new cluster makes of them.
 //!
-//! A backup walks over the hashes from zero, one shard at a time, in three passes:
+//! A backup walks over the hashes from zero, one shard at a time, in four passes:
 //!
 //! 1. **Marks.** Each shard tells the time on its clock.
 //! 2. **Rows.** Each shard gives all its rows, as of one moment.
 //! 3. **Keys.** Each shard gives the keys that had no outcome at its mark.
+//! 4. **Notes.** Each shard records that it was read, so that the next backup may replace this one.
 //!
 //! A key and the data that its guest writes lie in different shards, which are read at different
 //! moments. But a key that had ended at its mark has all its writes in the rows, and a key with any write
@@ -31,7 +32,9 @@ use crate::map::{GroupId, Hash, NodeId};
 use crate::planted::{Bug, Planted};
 use crate::schedule::WallTime;
 use crate::state::schedules::ScheduleCommand;
-use crate::state::{self, Command, Found, GroupTime, Query, RescueCommand, Row, Unsettled};
+use crate::state::{
+    self, BackupNote, Command, Found, GroupTime, Query, RescueCommand, Row, Unsettled,
+};
 
 /// The name of a backup's pin. No member has it.
 const READER: NodeId = NodeId(0);
@@ -57,6 +60,7 @@ pub enum Pass {
     Marks,
     Rows,
     Keys { mark: GroupTime },
+    Notes(BackupNote),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +104,8 @@ pub struct Walk {
     /// By the starts of their shards.
     marks: BTreeMap<Hash, Mark>,
     parts: Vec<Part>,
+    /// The backup whose place this one is to take. It must be set before the last pass.
+    pub replaces: Option<u64>,
     planted: Planted,
 }
 
@@ -117,7 +123,8 @@ pub enum Step {
 impl Walk {
     pub fn new(backup: u64, planted: Planted) -> Walk {
         let cursor = Some(Cursor { backup, start: Hash(0), after: None, pass: Pass::Marks });
-        Walk { cursor, pinned: None, marks: BTreeMap::new(), parts: Vec::new(), planted }
+        let (pinned, marks, parts, replaces) = Default::default();
+        Walk { cursor, pinned, marks, parts, replaces, planted }
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
@@ -129,6 +136,10 @@ impl Walk {
         let cursor = self.cursor.as_mut().expect("a page was asked for");
         let start = cursor.start;
         match content {
+            Content::Mark(_) if cursor.pass != Pass::Marks => {
+                self.pass_over(&range);
+                Step::Next
+            }
             Content::Mark(mark) => {
                 self.marks.insert(start, mark);
                 if self.pass_over(&range) { Step::Pause } else { Step::Next }
@@ -180,8 +191,14 @@ impl Walk {
         let pass = match (pass, next) {
             (Pass::Marks, Some(_)) => Some(Pass::Marks),
             (Pass::Marks, None) | (Pass::Rows, Some(_)) => Some(Pass::Rows),
-            (Pass::Keys { .. }, None) => None,
-            _ => Some(Pass::Keys { mark: self.mark_at(start).time }),
+            (Pass::Rows, None) | (Pass::Keys { .. }, Some(_)) => {
+                Some(Pass::Keys { mark: self.mark_at(start).time })
+            }
+            (Pass::Keys { .. }, None) | (Pass::Notes(_), Some(_)) => {
+                let index = self.parts[Part::place_of(self.parts.iter().copied(), start)].index;
+                Some(Pass::Notes(BackupNote { backup, replaces: self.replaces, index }))
+            }
+            (Pass::Notes(_), None) => None,
         };
         self.cursor = pass.map(|pass| Cursor { backup, start, after: None, pass });
         self.pinned = None;
@@ -232,7 +249,8 @@ impl Io {
     pub fn begin_page(&mut self, group: GroupId, cursor: Cursor) -> Result<Read, Problem> {
         let (after, bytes_max) = (cursor.after, self.config.bounds.chunk_bytes);
         let query = match cursor.pass {
-            Pass::Marks => Query::Time,
+            // The leader has committed the note by now.
+            Pass::Marks | Pass::Notes(_) => Query::Time,
             Pass::Keys { mark } => Query::Unsettled { after, mark, bytes_max },
             Pass::Rows => {
                 let is_rival = |it: &(u64, u32)| it.0 != cursor.backup && it.1 < YIELD_TICKS;

@@ -26,9 +26,8 @@ fn retire(cluster: &mut Cluster) {
 const RESTORE: [&str; 9] =
     ["cluster", "restore", "saved", "--data", ".torpor", "--port", "0", "--cores", "1"];
 
-/// Leaves all as it was, whichever version made the backup.
 pub fn restore(cluster: &Cluster, flags: &[&str]) -> crate::harness::Ran {
-    cluster.cli(&[&RESTORE[..], &["--keep-tokens", "--keys-may-repeat"], flags].concat())
+    cluster.cli(&[&RESTORE, flags].concat())
 }
 
 /// Its ticks come every second, and would be fired however late.
@@ -100,7 +99,7 @@ fn a_cluster_of_another_size_serves_all_that_was_acknowledged() {
             .iter()
             .all(|it| *it == key("old/n1.credentials"))
     );
-    restore(&cluster, &["--key", "old/ca.key", "--nodes", "4"]).ok();
+    restore(&cluster, &["--key", "old/ca.key", "--nodes", "4", "--keep-tokens"]).ok();
     restore(&cluster, &["--key", "old"]).fails(1, "holds a cluster already");
     cluster.up(&[]);
     cluster.assert_hello(0..4, 2, "second");
@@ -212,7 +211,7 @@ fn no_restore_gives_a_generation_again_and_each_lists_the_tokens_that_it_brings_
         cluster.cli(&["tenant", "revoke", "acme", id]).ok();
         cluster.down();
         fs::remove_dir_all(cluster.path(".torpor")).unwrap();
-        said = restore(&cluster, &["--nodes", "1"]).ok();
+        said = restore(&cluster, &["--nodes", "1", "--keep-tokens"]).ok();
         cluster.up(&[]);
         let earlier = std::mem::replace(&mut highest, cluster.deploy_hello("next"));
         assert!(highest > earlier, "{highest} after {earlier}");
@@ -346,22 +345,25 @@ fn a_backup_from_between_two_losses_of_all_disks_is_not_replaced() {
 #[test]
 fn a_cluster_that_was_put_back_in_time_does_not_replace_a_later_backup() {
     let mut cluster = Cluster::start(1);
+    cluster.cli(&["cluster", "backup", "shared"]).ok();
     cluster.down();
     let mut copy = std::process::Command::new("cp");
     run(copy.args(["-a", ".torpor", "copy"]).current_dir(cluster.path(""))).ok();
     cluster.up(&[]);
     (0..50).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
     cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
     retire(&mut cluster);
     fs::rename(cluster.path("copy"), cluster.path(".torpor")).unwrap();
     cluster.up(&[]);
     cluster.cli(&["cluster", "backup", "saved"]).fails(1, "put back in time");
 
     (0..100).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
-    let again = cluster.cli(&["cluster", "backup", "saved"]);
-    torpor_check::expect_failure("once its log has caught up, it replaces that backup", || {
-        assert_eq!(again.code, Some(1));
-    });
+    (0..2).for_each(|_| _ = cluster.cli(&["cluster", "backup", "other"]).ok());
+    cluster.cli(&["cluster", "backup", "saved"]).fails(1, "put back in time");
+    assert_eq!(fs::read(cluster.path("saved/backup.json")).unwrap(), manifest);
+    // That one is of the history that both share.
+    cluster.cli(&["cluster", "backup", "shared"]).ok();
 }
 
 fn first_rows(cluster: &Cluster) -> std::path::PathBuf {
@@ -455,7 +457,7 @@ fn a_restore_suspends_tokens_and_wants_the_key_that_outcomes_need() {
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     retire(&mut cluster);
     cluster.cli(&["cluster", "init", "--out", "other", "a=127.0.0.1"]).ok();
-    let restore = |flags: &[&str]| cluster.cli(&[&RESTORE, flags].concat());
+    let restore = |flags: &[&str]| restore(&cluster, flags);
     restore(&[]).fails(2, "some outcomes are replayed only with the key");
     restore(&["--key", "other/operator.secrets"]).fails(1, "another cluster's key");
     assert!(restore(&["--key", "old", "--nodes", "1"]).ok().contains("are suspended"));

@@ -192,12 +192,27 @@ fn a_cluster_of_store_3_opens_whole_and_takes_changes() {
 
 #[test]
 fn a_backup_of_store_3_is_restored() {
-    let cluster = restores(STORE_3);
+    let cluster = restores(STORE_3, &[]);
     for node in cluster.nodes() {
         assert_late_data(&cluster, node);
         assert_data_of_store_3(&cluster, node);
     }
     assert_only_the_purge_erased(&cluster);
+}
+
+#[test]
+fn a_backup_of_store_3_is_kept_by_the_next_one() {
+    let mut cluster = unpack(STORE_3);
+    let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
+    cluster.up(&[]);
+    (0..2).for_each(|_| _ = cluster.cli(&["cluster", "backup", "saved"]).ok());
+    let folders = fs::read_dir(cluster.path("saved")).unwrap().map(|it| it.unwrap().path());
+    let kept = Vec::from_iter(folders.filter(|it| it.join("backup.json").exists()));
+    assert_eq!(kept.len(), 1);
+    assert_eq!(fs::read(kept[0].join("backup.json")).unwrap(), manifest);
+    for backup in ["saved", kept[0].to_str().unwrap()] {
+        cluster.cli(&["cluster", "restore", backup, "--check"]).ok();
+    }
 }
 
 #[test]
@@ -230,7 +245,7 @@ fn a_cluster_of_0_3_opens_whole_and_takes_changes() {
 
 #[test]
 fn a_backup_of_0_3_is_restored() {
-    restores("0.3.0");
+    restores("0.3.0", &["--keys-may-repeat"]);
 }
 
 #[test]
@@ -243,7 +258,7 @@ fn a_cluster_of_late_0_3_opens_whole_and_takes_changes() {
 
 #[test]
 fn a_backup_of_late_0_3_is_restored() {
-    let cluster = restores(LATE_0_3);
+    let cluster = restores(LATE_0_3, &["--keys-may-repeat"]);
     cluster.nodes().for_each(|node| assert_late_data(&cluster, node));
 }
 
@@ -275,10 +290,11 @@ fn joined_and_rebuilt(release: &str) -> Cluster {
     cluster
 }
 
-fn restores(release: &str) -> Cluster {
+fn restores(release: &str, flags: &[&str]) -> Cluster {
     let mut cluster = unpack(release);
     fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
-    crate::backup::restore(&cluster, &["--key", "old", "--nodes", "3"]).ok();
+    let usual = ["--key", "old", "--nodes", "3", "--keep-tokens"];
+    crate::backup::restore(&cluster, &[&usual, flags].concat()).ok();
     cluster.up(&[]);
     for node in cluster.nodes() {
         assert_catalog(&cluster, node);

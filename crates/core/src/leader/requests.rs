@@ -8,6 +8,7 @@ use super::barrier::{Answer, Scope};
 use super::storage::{Promise, Storage};
 use super::{Leader, Purpose, turns};
 use crate::accounts::Demand;
+use crate::backup::{Cursor, Pass};
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::config::{Boot, CONTROL_TIMEOUT, stretch};
 use crate::io::Io;
@@ -17,6 +18,7 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::Undated;
 use crate::shares::{OfTenant, Shared, Tally, may_take};
+use crate::state::RescueCommand;
 use crate::state::{CallRecord, CodeCommand, Command, Finish, Found, Query, TenantQuery, Token};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
@@ -248,6 +250,10 @@ impl Leader {
             {
                 io.note(Note::ReadBehindWrite, self.group);
                 self.propose(&Command::Mark, Purpose::Query(requester, Box::new(query)), io);
+            }
+            Op::Query(query @ Query::Page(Cursor { pass: Pass::Notes(note), .. })) => {
+                let command = Command::Rescue(RescueCommand::NoteBackup(note));
+                self.propose(&command, Purpose::Query(requester, Box::new(query)), io);
             }
             Op::Query(query) => self.reads.push(requester, query),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {

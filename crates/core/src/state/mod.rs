@@ -13,6 +13,7 @@ mod home;
 mod key_value;
 mod ledger;
 mod limit;
+mod lineage;
 mod once;
 pub(crate) mod placement;
 mod prune;
@@ -53,6 +54,7 @@ pub(crate) use self::ledger::RETENTION_EXTRA;
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
 use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
+pub use self::lineage::BackupNote;
 use self::placement::{Learned, PlacementCommand};
 pub use self::prune::{AnonymousPrune, PruneCommand};
 pub use self::rescue::{RescueCommand, restore_row};
@@ -315,7 +317,9 @@ pub fn apply(
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4)?,
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current)?,
-        Command::Rescue(command) => command.apply(rows, planted).map(|()| Found::Nothing)?,
+        Command::Rescue(command) => {
+            command.apply(rows, entry.position.index, planted).map(|()| Found::Nothing)?
+        }
         Command::Begin(begin) => begin.apply(rows, &mut clock, record_bytes_max)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, record_bytes_max, planted)?,
         Command::PutTenant { tenant } => Found::Stored { created: roster::create(rows, &tenant)? },

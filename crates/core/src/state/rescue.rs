@@ -10,7 +10,7 @@ use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 
 use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
-use super::{GroupTime, home, placement, schedules, tenants, unsettled};
+use super::{BackupNote, GroupTime, home, placement, schedules, tenants, unsettled};
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
 
@@ -33,6 +33,8 @@ pub enum RescueCommand {
     /// For a shard. Whatever was lost happened before `operator_ms`, if that clock is right. Any token
     /// may have been revoked in what was lost.
     Reopen { operator_ms: u64, suspend_tokens: bool },
+    /// For a shard, all of which a backup has read.
+    NoteBackup(BackupNote),
 }
 
 /// The default is that of a shard which never lost anything.
@@ -68,7 +70,12 @@ impl Resumed {
 }
 
 impl RescueCommand {
-    pub(super) fn apply(self, rows: &mut impl RowsMut, planted: Planted) -> Result<(), DiskError> {
+    pub(super) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        index: u64,
+        planted: Planted,
+    ) -> Result<(), DiskError> {
         match self {
             RescueCommand::Resume { unix_ms } => {
                 let least = Resumed::load(rows)?.generation.0 + GENERATIONS_SKIPPED_MIN;
@@ -76,6 +83,7 @@ impl RescueCommand {
                 resumed_key()
                     .put(rows, &Resumed { generation, tick_ms: unix_ms + CLAIMED_AHEAD_MS })
             }
+            RescueCommand::NoteBackup(note) => note.apply(rows, index),
             RescueCommand::Map(map) => placement::map_key().put(rows, &map),
             RescueCommand::ForgetCode(lost) => for_each_row(rows, Space::Code, |rows, row| {
                 let is_lost = row.code().is_some_and(|(_, it)| lost.contains(&it));

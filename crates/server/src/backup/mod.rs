@@ -4,6 +4,7 @@
 //! code, and each record of code has checksums of its own. So a backup that was interrupted does not
 //! exist, one that was there before stays whole, and no damage goes unnoticed.
 
+mod keep;
 mod plant;
 mod rows;
 mod seed;
@@ -23,7 +24,8 @@ pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
 pub use self::take::{Made, back_up};
 use crate::durable::write_durably;
 
-/// Of the folder. In version 1, no rows amend the ledger. Up to version 2, it has no era, key or resumptions.
+/// Of the folder. In version 1, no rows amend the ledger. Up to version 2, it has no era, key or
+/// resumptions, and no shard has noted it.
 const VERSION: u8 = 3;
 const MANIFEST_FILE: &str = "backup.json";
 const ROWS_PREFIX: &str = "rows-";
@@ -111,18 +113,17 @@ impl Manifest {
         self.version > 1
     }
 
-    /// Whether the cluster may have lost something that `earlier` holds. That is then its only copy.
-    fn may_lack(&self, earlier: &Manifest) -> bool {
-        let went_back = |now: &ShardFile| {
-            let then = earlier.shard_at(now.part.start);
-            now.part.index < then.part.index || now.resumption != then.resumption
-        };
-        // Shards never merge.
-        let is_unsplit =
-            |then: &ShardFile| self.shard_at(then.part.start).part.start != then.part.start;
-        self.era.unwrap_or_default() != earlier.era.unwrap_or_default()
-            || self.shards.iter().any(went_back)
-            || (!self.shards.is_empty() && earlier.shards.iter().any(is_unsplit))
+    /// Whether shards note backups of its version.
+    fn is_noted(&self) -> bool {
+        self.version > 2
+    }
+
+    /// Whether the cluster was recovered or restored since `earlier`. That can lose code, though all
+    /// rows descend from those of `earlier`.
+    fn has_resumed_since(&self, earlier: &Manifest) -> bool {
+        let resumed =
+            |now: &ShardFile| now.resumption != earlier.shard_at(now.part.start).resumption;
+        self.era != earlier.era || self.shards.iter().any(resumed)
     }
 
     fn shard_at(&self, hash: Hash) -> &ShardFile {
@@ -161,10 +162,10 @@ fn lock(dir: &Path, take: fn(&File) -> Result<(), TryLockError>) -> anyhow::Resu
 mod tests {
     use super::*;
 
-    /// Each shard is its start, its index, and its resumption or zero.
-    fn manifest(shards: &[(u64, u64, u64)]) -> Manifest {
-        let file = |&(start, index, resumption): &(u64, u64, u64)| ShardFile {
-            part: Part { start: Hash(start), index },
+    /// Each shard is its start, and its resumption or zero.
+    fn manifest(shards: &[(u64, u64)]) -> Manifest {
+        let file = |&(start, resumption): &(u64, u64)| ShardFile {
+            part: Part { start: Hash(start), index: 0 },
             rows: 0,
             checksum: Digest::of(b""),
             resumption: (resumption > 0).then_some(Generation(resumption)),
@@ -183,12 +184,11 @@ mod tests {
     }
 
     #[test]
-    fn a_longer_log_hides_neither_a_recovery_nor_a_split_that_was_undone() {
-        let earlier = manifest(&[(0, 5, 0), (100, 5, 7)]);
-        assert!(!manifest(&[(0, 9, 0), (100, 9, 7), (200, 9, 7)]).may_lack(&earlier));
+    fn a_split_is_no_recovery_and_an_equal_era_hides_none() {
+        let earlier = manifest(&[(0, 0), (100, 7)]);
+        assert!(!manifest(&[(0, 0), (100, 7), (200, 7)]).has_resumed_since(&earlier));
         for resumption in [0, 6, 8] {
-            assert!(manifest(&[(0, 9, 0), (100, 9, resumption)]).may_lack(&earlier));
+            assert!(manifest(&[(0, 0), (100, resumption)]).has_resumed_since(&earlier));
         }
-        assert!(manifest(&[(0, 9, 0)]).may_lack(&earlier));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use torpor_core::map::{Era, Hash};
 use torpor_model::{Digest, Name};
 use torpor_packs::{Options, Packs, PutError, Record};
 
+use super::keep::keep_copy;
 use super::{CODE_PREFIX, Manifest, ROWS_PREFIX, ShardFile, Tally, lock, rows};
 use crate::durable::{create_folder, remove_folder, sync_folder};
 use crate::setup::token;
@@ -24,6 +25,8 @@ const BATCH_COMPONENTS: usize = 1024;
 const RESTARTS_MAX: u32 = 20;
 /// Of a page of rows, and of the requests that fill a backup.
 const VERSION: u8 = 1;
+const ONLY_COPY: &str = "it holds a backup from before the cluster was recovered or put back in time, \
+    which may be the only copy of what was lost: give another folder, or move this one away";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RowsAnswer {
@@ -65,6 +68,10 @@ pub struct Made {
     pub synced: anyhow::Result<()>,
     /// Of freeing the room of the earlier backup, which the next one tries again.
     pub freed: anyhow::Result<()>,
+    /// If this failed, no later backup replaces this one.
+    pub noted: anyhow::Result<()>,
+    /// Where an earlier backup of an older version is now.
+    pub kept: Option<PathBuf>,
 }
 
 /// A walk over a cluster that is not recovered meanwhile.
@@ -98,6 +105,10 @@ pub async fn back_up(
         version: super::VERSION,
     };
     let (_lock, earlier) = prepare(dir, &manifest)?;
+    let old = earlier.as_ref().filter(|it| !it.is_noted());
+    let kept = old.map(|old| keep_copy(dir, old)).transpose();
+    let kept = kept.context("cannot keep a copy of the backup from before the upgrade")?;
+    reading.walk.replaces = earlier.as_ref().filter(|it| it.is_noted()).map(|it| it.id);
     let packs = Packs::open(&manifest.code_dir(dir), Options::new(engine))?;
     let (mut marks, mut tally) = (packs.begin_collection()?, Tally::default());
     let (mut step, mut shared) = (reading.walk.take(page), BTreeSet::new());
@@ -110,8 +121,11 @@ pub async fn back_up(
         let shard = copy_rows(&path, &mut reading, &post).await?;
         (tally.shards, tally.rows) = (tally.shards + 1, tally.rows + shard.rows);
         let mut lacking = Vec::new();
+        let mut unproven = reading.walk.replaces;
         for row in rows::read(path, &shard) {
-            let Some((hash, component)) = row?.code() else { continue };
+            let row = row?;
+            unproven.take_if(|earlier| row.notes_backup(*earlier));
+            let Some((hash, component)) = row.code() else { continue };
             marks.add(component);
             tally.components += 1;
             lacking
@@ -121,6 +135,7 @@ pub async fn back_up(
                 progress(tally);
             }
         }
+        ensure!(unproven.is_none(), ONLY_COPY);
         tally.code_bytes_copied += copy_code(&mut lacking, &packs, &post).await?;
         manifest.shards.push(shard);
         progress(tally);
@@ -130,6 +145,15 @@ pub async fn back_up(
     packs.checkpoint()?;
     sync_folder(&manifest.rows_dir(dir))?;
     may_replace(earlier.as_ref(), &manifest)?;
+    let noted = match note(&mut reading, &post).await {
+        // Every later backup into this folder would be refused.
+        Err(error) if earlier.is_some() => {
+            return Err(
+                error.context("a shard cannot record the backup; a new folder needs no record")
+            );
+        }
+        noted => noted,
+    };
     let synced = match manifest.write(dir) {
         Err(error) if Manifest::read(dir)?.is_none_or(|it| it.id != id) => return Err(error),
         synced => synced,
@@ -141,7 +165,7 @@ pub async fn back_up(
         anyhow::Ok(packs.checkpoint()?)
     };
     let freed = if synced.is_ok() { free() } else { Ok(()) };
-    Ok(Made { manifest, tally, synced, freed })
+    Ok(Made { manifest, tally, synced, freed, noted, kept })
 }
 
 async fn copy_rows(
@@ -169,12 +193,19 @@ async fn amend(
     reading: &mut Reading,
     post: &impl Post,
 ) -> anyhow::Result<()> {
-    while reading.walk.cursor().is_some() {
+    while reading.walk.cursor().is_some_and(|cursor| matches!(cursor.pass, Pass::Keys { .. })) {
         let Step::Amend(place, rows) = next_step(reading, post).await? else { continue };
         let (path, shard) = (manifest.rows_path(dir, place), &mut manifest.shards[place]);
         let mut writer = rows::Writer::reopen(&path, shard)?;
         writer.append(&rows)?;
         *shard = writer.finish(shard.part)?;
+    }
+    Ok(())
+}
+
+async fn note(reading: &mut Reading, post: &impl Post) -> anyhow::Result<()> {
+    while reading.walk.cursor().is_some() {
+        next_step(reading, post).await?;
     }
     Ok(())
 }
@@ -203,11 +234,7 @@ fn may_replace(earlier: Option<&Manifest>, new: &Manifest) -> anyhow::Result<()>
     if earlier.cluster != new.cluster {
         bail!("it holds a backup of another cluster, {}: give another folder", earlier.cluster);
     }
-    ensure!(
-        !new.may_lack(earlier),
-        "it holds a backup from before the cluster was recovered or put back in time, which may be \
-         the only copy of what was lost: give another folder, or move this one away"
-    );
+    ensure!(!earlier.is_noted() || !new.has_resumed_since(earlier), ONLY_COPY);
     Ok(())
 }
 

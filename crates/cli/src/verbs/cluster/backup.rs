@@ -27,12 +27,19 @@ pub async fn run(Arguments { dir }: Arguments, settings: &Settings) -> anyhow::R
         )
     };
     let done = output::waiting(|| format!("read {}", copied(tally.get())), work).await;
-    let Made { manifest, tally, synced, freed } =
+    let Made { manifest, tally, synced, freed, noted, kept } =
         done.with_context(|| format!("no backup was made in {}", dir.display()))?;
     exit::took_effect("The new backup is in place. See `torpor cluster restore DIR --check`.");
     synced.context("a power cut may undo the backup")?;
     if let Err(error) = freed {
         output::progress(format_args!("warning: the earlier backup still takes room: {error:#}"));
+    }
+    if let Err(error) = noted {
+        output::progress(format_args!("warning: the next backup needs another folder: {error:#}"));
+    }
+    if let Some(kept) = kept {
+        let kept = kept.display();
+        output::progress(format_args!("The backup from before the upgrade is kept in {kept}."));
     }
     let text = format!(
         "{} holds all that was acknowledged before {}.\nRead {}.\n\

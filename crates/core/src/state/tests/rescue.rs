@@ -67,3 +67,19 @@ fn no_change_brings_back_code_that_was_lost_until_it_is_uploaded_again() {
     group.upload("s", "lost", 0);
     assert_eq!(group.change(back()), Ok(4));
 }
+
+#[test]
+fn a_shard_knows_the_backups_of_a_rare_folder_beside_those_of_a_busy_one() {
+    let mut group = Group::default();
+    let mut note = |backup, replaces, index| {
+        let note = BackupNote { backup, replaces, index };
+        group.run(Command::Rescue(RescueCommand::NoteBackup(note)));
+    };
+    note(1, None, 0);
+    (11..3000).for_each(|backup| note(backup, Some(backup - 1), 0));
+    // It has read entries that this log lacks.
+    note(2, None, 5000);
+    let rows = group.scan(&[], &[u8::MAX], usize::MAX).unwrap();
+    let knows = |backup| rows.iter().any(|row| row.notes_backup(backup));
+    assert_eq!([1, 2, 11, 2998, 2999].map(knows), [true, false, false, true, true]);
+}
