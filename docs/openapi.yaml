@@ -108,14 +108,16 @@ paths:
       operationId: trustDisks
       summary: Let groups go on that wait for silent members after a reboot (operator only)
       requestBody:
+        required: true
         content:
           application/json:
             schema:
               type: object
               additionalProperties: false
+              required: [boots]
               properties:
                 boots:
-                  description: The members that the order is for, each with its `boot`. Without it, all that run when a node reads the request.
+                  description: The members that the order is for, each with its `boot`.
                   type: object
                   additionalProperties: {type: string}
       responses:
@@ -679,6 +681,7 @@ components:
         name: {$ref: "#/components/schemas/Name"}
         number: {type: integer, minimum: 1}
         token_serial: {type: integer, minimum: 0, description: Rises with each rotation of the operator's token}
+        token: {description: The digest of that token, type: string}
         certificates: {description: Changes with its authorities and its certificate. An update is only for the ones that it names., type: string}
         authorities: {description: "The certificates of the authorities that it trusts, in PEM", type: string}
     SignedUpdate:

@@ -14,7 +14,13 @@ receipt is named by that key and the request, and lasts 24 hours (`state/once.rs
 A guard by generation was considered for the prune. It would still have let a late one drop the upload of a deploy under way.
 
 **Cost.** About 100 bytes for a day for each such request. No quota counts them, so a service takes at most 2,000 prunes with a key in 24 hours.
-As for changes, a request that is delayed for over 24 hours acts again.
 
-**Tests.** `late_orders::a_request_that_comes_again_after_its_command_does_nothing`, and
+A node can be frozen for longer than a receipt lasts. So it refuses a request that changes something, if that may have lain in its socket for
+over 10 s. A fresh one can get that refusal just after a long freeze, and is sent again.
+
+**Left.** A proxy that holds a request for over 24 hours makes it act again. By then it is the same bytes as a new request, which may use an
+old key. Telling them apart takes receipts that never end, or a date in each request, which a client with a wrong clock could not give.
+
+**Tests.** `late_orders::a_request_that_comes_again_after_its_command_does_nothing`,
+`late_orders::an_order_that_lay_in_a_frozen_node_is_refused`, and
 `a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many` in the core.

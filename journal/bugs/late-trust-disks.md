@@ -7,6 +7,7 @@ after the thaw the order ended a wait of a later reboot. A deploy and a write we
 
 **Fix.** The order ends by the clock. That alone would leave a request that is read late, so the command first reads each member's
 boot from the cluster's status, and the order goes only to those boots. Messages between peers already reach only the boot that they were sent to.
+The API at first still took an order without `boots`, for whatever ran when it was read. It now refuses that.
 
 The simulator's test first passed without the fix: with no reboot the old disk was known to be old, and no order covers that.
 

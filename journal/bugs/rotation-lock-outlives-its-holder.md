@@ -6,4 +6,4 @@
 
 **Fix.** The lock is released explicitly, as the store's is.
 
-**Test.** `rotation::an_open_link_lasts_only_while_its_peer_shows_a_trusted_certificate`, which shows it only by chance.
+**Test.** `a_lock_ends_with_its_holder_though_a_child_has_its_file` in the server.

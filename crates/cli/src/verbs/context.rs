@@ -5,7 +5,7 @@ use torpor_model::Name;
 
 use crate::client::{Address, tenant_path};
 use crate::context::{Context, VERSION};
-use crate::exit::Exit;
+use crate::exit::{self, Exit};
 use crate::output;
 use crate::settings::{self, Settings};
 
@@ -25,6 +25,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::List => list(settings),
         Verb::Delete { name } => {
             Context::delete(&name)?;
+            exit::took_effect("The context is deleted.");
             let value = serde_json::json!({"context": name});
             output::result(settings, &value, format_args!("context {name} deleted"))
         }
@@ -51,6 +52,7 @@ async fn save(name: Name, settings: &Settings) -> anyhow::Result<()> {
     let services = format!("{}/services?limit=1", tenant_path(&context.tenant));
     context.client()?.get::<serde::de::IgnoredAny>(services).await.context("nothing was saved")?;
     let value = serde_json::json!({"context": name, "file": context.save(&name)?});
+    exit::took_effect("The context is saved.");
     let usage = format!("use it with --context {name}, or TORPOR_CONTEXT={name}");
     output::result(settings, &value, format_args!("context {name} saved: {usage}"))
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use torpor_model::Name;
 
-use crate::exit::Exit;
+use crate::exit::{self, Exit};
 use crate::output;
 use crate::package::name_or;
 use crate::settings::Settings;
@@ -101,6 +101,7 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
         let path = folder.join(path);
         write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
     }
+    exit::took_effect(format_args!("The project is in {shown}."));
     let paths: Vec<_> = files.iter().map(|(path, _)| path).collect();
     let value = serde_json::json!({"service": name, "folder": shown, "files": paths});
     let (needs, quoted) = (language.needs(), shlex::try_quote(&shown)?);

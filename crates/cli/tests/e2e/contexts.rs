@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, HELLO, admitted, repo, run};
+use crate::harness::{Cluster, HELLO, admitted, repo, run, wait_for};
 
 #[test]
 fn a_context_stands_for_a_server_a_tenant_and_a_token() {
@@ -84,12 +84,26 @@ fn a_removed_member_is_not_shown_a_token() {
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(&staying, &removed)).unwrap();
     cli(&["cluster", "status", "--context", "prod"]).fails(3, "n2 was removed");
 
-    let with_only_the_authority =
-        cli(&["cluster", "status", "--server", &removed, "--ca", ".torpor/ca.pem"]);
-    torpor_check::expect_failure(
-        "a client with only ca.pem takes a removed member's certificate",
-        || {
-            assert_ne!(with_only_the_authority.code, Some(0));
-        },
-    );
+    let with_only_the_authority = wait_for("n2 to stop answering from its last view", || {
+        let ran = cli(&["cluster", "status", "--server", &removed, "--ca", ".torpor/ca.pem"]);
+        (ran.code != Some(0)).then_some(ran)
+    });
+    torpor_check::expect_failure("a client with only ca.pem sends it the token", || {
+        assert!(!with_only_the_authority.stderr.contains("ask a member"));
+    });
+}
+
+#[test]
+fn a_command_that_has_written_its_files_exits_5_if_it_cannot_say_so() {
+    let cluster = Cluster::start(1);
+    fs::write(cluster.path("token"), crate::members::invite(&cluster, "n2", "127.0.0.2")).unwrap();
+    let save = ["context", "save", "prod", "--server", &cluster.file.nodes[0].control];
+    for arguments in
+        [&["node", "join", "token"][..], &["new", "fresh"], &save, &["context", "delete", "prod"]]
+    {
+        let mut command = cluster.command(arguments);
+        command.env("XDG_CONFIG_HOME", cluster.path("config"));
+        command.stdout(fs::File::options().write(true).open("/dev/full").unwrap());
+        run(command.env("TORPOR_TOKEN", &cluster.file.token)).fails(5, "cannot write the result");
+    }
 }

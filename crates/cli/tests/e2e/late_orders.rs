@@ -6,7 +6,8 @@ use std::sync::mpsc;
 
 use serde_json::json;
 
-use crate::harness::{Cluster, Ran, raw, run};
+use crate::harness::process::{self, Signal};
+use crate::harness::{Cluster, Ran, raw, run, wait_until};
 
 pub fn read_request(client: &TcpStream) -> Vec<u8> {
     let (mut client, mut head) = (BufReader::new(client), String::new());
@@ -112,10 +113,30 @@ fn what_a_route_would_not_read_is_refused() {
         ask("/v1/tenants/default/tokens?label=ci").post(""),
         ask("/v1/cluster/members/n1/drain?dry_run=true").post(""),
         ask("/v1/cluster/trust-disks").post(r#"{"members": []}"#),
+        ask("/v1/cluster/trust-disks").post(""),
     ] {
         request.send().problem(400, "invalid_request");
     }
     let history = ask("S/hello/generations").header("if-none-match", "\"1\"").send().json(200);
     assert_eq!(history["items"].as_array().unwrap().len(), 3);
     assert_eq!(history["items"][0]["generation"], last);
+}
+
+#[test]
+fn an_order_that_lay_in_a_frozen_node_is_refused() {
+    let cluster = Cluster::start(1);
+    let (limited, quota) = proxied(&cluster, &["tenant", "quota", "--services", "1"], 0);
+    limited.ok();
+    cluster.cli(&["tenant", "quota", "--services", "100"]).ok();
+    // As if its receipt had ended meanwhile.
+    let quota =
+        String::from_utf8(quota).unwrap().replace("idempotency-key: ", "idempotency-key: x");
+    process::signal(cluster.pid(0), Signal::STOP);
+    wait_until("the node to freeze", || process::is_stopped(cluster.pid(0)));
+    let mut node = raw::connect(&cluster.file.nodes[0].control);
+    raw::send(&mut node, quota.as_bytes());
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    process::signal(cluster.pid(0), Signal::CONT);
+    assert!(raw::body_of_http1(&mut node).contains("too late"));
+    assert_eq!(cluster.cli(&["tenant", "show", "--json"]).json()["quotas"]["services"], 100);
 }

@@ -274,9 +274,9 @@ fn secrets_from_the_middle_of_a_rotation_bring_no_void_token_back() {
     }
     (0..2).for_each(|_| _ = cluster.cli(&["cluster", "rotate", "token"]).ok());
     assert_eq!(first_status(&cluster, 0, &void), 401);
-    let _may_refuse = cluster.cli(&["cluster", "rotate", "token", "--secrets", "safe"]);
-    let status = first_status(&cluster, 0, &void);
-    torpor_check::expect_failure("the copy's unfinished rotation is taken up again", || {
-        assert_eq!(status, 401);
-    });
+    let rotate = || cluster.cli(&["cluster", "rotate", "token", "--secrets", "safe"]);
+    rotate().fails(1, "has had a later rotation");
+    fs::remove_file(cluster.path("safe/next-operator.token")).unwrap();
+    rotate().ok();
+    assert_eq!(first_status(&cluster, 0, &void), 401);
 }

@@ -123,6 +123,7 @@ impl Keyring {
             name: self.name.clone(),
             number: self.node.0,
             token_serial: keys.operator.serial().unwrap_or_default(),
+            token: Some(keys.operator.digest),
             certificates: Some(keys.certificates),
             authorities: keys.authorities.clone(),
         }

@@ -9,6 +9,8 @@ use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use torpor_core::map::NodeId;
 use torpor_model::{Digest, Name};
@@ -30,6 +32,9 @@ pub struct Holder {
     pub number: u16,
     /// Rises with each rotation of the operator's token. An update's token comes after this one.
     pub token_serial: u64,
+    /// The digest of that token. An update leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<Digest>,
     /// Of its authorities and its certificate. An update of those is only for the ones that it names,
     /// so a late one cannot undo a later step.
     pub certificates: Option<Digest>,
@@ -41,15 +46,20 @@ pub struct Holder {
 impl Holder {
     /// Fails if the secrets of all `signers` are a copy from before a rotation, or another cluster's.
     pub(super) fn heeds(&self, signers: &[&Authority]) -> anyhow::Result<()> {
-        const MESSAGE: &[u8] = b"whose authority is this?";
-        let signatures =
-            signers.iter().map(|it| it.sign(MESSAGE)).collect::<Result<Vec<_>, _>>()?;
         ensure!(
-            signatures.iter().any(|it| is_signed_by_any(self.authorities.as_bytes(), MESSAGE, it)),
+            self.trusted_among(signers)? > 0,
             "{} does not trust the authority of these secrets: are they a copy from before a rotation?",
             self.name
         );
         Ok(())
+    }
+
+    fn trusted_among(&self, signers: &[&Authority]) -> anyhow::Result<usize> {
+        const MESSAGE: &[u8] = b"whose authority is this?";
+        let is_trusted = |signer: &&Authority| {
+            Ok(is_signed_by_any(self.authorities.as_bytes(), MESSAGE, &signer.sign(MESSAGE)?))
+        };
+        signers.iter().map(|it| is_trusted(it).map(usize::from)).sum()
     }
 }
 
@@ -160,6 +170,8 @@ pub struct Rotation {
     new: Authority,
     /// The new key or token.
     secret: String,
+    /// Whether `secret` is that of an unfinished rotation.
+    is_resumed: bool,
     _lock: Lock,
 }
 
@@ -179,8 +191,9 @@ impl Rotation {
         let _lock = Lock(File::create(dir.join(LOCK_FILE))?);
         _lock.0.try_lock().context("another rotation, or an invitation, is running")?;
         let (next, old) = (dir.join(rotated.next_file()), authority(dir, &charter)?);
+        let is_resumed = next.try_exists()?;
         let secret = match rotated {
-            _ if next.try_exists()? => fs::read_to_string(next)?,
+            _ if is_resumed => fs::read_to_string(next)?,
             Rotated::Certificates => Authority::new(&charter)?.key_pem(),
             Rotated::Token => format!("{}\n", token::for_operator()),
         };
@@ -190,7 +203,7 @@ impl Rotation {
         };
         other.ensure_finished(dir)?;
         let new = Authority::reopen(&charter, &key)?;
-        Ok(Rotation { dir: dir.into(), rotated, charter, old, new, secret, _lock })
+        Ok(Rotation { dir: dir.into(), rotated, charter, old, new, secret, is_resumed, _lock })
     }
 
     pub fn new_token(&self) -> Option<&str> {
@@ -213,12 +226,42 @@ impl Rotation {
         holder.heeds(&[&self.old, &self.new])
     }
 
+    /// Fails if the members are past this rotation, as they can be if the secrets are a copy from its
+    /// middle. Going on with it would make a void token or authority good again.
+    pub fn check_progress(&self, members: &[Holder]) -> anyhow::Result<()> {
+        let newest = members.iter().map(|it| it.token_serial).max();
+        for member in members.iter().filter(|_| self.is_resumed) {
+            let is_past = match self.new_token().map(token::digest) {
+                Some(next) => {
+                    let ours = [Some(self.charter.operator_token), Some(next)];
+                    Some(member.token_serial) == newest && !ours.contains(&member.token)
+                }
+                None => {
+                    let trusted = CertificateDer::pem_slice_iter(member.authorities.as_bytes());
+                    member.trusted_among(&[&self.old])? == 0 && trusted.count() > 1
+                }
+            };
+            ensure!(
+                !is_past,
+                "{} has had a later rotation than the unfinished one in these secrets: are they a \
+                 copy? Give the latest ones, or delete {}",
+                member.name,
+                self.dir.join(self.rotated.next_file()).display()
+            );
+        }
+        Ok(())
+    }
+
     pub fn begin(&self) -> anyhow::Result<()> {
         Ok(write_durably(&self.dir.join(self.rotated.next_file()), self.secret.as_bytes())?)
     }
 
     pub fn update(&self, step: Step, holder: &Holder) -> anyhow::Result<SignedUpdate> {
         let replacement = match step {
+            // It took the last step before an interruption, so the old authority is void there.
+            Step::TrustBoth if holder.trusted_among(&[&self.old])? == 0 => {
+                Replacement::Authorities(self.new_authority())
+            }
             Step::TrustBoth => Replacement::Authorities(self.both_authorities()),
             Step::ShowNew => {
                 let number = NodeId(holder.number);
@@ -229,7 +272,7 @@ impl Rotation {
             Step::TrustNew => Replacement::Authorities(self.new_authority()),
             Step::TakeToken => Replacement::OperatorToken(token::digest(self.secret.trim())),
         };
-        let holder = Holder { authorities: String::new(), ..holder.clone() };
+        let holder = Holder { authorities: String::new(), token: None, ..holder.clone() };
         let update = serde_json::to_string(&Update { holder, replacement })?;
         let sign = |authority: &Authority| authority.sign(update.as_bytes()).map(hex::encode);
         Ok(SignedUpdate { signatures: vec![sign(&self.old)?, sign(&self.new)?], update })
@@ -293,6 +336,46 @@ mod tests {
         let mut by_the_old_alone = update(Step::TrustBoth);
         by_the_old_alone.signatures.pop();
         assert_eq!(take(by_the_old_alone), Err(Code::Forbidden));
+    }
+
+    #[test]
+    fn an_unfinished_rotation_brings_no_void_authority_back() {
+        let [dir, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [dir, copy] = [dir.path(), copy.path()];
+        found(dir, &founding_of(1)).unwrap();
+        let node = Credentials::load(&dir.join("n1.credentials"), &"n1".parse().unwrap());
+        let node = node.unwrap().keyring;
+        let take = |rotation: &Rotation, step| {
+            node.update(&rotation.update(step, &node.holder()).unwrap()).unwrap()
+        };
+        let open = |dir| Rotation::open(dir, Rotated::Certificates).unwrap();
+        let first = open(dir);
+        first.begin().unwrap();
+        for file in [CHARTER_FILE, AUTHORITY_KEY_FILE, Rotated::Certificates.next_file()] {
+            fs::copy(dir.join(file), copy.join(file)).unwrap();
+        }
+        Rotated::Certificates.steps().iter().for_each(|step| take(&first, *step));
+        first.finish().unwrap();
+
+        let stale = open(copy);
+        stale.check_progress(&[node.holder()]).unwrap();
+        take(&stale, Step::TrustBoth);
+        assert!(node.holder().heeds(&[&stale.old]).is_err());
+        take(&open(dir), Step::TrustBoth);
+        assert!(stale.check_progress(&[node.holder()]).is_err());
+    }
+
+    #[test]
+    fn a_lock_ends_with_its_holder_though_a_child_has_its_file() {
+        let dir = tempfile::tempdir().unwrap();
+        found(dir.path(), &founding_of(1)).unwrap();
+        let rotation = Rotation::open(dir.path(), Rotated::Token).unwrap();
+        let _as_after_a_fork = rotation._lock.0.try_clone().unwrap();
+        drop(rotation);
+        let invitation = hold_back_rotations(dir.path()).unwrap().unwrap();
+        let _as_after_a_fork = invitation.0.try_clone().unwrap();
+        drop(invitation);
+        Rotation::open(dir.path(), Rotated::Token).unwrap();
     }
 
     #[test]

@@ -119,6 +119,7 @@ impl Nodes<'_> {
             ensure!(holder.name == name, "{} answers at the address of {name}", holder.name);
             holders.push(holder);
         }
+        rotation.check_progress(&holders)?;
         // After a rotation that was interrupted they may differ.
         let token_serial = holders.iter().map(|it| it.token_serial).max().unwrap_or_default();
         Ok(holders.into_iter().map(|holder| Holder { token_serial, ..holder }).collect())

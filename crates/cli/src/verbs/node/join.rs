@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 
-use crate::output;
 use crate::settings::Settings;
+use crate::{exit, output};
 
 /// Several times the token of the largest cluster.
 const TOKEN_BYTES_MAX: u64 = 4 << 20;
@@ -30,5 +30,6 @@ pub fn run(Arguments { token_file, out }: Arguments, settings: &Settings) -> any
         "Start the new member, and never a second copy of it:\n  torpor node run --config {}",
         config.display()
     );
+    exit::took_effect(&text);
     output::result(settings, &serde_json::json!({"config": config}), text)
 }

@@ -3,12 +3,12 @@
 
 use std::time::{Duration, Instant};
 
-use torpor_model::Name;
 use torpor_model::api::{ClusterStatus, MemberStatus};
+use torpor_model::{Code, Name};
 
 use crate::client::Client;
-use crate::output;
 use crate::settings::Settings;
+use crate::{exit, output};
 
 const LOOK_AFTER: Duration = Duration::from_millis(250);
 /// For how long the member that leaves may be the one to answer, while it hears no other.
@@ -54,7 +54,14 @@ pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result
 async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> anyhow::Result<()> {
     let (mut shown, mut in_company) = (None, Instant::now());
     loop {
-        let status: ClusterStatus = client.get("/v1/cluster".into()).await?;
+        let status: ClusterStatus = match client.get("/v1/cluster".into()).await {
+            Err(error) if exit::is(&error, Code::Forbidden) => {
+                // So says the member itself, once it has left.
+                let removed = client.entry().await?.1.removed;
+                return if removed.contains(&node.to_string()) { Ok(()) } else { Err(error) };
+            }
+            status => status?,
+        };
         let member = status.members.iter().find(|member| member.name == *node);
         let Some(member) = member.filter(|member| !done(member)) else { return Ok(()) };
         if status.members.iter().any(|other| other.alive && other.name != *node) {

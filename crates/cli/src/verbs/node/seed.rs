@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use torpor_server::NodeConfig;
 use torpor_server::backup::Restoring;
 
-use crate::output;
 use crate::settings::Settings;
+use crate::{exit, output};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,6 +26,7 @@ pub fn run(Arguments { backup, config }: Arguments, settings: &Settings) -> anyh
         shards.len(),
         output::time(started_unix_ms),
     );
+    exit::took_effect(&text);
     let value = serde_json::json!({"shards": shards, "started_unix_ms": started_unix_ms});
     output::result(settings, &value, text)
 }

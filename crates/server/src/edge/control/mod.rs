@@ -97,6 +97,9 @@ impl ControlEdge {
         if !matches!(route, Ok(Route::Health | Route::Ready)) {
             self.require_privacy(occupant)?;
         }
+        if !head.method.is_safe() {
+            terms::refuse_late(body)?;
+        }
         let began = Instant::now();
         // These and the metrics need no seat, so that an overloaded node can still be watched.
         let (bearer, route) = match route {
@@ -177,7 +180,7 @@ impl ControlEdge {
             Route::UpdateCredentials => return self.update_credentials(seat, body).await,
             Route::Rescue(route) => return self.rescue(route, seat, body).await,
             Route::Node => ControlRequest::Node,
-            Route::Cluster => ControlRequest::Cluster,
+            Route::Cluster => return self.cluster_status(seat).await,
             Route::List(tenant) => {
                 let (after, limit) = parse::page(head, |text| text.parse().ok())?;
                 ControlRequest::List { tenant, after, limit }

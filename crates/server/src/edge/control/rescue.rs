@@ -2,6 +2,7 @@
 
 use http::StatusCode;
 use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_model::api::TrustDisksBody;
 use torpor_model::cron::UNIX_SECONDS_MAX;
 use torpor_model::recovery::RecoverBody;
 use torpor_model::{Code, Problem};
@@ -40,8 +41,13 @@ impl ControlEdge {
                 Ok(render::reply(seat.ask(request, None).await?, None, &http::Method::POST))
             }
             RescueRoute::TrustDisks => {
-                let request = ControlRequest::TrustDisks(parse::settings(&body)?);
-                let reply = seat.ask(request, None).await?;
+                let order: TrustDisksBody = parse::settings(&body)?;
+                if order.boots.is_none() {
+                    return Err(invalid(
+                        "give `boots`: each member's name with its `boot` in GET /v1/cluster",
+                    ));
+                }
+                let reply = seat.ask(ControlRequest::TrustDisks(order), None).await?;
                 Ok(render::reply(reply, None, &http::Method::POST))
             }
             RescueRoute::Rows => {

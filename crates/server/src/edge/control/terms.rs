@@ -9,15 +9,29 @@
 //! | Uploads | Stores the same bytes under the same digest |
 //! | Changes of members | Finds that a membership never goes back |
 //! | `trust-disks`, a recovery, new credentials | Names the boots, the plan or the credentials that it was for |
+//!
+//! A receipt lasts a day, and a node can be frozen for longer. So a request that lay unread is refused.
+
+use std::time::Duration;
 
 use http::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
-use torpor_model::Problem;
+use torpor_model::{Code, Problem};
 
 use super::members::MemberRoute;
 use super::route::Route;
 use super::tenants::TenantRoute;
-use crate::edge::invalid;
+use crate::edge::{Body, invalid};
+
+const UNREAD_MAX: Duration = Duration::from_secs(10);
+
+/// For a request that changes something, as soon as its head is read.
+pub(super) fn refuse_late(body: &Body) -> Result<(), Problem> {
+    match torpor_cell::now() - body.date.earliest > UNREAD_MAX {
+        true => Err(Code::Overloaded.because("this node may have read the request too late")),
+        false => Ok(()),
+    }
+}
 
 impl Route {
     /// Each of these refuses the parameters that it does not know.
