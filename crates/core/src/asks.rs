@@ -19,10 +19,24 @@ use crate::control::Warrants;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::peers::Peers;
-use crate::state::{Begin, CodeCommand, Command, Finish, Query};
+use crate::state::{Begin, CodeCommand, Command, Finish, Query, Token};
 use crate::wire::{Ask, AskId, Attempt, Guard, LeaderMessage, Op};
 
 const INQUIRE_AFTER: Duration = Duration::from_millis(400);
+
+/// Whether an ask that was `made` then, and that is answered `now` by a leader that was first `asked`
+/// then, can have been sent twice. A rejection of its second attempt says nothing of the first.
+pub(crate) fn may_be_repeat(made: Instant, asked: Instant, now: Instant) -> bool {
+    asked > made || now - asked >= INQUIRE_AFTER
+}
+
+/// The claim of which `op` says that its guest never ran. That needs no fence, as it stays true.
+pub(crate) fn withdrawn(op: &Op) -> Option<Token> {
+    match op {
+        Op::Command(Command::Finish(finish), Guard::None) => Some(finish.token),
+        _ => None,
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
@@ -75,6 +89,10 @@ impl Asks {
 
     pub fn group(&self, id: AskId) -> GroupId {
         self.pending[&id].group
+    }
+
+    pub fn expires(&self, id: AskId) -> Instant {
+        self.pending[&id].expires
     }
 
     pub fn is_unsent(&self, id: AskId) -> bool {
@@ -164,9 +182,10 @@ impl Asks {
             .for_each(|at| *at = Instant(0));
     }
 
-    /// No command that is pending is sent any more.
+    /// No command that is pending is sent any more, but for a word that a key's guest never ran.
     pub fn expire_commands(&mut self, now: Instant) {
-        let commands = self.pending.values_mut().filter(|it| matches!(it.op, Op::Command(..)));
+        let is_stopped = |op: &Op| matches!(op, Op::Command(..)) && withdrawn(op).is_none();
+        let commands = self.pending.values_mut().filter(|it| is_stopped(&it.op));
         commands.for_each(|pending| pending.expires = now);
     }
 

@@ -9,10 +9,11 @@ use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind, Problem};
 
 use super::backlog::{Backlog, Place};
+use super::parked::{PARKED_FOR, Parked};
 use super::{
     Arrival, CallId, CallLease, Cells, Conclusion, Deadline, Held, Job, never_started, rejection,
 };
-use crate::asks::Asker;
+use crate::asks::{Asker, may_be_repeat};
 use crate::config::{LEASE, TICK};
 use crate::io::{Io, Signal};
 use crate::lease::Claim;
@@ -31,6 +32,8 @@ const START_TIME_MIN: Duration = Duration::from_millis(10);
 const RECORD_FOR: Duration = LEASE.saturating_mul(2);
 /// A call waits so many ticks, which outlast an election, for a ledger of which it hears no leader.
 const LEADERLESS_TICKS_MAX: u8 = 20;
+/// And so many for a leader that it hears. They outlast the handover from a leader with a slow disk.
+const UNANSWERED_TICKS_MAX: u8 = 35;
 /// A guest starts only on a claim with enough left for a renewal.
 const CLAIM_LEFT_MIN: Duration = Duration::from_millis(500);
 /// A duplicate looks again after a quarter of the time that it has waited, within these bounds.
@@ -43,6 +46,7 @@ const RECALL_WAIT: Duration = Duration::from_secs(1);
 pub(crate) struct Keyed {
     calls: Shared<CallId, KeyedCall>,
     backlog: Backlog,
+    parked: Parked,
 }
 
 struct KeyedCall {
@@ -59,6 +63,7 @@ struct KeyedCall {
     /// While it is claiming.
     place: Option<Place>,
     leaderless_ticks: u8,
+    unanswered_ticks: u8,
 }
 
 enum Stage {
@@ -71,6 +76,7 @@ enum Stage {
         until: Instant,
         /// The activation waits to hear that its success is recorded.
         goes_on: bool,
+        is_unrun: bool,
     },
     /// Another request holds the claim.
     Watching,
@@ -81,6 +87,8 @@ enum Stage {
 struct Claimant {
     job: Job,
     begin: Begin,
+    /// When it first asked.
+    since: Instant,
     /// The ledger has had it open, and is asked whether it still does.
     is_repeat: bool,
 }
@@ -95,7 +103,7 @@ impl Keyed {
     }
 
     pub fn next_due(&self) -> Instant {
-        self.calls.next_due()
+        self.calls.next_due().min(self.parked.next_due())
     }
 
     pub fn timeout_of(&self, id: CallId) -> Option<Duration> {
@@ -128,6 +136,7 @@ impl Keyed {
             ask: None,
             place: None,
             leaderless_ticks: 0,
+            unanswered_ticks: 0,
         })
     }
 
@@ -162,7 +171,7 @@ impl Keyed {
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
         (job.held.lease, job.stops_at) =
             (CallLease::Claim { claim: call.claim(), until }, job.held.deadline.at());
-        self.begin(call, Box::new(Claimant { job, begin, is_repeat: false }), io);
+        self.begin(call, Box::new(Claimant { job, begin, since: io.now, is_repeat: false }), io);
     }
 
     /// No ledger has the claim before now, so it is held from now, and renewed while it commits.
@@ -206,7 +215,7 @@ impl Keyed {
     }
 
     /// Gives up on a claim that may still commit. Left open, it would end as `lease_lost`, although
-    /// its guest never ran.
+    /// its guest never ran. An `outcome` that is undecided leaves the key new.
     fn withdraw(&mut self, mut call: KeyedCall, outcome: Problem, io: &mut Io) {
         let Stage::Claiming(claimant) = &call.stage else { unreachable!("it has no claim") };
         let is_repeat = claimant.is_repeat;
@@ -233,10 +242,11 @@ impl Keyed {
             (call.request.service.clone(), call.request.key.clone(), call.token);
         let until = io.now + RECORD_FOR;
         let goes_on = matches!(guard, Guard::FenceWhileActing(_));
-        call.stage = Stage::Recording { until, goes_on };
+        let is_unrun = matches!(guard, Guard::None);
+        call.stage = Stage::Recording { until, goes_on, is_unrun };
         call.ask(
             Op::Command(Command::Finish(Finish { service, key, token, recorded }), guard),
-            until,
+            if is_unrun { io.now + PARKED_FOR } else { until },
             io,
         );
         self.wait(call, io);
@@ -255,6 +265,9 @@ impl Keyed {
 
     /// `asked` is no later than when the leader that answers first had the request.
     pub fn answered(&mut self, id: CallId, found: Found, asked: Instant, io: &mut Io) {
+        if self.parked.answered(id, io) {
+            return;
+        }
         let mut call = self.calls.remove(id).expect("an ask is cancelled with its call");
         call.ask = None;
         if let Some(place) = call.place.take() {
@@ -271,9 +284,13 @@ impl Keyed {
             (Found::Call(record), stage) => self.follow(call, record, stage, claim_ends, io),
             // Its result was late, and its claim must now run out.
             (Found::Rejected(_), Stage::Recording { .. }) => self.watch(call, io),
-            (Found::Rejected(problem), Stage::Claiming(claimant)) if claimant.is_repeat => {
-                call.give_up(problem.clone(), io);
-                self.finish(call, problem.into(), Guard::None, io);
+            // An earlier attempt may have claimed the key.
+            (Found::Rejected(problem), Stage::Claiming(claimant))
+                if claimant.is_repeat || may_be_repeat(claimant.since, asked, io.now) =>
+            {
+                call.give_up(problem, io);
+                io.claims.hold(call.claim(), call.ledger, claim_ends);
+                self.finish(call, unavailable().into(), Guard::None, io);
             }
             // A large outcome is asked for by itself, and expired meanwhile. So the key is new.
             (Found::Nothing, Stage::Claiming(mut claimant)) => {
@@ -356,12 +373,12 @@ impl Keyed {
     }
 
     pub fn poll(&mut self, io: &mut Io) {
+        self.parked.poll(io);
         while let Some((_, mut call)) = self.calls.pop_due(io.now) {
-            let (has_time, is_stranded) = (io.now < call.deadline.at(), call.is_leaderless(io));
+            let (has_time, is_stranded) = (io.now < call.deadline.at(), call.is_stranded(io));
             match &call.stage {
                 Stage::Claiming(_) if has_time && is_stranded => {
-                    let problem = Code::RouteUnavailable.because("the key's ledger had no leader");
-                    self.withdraw(call, problem, io);
+                    self.withdraw(call, unavailable(), io)
                 }
                 Stage::Claiming(_) if has_time => self.wait(call, io),
                 Stage::Watching if has_time && is_stranded => call.give_up(unavailable(), io),
@@ -381,6 +398,11 @@ impl Keyed {
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
                 Stage::Claiming(_) => self.withdraw(call, never_started(), io),
+                Stage::Recording { is_unrun: true, .. } => {
+                    let ask = call.ask.take().expect("it is being recorded");
+                    self.parked.insert(call.id, ask, call.claim(), io);
+                    call.give_up(unavailable(), io);
+                }
                 Stage::Recalling(_) | Stage::Recording { .. } => {
                     io.claims.release(call.claim());
                     call.give_up(unavailable(), io);
@@ -402,13 +424,15 @@ impl KeyedCall {
         Claim::Key(self.token)
     }
 
-    /// Counts the ticks, and not the time, for which its ask has had no leader: a frozen node hears nobody.
-    fn is_leaderless(&mut self, io: &Io) -> bool {
+    /// Counts the ticks, and not the time, for which its ask has waited: a frozen node hears nobody.
+    fn is_stranded(&mut self, io: &Io) -> bool {
         let leader = io.leader(io.config.map.shard_of(self.ledger));
         let is_heard = leader.is_some_and(|(leader, _)| io.peers.is_responsive(leader, io.now));
-        self.leaderless_ticks =
-            if is_heard || self.ask.is_none() { 0 } else { self.leaderless_ticks + 1 };
+        let count = |ticks: u8, waits| if waits { ticks.saturating_add(1) } else { 0 };
+        self.leaderless_ticks = count(self.leaderless_ticks, self.ask.is_some() && !is_heard);
+        self.unanswered_ticks = count(self.unanswered_ticks, self.ask.is_some());
         self.leaderless_ticks >= LEADERLESS_TICKS_MAX
+            || self.unanswered_ticks >= UNANSWERED_TICKS_MAX
     }
 
     fn ask(&mut self, op: Op, expires: Instant, io: &mut Io) {
@@ -446,7 +470,7 @@ fn unavailable() -> Problem {
 }
 
 fn expired() -> Problem {
-    Code::OutcomeUnavailable.because("the key's record expired")
+    Code::OutcomeUnavailable.because("the key's record expired, or its claim was withdrawn")
 }
 
 pub(crate) fn in_progress() -> Problem {

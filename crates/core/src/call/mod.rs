@@ -19,6 +19,7 @@ mod hosts;
 mod keyed;
 mod lease;
 mod lookups;
+mod parked;
 mod queue;
 mod resolver;
 mod route_cache;

@@ -9,7 +9,8 @@ use torpor_model::{Instant, Name};
 
 use super::Requester;
 use crate::shares::may_take;
-use crate::wire::{self, Ask};
+use crate::state::{Command, Token};
+use crate::wire::{self, Ask, Op};
 
 const BYTES_MAX: usize = 16 << 20;
 /// What an ask takes in memory beyond its size on the wire.
@@ -58,6 +59,15 @@ impl Lines {
         line.bytes += bytes;
         self.bytes += bytes;
         self.asks.insert(requester, (ask, bytes));
+    }
+
+    /// A claim that still waits must not enter the log after its withdrawal, which would miss it.
+    pub fn withdraw(&mut self, token: Token) {
+        let is_claim =
+            |op: &Op| matches!(op, Op::Command(Command::Begin(it), _) if it.token == token);
+        if let Some((ask, _)) = self.asks.values_mut().find(|(ask, _)| is_claim(&ask.op)) {
+            ask.expires = Instant(0);
+        }
     }
 
     /// The first ask of the next line whose first has expired or `may_go`. That line then comes last.

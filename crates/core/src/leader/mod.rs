@@ -160,7 +160,12 @@ impl Leader {
     pub fn receive(&mut self, from: NodeId, message: LeaderMessage, io: &mut Io) {
         let boot = io.peers.boot(from).expect("it was just heard");
         match message {
-            LeaderMessage::Ask(ask) => self.take(Requester::new(from, boot, ask.id), *ask, io),
+            LeaderMessage::Ask(ask) => {
+                if let Some(token) = crate::asks::withdrawn(&ask.op) {
+                    self.awaiting_standing.withdraw(token);
+                }
+                self.take(Requester::new(from, boot, ask.id), *ask, io);
+            }
             LeaderMessage::Inquire(attempt) => {
                 let requester = Requester::new(from, boot, attempt.id);
                 let waits =

@@ -105,8 +105,8 @@ fn a_burst_of_prunes_enters_the_log_one_at_a_time_and_not_after_it_has_expired()
     assert_eq!((lone.commit(lasts, 0), lone.leader.awaiting_turn.len()), (0, 0));
 }
 
-#[test]
-fn a_claim_of_a_tenant_that_was_full_goes_on_as_soon_as_its_standing_comes() {
+/// A claim that waits for the standing of its tenant, which was full.
+fn waiting_claim() -> (Lone, Begin) {
     let (mut lone, service) = (Lone::new(), service_of("full"));
     standing::grew(&service.tenant, &mut lone.io);
     tell_full(&mut lone.io);
@@ -122,10 +122,26 @@ fn a_claim_of_a_tenant_that_was_full_goes_on_as_soon_as_its_standing_comes() {
         quota_bytes: u64::MAX,
         refusal: None,
     };
-    lone.ask(Command::Begin(begin), TICK);
+    lone.ask(Command::Begin(begin.clone()), TICK);
     assert_eq!(lone.commit(Duration::ZERO, 0), 0);
+    (lone, begin)
+}
+
+#[test]
+fn a_claim_of_a_tenant_that_was_full_goes_on_as_soon_as_its_standing_comes() {
+    let (mut lone, _) = waiting_claim();
     tell_full(&mut lone.io);
     assert_eq!(lone.commit(Duration::ZERO, 0), 1);
+}
+
+#[test]
+fn a_claim_that_waits_does_not_follow_its_withdrawal_into_the_log() {
+    let (mut lone, Begin { service, key, token, .. }) = waiting_claim();
+    let recorded = torpor_model::call::never_started().into();
+    lone.ask(Command::Finish(state::Finish { service, key, token, recorded }), TICK);
+    assert_eq!(lone.commit(Duration::ZERO, 0), 1);
+    tell_full(&mut lone.io);
+    assert_eq!(lone.commit(Duration::ZERO, 0), 0);
 }
 
 #[test]

@@ -3,13 +3,16 @@
 //! `Begin` inserts only if the key is absent, and `Finish` closes only the open claim with its
 //! token. Both leave the key's record as their result, whoever wrote it. If that is much larger than
 //! their entry, they leave only its size, and their asker reads it once it has room.
+//!
+//! An `undecided` outcome is never recorded. A `Finish` with one comes from a holder that has not run the
+//! guest and never will, and it makes the key new again.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::call::{Reply, Standing, Timing};
 use torpor_model::fingerprint::Fingerprint;
-use torpor_model::{CallKey, Code, Generation, Outcome, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::Found;
 use super::expiry::{self, GroupClock, GroupTime};
@@ -161,6 +164,9 @@ impl Finish {
         let open = record.recorded.is_none() || planted.has(Bug::FinishOverwrites);
         if !open || record.token != self.token {
             return within(&claim, bytes_max);
+        }
+        if self.recorded.outcome.kind() == OutcomeKind::Undecided {
+            return expiry::forget_now(rows, &key, record.kept_until).map(|()| Found::Nothing);
         }
         let (before, account) = ((record.kept_until, &claim[..]), account(&self.service));
         record.recorded = Some(self.recorded);

@@ -1,5 +1,8 @@
 //! Calls with keys whose ledger is slow, or cannot be heard.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 
 use torpor_core::config::LEASE;

@@ -1,0 +1,126 @@
+//! A claim that is given up costs its key nothing, whatever held it up.
+
+use std::time::Duration;
+
+use torpor_check::history::Answer;
+use torpor_core::wire::Lane;
+use torpor_model::Executed;
+
+use super::*;
+use crate::dice::Dice;
+use crate::faults::Fault;
+use crate::setup::Setup;
+use crate::{Plan, Scenario};
+
+const STALL: Duration = Duration::from_secs(45);
+
+fn run(nodes: u16, script: impl Fn(&mut World) -> Script) {
+    for seed in 0..3 {
+        let (scenario, setup) = (Scenario::SlowClaims, Setup::calm(nodes));
+        let plan = Plan { seed, scenario, nodes: Some(nodes), ..Plan::default() };
+        let mut world = World::new(plan, setup, Dice::new(seed), None);
+        world.nodes().for_each(|node| world.start(node));
+        script(&mut world).and_then(|()| world.audit()).unwrap();
+        assert_eq!(world.report.failures, []);
+    }
+}
+
+fn answer(world: &mut World, entry: NodeId, draft: &CallDraft) -> Script<Answer> {
+    let answer = world.wait_on(secs(35), |it, then| _ = it.call(entry, draft.clone(), then))?;
+    Ok(answer.expect("its entry is up"))
+}
+
+/// The call and a duplicate of it are undecided in good time. Once the trouble is over, the key runs.
+fn expect_key_stays_new(world: &mut World, holder: NodeId, draft: &CallDraft) -> Script {
+    for _ in 0..2 {
+        let start = world.now;
+        assert_eq!(answer(world, holder, draft)?.outcome, OutcomeKind::Undecided);
+        assert!(world.now - start < secs(4), "it waited {:?}", world.now - start);
+    }
+    world.run_for(STALL * 2);
+    let again = answer(world, holder, draft)?;
+    assert_eq!((again.outcome, again.replayed), (OutcomeKind::Success, false), "{again:?}");
+    Ok(())
+}
+
+/// A key of a service on a single node, whose disk stalls from now on.
+fn stall_alone(world: &mut World) -> Script<CallDraft> {
+    let service = prepare(world)?.remove(0);
+    world.call_until_success(NodeId(1), &service)?;
+    world.machines[NodeId(1)].disk_lag = Lag { by: STALL, until: world.now + STALL };
+    Ok(writer(world, &service, world.shard_of(&service)))
+}
+
+#[test]
+fn a_key_waits_for_no_leader_that_is_heard_and_does_not_commit() {
+    run(10, |world| {
+        let (service, holder, ledger) = far_ledger(world)?;
+        let from: BTreeSet<_> = world.map.replicas(ledger).iter().copied().collect();
+        let (to, lane) = (from.clone(), Some(Lane::Log));
+        world.raise(Barrier { from, to, both_ways: true, lane, holds: true }, STALL);
+        let draft = writer(world, &service, ledger);
+        expect_key_stays_new(world, holder, &draft)
+    });
+}
+
+#[test]
+fn a_key_that_never_ran_is_new_after_a_long_stall() {
+    run(1, |world| {
+        let draft = stall_alone(world)?;
+        expect_key_stays_new(world, NodeId(1), &draft)
+    });
+}
+
+#[test]
+fn a_key_whose_deadline_passed_in_a_long_stall_says_that_it_never_ran() {
+    run(10, |world| {
+        let (service, holder, ledger) = far_ledger(world)?;
+        let draft = CallDraft { timeout: Some(secs(1)), ..writer(world, &service, ledger) };
+        let from: BTreeSet<_> = world.map.replicas(ledger).iter().copied().collect();
+        let deaf =
+            Barrier { from, to: [holder].into(), both_ways: false, lane: None, holds: false };
+        world.raise(deaf.clone(), STALL);
+        world.after(ms(500), move |world| {
+            _ = world.raise(Barrier { both_ways: true, ..deaf }, STALL)
+        });
+        assert_eq!(answer(world, holder, &draft)?.outcome, OutcomeKind::Undecided);
+        world.run_for(STALL + secs(10));
+        let again = answer(world, holder, &draft)?;
+        assert_eq!(
+            (again.code, again.executed),
+            (Some(Code::DeadlineExceeded), Some(Executed::No))
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_claim_is_withdrawn_if_a_new_leader_refuses_its_repeat() {
+    fn restart(world: &mut World, nodes: &[NodeId], leader_requests: usize) -> Script {
+        world.setup.bounds.iter_mut().for_each(|it| it.leader_requests = leader_requests);
+        for node in nodes {
+            world.stop(*node, ms(10));
+            world.run_for(secs(3));
+        }
+        Ok(())
+    }
+    run(10, |world| {
+        let (service, holder, ledger) = far_ledger(world)?;
+        let (replicas, room) =
+            (world.map.replicas(ledger).to_vec(), world.setup.bounds[0].leader_requests);
+        let leader = world.wait_for("a leader", LEASE, |world| world.leader_of(ledger))?;
+        let followers: Vec<_> = replicas.iter().copied().filter(|it| *it != leader).collect();
+        restart(world, &followers, 0)?;
+        assert_eq!(world.leader_of(ledger), Some(leader));
+
+        let (from, to, lane) = ([leader].into(), [holder].into(), Some(Lane::Log));
+        world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, secs(5));
+        world.after(ms(200), move |world| world.strike(Fault::Stop, leader, secs(1)));
+        let draft = writer(world, &service, ledger);
+        assert_eq!(answer(world, holder, &draft)?.code, Some(Code::Overloaded));
+        world.run_for(secs(5));
+        restart(world, &replicas, room)?;
+        assert_eq!(answer(world, holder, &draft)?.outcome, OutcomeKind::Success);
+        Ok(())
+    });
+}
