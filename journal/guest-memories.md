@@ -49,4 +49,4 @@ discarded: its answer decides speed, never isolation.
 - About 300 lines of isolation code are ours and not Wasmtime's.
 - A guest that dirties many pages leaves more to clear for those that follow it in the slot, until the slot is trimmed
   after 1,024 calls.
-- One `memory.fill` or `memory.copy` is one instruction, and Wasmtime does not interrupt it. So it can take many slices.
+- One `memory.fill` or `memory.copy` is one instruction, and Wasmtime does not interrupt it. So the compiler [cuts it into steps](bugs/bulk-memory-overruns-slice.md).

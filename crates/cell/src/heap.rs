@@ -10,6 +10,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use mimalloc::MiMalloc;
 
@@ -21,19 +22,33 @@ pub(crate) const PLAIN_VARIABLE: &CStr = c"TORPOR_PLAIN_HEAP";
 pub struct Heap;
 
 impl Heap {
+    /// How often a process that [defers purges](Heap::defer_purges) has to [`purge`](Heap::purge).
+    pub const PURGE_INTERVAL: Duration = Duration::from_secs(4);
+
     /// For a busy thread that lives as long as its process.
     pub fn keep_spares() {
         spares::keep();
     }
 
-    /// The allocator keeps what is freed for a second, which under large bodies is hundreds of
+    /// The allocator keeps what is freed for some seconds, which under large bodies is hundreds of
     /// megabytes. Without that they take about twice as long, so this is for a node with little memory.
     pub fn keep_nothing_freed() {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     }
 
-    /// Gives the kernel back what is free. The allocator does that only as it frees
-    /// more, so a process that falls idle would keep all that its last burst took.
+    /// Left to itself, the allocator returns freed memory to the kernel on whichever thread comes by.
+    /// After a flood of large bodies that takes 100 ms and more, which calls must not wait for.
+    pub fn defer_purges() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, i32::MAX.into());
+    }
+
+    /// Gives the kernel back what all threads have freed. Call it on a thread that no call waits for.
+    pub fn purge() {
+        // SAFETY: it touches only memory that nobody has allocated, and takes its own lock.
+        unsafe { mimalloc::sys::mi_arenas_purge() }
+    }
+
+    /// Purges, and includes what this thread keeps for its next allocations.
     pub fn trim() {
         // SAFETY: each block was allocated with this layout, and is free.
         spares::drain().for_each(|(block, layout)| unsafe { MiMalloc.dealloc(block, layout) });

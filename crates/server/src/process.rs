@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
-use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Hosts, HostsConfig};
+use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Heap, Hosts, HostsConfig};
 use torpor_core::config::{Boot, Config};
 use torpor_core::planted::Planted;
 use torpor_model::secret::SecretKey;
@@ -50,7 +50,15 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     let machine = Machine::measure()?;
     let memory = machine.memory(config.cores, config.memory)?;
     if memory.is_tight() {
-        torpor_cell::Heap::keep_nothing_freed();
+        Heap::keep_nothing_freed();
+    } else {
+        Heap::defer_purges();
+        std::thread::Builder::new().name("purge".into()).spawn(|| {
+            loop {
+                std::thread::sleep(Heap::PURGE_INTERVAL);
+                Heap::purge();
+            }
+        })?;
     }
     let opened =
         disk::open_store(&config, &credentials.charter, credentials.node, files.clone(), memory)?;

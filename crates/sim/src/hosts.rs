@@ -242,12 +242,13 @@ mod tests {
     }
 
     /// The problem, if any, of a call to an idle node that takes twice the longest wait to reach its host.
-    fn after_slow_passage(body_bytes: usize) -> Option<Code> {
+    fn after_slow_passage(body_bytes: usize, timeout: Duration) -> Option<Code> {
         let (mut world, node, service) = one_node();
         let passage = 2 * world.setup.bounds[0].queue_wait;
         world.hosts(node).for_each(|host| world.freeze_host(node, host, passage));
         let (body, target) = (vec![0; body_bytes].into(), "/work/1".into());
-        let draft = CallDraft { body, target, ..CallDraft::plain(&service) };
+        let draft =
+            CallDraft { body, target, timeout: Some(timeout), ..CallDraft::plain(&service) };
         let call = |world: &mut World, then| _ = world.call(node, draft, then);
         world.wait_on(secs(10), call).unwrap().unwrap().code
     }
@@ -269,7 +270,13 @@ mod tests {
 
     #[test]
     fn the_passage_of_a_large_body_to_its_host_is_no_wait() {
-        assert_eq!(after_slow_passage(BODY_BYTES_MAX), None);
-        assert_eq!(after_slow_passage(1), Some(Code::Overloaded));
+        // Too little is left of this for the host to make up for its stall.
+        assert_eq!(after_slow_passage(BODY_BYTES_MAX, ms(330)), None);
+        assert_eq!(after_slow_passage(1, ms(330)), Some(Code::Overloaded));
+    }
+
+    #[test]
+    fn an_idle_host_that_was_stalled_runs_a_call_that_has_time_left() {
+        assert_eq!(after_slow_passage(1, secs(1)), None);
     }
 }

@@ -15,6 +15,7 @@
 
 mod base;
 mod blocks;
+pub mod bulk;
 pub mod glue;
 mod image;
 pub mod peel;

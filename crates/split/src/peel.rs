@@ -163,7 +163,7 @@ pub fn expose(component: &[u8], module: &[u8], name: &str) -> Option<Vec<u8>> {
     Some(exposing)
 }
 
-fn rebuild(
+pub(crate) fn rebuild(
     binary: &[u8],
     mut write: impl FnMut(sections::Section, &mut Vec<u8>) -> Option<()>,
 ) -> Option<Vec<u8>> {

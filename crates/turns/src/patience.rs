@@ -48,7 +48,7 @@ impl Patience {
         self.resting_since = (!busy).then_some(now);
     }
 
-    fn overloaded(&self, now: Instant) -> bool {
+    pub fn overloaded(&self, now: Instant) -> bool {
         now < self.overloaded_until && self.rested < REST
     }
 }

@@ -20,6 +20,10 @@ const TENANTS_REMEMBERED: usize = 1024;
 const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
 /// With more calls than this waking, a host is in a storm.
 const CALM_COLD_CALLS_MAX: u32 = 3;
+/// A host that runs sees within a slice that a call's wait is over. One that is this late was stalled.
+const STALL: Duration = Duration::from_millis(5);
+/// The time that a host has after a stall to start the calls that waited through it.
+const CATCH_UP: Duration = Duration::from_millis(25);
 /// How far either of a service's new and hungry calls may get ahead of the other.
 const LEAD_NS_MAX: i64 = HUNGRY.as_nanos() as i64;
 
@@ -37,6 +41,8 @@ pub struct Turns {
     tenants: Fair<Tenant>,
     /// The calls that have had no turn, by when they are refused.
     due: BTreeSet<(Instant, ActivationId)>,
+    /// When the time to catch up with the last stall ends.
+    caught_up: Instant,
     hungry_tenants: u32,
     cold_calls: u32,
     /// Of tenants that there was no guess for.
@@ -77,6 +83,8 @@ struct Call {
     cold: bool,
     /// It gives its tenant a head start: it is short and has begun, or in a storm, it is warm.
     ahead: bool,
+    /// Its wait has been lengthened for a stall, which happens only once.
+    spared: bool,
     used: Duration,
     arrived: Instant,
     due: Instant,
@@ -87,7 +95,7 @@ impl Default for Turns {
     fn default() -> Turns {
         let (calls, due, hungry_tenants, cold_calls, strangers) = Default::default();
         let tenants = Fair::new(TENANTS_REMEMBERED);
-        Turns { calls, tenants, due, hungry_tenants, cold_calls, strangers }
+        Turns { calls, tenants, due, caught_up: Instant(0), hungry_tenants, cold_calls, strangers }
     }
 }
 
@@ -114,9 +122,10 @@ impl Turns {
         patience.set_busy(now, true);
         let due = patience.ends(now, now, lease.turn_by);
         let (used, deadline) = (Duration::ZERO, lease.deadline);
-        let (lane, ahead) = Default::default();
+        let (lane, ahead, spared) = Default::default();
         self.cold_calls += u32::from(cold);
-        let call = Call { tenant, service, lane, cold, ahead, used, arrived: now, due, deadline };
+        let call =
+            Call { tenant, service, lane, cold, ahead, spared, used, arrived: now, due, deadline };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
         self.due.insert((due, lease.id));
         self.shift(now, lease.id, Some(Lane::New));
@@ -158,6 +167,13 @@ impl Turns {
 
     /// Refuses a call that has waited too long, for a host that cannot give turns just now.
     pub fn overdue(&mut self, now: Instant) -> Option<Decision> {
+        // An overload shortens waits, and so can put their ends far into the past.
+        let shows_stall = |(due, id): &(Instant, ActivationId)| {
+            now - *due > STALL && !self.tenants[self.calls[id].tenant].patience.overloaded(now)
+        };
+        if now >= self.caught_up && self.due.first().is_some_and(shows_stall) {
+            self.catch_up(now);
+        }
         let &(_, id) = self.due.first().filter(|(due, _)| *due <= now)?;
         let Call { tenant, arrived, .. } = self.calls[&id];
         let Tenant { services, patience, .. } = &mut self.tenants[tenant];
@@ -170,6 +186,22 @@ impl Turns {
             }
         }
         Some(self.refuse(now, id, "the tenant's share of the host's CPU is used up"))
+    }
+
+    /// Calls have waited because the host did not run, which says nothing of its load. Those go on
+    /// waiting that have as much time left as the stall cost them, unless their tenant was overloaded.
+    fn catch_up(&mut self, now: Instant) {
+        self.caught_up = now + CATCH_UP;
+        let soon = self.due.range(..(self.caught_up, ActivationId(0)));
+        for (due, id) in Vec::from_iter(soon.copied()) {
+            let call = self.calls.get_mut(&id).expect("it waits");
+            let has_time = call.deadline - self.caught_up > self.caught_up - due + CATCH_UP;
+            if has_time && !call.spared && !self.tenants[call.tenant].patience.overloaded(now) {
+                self.due.remove(&(due, id));
+                self.due.insert((self.caught_up, id));
+                (call.due, call.spared) = (self.caught_up, true);
+            }
+        }
     }
 
     /// Ends a turn. The call gets no other until it is woken.

@@ -267,3 +267,46 @@ fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
     }
     assert!((QUICK..ms(3)).contains(&waited), "{waited:?}");
 }
+
+/// A tenant sends a call each millisecond while the host is stalled. Returns how many of them are
+/// run and refused once it goes on, and when the last one is.
+fn after_stall(stall_ms: u64, work: Duration, reads_first: bool) -> (u64, u64, Duration) {
+    let (mut turns, resumed) = (Turns::default(), Instant(0) + ms(stall_ms));
+    let service = ServiceId::from_host("s.t.c", "c").unwrap();
+    for at in 0..stall_ms {
+        let (id, sent) = (ActivationId(at), Instant(0) + ms(at));
+        let lease = ActivationLease {
+            id,
+            generation: Generation(1),
+            turn_by: sent + TURN_WAIT,
+            start_by: sent + DEADLINE,
+            deadline: sent + DEADLINE,
+            may_be_extended: false,
+        };
+        turns.arrive(if reads_first { sent } else { resumed }, &service, &lease, false);
+    }
+    let (mut now, mut run) = (resumed, 0);
+    while let Some(decision) = turns.decide(now) {
+        if let Decision::Run(id) = decision {
+            (now, run) = (now + work, run + 1);
+            turns.ran(now, id, work);
+            turns.leave(now, id);
+        }
+    }
+    (run, stall_ms - run, now - resumed)
+}
+
+#[test]
+fn a_host_that_was_stalled_serves_the_calls_that_waited_for_it() {
+    for reads_first in [false, true] {
+        assert_eq!(after_stall(200, QUICK, reads_first), (200, 0, ms(20)));
+    }
+}
+
+#[test]
+fn a_stall_lengthens_no_wait_in_an_overload_or_near_a_deadline() {
+    let (run, _, took) = after_stall(200, SLICE, false);
+    assert!(run <= 36 && took <= ms(36), "{run} {took:?}");
+    // The oldest 400 calls have less time left than they have lost.
+    assert!(after_stall(950, Duration::from_micros(10), false).1 >= 400);
+}

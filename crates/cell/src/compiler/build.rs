@@ -8,7 +8,7 @@ use std::io;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::limits::{COMPONENT_BYTES_MAX, MEMORY_MAX};
 use torpor_model::{Code, Problem, Size};
-use torpor_split::{PAGE_BYTES, glue};
+use torpor_split::{PAGE_BYTES, bulk, glue};
 use wasmtime::component::Component;
 use wasmtime::error::Context;
 use wasmtime::{Engine, Result, bail, ensure};
@@ -43,8 +43,8 @@ pub(crate) fn build(linker: &Linker, bytes: &[u8]) -> Result<Built, Problem> {
         ensure!(sections_are_whole(bytes), "the file is truncated: it ends inside a section");
         let needs = Needs::of(linker.engine(), bytes)?;
         needs.check_fit().context("the component does not fit a cell")?;
-        let component = Component::from_binary(linker.engine(), bytes)
-            .context("the component cannot be compiled")?;
+        let component =
+            compile(linker.engine(), bytes).context("the component cannot be compiled")?;
         let facts =
             ComponentFacts { size_bytes: bytes.len() as u64, memory_bytes_min: needs.memory_bytes };
         Ok(Built { handler: linker.link(&component)?, component, facts })
@@ -58,7 +58,7 @@ pub(super) fn build_engine(linker: &Linker, skeleton: &[u8]) -> Result<Built, Pr
         let engine = torpor_split::engine(skeleton, linker.engine().get_wasm_features())?;
         let needs = Needs::of(linker.engine(), skeleton)?;
         Needs { core_instances: needs.core_instances + glue::INSTANCES, ..needs }.check_fit()?;
-        let component = Component::from_binary(linker.engine(), &engine)?;
+        let component = compile(linker.engine(), &engine)?;
         let pages = (needs.memory_bytes / PAGE_BYTES) as u32;
         let memory = glue::memory_module(pages, Some(pages.into()), &[], false);
         let memory = wasmtime::Module::from_binary(linker.engine(), &memory)?;
@@ -69,6 +69,10 @@ pub(super) fn build_engine(linker: &Linker, skeleton: &[u8]) -> Result<Built, Pr
         Ok(Built { handler: linker.link_engine(&component, &memory, pages, 0)?, component, facts })
     };
     build().map_err(invalid)
+}
+
+fn compile(engine: &Engine, component: &[u8]) -> Result<Component> {
+    Component::from_binary(engine, &bulk::in_steps(component, engine.get_wasm_features()))
 }
 
 /// What the system refused is no fault of the component, so it ends the process as a failed
@@ -192,5 +196,97 @@ impl Needs {
             ensure!(needed <= room, "it has {needed} {what}, and the limit is {room}");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_split::bulk::STEP_BYTES;
+    use wasmtime::{Instance, Store, UpdateDeadline};
+
+    use super::*;
+    use crate::engine::native_config;
+
+    const MEMORY_BYTES: i32 = 8 * STEP_BYTES;
+    const INSTRUCTIONS: [&str; 3] = ["memory.fill", "memory.copy", "memory.init 0"];
+
+    /// Its memory and its segment have the same size, and bytes that differ from step to step.
+    fn module_with(instruction: &str, rest: &str) -> String {
+        let data = String::from_iter((0..MEMORY_BYTES).map(|at| (b'a' + (at % 23) as u8) as char));
+        format!(
+            r#"(memory (export "memory") {}) (data "{data}") (data (i32.const 3) "{}") {rest}
+               (func $run (export "run") (param i32 i32 i32)
+                 local.get 0 local.get 1 local.get 2 {instruction})"#,
+            MEMORY_BYTES >> 16,
+            &data[3..].to_uppercase(),
+        )
+    }
+
+    /// Counts the points at which its guest could be interrupted.
+    fn counting(engine: &Engine) -> Store<i32> {
+        let mut store = Store::new(engine, 0);
+        store.epoch_deadline_callback(|mut store| {
+            *store.data_mut() += 1;
+            Ok(UpdateDeadline::Continue(0))
+        });
+        store
+    }
+
+    #[test]
+    fn a_bulk_instruction_can_be_interrupted_after_each_step() {
+        let engine = Engine::new(&native_config()).unwrap();
+        for (instruction, target) in INSTRUCTIONS.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+            let checks = |steps: i32| {
+                let start = format!(
+                    "(start $start) (func $start i32.const {target} i32.const 1 i32.const {} call $run)",
+                    steps * STEP_BYTES
+                );
+                let module = module_with(instruction, &start);
+                let text = format!(
+                    "(component (component $inner (core module $m {module}) (core instance (instantiate $m)))
+                       (instance (instantiate $inner)))"
+                );
+                let component = compile(&engine, &wat::parse_str(text).unwrap()).unwrap();
+                let (linker, mut store) =
+                    (wasmtime::component::Linker::new(&engine), counting(&engine));
+                linker.instantiate(&mut store, &component).unwrap();
+                *store.data()
+            };
+            assert!(checks(7) >= checks(2) + 5, "{instruction}");
+        }
+    }
+
+    #[test]
+    fn steps_write_the_same_bytes_and_trap_alike() {
+        let engine = Engine::new(&native_config()).unwrap();
+        let places =
+            [0, 1, STEP_BYTES, 2 * STEP_BYTES + 5, MEMORY_BYTES, MEMORY_BYTES + 1, -STEP_BYTES];
+        let lengths = [0, 9, STEP_BYTES, STEP_BYTES + 1, 3 * STEP_BYTES + 7, MEMORY_BYTES, -1];
+        for instruction in INSTRUCTIONS {
+            let whole =
+                wat::parse_str(format!("(module {})", module_with(instruction, ""))).unwrap();
+            let stepped = bulk::in_steps(&whole, engine.get_wasm_features());
+            assert!(*stepped != whole);
+            let modules =
+                [&whole, &*stepped].map(|it| wasmtime::Module::from_binary(&engine, it).unwrap());
+            let pairs = places.into_iter().flat_map(|to| places.map(|from| (to, from)));
+            for arguments in pairs.flat_map(|(to, from)| lengths.map(|length| (to, from, length))) {
+                let [expected, got] = modules.each_ref().map(|module| {
+                    let mut store = counting(&engine);
+                    let instance = Instance::new(&mut store, module, &[]).unwrap();
+                    let run = instance.get_typed_func::<_, ()>(&mut store, "run").unwrap();
+                    run.call(&mut store, arguments).ok()?;
+                    Some(instance.get_memory(&mut store, "memory").unwrap().data(&store).to_vec())
+                });
+                assert!(expected == got, "{instruction} {arguments:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_call_of_no_function_does_not_reach_a_loop() {
+        let text = module_with("memory.fill", "(func i32.const 0 i32.const 0 i32.const 0 call 2)");
+        let component = wat::parse_str(format!("(component (core module {text}))")).unwrap();
+        assert!(compile(&Engine::new(&native_config()).unwrap(), &component).is_err());
     }
 }

@@ -302,6 +302,8 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
             pages.give_back();
             tokio::time::sleep(EXPIRY_PAUSE).await;
         }
+        // This leaves little for the trim, which holds up the host's calls.
+        spawn_blocking(Heap::purge).await.expect("a panic ends the host");
         Heap::trim();
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::MissedTickBehavior;
 use super::calls::Calls;
 use super::{BEAT_INTERVAL, Order, Report, Switchboard};
 use crate::wire::{Rings, Wire};
-use crate::{Role, ask_for_slices, child, heap, now, wall};
+use crate::{Heap, Role, ask_for_slices, child, heap, now, wall};
 
 /// Turns follow each other for this long before answers are sent and new calls are read.
 const BATCH: Duration = Duration::from_micros(250);
@@ -37,13 +37,16 @@ pub fn cell_host_main() -> anyhow::Result<()> {
         bytes > 0,
         "a cell host needs `Heap` as its allocator, to limit guests' memory"
     );
-    crate::Heap::keep_spares();
+    Heap::keep_spares();
     child::run(serve)
 }
 
 async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
     if settings.is_frugal {
-        crate::Heap::keep_nothing_freed();
+        Heap::keep_nothing_freed();
+    } else {
+        Heap::defer_purges();
+        tokio::spawn(purge_now_and_then());
     }
     wall::confine_files(Some(settings.code_dir.as_ref()))?;
     let mut wire = Rings::open(wire)?;
@@ -95,5 +98,12 @@ async fn pause(calls: &Calls, busy: bool, may_run: bool) {
         tokio::time::sleep(UNSENT_PAUSE).await;
     } else if !busy {
         calls.woken().await;
+    }
+}
+
+async fn purge_now_and_then() {
+    loop {
+        tokio::time::sleep(Heap::PURGE_INTERVAL).await;
+        tokio::task::spawn_blocking(Heap::purge).await.expect("a panic ends the host");
     }
 }

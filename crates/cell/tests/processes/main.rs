@@ -12,6 +12,7 @@ mod fixture;
 mod lifecycle;
 mod limits;
 mod memory;
+mod purges;
 mod sharing;
 mod split;
 mod wall;

@@ -6,6 +6,7 @@
 mod p3;
 
 use torpor_model::activation::ComponentFacts;
+use torpor_split::bulk;
 use torpor_split::peel::{self, Names};
 use wasmtime::Module;
 use wasmtime_environ::component::{
@@ -114,6 +115,7 @@ impl<'a> Core<'a> {
         let module = peel::rename(self.module, &names)?;
         // Only a component's own linker knows whether its imports have the right types.
         let facts = build::build(linker, &peel::hollow(bytes, self.module)?).ok()?.facts;
+        let module = bulk::in_steps(&module, linker.engine().get_wasm_features());
         let module = Module::from_binary(linker.engine(), &module).ok()?;
         linker.link_module(&module).ok()?;
         Some((Executable::Module(module), facts))

@@ -1,0 +1,16 @@
+# A cell host that had been stalled refused calls, though it was idle
+
+**Found by** the [rebuild](../not-taken/one-queue.md#stalled-hosts), on small virtual machines.
+
+**Cause.** A call has 100 ms for its first turn. A host that did not run for that long found the time over, and refused the calls as if their tenant had used up its CPU.
+
+**Fix.** A running host notices the end of a wait within a slice. If it is over 5 ms late, it takes 25 ms to catch up before it refuses anything. Each call is
+spared once, and only if it has more time left than it has lost and its tenant was not overloaded already.
+
+**What failed.** At first any wait that had ended long ago counted as a stall. But the start of an overload shortens waits, which moves their ends into the past.
+The scheduler's tests caught that.
+
+**Cost.** After a stall, a refusal can come 25 ms later.
+
+**Tests.** `a_host_that_was_stalled_serves_the_calls_that_waited_for_it` and `an_idle_host_that_was_stalled_runs_a_call_that_has_time_left`.
+`the_passage_of_a_large_body_to_its_host_is_no_wait` relied on the refusal, and now gives both of its calls a deadline that leaves no time to catch up.
