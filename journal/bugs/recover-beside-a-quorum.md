@@ -11,7 +11,9 @@ healed, its era outranked the live groups, and they dropped an acknowledged depl
 lists as silent the nodes of the cluster file that the plan does not know. The survey also asks members that it hears of on the way.
 
 **What cannot be fixed.** Without a cluster file that lists the later members, nothing tells a cut-off node of them. They then
-[keep a copy](old-replica-drops-better-copy.md) of what they drop.
+[keep a copy](old-replica-drops-better-copy.md) of what they drop. Nor can they win when they meet it: all that either side has seen is
+the same as where the operator gave them up on purpose, and there the recovered side has acknowledged changes that must stand.
+`a_recovery_at_a_cut_off_node_leaves_a_quorum_of_later_members_alone` is an expected failure for that.
 
 **Cost.** None.
 

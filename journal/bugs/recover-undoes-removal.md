@@ -12,7 +12,8 @@ that it is leaving, and the recovery's map outranked that.
 again. `recover` also names the silent members that the cluster file no longer lists.
 
 **What remains.** A machine that was down throughout its removal knows nothing either. The operator must remove it again. To
-do that unasked by the cluster file would let a stale copy of that file void good members.
+do that unasked by the cluster file would let a stale copy of that file void good members. No running node's disk differs from that in a cluster where the
+machine was never removed, so no rule of the nodes can tell. `a_removal_that_no_survivor_knew_of_holds` is an expected failure for that.
 
 **Cost.** None.
 

@@ -1,9 +1,28 @@
-# Two recoveries that know nothing of each other fuse
+# Two recoveries that knew nothing of each other fused
 
-**Found by** an independent tester of the fixes of recovery. Recover from n3, lose n3, recover from n2, and let n3 return. An acknowledged write was gone, and the two nodes ran different generations for good.
+**Found by** an independent tester of the fixes of recovery.
 
-**Cause.** A recovery's era is one more than the last that its node knows. Both took era 1 and named the same groups, so two different logs were taken for one.
+**How it showed.** Recover from n3, lose n3, recover from n2, and let n3 return. An acknowledged write was gone, and the two nodes ran
+different generations for good.
 
-**Open.** Nothing has been tried. An era needs a part that differs between recoveries, and a group's ID has only 11 bits for it.
+**Cause.** A recovery's era was one more than the last that its node knew. Both took era 1 and named the same groups, so two different
+logs were taken for one.
 
-**Test.** `eras::known_issue_two_recoveries_that_know_nothing_of_each_other_name_the_same_groups`, an expected failure.
+**Fix.** An era has the operator's time and a random number, and each group's ID holds its era. So the two name different groups, and
+the later wins by the usual merge. The other's nodes copy their disks first. Three siblings went with it:
+
+- Terms and epochs of an era start from its time, so the later recovery's decisions about members win too.
+- A node asks of each shard, and no longer of the whole map, whether it has missed a recovery. The earlier recovery can still win a shard
+  that the later one did not touch.
+- Both gave the same number to their next member. The numbers that a recovery skips now depend on the member that leads it.
+
+**What we did not do.** An ID had 32 bits, with no room for a time. To keep it so, links would have had to compare histories, and a node
+to end and restart a group under one ID. IDs are stored as variable-length numbers, so widening them changed no stored byte.
+
+**What remains.** If the operator's clock is wrong, the earlier recovery can win. The two are still never mixed, and the loser is copied.
+The two can still give one number twice if one of them admits over 32 members, or if their leaders lie 16 places apart.
+
+**Cost.** After a recovery a group's ID takes 16 bytes in place of 3 to 5, in each message and record of its log. A heartbeat has a few
+more bytes. A joined member's charter can hold such IDs, so it has version 3.
+
+**Tests.** `of_two_recoveries_that_know_nothing_of_each_other_the_later_stands_and_the_other_is_copied` in the simulator, and those of `map/eras.rs`.

@@ -146,7 +146,7 @@ impl Metrics {
     /// Counts and logs it. Of those that can come with every call, few are logged, with their total.
     pub fn note(&self, note: Note, group: Option<GroupId>) {
         let (counter, throttle) = &self.note_counters[note as usize];
-        let (count, group) = (counter.inc() + 1, group.map(|group| group.0));
+        let (count, group) = (counter.inc() + 1, group.map(GroupId::number));
         let total = note.is_per_call().then_some(count);
         if total.is_some() && !throttle.passes() {
             return;

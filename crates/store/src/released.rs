@@ -54,7 +54,7 @@ fn copy(old: &ReadTransaction, new: &Database, disk: &dyn Disk) -> Result<(), Di
         if key.is_empty() {
             return change(&mut |state| decode(&value).map(|count| state.facts.commits = count));
         }
-        let id = GroupId(u32::from_be_bytes(key[..].try_into().map_err(unreadable)?));
+        let id = GroupId(u32::from_be_bytes(key[..].try_into().map_err(unreadable)?).into());
         let (record, mut log): (Record, Vec<_>) = (decode(&value)?, Vec::new());
         each_row(old, "log", &key, |row| decode(&row.value).map(|entry| log.push(entry)))?;
         new.change(|state| Ok(state.groups.insert(id, Group::new(record, log.into()))))?;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
@@ -100,9 +101,14 @@ fn one_survivor_goes_on_and_the_old_majority_comes_back_to_it() {
 
     (0..2).for_each(|node| cluster.kill(node));
     let [data, survivors] = [0, 2].map(|node| cluster.data(node).to_owned());
-    assert!(!survivors.join("before-recovery-1").exists());
+    let copy_in = |folder: &Path| {
+        let mut names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name());
+        names.find(|name| name.to_string_lossy().starts_with("before-recovery-"))
+    };
+    assert_eq!(copy_in(&survivors), None);
+    let copy = copy_in(&data).unwrap();
     fs::rename(&data, cluster.path("replaced")).unwrap();
-    fs::rename(cluster.path("replaced/before-recovery-1"), &data).unwrap();
+    fs::rename(cluster.path("replaced").join(copy), &data).unwrap();
     start_again(&mut cluster, 0);
     recover(&cluster, &[]);
     cluster.wait_ready(0);

@@ -101,7 +101,7 @@ mod tests {
     #[test]
     fn the_routes_of_one_shard_go_and_leave_their_room_to_others() {
         let (mut cache, bytes_max) = (RouteCache::default(), 4 * weight(&None));
-        (0..4).for_each(|n| cache.put(&service(n), GroupId(n % 2), None, bytes_max));
+        (0..4).for_each(|n| cache.put(&service(n), GroupId((n % 2).into()), None, bytes_max));
         cache.keep_shards(|shard| shard != GroupId(0));
         (4..7).for_each(|n| cache.put(&service(n), GroupId(1), None, bytes_max));
         let kept: Vec<_> = (0..7).filter(|n| cache.contains(&service(*n))).collect();

@@ -211,7 +211,7 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
         MemberStatus { name, zone, peer, alive, ready, membership, groups, finishing, boot }
     };
     let group = |group: GroupId| GroupStatus {
-        group: group.0,
+        group: group.number(),
         root: group.is_root(),
         leader: io.leader(group).and_then(|(leader, _)| name(leader)),
         replicas: map.replicas(group).iter().copied().filter_map(name).collect(),

@@ -3,48 +3,57 @@
 //! Each recovery begins an *era*, whose group IDs are above any that a cut-off part of the cluster
 //! could come to. So its groups win every merge. The first IDs of an era are the recovery's own, and the
 //! last of those is its *seal*: a group that has given that up does nothing any more.
+//!
+//! Two recoveries may know nothing of each other. Their eras still differ, by their times and by a random
+//! number, so they name different groups. The later by the operator's clock wins.
+//!
+//! ```text
+//! a group's ID, by bits:   began_ms (64)   lot (32)   0   root   count (10)   place (20)
+//! ```
 
 use std::fmt;
+
+use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, GroupId, NodeId, Origin, Shard, Verdict};
 use crate::disk::LogPosition;
 
-const ERA_BITS: u32 = 20;
-const ERAS_MAX: u32 = GroupId::ROOT_HEIR_BIT >> ERA_BITS;
+const PLACE_BITS: u32 = 20;
+const ERAS_MAX: u32 = (GroupId::ROOT_HEIR_BIT >> PLACE_BITS) as u32;
 /// Two for each group that one recovery can replace, and the seal.
-const RESERVED_IDS: u32 = 1 << 15;
-/// Outranks all that a lost root may have decided since the map that survived.
-const EPOCHS_SKIPPED: u64 = 1 << 32;
+const RESERVED_IDS: u128 = 1 << 15;
+/// What a wrong clock is held to. Terms and epochs then lie above those of eras that have no time, and
+/// below 2^53, so that any reader of JSON keeps them whole.
+const BEGAN_MS_MIN: u64 = 1 << 33;
+const BEGAN_MS_MAX: u64 = 1 << 43;
+/// So an era has room for a million terms and epochs, whatever the clocks say.
+const APART_MS_MIN: u64 = 1000;
+const NUMBERS_PER_MS: u64 = 1000;
 
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct Era(u32);
+/// The default is that of a cluster which was never recovered. Up to version 0.4, eras had only a count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era {
+    began_ms: u64,
+    lot: u32,
+    count: u32,
+}
 
 impl fmt::Display for Era {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.began_ms.max(self.count.into()).fmt(f)
     }
 }
 
 impl Era {
-    /// Above any term of an earlier era, as a heir's terms must be above its parent's.
-    pub(crate) fn first_term(self) -> u64 {
-        u64::from(self.0) << 32
+    /// Above any term or epoch of an earlier era. A heir's terms must be above its parent's.
+    pub(crate) fn first_number(self) -> u64 {
+        self.began_ms * NUMBERS_PER_MS
     }
 
-    fn id(self, place: u32, like: GroupId) -> GroupId {
+    fn id(self, place: u128, like: GroupId) -> GroupId {
         assert!(place < RESERVED_IDS, "a cluster has fewer groups");
-        GroupId(self.0 << ERA_BITS | place).like(like)
+        let mark = u128::from(self.began_ms) << 64 | u128::from(self.lot) << 32;
+        GroupId(mark | u128::from(self.count << PLACE_BITS) | place).like(like)
     }
 
     fn seal(self, group: GroupId) -> GroupId {
@@ -53,21 +62,18 @@ impl Era {
 }
 
 impl GroupId {
-    fn number(self) -> u32 {
-        self.0 & !GroupId::ROOT_HEIR_BIT
-    }
-
     fn like(self, other: GroupId) -> GroupId {
         GroupId(self.0 | if other.is_root() { GroupId::ROOT_HEIR_BIT } else { 0 })
     }
 
     fn era(self) -> Era {
-        Era(self.number() >> ERA_BITS)
+        let count = (self.number() >> PLACE_BITS) % ERAS_MAX;
+        Era { began_ms: (self.0 >> 64) as u64, lot: (self.0 >> 32) as u32, count }
     }
 
     /// Whether a recovery named it.
     fn is_recovered(self) -> bool {
-        self.era() > Era(0) && self.number() % (1 << ERA_BITS) < RESERVED_IDS
+        self.era() > Era::default() && self.0 % (1 << PLACE_BITS) < RESERVED_IDS
     }
 }
 
@@ -82,19 +88,35 @@ impl ClusterMap {
         self.all().map(Shard::era).max().expect("there is a root")
     }
 
+    /// The era in which the root names groups.
+    fn opened_era(&self) -> Era {
+        GroupId(self.groups_named).era()
+    }
+
     pub fn is_sealed(&self, group: GroupId) -> bool {
         self.group(group).is_some_and(|shard| shard.given_up.is_recovered())
     }
 
-    /// None once all are used.
-    pub(crate) fn next_era(&self) -> Option<Era> {
-        Some(Era(self.era().max(GroupId(self.groups_named).era()).0 + 1))
-            .filter(|it| it.0 < ERAS_MAX)
+    /// Whether a recovery that this map lacks may have led to `later`, which is a shard of a later map.
+    /// The root's own heirs have IDs of the latest era too, also those of shards that lost nothing.
+    pub(crate) fn missed_recovery_of(&self, later: &Shard) -> bool {
+        let own = self.shard_at(later.start);
+        let comes_from_own =
+            later.group == own.group || later.origin.is_some_and(|it| it.parent == own.group);
+        let is_plain = comes_from_own && !later.group.max(later.given_up).is_recovered();
+        later.era() > own.era() && later.era() != self.opened_era() && !is_plain
+    }
+
+    /// For a recovery at `unix_ms`, with a random `lot`. None once all are used.
+    pub(crate) fn next_era(&self, unix_ms: u64, lot: u32) -> Option<Era> {
+        let last = self.era().max(self.opened_era());
+        let began_ms = unix_ms.clamp(BEGAN_MS_MIN, BEGAN_MS_MAX).max(last.began_ms + APART_MS_MIN);
+        Some(Era { began_ms, lot, count: last.count + 1 }).filter(|it| it.count < ERAS_MAX)
     }
 
     /// The era of a recovery that the root has yet to act on.
     pub(crate) fn unopened_era(&self) -> Option<Era> {
-        Some(self.era()).filter(|era| *era > GroupId(self.groups_named).era())
+        Some(self.era()).filter(|era| *era > self.opened_era())
     }
 
     /// The root's names go on after the latest recovery's own.
@@ -117,7 +139,6 @@ impl ClusterMap {
 
     pub(crate) fn seal(&mut self, group: GroupId, era: Era) {
         self.decide(group, Verdict::GivenUp(era.seal(group)));
-        self.epoch += if group.is_root() { EPOCHS_SKIPPED } else { 0 };
     }
 
     /// Gives a sealed group one heir, on `node` alone. With a `base` the heir goes on from what that
@@ -125,16 +146,20 @@ impl ClusterMap {
     pub(crate) fn replace(
         &mut self,
         parent: GroupId,
-        (era, place): (Era, u32),
+        (era, place): (Era, u128),
         node: NodeId,
         base: Option<LogPosition>,
     ) -> GroupId {
         let start = *self.range(parent).start();
-        let group = era.id(2 * place + u32::from(base.is_some()), parent);
+        let group = era.id(2 * place + u128::from(base.is_some()), parent);
         let origin = base.map(|base| Origin { parent, base });
         let given_up = if base.is_some() { GroupId::default() } else { era.seal(parent) };
         let heir = Shard { group, start, replicas: vec![node], origin, given_up };
         self.decide(parent, Verdict::Released(vec![heir]));
+        if parent.is_root() {
+            // This outranks all that a lost root may have decided since the map that survived.
+            self.epoch = self.epoch.max(era.first_number());
+        }
         group
     }
 
@@ -149,22 +174,80 @@ mod tests {
     use super::*;
     use crate::map::{Hash, map_of};
 
+    const NOW_MS: u64 = 1_800_000_000_000;
+
+    /// As a recovery of the root and of the first shard leaves it.
+    fn recovered(mut map: ClusterMap, node: u16, unix_ms: u64, lot: u32) -> ClusterMap {
+        let era = map.next_era(unix_ms, lot).unwrap();
+        for (group, place) in [(map.root.group, 0), (map.shards[0].group, 1)] {
+            map.seal(group, era);
+            let stand_in = map.replace(group, (era, place), NodeId(node), None);
+            map.replace(stand_in, (era, place), NodeId(node), Some(LogPosition::default()));
+        }
+        map
+    }
+
     #[test]
-    fn known_issue_two_recoveries_that_know_nothing_of_each_other_name_the_same_groups() {
-        let heir_on = |node| {
-            let mut map = map_of(3);
-            let era = map.next_era().unwrap();
-            map.seal(GroupId(1), era);
-            map.replace(GroupId(1), (era, 1), NodeId(node), Some(LogPosition::default()))
-        };
-        let (first, second) = (heir_on(3), heir_on(2));
-        torpor_check::expect_failure("their logs are taken for one", || assert_ne!(first, second));
+    fn two_recoveries_that_know_nothing_of_each_other_name_different_groups() {
+        for unix_ms in [0, NOW_MS, u64::MAX] {
+            let [one, other] = [1, 2].map(|lot| recovered(map_of(3), 3, unix_ms, lot));
+            assert_ne!(one.shards[0].group, other.shards[0].group);
+            assert_ne!(one.version(), other.version());
+            assert_eq!(one.merged(&other), other.merged(&one));
+        }
+    }
+
+    #[test]
+    fn of_two_such_recoveries_the_later_wins_even_if_the_other_was_repeated() {
+        let first = recovered(recovered(map_of(3), 3, NOW_MS, 9), 3, NOW_MS + 5000, 9);
+        let second = recovered(map_of(3), 2, NOW_MS + 9000, 1);
+        assert_eq!(
+            (first.merged(&second), second.merged(&first)),
+            (second.clone(), second.clone())
+        );
+        assert!(first.version() < second.version());
+        assert!(first.missed_recovery_of(&second.shards[0]));
+        assert!(!first.missed_recovery_of(&second.shards[1]));
+    }
+
+    #[test]
+    fn a_recovery_outranks_one_of_an_earlier_release_and_one_by_a_clock_that_was_ahead() {
+        let mut released = ClusterMap { epoch: 1000 << 32, ..map_of(3) };
+        let heir = Shard::new(GroupId(1000 << PLACE_BITS | 3), Hash(0), vec![NodeId(3)]);
+        released.decide(GroupId(1), Verdict::Released(vec![heir]));
+        for earlier in [released, recovered(map_of(3), 3, u64::MAX, 9)] {
+            let later = recovered(earlier.clone(), 2, 0, 1);
+            assert!(later.epoch > earlier.epoch + 100_000 && later.epoch < 1 << 53);
+            assert_eq!(earlier.merged(&later), later);
+        }
+    }
+
+    #[test]
+    fn ids_are_stored_as_they_were_when_they_had_32_bits() {
+        for id in [0, 7, 1 << 20 | 3, 1 << 30 | 5, u32::MAX] {
+            let stored = postcard::to_stdvec(&id).unwrap();
+            assert_eq!(postcard::to_stdvec(&GroupId(id.into())).unwrap(), stored);
+        }
+    }
+
+    #[test]
+    fn a_move_after_a_recovery_is_not_taken_for_one() {
+        let mut map = recovered(map_of(3), 3, NOW_MS, 1);
+        map.open_era();
+        let mut later = map.clone();
+        for place in [0, 1, 0, 1] {
+            let Shard { group, start, .. } = later.shards[place];
+            let heir = Shard::new(later.name_heir(group), start, vec![NodeId(2)]);
+            later.decide(group, Verdict::Released(vec![heir]));
+        }
+        assert!(!later.shards.iter().any(|shard| map.missed_recovery_of(shard)));
+        assert!(map_of(3).missed_recovery_of(&later.shards[0]));
     }
 
     #[test]
     fn a_recovery_outranks_all_that_the_old_replicas_do_afterwards() {
         let (mut old, mut new) = (map_of(3), map_of(3));
-        let era = new.next_era().unwrap();
+        let era = new.next_era(NOW_MS, 1).unwrap();
         assert_eq!(new.unopened_era(), None);
         for group in [GroupId::ROOT, GroupId(1)] {
             new.seal(group, era);

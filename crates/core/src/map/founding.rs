@@ -22,7 +22,7 @@ pub struct FoundingMap {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct FoundingShard {
-    group: GroupId,
+    group: u32,
     start: Hash,
     replicas: Vec<NodeId>,
 }
@@ -43,7 +43,7 @@ impl ClusterMap {
             for turn in 0..size {
                 let index = shards.len();
                 shards.push(FoundingShard {
-                    group: GroupId(index as u32 + 1),
+                    group: index as u32 + 1,
                     start: Hash(u64::MAX / count as u64 * index as u64),
                     replicas: ring.clone().skip(turn).take(replicas).copied().collect(),
                 });
@@ -67,7 +67,7 @@ impl ClusterMap {
         let mut map = FoundingMap::from(&ClusterMap::found(members));
         let shards = starts.into_iter().zip(map.shards.iter().cycle()).zip(1..);
         let shard = |((start, like), group): ((Hash, &FoundingShard), u32)| FoundingShard {
-            group: GroupId(group),
+            group,
             start,
             replicas: like.replicas.clone(),
         };
@@ -80,7 +80,7 @@ impl From<&ClusterMap> for FoundingMap {
     fn from(map: &ClusterMap) -> FoundingMap {
         assert_eq!(map.epoch, 1, "only a new cluster's map founds one");
         let shard = |shard: &Shard| FoundingShard {
-            group: shard.group,
+            group: shard.group.number(),
             start: shard.start,
             replicas: shard.replicas.clone(),
         };
@@ -105,7 +105,9 @@ impl From<&FoundingMap> for ClusterMap {
             let pool = pools.get(&member.id).copied().unwrap_or_default();
             (member.id, Seat { membership: Membership::Active, pool })
         };
-        let shard = |it: &FoundingShard| Shard::new(it.group, it.start, it.replicas.clone());
+        let shard = |it: &FoundingShard| {
+            Shard::new(GroupId(it.group.into()), it.start, it.replicas.clone())
+        };
         let founders = founding.members.len();
         ClusterMap {
             epoch: founding.epoch,
@@ -113,7 +115,7 @@ impl From<&FoundingMap> for ClusterMap {
             seats: founding.members.iter().map(seat).collect(),
             removed: Vec::new(),
             whole_up_to: if founders <= WHOLE_CLUSTER_NODES_MAX { founders } else { 0 },
-            groups_named: founding.shards.len() as u32,
+            groups_named: founding.shards.len() as u128,
             moves: Vec::new(),
             root: Shard::new(GroupId::ROOT, Hash(0), founding.root.clone()),
             shards: founding.shards.iter().map(shard).collect::<Vec<_>>().into(),

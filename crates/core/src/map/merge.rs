@@ -12,7 +12,9 @@ use super::{ClusterMap, GroupId, Hash, Shard};
 /// have different versions, so one of their nodes pulls the other's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MapVersion {
-    progress: u128,
+    /// Each half of each group's ID, and then of what it has given up, summed over all hashes.
+    progress: [u128; 4],
+    decisions: u64,
     fingerprint: u64,
 }
 
@@ -24,22 +26,34 @@ pub enum Verdict {
     GivenUp(GroupId),
 }
 
+/// Compares as [`later`] does. Its parts are small enough to be summed over all hashes.
+fn stage(shard: &Shard) -> [u64; 4] {
+    const LOW_BITS: u32 = 56;
+    let [high, low] = [|id| id >> LOW_BITS, |id| id % (1 << LOW_BITS)];
+    let (group, given_up) = (shard.group.0, shard.given_up.0);
+    [high(group), low(group), high(given_up), low(given_up)].map(|part: u128| part as u64)
+}
+
 fn later<'a>(one: &'a Shard, other: &'a Shard) -> &'a Shard {
     if (one.group, one.given_up) >= (other.group, other.given_up) { one } else { other }
 }
 
 impl ClusterMap {
     pub fn version(&self) -> MapVersion {
-        let stage = |shard: &Shard| u64::from(shard.group.0) << 31 | u64::from(shard.given_up.0);
-        let weight = |shard: &Shard| {
+        let mut progress = [0; 4];
+        for shard in self.all() {
             let range = self.range(shard.group);
-            (u128::from(range.end().0 - range.start().0) + 1) * u128::from(stage(shard))
-        };
-        let decisions = self.epoch + self.roster_progress();
-        let marks = self.all().map(|shard| Hash(stage(shard)).mix(0));
+            let width = u128::from(range.end().0 - range.start().0) + 1;
+            for (sum, part) in progress.iter_mut().zip(stage(shard)) {
+                *sum += width * u128::from(part);
+            }
+        }
+        let mark = |shard| stage(shard).into_iter().fold(0, |mark, part| Hash(mark).mix(part));
+        let marks = self.all().map(mark);
         let marks = marks.chain(self.roster().map(|(node, stage)| Hash(node.0.into()).mix(stage)));
         MapVersion {
-            progress: self.all().map(weight).sum::<u128>() + u128::from(decisions),
+            progress,
+            decisions: self.epoch + self.roster_progress(),
             fingerprint: marks.fold(self.epoch, u64::wrapping_add),
         }
     }
@@ -59,6 +73,7 @@ impl ClusterMap {
             ..newer.clone()
         };
         map.add_roster(older);
+        map.keep_replicas_members();
         map
     }
 
@@ -79,6 +94,7 @@ impl ClusterMap {
                 map.shards = shards.into();
             }
         }
+        map.keep_replicas_members();
         Some(map)
     }
 }
@@ -88,7 +104,7 @@ mod tests {
     use super::*;
     use crate::map::map_of;
 
-    fn split(map: &ClusterMap, group: u32, first: u32) -> ClusterMap {
+    fn split(map: &ClusterMap, group: u128, first: u128) -> ClusterMap {
         let (range, replicas) = (map.range(GroupId(group)), map.root.replicas.clone());
         let starts = [*range.start(), Hash(range.start().0.midpoint(range.end().0))];
         let heir = |(start, id)| Shard::new(GroupId(id), start, replicas.clone());
@@ -114,7 +130,7 @@ mod tests {
 
     #[test]
     fn maps_that_have_come_equally_far_in_different_shards_differ_in_version() {
-        let moved = |group: u32, heir: u32| {
+        let moved = |group: u128, heir: u128| {
             let (map, group) = (map_of(4), GroupId(group));
             let heir = Shard { group: GroupId(heir), ..map.group(group).unwrap().clone() };
             map.with_verdict(group, Verdict::Released(vec![heir])).unwrap()

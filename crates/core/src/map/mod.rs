@@ -30,18 +30,23 @@ pub(crate) const REPLICAS: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u16);
 
-/// A Raft group: the root, or a shard. A heir's ID is higher than its parent's.
+/// A Raft group: the root, or a shard. A heir's ID is higher than its parent's. `eras.rs` has its bits.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct GroupId(pub u32);
+pub struct GroupId(pub u128);
 
 impl GroupId {
     /// The root that a cluster is founded with. Its heirs have other IDs.
     pub const ROOT: GroupId = GroupId(0);
     /// No group. A store keeps its trust in the map under this ID, as it does that in a group.
-    pub const MAP: GroupId = GroupId(u32::MAX);
-    const ROOT_HEIR_BIT: u32 = 1 << 30;
+    pub const MAP: GroupId = GroupId(u32::MAX as u128);
+    const ROOT_HEIR_BIT: u128 = 1 << 30;
+
+    /// What operators know it by. Only the groups of two rival recoveries can share one.
+    pub fn number(self) -> u32 {
+        self.0 as u32
+    }
 
     pub fn is_root(self) -> bool {
         self == GroupId::ROOT || self.0 & GroupId::ROOT_HEIR_BIT != 0
@@ -50,7 +55,7 @@ impl GroupId {
 
 impl fmt::Display for GroupId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.is_root() { f.write_str("the root") } else { write!(f, "shard {}", self.0) }
+        if self.is_root() { f.write_str("the root") } else { write!(f, "shard {}", self.number()) }
     }
 }
 
@@ -205,7 +210,7 @@ pub struct ClusterMap {
     pub removed: Vec<Member>,
     /// While there are no more members than this, each holds every group.
     pub whole_up_to: usize,
-    pub groups_named: u32,
+    pub groups_named: u128,
     /// Some may be over. [`ClusterMap::move_of`] leaves those out.
     pub moves: Vec<Move>,
     pub root: Shard,

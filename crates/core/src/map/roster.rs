@@ -4,6 +4,9 @@
 //! removed in them. So merging keeps every member and removal that either map has, and a recovery skips
 //! the numbers that the lost root may have given. An order to drain or remove a member is never taken
 //! back either, so merging keeps it too. Often only that member knows of it.
+//!
+//! But no group's replica is ever shut out. If a recovery has gone on from a member that was removed while it
+//! was away, that member is leaving again, until its groups have moved.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +16,9 @@ use super::{ClusterMap, Member, NodeId, Seat};
 
 /// More members than a root admits while one node is away.
 const NUMBERS_SKIPPED: u16 = 256;
+/// Recoveries that know nothing of each other have different leaders, and each leader skips a little more.
+const NUMBERS_PER_LEADER: u16 = 32;
+const LEADERS_APART: u16 = 16;
 
 impl ClusterMap {
     /// The members, and then the removed ones.
@@ -50,8 +56,10 @@ impl ClusterMap {
     }
 
     /// The skipped numbers end with a member that never was, and counts as removed.
-    pub(crate) fn skip_numbers(&mut self) {
-        let Some(id) = self.last_node().0.checked_add(NUMBERS_SKIPPED) else { return };
+    pub(crate) fn skip_numbers(&mut self, leader: NodeId) {
+        let place = self.members.partition_point(|member| member.id < leader) as u16;
+        let skipped = NUMBERS_SKIPPED + place % LEADERS_APART * NUMBERS_PER_LEADER;
+        let Some(id) = self.last_node().0.checked_add(skipped) else { return };
         let name = format!("skipped-to-{id}").parse().expect("it is a name");
         self.removed.push(Member {
             id: NodeId(id),
@@ -71,9 +79,7 @@ impl ClusterMap {
             let namesakes = self.ever_members().filter(|member| member.name == stranger.name);
             let earlier = |it: &Member| if it.id < stranger.id { it } else { stranger }.clone();
             leaving.extend(namesakes.map(earlier));
-            let place = self.members.partition_point(|member| member.id < stranger.id);
-            self.members.insert(place, stranger.clone());
-            self.seats.insert(stranger.id, Seat { membership: Membership::Dead, pool: 0 });
+            self.seat(stranger.clone(), Membership::Dead);
         }
         for (node, theirs) in
             other.seats.iter().filter(|it| it.1.membership >= Membership::Draining)
@@ -87,6 +93,21 @@ impl ClusterMap {
         self.remove(|node| leaving.iter().any(|member| member.id == node));
     }
 
+    /// A removed member that is a replica of some group becomes a leaving one.
+    pub(super) fn keep_replicas_members(&mut self) {
+        let replicas = self.all().flat_map(|shard| shard.replicas.iter().copied());
+        let unseated: BTreeSet<_> = replicas.filter(|it| !self.seats.contains_key(it)).collect();
+        let needed = self.removed.extract_if(.., |member| unseated.contains(&member.id));
+        for member in needed.collect::<Vec<_>>() {
+            self.seat(member, Membership::Leaving);
+        }
+    }
+
+    fn seat(&mut self, member: Member, membership: Membership) {
+        self.seats.insert(member.id, Seat { membership, pool: 0 });
+        self.members.insert(self.members.partition_point(|it| it.id < member.id), member);
+    }
+
     pub(crate) fn remove(&mut self, leaves: impl Fn(NodeId) -> bool) {
         self.removed.extend(self.members.extract_if(.., |member| leaves(member.id)));
         self.seats.retain(|node, _| !leaves(*node));
@@ -96,7 +117,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::{GroupId, map_of};
+    use crate::map::{Shard, Verdict, map_of};
 
     fn admit(map: &mut ClusterMap, name: &str) -> NodeId {
         let id = NodeId(map.last_node().0 + 1);
@@ -109,8 +130,11 @@ mod tests {
 
     fn recovered() -> ClusterMap {
         let mut map = map_of(3);
-        map.seal(GroupId::ROOT, map.next_era().unwrap());
-        map.skip_numbers();
+        let era = map.next_era(0, 0).unwrap();
+        for group in map_of(3).groups() {
+            map.replace(group, (era, group.0), NodeId(3), Some(Default::default()));
+        }
+        map.skip_numbers(NodeId(3));
         map
     }
 
@@ -136,16 +160,30 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_an_old_removal_hits_the_node_that_a_recovery_went_on_from() {
-        let (mut lost, mut new) = (map_of(3), map_of(3));
+    fn a_member_that_a_recovery_went_on_from_is_removed_only_once_it_holds_nothing() {
+        let (mut lost, new) = (map_of(3), recovered());
         lost.remove(|node| node == NodeId(3));
-        let era = new.next_era().unwrap();
-        new.seal(GroupId::ROOT, era);
-        new.replace(GroupId::ROOT, (era, 0), NodeId(3), Some(crate::disk::LogPosition::default()));
-        let both = new.merged(&lost);
-        torpor_check::expect_failure("the only replica is shut out", || {
-            assert!(!both.is_removed(NodeId(3)));
+        let mut both = new.merged(&lost);
+        assert_eq!(both, lost.merged(&new));
+        assert_eq!(names(&both), ["n1", "n2", "n3"]);
+        assert_eq!(both.membership(NodeId(3)), Some(Membership::Leaving));
+        assert!(both.version() > new.version().max(lost.version()));
+
+        for shard in new.all() {
+            let heir = Shard::new(both.name_heir(shard.group), shard.start, vec![NodeId(2)]);
+            both = both.with_verdict(shard.group, Verdict::Released(vec![heir])).unwrap();
+        }
+        assert!(both.merged(&lost).is_removed(NodeId(3)));
+    }
+
+    #[test]
+    fn two_recoveries_that_know_nothing_of_each_other_give_different_numbers() {
+        let [one, other] = [2, 3].map(|leader| {
+            let mut map = map_of(3);
+            map.skip_numbers(NodeId(leader));
+            admit(&mut map, "n4")
         });
+        assert_ne!(one, other);
     }
 
     #[test]

@@ -117,7 +117,7 @@ impl Node {
                 None => report.silent.push(member.name.clone()),
                 Some(groups) if groups.is_empty() => {}
                 Some(groups) => {
-                    let groups = groups.iter().map(|group| group.0).collect();
+                    let groups = groups.iter().map(|group| group.number()).collect();
                     report.trusted.insert(member.name.clone(), groups);
                 }
             }

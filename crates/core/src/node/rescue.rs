@@ -8,7 +8,7 @@ use torpor_model::recovery::RecoverBody;
 use super::Node;
 use crate::disk::Handover;
 use crate::event::{Effect, RequestId};
-use crate::map::{ClusterMap, Era, GroupId, NodeId};
+use crate::map::{ClusterMap, Era, GroupId, NodeId, Shard};
 use crate::recovery::{Order, Recovery, Remains, Report, Round, Survey};
 use crate::state::RescueCommand;
 use crate::wire::Message;
@@ -23,8 +23,7 @@ pub(super) struct Rescue {
     /// The recoveries that it has been bound to. It serves only the first, which is the latest.
     attempts: VecDeque<u64>,
     salvage: Option<Salvage>,
-    /// The latest era that began while this process ran, and the latest that it helped begin.
-    era_entered: Option<Era>,
+    /// The latest era that this process helped begin.
     era_served: Option<Era>,
 }
 
@@ -155,30 +154,35 @@ impl Node {
         Report::Salvaged { bases, components_lost: salvage.components_lost }
     }
 
-    /// Whether a handover into `map` drops a shard's rows that a recovery may have gone on without.
-    pub(super) fn may_drop_better_copy(&self, handover: &Handover, map: &ClusterMap) -> bool {
-        let (Handover { parent, heirs }, era) = (handover, map.era());
-        let is_recent = era > self.io.era
-            || self.rescue.era_entered == Some(era)
-            || self.io.config.map.is_sealed(*parent);
-        is_recent
-            && self.rescue.era_served != Some(era)
-            && !parent.is_root()
+    /// The era of a recovery that may have gone on without the rows that a handover into `map` drops.
+    pub(super) fn may_drop_better_copy(
+        &self,
+        handover: &Handover,
+        map: &ClusterMap,
+    ) -> Option<Era> {
+        let (Handover { parent, heirs }, in_force) = (handover, &self.io.config.map);
+        let drops_rows = !parent.is_root()
             && self.groups[parent].replica.last().index > 0
-            && heirs.iter().all(|heir| heir.base.is_none())
+            && heirs.iter().all(|heir| heir.base.is_none());
+        let range = in_force.range(*parent);
+        let successors = map.shards.iter().filter(|it| drops_rows && range.contains(&it.start));
+        let recovered =
+            successors.filter(|it| in_force.is_sealed(*parent) || in_force.missed_recovery_of(it));
+        recovered.map(Shard::era).filter(|era| self.rescue.era_served != Some(*era)).max()
     }
 
     /// The map in force has just replaced `earlier`. If a recovery took place, this node may have gone on
     /// among old replicas meanwhile. What it began under their leases must have no further effect.
     pub(super) fn follow_era(&mut self, earlier: &ClusterMap) {
         let (map, io) = (self.io.config.map.clone(), &mut self.io);
-        let before = std::mem::replace(&mut io.era, map.era());
-        if io.era <= before {
+        io.era = map.era();
+        let was_recovered = |hash| earlier.missed_recovery_of(map.shard_at(hash));
+        if !map.shards.iter().any(|shard| earlier.missed_recovery_of(shard)) {
             return;
         }
-        self.rescue.era_entered = Some(io.era);
-        let mut ended = self.leases.outposts.revoke(|hash| map.shard_at(hash).era() > before, io);
-        for shard in earlier.shards.iter().filter(|it| map.successor(it).era() > before) {
+        io.claims.revoke(was_recovered);
+        let mut ended = self.leases.outposts.revoke(was_recovered, io);
+        for shard in earlier.shards.iter().filter(|it| was_recovered(it.start)) {
             ended |= self.leases.revoke(shard.group, io);
         }
         if ended {

@@ -96,7 +96,7 @@ impl Node {
         {
             write.handovers = closed().map(|(id, _)| self.handover(*id, &map, &followed)).collect();
             let loses = |handover: &Handover| self.may_drop_better_copy(handover, &map);
-            write.keeps_copy = write.handovers.iter().any(loses).then(|| map.era());
+            write.keeps_copy = write.handovers.iter().filter_map(loses).max();
             write.map = Some(map.clone());
             (self.reshape.writing, self.reshape.store_at) =
                 (Some((map, write.handovers.clone())), None);
@@ -205,7 +205,6 @@ impl Node {
         let earlier = std::mem::replace(&mut self.io.config.map, map.clone());
         self.io.effects.push(Effect::Map(map.clone()));
         self.io.peers.follow(&map).into_iter().for_each(|removed| self.part_with(removed));
-        self.io.claims.revoke(|hash| map.shard_at(hash).era() > self.io.era);
         self.follow_era(&earlier);
         self.io.asks.redirect(&earlier, &map);
         while let Some((ask, asker)) = self.io.asks.take_stranded(&map) {

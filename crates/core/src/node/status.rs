@@ -56,7 +56,7 @@ impl Node {
 
     pub fn status(&self, now: Instant) -> NodeStatus {
         let replica = |(id, group): (&GroupId, &Group)| ReplicaStatus {
-            group: id.0,
+            group: id.number(),
             leads: group.leader.is_some(),
             votes: group.replica.votes(),
             holds_route_lease: self.leases.current(*id, now).is_some(),

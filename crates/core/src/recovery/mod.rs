@@ -219,7 +219,8 @@ impl Recovery {
             plan.confirm(code)?;
             let spent =
                 || Code::Conflict.because("the cluster was recovered too often: restore it");
-            self.plan = Some((plan, map.next_era().ok_or_else(spent)?));
+            let era = map.next_era(self.unix_ms, io.lot() as u32);
+            self.plan = Some((plan, era.ok_or_else(spent)?));
         }
         let (plan, era) = self.plan.as_mut().map(|(plan, era)| (plan, *era)).expect("it was made");
         if plan.steps.iter().any(|step| map.group(step.group).is_none()) || map.era() > era {
@@ -233,7 +234,7 @@ impl Recovery {
                 let was_sealed = map.is_sealed(root);
                 steps.for_each(|(step, _)| map.seal(step.group, era));
                 if map.is_sealed(root) && !was_sealed && !io.planted(Bug::NumbersGoBack) {
-                    map.skip_numbers();
+                    map.skip_numbers(io.config.node);
                 }
                 Stage::Seal
             }

@@ -151,7 +151,7 @@ impl Step {
         let replicas: Vec<_> = shard.replicas.iter().map(replica).collect();
         let range = map.range(shard.group);
         LostGroup {
-            group: shard.group.0,
+            group: shard.group.number(),
             root: shard.group.is_root(),
             permille: ((range.end().0 - range.start().0) / (u64::MAX / 1000)) as u16,
             source: self.source,
@@ -194,7 +194,7 @@ mod tests {
         let code = plan(&map, Trust::Whole).shown.code;
         assert!(plan(&map, Trust::Whole).confirm(&code).is_ok());
         assert!(plan(&map, Trust::Unwitnessed).confirm(&code).is_err());
-        map.seal(GroupId(1), map.next_era().unwrap());
+        map.seal(GroupId(1), map.next_era(0, 0).unwrap());
         assert!(plan(&map, Trust::Whole).confirm(&code).is_err());
     }
 

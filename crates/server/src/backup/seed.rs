@@ -34,7 +34,7 @@ impl Restoring {
         for &group in &waiting {
             self.plant((&opened.store, &files), group, map.range(group), Part::install)?;
         }
-        Ok(waiting.into_iter().map(|group| group.0).collect())
+        Ok(waiting.into_iter().map(|group| group.number()).collect())
     }
 }
 

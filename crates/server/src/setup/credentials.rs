@@ -31,8 +31,8 @@ use super::operator::{OperatorToken, Origin};
 use super::token;
 use crate::durable::{create_folder, write_durably};
 
-/// Version 1 lacks the origin of the operator's token.
-const VERSION: u32 = 2;
+/// Version 1 lacks the origin of the operator's token. Up to version 2, a group's ID has 32 bits.
+const VERSION: u32 = 3;
 pub(super) const CHARTER_FILE: &str = "charter.json";
 pub(super) const CERTIFICATE_FILE: &str = "node.pem";
 pub(super) const KEY_FILE: &str = "node.key";

@@ -179,7 +179,10 @@ impl World {
     pub fn leader_of(&self, group: GroupId) -> Option<NodeId> {
         let term_led = |node: &NodeId| {
             let replicas = self.status(*node)?.replicas;
-            replicas.iter().find(|it| it.group == group.0 && it.leads).map(|it| (it.term, *node))
+            replicas
+                .iter()
+                .find(|it| it.group == group.number() && it.leads)
+                .map(|it| (it.term, *node))
         };
         self.map.replicas(group).iter().filter_map(term_led).max().map(|(_, node)| node)
     }

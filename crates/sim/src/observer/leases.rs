@@ -172,7 +172,8 @@ impl World {
         let read = Read::Query { group, query };
         let is_behind = |node: &&NodeId| {
             let replicas = self.status(**node).map(|status| status.replicas).unwrap_or_default();
-            let leased = replicas.iter().any(|it| it.group == group.0 && it.holds_route_lease);
+            let leased =
+                replicas.iter().any(|it| it.group == group.number() && it.holds_route_lease);
             let leased = leased && !self.observer.stranded.contains(*node);
             let holder = self.machines[**node].process.as_ref().filter(|_| leased);
             // A read would trip over damage that the node itself has not met yet.

@@ -63,6 +63,8 @@ pub struct Observer {
     /// Old replicas that have yet to hear of a recovery, and since when they are up again.
     pub stranded: BTreeSet<NodeId>,
     pub stranded_since: Option<Instant>,
+    /// Each time that a node has copied its disk before following a recovery.
+    pub copies_kept: Vec<NodeId>,
     /// A survivor takes its whole log for committed.
     pub sealed: BTreeSet<GroupId>,
     /// Every upload that was acknowledged, with its service's hash.

@@ -5,7 +5,6 @@
 
 use std::ops::RangeInclusive;
 
-use torpor_core::map::GroupId;
 use torpor_model::api::ReplicaStatus;
 
 use super::{placement, prepare};
@@ -30,7 +29,8 @@ pub fn after_split(world: &mut World) -> Script {
     let shards = world.map.shards.len();
     world.wait_for("the victim to have a shard that was split", 6 * RECOVERY, |world| {
         let held = world.status(victim)?.replicas;
-        let is_in_force = |it: &ReplicaStatus| world.map.group(GroupId(it.group)).is_some();
+        let is_in_force =
+            |it: &ReplicaStatus| world.map.groups().any(|group| group.number() == it.group);
         (world.map.shards.len() > shards && held.iter().all(is_in_force)).then_some(())
     })?;
     let groups: Vec<_> = world.map.groups_of(victim).collect();

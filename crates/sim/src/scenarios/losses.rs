@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use torpor_check::Rule;
 use torpor_check::history::{self, Change as Changed, ChangeResult, Record};
 use torpor_core::control::{ControlReply, ControlRequest};
-use torpor_core::map::{GroupId, Hash};
+use torpor_core::map::Hash;
 use torpor_model::api::Change;
 use torpor_model::recovery::RecoveryPlan;
 use torpor_model::{CallKey, Generation, Instant, ServiceId};
@@ -39,8 +39,9 @@ pub fn take_stock(
     plans: &[RecoveryPlan],
 ) -> Script<Break> {
     let lossy = plans.iter().flat_map(|plan| &plan.groups).filter(|group| group.may_lose);
-    let lossy: BTreeSet<_> = lossy.map(|it| GroupId(it.group)).collect();
-    let may_lose = |hash| world.observer.lineage.of(hash).any(|(group, _)| lossy.contains(&group));
+    let lossy: BTreeSet<_> = lossy.map(|it| it.group).collect();
+    let may_lose =
+        |hash| world.observer.lineage.of(hash).any(|(group, _)| lossy.contains(&group.number()));
     world.clients.forget(may_lose);
     let spared = world.clients.services.iter().filter(|it| !may_lose(Hash::of_service(it)));
     let mut gap = Break {

@@ -5,6 +5,8 @@
 //! what was reported as lost and what the old replicas did among themselves.
 
 #[cfg(test)]
+mod returns;
+#[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -235,7 +237,7 @@ fn come_back(
     let shard = world.shard_of(&services[0]);
     let serves = |node: &&NodeId| {
         let replicas = world.status(**node).map(|it| it.replicas).unwrap_or_default();
-        replicas.iter().any(|it| it.holds_route_lease && it.group != shard.0)
+        replicas.iter().any(|it| it.holds_route_lease && it.group != shard.number())
     };
     if let Some(&entry) = away.iter().find(serves) {
         tally(world, "old quorums that served");

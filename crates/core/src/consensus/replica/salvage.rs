@@ -22,7 +22,7 @@ impl Replica {
     /// `may_lose`, others may also have committed other outcomes in the place of those in its tail.
     pub fn salvage(&mut self, command: RescueCommand, may_lose: bool, io: &Io) {
         assert!(io.config.map.is_sealed(self.group) && self.is_idle(), "nothing else writes to it");
-        let term = (self.term() + 1).max(io.era.first_term());
+        let term = (self.term() + 1).max(io.era.first_number());
         self.raft.raft.become_follower(term, INVALID_ID);
         let log = &mut self.raft.raft.raft_log;
         let tail = log.entries(log.committed + 1, None, GetEntriesContext::empty(false));

@@ -12,7 +12,7 @@ use crate::scenarios::{calls, forbid, succeeded};
 use crate::{Plan, Scenario};
 
 /// Plays a script on a calm cluster, in which the observer must find nothing.
-fn run<T>(seed: u64, nodes: u16, script: fn(&mut World) -> Script<T>) -> T {
+pub(super) fn run<T>(seed: u64, nodes: u16, script: fn(&mut World) -> Script<T>) -> T {
     let plan = Plan { seed, scenario: Scenario::Recover, nodes: Some(nodes), ..Plan::default() };
     let mut world = World::new(plan, Setup::calm(nodes), Dice::new(seed), None);
     world.nodes().for_each(|node| world.start(node));

@@ -1,0 +1,162 @@
+//! Nodes return after a recovery, and know something that it did not.
+
+use torpor_check::expect_failure;
+
+use super::tests::run;
+use super::*;
+use crate::audit::RECOVERY;
+use crate::churn;
+use crate::scenarios::placement::change_members;
+
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+
+/// Stops all machines, and recovers the cluster from one. The history begins anew.
+fn recover_from(world: &mut World, survivor: NodeId) -> Script {
+    world.all_machines().for_each(|node| world.stop(node, FOR_GOOD));
+    world.shunned = world.all_machines().filter(|node| *node != survivor).collect();
+    world.observer.uploads.clear();
+    world.clients.acknowledged.clear();
+    world.run_for(secs(1));
+    world.start(survivor);
+    // The world forgets what the survivor does not know, so that clients take it for a member.
+    if world.map.is_removed(survivor) {
+        world.map = world.machines[survivor].charter.clone();
+    }
+    world.run_for(secs(3));
+    recover(world, Refill::Empty, None)?;
+    world.history.clear();
+    Ok(())
+}
+
+fn join(world: &mut World) -> Script<NodeId> {
+    let node = NodeId(world.map.last_node().0 + 1);
+    change_members(world, churn::join(node.0.into()))?;
+    world.run_for(secs(15));
+    Ok(node)
+}
+
+fn bring_back(world: &mut World, nodes: &[NodeId]) -> Script {
+    nodes.iter().for_each(|node| world.start(*node));
+    world.run_for(secs(5));
+    world.shunned.retain(|node| !nodes.contains(node));
+    world.wait_until_placed()?;
+    world.wait_until_ready()
+}
+
+/// Whether every member serves the generation that was acknowledged last.
+fn all_serve_the_latest(world: &mut World, service: &ServiceId) -> Script<bool> {
+    let (latest, mut all) = (world.clients.acknowledged[service], true);
+    for entry in world.nodes() {
+        world.call_until_success(entry, service)?;
+        let draft = CallDraft::plain(service);
+        let answer = world.wait_on(RECOVERY, |world, then| _ = world.call(entry, draft, then))?;
+        all &= answer.and_then(|answer| answer.generation) == Some(latest);
+    }
+    Ok(all)
+}
+
+fn rivals(world: &mut World) -> Script {
+    let service = prepare(world)?.remove(0);
+    recover_from(world, N3)?;
+    world.deploy(&service, None)?;
+    // N1 rejoins the first recovery, and then that is repeated without it.
+    let steps = world.plan.seed % 3;
+    if steps > 0 {
+        world.start(N1);
+        world.run_for(secs(10));
+    }
+    if steps > 1 {
+        recover_from(world, N3)?;
+    }
+    recover_from(world, N2)?;
+    world.deploy(&service, None)?;
+    world.observer.copies_kept.clear();
+    bring_back(world, &[N3, N1])?;
+    assert!(all_serve_the_latest(world, &service)?);
+    world.observer.copies_kept.sort();
+    assert_eq!(world.observer.copies_kept, [N1, N3]);
+    Ok(())
+}
+
+#[test]
+fn of_two_recoveries_that_know_nothing_of_each_other_the_later_stands_and_the_other_is_copied() {
+    (0..6).for_each(|seed| run(seed, 3, rivals));
+}
+
+#[test]
+fn a_removed_node_that_a_recovery_went_on_from_hands_its_shards_over_before_it_is_shut_out() {
+    for seed in 0..4 {
+        run(seed, 3, |world| {
+            let service = prepare(world)?.remove(0);
+            world.stop(N3, FOR_GOOD);
+            change_members(world, churn::remove(N3))?;
+            world.wait_until_placed()?;
+            recover_from(world, N3)?;
+            let joined = join(world)?;
+            assert!(world.map.root.replicas.contains(&joined));
+            world.deploy(&service, None)?;
+            bring_back(world, &[N1, N2])?;
+            assert!(world.map.is_removed(N3) && all_serve_the_latest(world, &service)?);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_node_copies_its_disk_for_a_recovery_and_not_for_later_moves() {
+    run(0, 3, |world| {
+        prepare(world)?;
+        recover_from(world, N3)?;
+        bring_back(world, &[N1, N2])?;
+        world.strike(Fault::Wipe, N2, ms(10));
+        world.run_for(secs(5));
+        for node in [N1, N2] {
+            change_members(world, churn::drain(node))?;
+            world.wait_until_placed()?;
+        }
+        world.observer.copies_kept.sort();
+        assert_eq!(world.observer.copies_kept, [N1, N2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_recovery_at_a_cut_off_node_leaves_a_quorum_of_later_members_alone() {
+    let is_kept = run(0, 3, |world| {
+        let service = prepare(world)?.remove(0);
+        world.stop(N3, FOR_GOOD);
+        let mut later = Vec::new();
+        for founder in [N1, N2] {
+            later.push(join(world)?);
+            change_members(world, churn::remove(founder))?;
+            world.wait_until_placed()?;
+        }
+        world.deploy(&service, None)?;
+        let acknowledged = world.clients.acknowledged.clone();
+        recover_from(world, N3)?;
+        world.clients.acknowledged = acknowledged;
+        bring_back(world, &later)?;
+        world.observer.copies_kept.sort();
+        assert_eq!(world.observer.copies_kept, later);
+        all_serve_the_latest(world, &service)
+    });
+    expect_failure("the later members drop what they acknowledged", || assert!(is_kept));
+}
+
+#[test]
+fn a_removal_that_no_survivor_knew_of_holds() {
+    let is_member = run(0, 5, |world| {
+        let removed = NodeId(5);
+        prepare(world)?;
+        [N3, removed].into_iter().for_each(|node| world.stop(node, FOR_GOOD));
+        change_members(world, churn::remove(removed))?;
+        world.wait_until_placed()?;
+        recover_from(world, N3)?;
+        world.start(removed);
+        world.run_for(secs(20));
+        Ok(world.is_ready(removed))
+    });
+    expect_failure("the removed machine serves again", || assert!(!is_member));
+}
