@@ -36,4 +36,4 @@ pub use setup::rotation::{Holder, Rotated, Rotation, SignedUpdate, Step, operato
 pub use setup::secret_key::{file_from as secret_key_from, issue as issue_secret_key};
 pub use setup::sizing::machine_cores;
 pub use setup::staging::Staging;
-pub use torpor_store::{forget_witnesses, patiently};
+pub use torpor_store::{forget_witnesses, patiently, shelve_usage, unshelve_usage};

@@ -47,4 +47,4 @@ pub use self::open::{Condition, OpenError, Opened, Options};
 pub use self::real::RealDisk;
 pub use self::store::Store;
 pub use self::takeover::patiently;
-pub use self::usage::UsageJournal;
+pub use self::usage::{UsageJournal, shelve_usage, unshelve_usage};

@@ -19,8 +19,8 @@ use rustix::fs::OFlags;
 use crate::open::Options;
 use crate::takeover::patiently;
 
-const FOLDER: &str = "/dev/shm";
-const PREFIX: &str = "torpor-witness-";
+pub(crate) const FOLDER: &str = "/dev/shm";
+pub(crate) const PREFIX: &str = "torpor-witness-";
 const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 const FORMAT_LINE: &str = "torpor witness 1";
 const COUNT_BYTES: usize = size_of::<u64>();
@@ -49,7 +49,7 @@ impl Memory {
         };
         let subject =
             [format!("{FORMAT_LINE}\n{}\n", boot.trim()).as_bytes(), bytes(&data)].concat();
-        sweep(|other, folder| other != path && (folder == data || is_abandoned(folder)));
+        sweep(|other, folder| other != path && (folder == data || is_abandoned(folder)), |_| ());
         let is_ours = || read(path).is_ok_and(|it| it.get(COUNT_BYTES..) == Some(&subject));
         patiently(|| match Memory::lock(path, owner) {
             Ok(memory) if is_ours() => Ok(Ok(memory)),
@@ -103,8 +103,12 @@ impl Drop for Memory {
 
 /// Removes the witnesses of the stopped nodes whose data lies under `dir`, as a reboot would.
 pub fn forget_witnesses(dir: &Path) {
+    forget_after(dir, |_| ());
+}
+
+pub(crate) fn forget_after(dir: &Path, before: impl Fn(&Path)) {
     if let Ok(dir) = fs::canonicalize(dir) {
-        sweep(|_, data| data.starts_with(&dir));
+        sweep(|_, data| data.starts_with(&dir), before);
     }
 }
 
@@ -115,7 +119,7 @@ fn is_abandoned(data: &Path) -> bool {
 
 /// Removes each witness that no process holds, and that `is_over` picks by its path and its data folder.
 /// One that stays costs a page of memory, so errors are ignored.
-fn sweep(is_over: impl Fn(&Path, &Path) -> bool) {
+fn sweep(is_over: impl Fn(&Path, &Path) -> bool, before: impl Fn(&Path)) {
     let entries = fs::read_dir(FOLDER).into_iter().flatten().flatten();
     let is_witness =
         |entry: &fs::DirEntry| entry.file_name().as_bytes().starts_with(PREFIX.as_bytes());
@@ -130,6 +134,7 @@ fn sweep(is_over: impl Fn(&Path, &Path) -> bool) {
             && let Ok(file) = options().open(&path)
             && file.try_lock().is_ok()
         {
+            before(&path);
             crate::usage::paths(&path).iter().chain([&path]).for_each(|it| _ = fs::remove_file(it));
         }
     }

@@ -58,6 +58,33 @@ impl UsageJournal {
     }
 }
 
+/// As [`memory::forget_witnesses`], but moves the nodes' journals into `dir`. That must hold a whole
+/// cluster, so that they are put back in time only together with the sums that they would add to.
+pub fn shelve_usage(dir: &Path) {
+    memory::forget_after(dir, |witness| {
+        let [path, _] = paths(witness);
+        let shelved = dir.join(path.file_name().expect("it is a file"));
+        _ = read_own(&path).and_then(|content| write_new(&shelved, &content));
+    });
+}
+
+/// Undoes [`shelve_usage`], before the nodes start. After an error a journal is lost, and never doubled.
+pub fn unshelve_usage(dir: &Path) {
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        if name.to_string_lossy().starts_with(memory::PREFIX)
+            && let Ok(content) = fs::read(entry.path())
+            && fs::remove_file(entry.path()).is_ok()
+        {
+            _ = write_new(&Path::new(memory::FOLDER).join(name), &content);
+        }
+    }
+}
+
+fn write_new(path: &Path, content: &[u8]) -> io::Result<()> {
+    File::options().write(true).create_new(true).mode(MODE).open(path)?.write_all(content)
+}
+
 /// Anybody can put a file in that folder, and another user's must not decide what tenants are billed.
 /// One that is locked belongs to a copy of this node that still runs, and reports it itself.
 fn read_own(path: &Path) -> io::Result<Vec<u8>> {

@@ -119,7 +119,8 @@ impl Folder {
             })?,
         };
         // All nodes start together, as after a reboot. So a folder may be put back as a whole.
-        torpor_server::forget_witnesses(&dir);
+        torpor_server::shelve_usage(&dir);
+        torpor_server::unshelve_usage(&dir);
         let mut nodes = load(&dir, &cluster)?;
         for FolderNode { path, config } in &mut nodes {
             let before = config.clone();

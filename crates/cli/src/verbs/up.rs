@@ -75,7 +75,7 @@ pub async fn host(
     };
     folder.end_start();
     nodes.stop().await;
-    torpor_server::forget_witnesses(&folder.dir);
+    torpor_server::shelve_usage(&folder.dir);
     result
 }
 

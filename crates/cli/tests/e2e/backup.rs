@@ -476,3 +476,24 @@ fn a_restore_suspends_tokens_and_wants_the_key_that_outcomes_need() {
     let old = ["cluster", "restore", "saved", "--key", "old", "a=127.0.0.1"];
     cluster.cli(&old).fails(2, "--keys-may-repeat");
 }
+
+#[test]
+fn a_copy_by_hard_links_is_not_changed_and_a_restore_needs_no_index() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("kept");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    let mut copy = std::process::Command::new("cp");
+    run(copy.args(["-al", "saved", "copy"]).current_dir(cluster.path(""))).ok();
+    let files = || files_under(&cluster.path("copy"));
+    let contents = || Vec::from_iter(files().iter().map(|it| fs::read(it).unwrap()));
+    let before = contents();
+    cluster.deploy("later", CAPABLE, "");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    assert!(contents() == before);
+
+    let index = files().into_iter().find(|it| it.ends_with("index")).unwrap();
+    fs::write(&index, vec![0; fs::read(&index).unwrap().len()]).unwrap();
+    let damaged = contents();
+    cluster.cli(&["cluster", "restore", "copy", "--check"]).ok();
+    assert!(contents() == damaged);
+}

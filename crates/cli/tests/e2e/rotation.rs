@@ -280,3 +280,14 @@ fn secrets_from_the_middle_of_a_rotation_bring_no_void_token_back() {
     rotate().ok();
     assert_eq!(first_status(&cluster, 0, &void), 401);
 }
+
+#[test]
+fn a_member_that_is_lost_during_a_rotation_of_the_token_can_be_removed() {
+    let cluster = Cluster::start(3);
+    take_step(&cluster, 0, Rotated::Token, Step::TakeToken);
+    cluster.kill(2);
+    cluster.cli(&["cluster", "rotate", "token"]).fails(3, "start n3 or remove it");
+    wait_until("the order to be taken", || cluster.cli(&["node", "remove", "n3"]).code == Some(0));
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    assert_eq!(first_status(&cluster, 1, &cluster.file.token), 401);
+}

@@ -137,6 +137,25 @@ fn usage_outlasts_a_kill() {
 }
 
 #[test]
+fn usage_outlasts_the_end_of_up_and_the_removal_of_its_node() {
+    let mut cluster = Cluster::start(2);
+    cluster.deploy_hello("hi");
+    (0..5).for_each(|_| cluster.assert_hello(0..2, 1, "hi"));
+    cluster.nodes().for_each(|node| cluster.wait_busy(node, 0));
+    cluster.down();
+    cluster.up(&[]);
+    let await_calls = |count| {
+        let calls = || cluster.cli(&["tenant", "show", "--json"]).json()["usage"]["calls"].as_u64();
+        wait_until("the calls to be reported", || calls() >= Some(count));
+        assert_eq!(calls(), Some(count));
+    };
+    await_calls(10);
+    (0..5).for_each(|_| cluster.assert_hello(0..2, 1, "hi"));
+    cluster.cli(&["node", "remove", "n2"]).ok();
+    await_calls(20);
+}
+
+#[test]
 fn a_call_over_the_concurrency_quota_is_refused_and_calls_are_billed_once() {
     let cluster = Cluster::start(1);
     cluster.deploy("probe", PROBE, "limits.timeout = '15m'");

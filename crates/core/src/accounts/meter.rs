@@ -199,7 +199,9 @@ pub(super) fn report(io: &mut Io) {
         let meter = &mut io.accounts.meter;
         let hurried = sent == 0 || meter.services >= SERVICES_MAX / 2;
         let age = if hurried { REPORT_AFTER_MIN } else { REPORT_AFTER_MAX };
-        let age = if io.stopping.has_begun() { Duration::ZERO } else { age };
+        let is_going =
+            io.stopping.has_begun() || io.stopping.leaving.is_some_and(|it| it.is_closed);
+        let age = if is_going { Duration::ZERO } else { age };
         let may_send = meter.may_send();
         let is_due = |(opened, _): &mut (Instant, Name)| may_send && io.now - *opened >= age;
         let Some((opened, tenant)) = meter.oldest_first.pop_front_if(is_due) else { return };

@@ -5,12 +5,17 @@
 //!
 //! A drained node goes on as an entry, so its drain waits only for the calls that came before it gave up
 //! its last shard. A node that is being removed waits for those too. Then it refuses its clients' new
-//! calls, and waits for the rest.
+//! calls, and waits for the rest, and for its reports of usage.
+
+use std::time::Duration;
 
 use torpor_model::Instant;
 use torpor_model::api::Membership;
 
 use super::Node;
+
+/// How long a node with no calls waits for its reports, as a tenant's shard may be down.
+const REPORTS_WAIT: Duration = Duration::from_secs(30);
 
 /// Exists while the root wants the node to hold no group, and it holds none.
 #[derive(Clone, Copy)]
@@ -18,6 +23,8 @@ pub(crate) struct Leaving {
     order: Membership,
     since: Instant,
     pub is_closed: bool,
+    /// Since when it is closed and has no call.
+    idle_since: Option<Instant>,
     is_done: bool,
 }
 
@@ -52,9 +59,11 @@ impl Node {
             let (since, was_closed) = earlier.map_or((now, false), |it| (it.since, it.is_closed));
             let is_clear = !self.has_calls_from_before(since);
             let is_closed = order == Membership::Leaving && (was_closed || is_clear);
-            let is_done =
-                if is_closed { !self.has_calls_from_before(Instant::NEVER) } else { is_clear };
-            Leaving { order, since, is_closed, is_done }
+            let is_idle = is_closed && !self.has_calls_from_before(Instant::NEVER);
+            let idle_since = earlier.and_then(|it| it.idle_since).or(Some(now)).filter(|_| is_idle);
+            let has_reported = |idle| self.io.accounts.are_settled() || now - idle >= REPORTS_WAIT;
+            let is_done = if is_closed { idle_since.is_some_and(has_reported) } else { is_clear };
+            Leaving { order, since, is_closed, idle_since, is_done }
         });
     }
 }

@@ -4,6 +4,7 @@
 //! code, and each record of code has checksums of its own. So a backup that was interrupted does not
 //! exist, one that was there before stays whole, and no damage goes unnoticed.
 
+mod code;
 mod keep;
 mod plant;
 mod rows;

@@ -16,9 +16,10 @@ use torpor_core::state::Row;
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenSummary;
 use torpor_model::{Digest, Name, ServiceId};
-use torpor_packs::{Packs, Reader, Record};
+use torpor_packs::{Packs, Record};
 use torpor_store::Store;
 
+use super::code::Code;
 use super::{MANIFEST_FILE, Manifest, Tally, lock, rows};
 use crate::code::CodeFiles;
 use crate::setup::secret_key;
@@ -31,7 +32,7 @@ const BATCH_BYTES: usize = 32 << 20;
 pub struct Restoring {
     dir: PathBuf,
     pub manifest: Manifest,
-    code: Reader,
+    code: Code,
     /// The file that has the key of its secrets.
     pub(crate) key_file: Option<Vec<u8>>,
     /// When it was opened. All replicas must be given the same time.
@@ -95,7 +96,7 @@ impl Restoring {
             let manifest = Manifest::read(dir)?.with_context(|| {
                 format!("it has no {MANIFEST_FILE}, so no backup was ever finished there")
             })?;
-            let code = Reader::new(manifest.code_dir(dir));
+            let code = Code::new(manifest.code_dir(dir), manifest.engine);
             let (dir, keeps_tokens, interrupted) = (dir.into(), false, false.into());
             anyhow::Ok(Restoring {
                 dir,

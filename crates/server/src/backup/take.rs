@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use torpor_core::backup::{PAUSE, Page, Pass, Step, Walk};
 use torpor_core::map::{Era, Hash};
 use torpor_model::{Digest, Name};
-use torpor_packs::{Options, Packs, PutError, Record};
+use torpor_packs::{Packs, PutError, Record};
 
 use super::keep::keep_copy;
-use super::{CODE_PREFIX, Manifest, ROWS_PREFIX, ShardFile, Tally, lock, rows};
+use super::{CODE_PREFIX, Manifest, ROWS_PREFIX, ShardFile, Tally, code, lock, rows};
 use crate::durable::{create_folder, remove_folder, sync_folder};
 use crate::setup::token;
 
@@ -109,7 +109,7 @@ pub async fn back_up(
     let kept = old.map(|old| keep_copy(dir, old)).transpose();
     let kept = kept.context("cannot keep a copy of the backup from before the upgrade")?;
     reading.walk.replaces = earlier.as_ref().filter(|it| it.is_noted()).map(|it| it.id);
-    let packs = Packs::open(&manifest.code_dir(dir), Options::new(engine))?;
+    let packs = code::open_to_write(&manifest.code_dir(dir), engine)?;
     let (mut marks, mut tally) = (packs.begin_collection()?, Tally::default());
     let (mut step, mut shared) = (reading.walk.take(page), BTreeSet::new());
     while matches!(step, Step::Next) {

@@ -210,6 +210,12 @@ impl Rotation {
         (self.rotated == Rotated::Token).then(|| self.secret.trim())
     }
 
+    /// The token that an unfinished rotation replaces, which some members may still have.
+    pub fn old_token(&self) -> Option<String> {
+        self.new_token().filter(|_| self.is_resumed)?;
+        operator_tokens(&self.dir).ok()?.into_iter().next()
+    }
+
     /// What clients must trust while the rotation lasts.
     pub fn both_authorities(&self) -> String {
         self.new.pem() + &self.old.pem()

@@ -1,5 +1,6 @@
 //! `torpor cluster rotate`. It begins only once every member has answered, and can be run again.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -38,6 +39,10 @@ struct Nodes<'a> {
     path: &'a Path,
     file: ClusterFile,
     next_token: Option<&'a str>,
+    /// The one in the secrets, as the cluster file may have the next one already.
+    old_token: Option<String>,
+    /// Whether any node has shown that it has the next token.
+    is_taken: Cell<bool>,
 }
 
 pub async fn run(
@@ -58,8 +63,14 @@ pub async fn run(
         What::Token => Rotated::Token,
     };
     let rotation = Rotation::open(&secrets.dir(settings)?, rotated)?;
-    let nodes = Nodes { path: &path, file, next_token: rotation.new_token() };
-    let mut members = nodes.roll_call(&rotation).await?;
+    let (next_token, old_token) = (rotation.new_token(), rotation.old_token());
+    let nodes = Nodes { path: &path, file, next_token, old_token, is_taken: false.into() };
+    let roll_call = nodes.roll_call(&rotation).await;
+    // Members pass it on, and the operator needs it to remove one that holds the rotation up.
+    if let Some(token) = next_token.filter(|_| nodes.is_taken.get()) {
+        settings.edit_cluster_file_at(&path, |file| file.token = token.into())?;
+    }
+    let mut members = roll_call?;
 
     let authority = path.with_file_name(AUTHORITY_FILE_NAME);
     rotation.begin()?;
@@ -160,12 +171,14 @@ impl Nodes<'_> {
         let servers = servers.map(|it| it.map(trusting)).collect::<Result<Vec<_>, _>>()?;
         ensure!(!servers.is_empty(), "{} does not list it", self.path.display());
         let client = |token: &str| Client::new(servers.clone(), Some(token.into()));
-        match (request(client(&self.file.token)?).await, self.next_token) {
-            (Err(error), Some(next)) if exit::is(&error, Code::Unauthorized) => {
-                request(client(next)?).await
+        let mut result = request(client(&self.file.token)?).await;
+        for token in self.next_token.into_iter().chain(self.old_token.as_deref()) {
+            if result.as_ref().is_err_and(|error| exit::is(error, Code::Unauthorized)) {
+                result = request(client(token)?).await;
+                self.is_taken.update(|it| it || result.is_ok() && Some(token) == self.next_token);
             }
-            (result, _) => result,
         }
+        result
     }
 }
 

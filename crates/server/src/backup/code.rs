@@ -1,0 +1,60 @@
+//! A backup's folder of code. Its packs never change, and its index can be made again from them.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use tempfile::TempDir;
+use torpor_model::Digest;
+use torpor_packs::{Options, Packs, ReadError, Reader, Record};
+
+use crate::durable::sync_folder;
+
+const INDEX: &str = "index";
+const PACKS: &str = "packs";
+
+/// The index is the only file of a backup that is changed in place, so it must not be that of a
+/// copy which was made with hard links.
+pub(super) fn open_to_write(dir: &Path, engine: u64) -> io::Result<Packs> {
+    let (index, draft) = (dir.join(INDEX), dir.join("index.own"));
+    if index.try_exists()? && index.metadata()?.nlink() > 1 {
+        _ = fs::remove_file(&draft);
+        fs::copy(&index, &draft)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, index)?;
+        sync_folder(dir)?;
+    }
+    Packs::open(dir, Options::new(engine))
+}
+
+/// Reads a backup's code, and writes nothing in its folder.
+#[derive(Debug)]
+pub(super) struct Code {
+    dir: PathBuf,
+    engine: u64,
+    reader: Reader,
+    /// Through a new index in a temporary folder, once the backup's own has failed.
+    reindexed: OnceLock<Option<(Reader, TempDir)>>,
+}
+
+impl Code {
+    pub fn new(dir: PathBuf, engine: u64) -> Code {
+        Code { reader: Reader::new(&dir), dir, engine, reindexed: OnceLock::new() }
+    }
+
+    pub fn record(&self, name: Digest) -> Result<Record, ReadError> {
+        self.reader.record(name).or_else(|error| {
+            let reindexed = self.reindexed.get_or_init(|| self.reindex().ok());
+            reindexed.as_ref().and_then(|(reader, _)| reader.record(name).ok()).ok_or(error)
+        })
+    }
+
+    fn reindex(&self) -> io::Result<(Reader, TempDir)> {
+        let folder = tempfile::tempdir()?;
+        symlink(fs::canonicalize(self.dir.join(PACKS))?, folder.path().join(PACKS))?;
+        Packs::open(folder.path(), Options::new(self.engine))?;
+        Ok((Reader::new(folder.path()), folder))
+    }
+}

@@ -1,0 +1,12 @@
+# Ending `torpor up` threw away unreported usage
+
+**Found by** an independent tester of the operator's tools. None of 50 calls from just before the end was counted.
+
+**Cause.** `up` removes its nodes' witnesses in memory, and the journals of usage went with them.
+
+**Fix.** It moves the journals into the cluster's folder, and back at its next start. We first left them in memory, where nothing would
+have removed them for as long as the folder was there.
+
+**Cost.** One small file for each node.
+
+**Test.** `tenants::usage_outlasts_the_end_of_up_and_the_removal_of_its_node`.
