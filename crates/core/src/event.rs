@@ -173,6 +173,7 @@ pub enum Effect {
     Answer {
         host: HostId,
         id: HostCallId,
+        tenant: Name,
         result: HostResult,
     },
     /// Gets one `Event::Outbound` or `Event::OutboundFenced`, unless it is aborted first. Read the

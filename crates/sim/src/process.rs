@@ -213,7 +213,7 @@ impl World {
             Effect::Run { host, activation } => self.run_on_host(node, host, activation),
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),
             Effect::KillHost(host) => self.kill_attached_host(node, host),
-            Effect::Answer { host, id, result } => self.answer_guest(node, host, id, result),
+            Effect::Answer { host, id, result, .. } => self.answer_guest(node, host, id, result),
             Effect::SendOutbound { id, outbound, valid_until, .. } => {
                 self.send_outbound(node, id, *outbound, valid_until);
             }

@@ -4,13 +4,13 @@
 //! its short calls before it starts more, and divides the rest of its time evenly between new calls
 //! and hungry ones. Only a call that has had no turn is ever refused.
 //!
-//! A tenant or a service is in its line exactly when one of its calls is in one of the lanes.
+//! A tenant or a service is in its line exactly when one of its calls is in one of the lanes, and it is not held.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use torpor_model::activation::{ActivationId, ActivationLease};
-use torpor_model::{Code, Instant, Problem, ServiceId};
+use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 
 use crate::appetite::{Appetite, HUNGRY, Rivals};
 use crate::fair::{Fair, Seat, Want};
@@ -43,6 +43,8 @@ pub struct Turns {
     due: BTreeSet<(Instant, ActivationId)>,
     /// When the time to catch up with the last stall ends.
     caught_up: Instant,
+    /// The tenants that get no turn for now.
+    held: BTreeMap<Name, Seat>,
     hungry_tenants: u32,
     cold_calls: u32,
     /// Of tenants that there was no guess for.
@@ -93,9 +95,18 @@ struct Call {
 
 impl Default for Turns {
     fn default() -> Turns {
-        let (calls, due, hungry_tenants, cold_calls, strangers) = Default::default();
+        let (calls, due, held, hungry_tenants, cold_calls, strangers) = Default::default();
         let tenants = Fair::new(TENANTS_REMEMBERED);
-        Turns { calls, tenants, due, caught_up: Instant(0), hungry_tenants, cold_calls, strangers }
+        Turns {
+            calls,
+            tenants,
+            due,
+            caught_up: Instant(0),
+            held,
+            hungry_tenants,
+            cold_calls,
+            strangers,
+        }
     }
 }
 
@@ -138,7 +149,25 @@ impl Turns {
         }
     }
 
-    /// Nothing means that no call wants the CPU, so there is never a timer to set.
+    /// From now on exactly these tenants get no turn. Their calls are refused as ever when their waits
+    /// end. Says whether that is a change.
+    pub fn hold(&mut self, tenants: Vec<Name>) -> bool {
+        let released = self.held.extract_if(.., |name, _| !tenants.contains(name));
+        let mut changed = Vec::from_iter(released.map(|(_, seat)| seat));
+        changed.iter().for_each(|seat| self.tenants.leave(*seat));
+        changed.iter().for_each(|seat| self.set_want(*seat));
+        for name in tenants {
+            if !self.held.contains_key(&name) {
+                let seat = self.tenants.join(&name);
+                self.held.insert(name, seat);
+                self.set_want(seat);
+                changed.push(seat);
+            }
+        }
+        !changed.is_empty()
+    }
+
+    /// Nothing means that no call wants the CPU, so there is no timer to set unless a tenant is held.
     pub fn decide(&mut self, now: Instant) -> Option<Decision> {
         if let Some(refusal) = self.overdue(now) {
             return Some(refusal);
@@ -298,11 +327,17 @@ impl Turns {
     }
 
     fn line_up(&mut self, now: Instant, tenant: Seat, service: Seat) {
-        let Tenant { services, patience, calls_ahead, .. } = &mut self.tenants[tenant];
+        let Tenant { services, patience, .. } = &mut self.tenants[tenant];
         let [new, short, hungry] = services[service].lanes.each_ref().map(|lane| !lane.is_empty());
         services.set_want(service, Want::of(new || short || hungry, short));
         patience.set_busy(now, services.any_ready());
-        let want = Want::of(services.any_ready(), *calls_ahead > 0);
+        self.set_want(tenant);
+    }
+
+    fn set_want(&mut self, tenant: Seat) {
+        let Tenant { services, calls_ahead, .. } = &self.tenants[tenant];
+        let is_held = self.held.values().any(|seat| *seat == tenant);
+        let want = Want::of(services.any_ready() && !is_held, *calls_ahead > 0);
         self.tenants.set_want(tenant, want);
     }
 }

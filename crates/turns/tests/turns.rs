@@ -310,3 +310,16 @@ fn a_stall_lengthens_no_wait_in_an_overload_or_near_a_deadline() {
     // The oldest 400 calls have less time left than they have lost.
     assert!(after_stall(950, Duration::from_micros(10), false).1 >= 400);
 }
+
+#[test]
+fn a_held_tenant_gets_no_turn_until_it_is_released() {
+    let (mut turns, now) = (Turns::default(), Instant(0));
+    (0..2).for_each(|id| arrive_alone(&mut turns, id, false));
+    let held = || ["t0", "t2"].map(|it| it.parse().unwrap()).to_vec();
+    assert!(turns.hold(held()) && !turns.hold(held()));
+    arrive_alone(&mut turns, 2, false);
+    let run = |id| Some(Decision::Run(ActivationId(id)));
+    assert_eq!([turns.decide(now), turns.decide(now)], [run(1), None]);
+    assert!(turns.hold(Vec::new()));
+    assert_eq!([turns.decide(now), turns.decide(now)], [run(0), run(2)]);
+}

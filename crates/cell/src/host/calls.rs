@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, Responded};
 use torpor_model::call::Response;
-use torpor_model::{Code, Instant};
+use torpor_model::{Code, Instant, Name};
 use torpor_turns::{Decision, Turns};
 
 use super::code_cache::CodeCache;
@@ -97,6 +97,18 @@ impl Calls {
         let (now, handler) = (now(), self.host.code.loaded(activation.component));
         self.turns.arrive(now, &activation.service, &activation.lease, handler.is_none());
         self.waiting.insert(activation.lease.id, (activation, now, handler));
+    }
+
+    /// For a call that never arrived.
+    pub fn refuse(&mut self, id: ActivationId) {
+        let problem =
+            Code::Overloaded.because("the tenant's bodies come faster than the host can take them");
+        self.report_unstarted(id, Ending::Failed(problem), Duration::ZERO);
+    }
+
+    /// These tenants get no turn, until the next call of this. Says whether that is a change.
+    pub fn hold(&mut self, tenants: Vec<Name>) -> bool {
+        self.turns.hold(tenants)
     }
 
     pub fn cancel(&mut self, id: ActivationId) {
@@ -190,7 +202,10 @@ impl Calls {
 
     fn end_waiting(&mut self, id: ActivationId, ending: Ending) {
         let (_, arrived, _) = self.waiting.remove(&id).expect("it has had no turn");
-        let waited = now() - arrived;
+        self.report_unstarted(id, ending, now() - arrived);
+    }
+
+    fn report_unstarted(&mut self, id: ActivationId, ending: Ending, waited: Duration) {
         self.reports.push(Report::Finished(Finished {
             id,
             ending,

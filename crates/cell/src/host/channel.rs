@@ -15,10 +15,10 @@ use torpor_model::Instant;
 use torpor_model::activation::HostId;
 
 use super::{BEAT_INTERVAL, HostEvent, Link, Order, Report};
-use crate::wire::{Bell, Direction, Incoming, Outgoing, Reader, Region, Writer};
+use crate::wire::{Bell, Direction, Inbox, Outbox, Reader, Region, Writer};
 use crate::{Baton, now};
 
-/// Encoding copies a body, so no further order is encoded while this much is unsent.
+/// Encoding copies a body, so no further small order is encoded while this much is unsent.
 const ENCODED_BYTES_MAX: usize = 256 << 10;
 
 /// Apart from its neighbours in memory, because other threads work those.
@@ -45,13 +45,13 @@ struct Queue {
 
 struct Sender {
     ring: Writer,
-    outgoing: Outgoing,
+    outbox: Outbox<Order>,
     taken: VecDeque<Order>,
 }
 
 struct Receiver {
     ring: Reader,
-    incoming: Incoming,
+    inbox: Inbox,
     kill: Arc<Notify>,
     last_beat: Instant,
 }
@@ -72,8 +72,8 @@ impl Channel {
     /// For a process that is ready. Notifying the result must end that process.
     pub fn open(&self, pid: u32) -> (Link, Arc<Notify>) {
         let ring = Writer::new(self.region.clone(), Direction::Orders);
-        let (outgoing, taken) = Default::default();
-        *self.sender.wait() = Some(Sender { ring, outgoing, taken });
+        let (outbox, taken) = Default::default();
+        *self.sender.wait() = Some(Sender { ring, outbox, taken });
         let kill = self.queue().kill.insert(Arc::default()).clone();
         (Link { host: self.host, pid, kill: kill.clone() }, kill)
     }
@@ -91,8 +91,8 @@ impl Channel {
         let mut queue = self.queue();
         if queue.kill.as_ref().is_some_and(|kill| Arc::ptr_eq(kill, &link.kill)) {
             let ring = Reader::new(self.region.clone(), Direction::Reports);
-            let (incoming, kill) = (Incoming::default(), link.kill.clone());
-            *self.receiver.wait() = Some(Receiver { ring, incoming, kill, last_beat: now() });
+            let (inbox, kill) = (Inbox::default(), link.kill.clone());
+            *self.receiver.wait() = Some(Receiver { ring, inbox, kill, last_beat: now() });
             queue.attached = Some(link);
         }
     }
@@ -119,25 +119,31 @@ impl Channel {
         self.sender.run(|sender| sender.iter_mut().for_each(|sender| self.write(sender)));
     }
 
-    fn write(&self, Sender { ring, outgoing, taken }: &mut Sender) {
+    fn write(&self, Sender { ring, outbox, taken }: &mut Sender) {
         loop {
             // Orders wait where they are counted until those before them are gone.
-            let is_fresh = outgoing.unsent().is_empty() && taken.is_empty();
+            let is_fresh = outbox.unsent().is_empty()
+                && taken.is_empty()
+                && outbox.waiting_messages() < self.orders_max;
             if is_fresh {
                 std::mem::swap(&mut self.queue().orders, taken);
             }
-            while outgoing.unsent().len() < ENCODED_BYTES_MAX
+            while outbox.unsent().len() < ENCODED_BYTES_MAX
                 && let Some(order) = taken.pop_front()
             {
-                outgoing.push(&order);
+                let (activation, tenant) = order.activation();
+                if !outbox.try_push(Some(activation), &order) {
+                    outbox.wait(activation, tenant.cloned(), order);
+                }
             }
-            let takes_all = is_fresh && taken.is_empty();
-            let (sent, must_wake) = ring.write(outgoing.unsent());
-            outgoing.advance(sent);
+            outbox.cut_piece();
+            let takes_all = is_fresh && taken.is_empty() && outbox.waiting_messages() == 0;
+            let (sent, must_wake) = ring.write(outbox.unsent());
+            outbox.advance(sent);
             if must_wake {
                 self.bell.ring();
             }
-            let stalled = !outgoing.unsent().is_empty();
+            let stalled = !outbox.unsent().is_empty();
             // The host's word that there is room counts only once `stalled` shows, so look again.
             if stalled != self.stalled.load(SeqCst) {
                 self.stalled.store(stalled, SeqCst);
@@ -168,14 +174,14 @@ impl Channel {
     }
 
     fn read(&self, receiver: &mut Receiver, events: &mut Vec<HostEvent>) -> io::Result<()> {
-        let Receiver { ring, incoming, last_beat, .. } = receiver;
+        let Receiver { ring, inbox, last_beat, .. } = receiver;
         ring.set_sleeping(true);
-        if ring.read(&mut incoming.0) {
+        if ring.read(&mut inbox.frames.0) {
             self.bell.ring();
         }
         let now = now();
-        while let Some(report) = incoming.take()? {
-            // A beat may be stuck behind large responses, which show as well that the loop turns.
+        while let Some(report) = inbox.take()? {
+            // A beat may be stuck behind other reports, which show as well that the loop turns.
             if matches!(report, Report::Beat) || now - *last_beat > BEAT_INTERVAL * 3 / 2 {
                 *last_beat = now;
                 events.push(HostEvent::Beat(self.host));

@@ -13,6 +13,7 @@ mod courier;
 mod images;
 mod machine;
 mod process;
+mod reporter;
 mod switchboard;
 
 use std::io;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
+use torpor_model::Name;
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 
@@ -32,6 +34,8 @@ use self::switchboard::Answer;
 pub(crate) use self::switchboard::Switchboard;
 use crate::child::{ChildCommand, Place, Supervisor};
 use crate::engine::CELLS_MAX;
+use crate::now;
+use crate::wire::Outgoing;
 
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A cell needs a run, a cancel and its answers. The rest is for those that crossed a `Finished`.
@@ -110,8 +114,33 @@ impl Link {
 #[derive(Debug, Serialize, Deserialize)]
 enum Order {
     Run(Box<Activation>),
+    /// Takes the place of a `Run` whose wait ended before its body could be sent.
+    Refuse(ActivationId),
     Cancel(ActivationId),
-    Answer(HostCallId, Box<Answer>),
+    Answer(HostCallId, Box<Answer>, #[serde(skip)] Option<Name>),
+}
+
+impl Order {
+    /// With its tenant, for an order that can be large.
+    fn activation(&self) -> (ActivationId, Option<&Name>) {
+        match self {
+            Order::Run(activation) => (activation.lease.id, Some(&activation.service.tenant)),
+            Order::Refuse(id) | Order::Cancel(id) => (*id, None),
+            Order::Answer(id, _, tenant) => (id.activation, tenant.as_ref()),
+        }
+    }
+}
+
+/// For an order that has waited in its tenant's line.
+impl From<Order> for Outgoing {
+    fn from(order: Order) -> Outgoing {
+        match order {
+            Order::Run(it) if now() >= it.lease.turn_by => {
+                Outgoing::of(&Order::Refuse(it.lease.id))
+            }
+            order => Outgoing::of(&order),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +149,19 @@ enum Report {
     Responded(Responded),
     Finished(Finished),
     Guest(FromGuest),
+}
+
+impl Report {
+    fn activation(&self) -> Option<ActivationId> {
+        match self {
+            Report::Beat => None,
+            Report::Responded(Responded { id, .. }) | Report::Finished(Finished { id, .. }) => {
+                Some(*id)
+            }
+            Report::Guest(FromGuest::Call(id, _) | FromGuest::Abandoned(id)) => Some(id.activation),
+            Report::Guest(FromGuest::Output(output)) => Some(output.activation),
+        }
+    }
 }
 
 /// No method blocks or needs a runtime. Dropping it kills and reaps the processes.
@@ -173,8 +215,8 @@ impl Hosts {
         self.order(host, Order::Cancel(id));
     }
 
-    pub fn answer(&self, host: HostId, id: HostCallId, result: HostResult) {
-        self.order(host, Order::Answer(id, Box::new(Answer(result, 0))));
+    pub fn answer(&self, host: HostId, id: HostCallId, tenant: Name, result: HostResult) {
+        self.order(host, Order::Answer(id, Box::new(Answer(result, 0)), Some(tenant)));
     }
 
     pub fn kill(&self, host: HostId) {

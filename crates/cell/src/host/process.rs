@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::MissedTickBehavior;
 
 use super::calls::Calls;
+use super::reporter::Reporter;
 use super::{BEAT_INTERVAL, Order, Report, Switchboard};
 use crate::wire::{Rings, Wire};
 use crate::{Heap, Role, ask_for_slices, child, heap, now, wall};
 
 /// Turns follow each other for this long before answers are sent and new calls are read.
 const BATCH: Duration = Duration::from_micros(250);
-/// Answers have left the memory budget, so no more are made while this much is unsent.
-const UNSENT_BYTES_MAX: usize = 32 << 20;
+/// How soon the loop looks again while guests wait for reports to leave.
 const UNSENT_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,38 +49,41 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
         tokio::spawn(purge_now_and_then());
     }
     wall::confine_files(Some(settings.code_dir.as_ref()))?;
-    let mut wire = Rings::open(wire)?;
+    let mut wire = Reporter::new(Rings::open(wire)?);
     let (switchboard, mut from_guests) = Switchboard::new();
     let switchboard = Arc::new(switchboard);
     let mut calls = Calls::new(&settings, switchboard.clone())?;
     wall::confine_system_calls()?;
-    wire.say_ready().await?;
+    wire.rings.say_ready().await?;
     let mut beats = tokio::time::interval(BEAT_INTERVAL);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut busy = false;
     loop {
-        let may_run = wire.unsent_bytes() < UNSENT_BYTES_MAX;
+        let (may_run, held) = wire.may_run();
+        let any_held = !held.is_empty();
+        busy |= calls.hold(held);
         tokio::select! {
             biased;
             _ = beats.tick() => wire.queue(&Report::Beat),
-            order = wire.next() => {
+            order = wire.next_order() => {
                 match order? {
                     Order::Run(activation) => calls.arrive(activation),
+                    Order::Refuse(id) => calls.refuse(id),
                     Order::Cancel(id) => calls.cancel(id),
-                    Order::Answer(id, result) => switchboard.answer(id, *result),
+                    Order::Answer(id, result, _) => switchboard.answer(id, *result),
                 }
                 busy = true;
             }
             Some(message) = from_guests.recv(), if may_run => switchboard.forward(message, &mut wire),
             () = switchboard.any_abandoned(), if may_run => switchboard.forward_all(&mut from_guests, &mut wire),
-            () = pause(&calls, busy, may_run) => {
+            () = pause(&calls, busy, may_run, any_held) => {
                 busy = calls.give_turns(now() + BATCH, may_run);
                 // A response frees the host calls of its turn from the client's deadline, so it goes
                 // before them. The node drops what a guest says once its call has finished.
                 calls.responses().for_each(|report| wire.queue(&report));
                 switchboard.forward_all(&mut from_guests, &mut wire);
                 calls.reports().for_each(|report| wire.queue(&report));
-                wire.send_now();
+                wire.rings.send_now();
                 if busy {
                     // Tokio looks at sockets and timers only when its tasks have yielded.
                     tokio::task::yield_now().await;
@@ -93,8 +96,8 @@ async fn serve(wire: Wire, settings: Settings) -> anyhow::Result<()> {
 }
 
 /// Waits until there is a reason to give turns.
-async fn pause(calls: &Calls, busy: bool, may_run: bool) {
-    if !may_run {
+async fn pause(calls: &Calls, busy: bool, may_run: bool, any_held: bool) {
+    if !may_run || (any_held && !busy) {
         tokio::time::sleep(UNSENT_PAUSE).await;
     } else if !busy {
         calls.woken().await;

@@ -13,9 +13,9 @@ use torpor_model::activation::ActivationId;
 use torpor_model::host_call::{FromGuest, HostCall, HostCallId, HostResult};
 
 use super::Report;
+use super::reporter::Reporter;
 use crate::guest::Holding;
 use crate::heap;
-use crate::wire::Rings;
 
 /// When this many wait for the loop, guests wait too.
 const MESSAGES_MAX: usize = 256;
@@ -97,7 +97,7 @@ impl Switchboard {
     }
 
     /// For each message that the loop takes from the channel.
-    pub(super) fn forward(&self, message: FromGuest, wire: &mut Rings) {
+    pub(super) fn forward(&self, message: FromGuest, wire: &mut Reporter) {
         let id = if let FromGuest::Call(id, _) = message { Some(id) } else { None };
         let report = Report::Guest(message);
         wire.queue(&report);
@@ -117,7 +117,7 @@ impl Switchboard {
     pub(super) fn forward_all(
         &self,
         from_guests: &mut mpsc::Receiver<FromGuest>,
-        wire: &mut Rings,
+        wire: &mut Reporter,
     ) {
         while let Ok(message) = from_guests.try_recv() {
             self.forward(message, wire);

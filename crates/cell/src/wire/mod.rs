@@ -8,6 +8,7 @@
 
 mod bell;
 mod frames;
+mod pieces;
 mod ring;
 mod rings;
 
@@ -28,6 +29,7 @@ use tokio::net::UnixStream;
 pub(crate) use self::bell::Bell;
 pub use self::bell::Ear;
 pub(crate) use self::frames::{Incoming, Outgoing};
+pub(crate) use self::pieces::{Inbox, Outbox};
 pub(crate) use self::ring::{Direction, Reader, Region, Writer};
 pub(crate) use self::rings::Rings;
 

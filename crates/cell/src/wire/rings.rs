@@ -3,20 +3,22 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
-use super::{Bell, Direction, Ear, Incoming, Outgoing, Reader, Region, Wire, Writer};
+use super::{Bell, Direction, Ear, Inbox, Outbox, Outgoing, Reader, Region, Wire, Writer};
+
+/// Guests get their turns after this many pieces have been written, however fast the node reads.
+const PIECES_AT_ONCE: usize = 8;
 
 pub(crate) struct Rings {
     socket: UnixStream,
     region: Arc<Region>,
     orders: Reader,
     reports: Writer,
-    incoming: Incoming,
-    outgoing: Outgoing,
+    inbox: Inbox,
+    pub outbox: Outbox<Outgoing>,
     ear: Ear,
     bells: Vec<Bell>,
 }
@@ -40,46 +42,52 @@ impl Rings {
             orders: Reader::new(region.clone(), Direction::Orders),
             reports: Writer::new(region.clone(), Direction::Reports),
             region,
-            incoming: Incoming::default(),
-            outgoing: Outgoing::default(),
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
             ear,
             bells: files.map(Bell).collect(),
         })
     }
 
     pub async fn say_ready(&mut self) -> io::Result<()> {
-        let mut ready = Outgoing::default();
-        ready.push(&());
-        self.socket.write_all(ready.unsent()).await
+        self.socket.write_all(Outgoing::of(&()).unsent()).await
     }
 
-    pub fn queue(&mut self, message: &impl Serialize) {
-        self.outgoing.push(message);
-    }
-
-    pub fn unsent_bytes(&self) -> usize {
-        self.outgoing.unsent().len()
-    }
-
-    /// Writes as much as fits.
-    pub fn send_now(&mut self) {
-        if self.unsent_bytes() > 0 {
-            let (sent, must_wake) = self.reports.write(self.outgoing.unsent());
-            self.outgoing.advance(sent);
+    /// Says whether more could be written at once.
+    pub fn send_now(&mut self) -> bool {
+        for _ in 0..PIECES_AT_ONCE {
+            self.outbox.cut_piece();
+            if self.outbox.unsent().is_empty() {
+                return false;
+            }
+            let (sent, must_wake) = self.reports.write(self.outbox.unsent());
+            self.outbox.advance(sent);
             self.wake_node(must_wake);
+            if !self.outbox.unsent().is_empty() {
+                return false;
+            }
         }
+        true
     }
 
-    /// Safe to cancel. The node's exit is an error of kind `UnexpectedEof`.
+    /// Safe to cancel. It moves a large message only one ring at a time without yielding. The node's
+    /// exit is an error of kind `UnexpectedEof`.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut has_moved_bytes = false;
         loop {
-            if let Some(message) = self.incoming.take()? {
+            if let Some(message) = self.inbox.take()? {
                 return Ok(message);
             }
-            self.send_now();
+            if std::mem::take(&mut has_moved_bytes) {
+                tokio::task::yield_now().await;
+            }
+            has_moved_bytes = self.send_now();
             if self.region.has_unread(Direction::Orders) {
-                let must_wake = self.orders.read(&mut self.incoming.0);
+                let must_wake = self.orders.read(&mut self.inbox.frames.0);
                 self.wake_node(must_wake);
+                has_moved_bytes = true;
+            }
+            if has_moved_bytes {
                 continue;
             }
             self.orders.set_sleeping(true);

@@ -125,7 +125,7 @@ async fn a_request_goes_out_and_its_response_comes_back() {
     assert_eq!(outbound.connect_timeout, Some(Duration::from_nanos(1 << 40)));
     let answer =
         Response { status: 418, headers: vec![("a".into(), "b".into())], body: "c".into() };
-    node.hosts.answer(HOST, id, Ok(HostReply::Outbound(answer)));
+    node.hosts.answer(HOST, id, "t".parse().unwrap(), Ok(HostReply::Outbound(answer)));
     let log = String::from_utf8(response(node.finished().await.ending).body.into()).unwrap();
     assert!(
         log.contains(r#"response = Ok((418, [("a", [98]), ("content-length", [49])], Ok([99])))"#),

@@ -133,7 +133,12 @@ impl Node {
                 match self.events.recv().await.unwrap() {
                     HostEvent::Beat(_) | HostEvent::Guest(_, FromGuest::Output(_)) => {}
                     HostEvent::Guest(_, FromGuest::Call(id, _)) => {
-                        self.hosts.answer(HOST, id, Err(HostFailure::Denied("no grant".into())));
+                        self.hosts.answer(
+                            HOST,
+                            id,
+                            "t".parse().unwrap(),
+                            Err(HostFailure::Denied("no grant".into())),
+                        );
                     }
                     event => return event,
                 }

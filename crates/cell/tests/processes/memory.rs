@@ -27,7 +27,12 @@ async fn with_answers(node: &mut Node, call: Activation, bytes: Option<usize>) -
     loop {
         match (node.events.recv().await.unwrap(), &answer) {
             (HostEvent::Guest(_, FromGuest::Call(id, _)), Some(answer)) => {
-                node.hosts.answer(HOST, id, Ok(HostReply::Outbound(answer.clone())));
+                node.hosts.answer(
+                    HOST,
+                    id,
+                    "t".parse().unwrap(),
+                    Ok(HostReply::Outbound(answer.clone())),
+                );
             }
             (event, _) => {
                 if let Some(finished) = node.finishes(event) {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
 use torpor_cell::now;
-use torpor_model::activation::Ending;
-use torpor_model::{Code, Size};
+use torpor_model::activation::{Activation, Ending};
+use torpor_model::{Code, Instant, Size};
 
 use crate::fixture::*;
 
@@ -121,4 +122,45 @@ async fn known_issue_a_guest_within_its_limit_cannot_grow_on_a_full_host() {
     torpor_check::expect_failure("it neither succeeds nor is refused", || {
         assert!(!matches!(ending, Ending::Failed(it) if it.code == Code::MemoryExceeded));
     });
+}
+
+fn large_echo(tenant: &str) -> Activation {
+    let mut call = get_as(tenant, PROBE, "/echo");
+    call.request.body = vec![b'x'; 4 << 20].into();
+    call
+}
+
+/// Such calls end as they arrive, so the order of their endings is that of their arrivals.
+#[tokio::test]
+async fn calls_pass_another_tenants_large_bodies_on_the_way_to_their_host() {
+    let mut node = Node::start(&[PROBE]).await;
+    text(node.call(get(PROBE, "/counter")).await);
+    signal(node.pid, Signal::STOP);
+    eventually(|| (process_state(node.pid) == Some('T')).then_some(())).await;
+    let mut medium = get(PROBE, "/echo");
+    medium.request.body = vec![b'x'; 100_000].into();
+    let calls = [large_echo("big"), large_echo("big"), medium, get(PROBE, "/counter")];
+    let ids = calls.map(|mut call| {
+        call.lease.start_by = Instant(0);
+        node.run(call)
+    });
+    signal(node.pid, Signal::CONT);
+    let first = [node.finished().await.id, node.finished().await.id];
+    assert!(first.contains(&ids[2]) && first.contains(&ids[3]), "{first:?} of {ids:?}");
+}
+
+#[tokio::test]
+async fn a_body_whose_wait_ended_behind_its_tenants_others_is_refused_unsent() {
+    let mut node = Node::start(&[PROBE]).await;
+    let (first, mut second) = (node.run(large_echo("big")), large_echo("big"));
+    second.lease.turn_by = now();
+    let second = node.run(second);
+    for _ in 0..2 {
+        let finished = node.finished().await;
+        match finished.id {
+            id if id == first => _ = text(finished.ending),
+            id if id == second => assert_failed(finished.ending, Code::Overloaded, "bodies"),
+            id => panic!("{id:?}"),
+        }
+    }
 }

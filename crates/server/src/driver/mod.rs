@@ -226,7 +226,7 @@ impl Driver {
             }
             Effect::Cancel { host, id } => hosts.cancel(host, id),
             Effect::KillHost(host) => hosts.kill(host),
-            Effect::Answer { host, id, result } => hosts.answer(host, id, result),
+            Effect::Answer { host, id, tenant, result } => hosts.answer(host, id, tenant, result),
             Effect::SendOutbound { id, tenant, outbound, valid_until } => {
                 self.outputs.outbound.send(id, tenant, *outbound, valid_until);
             }

@@ -104,7 +104,10 @@ impl HostCalls {
                     io,
                 );
             }
-            Err(failure) => io.effects.push(Effect::Answer { host, id, result: Err(failure) }),
+            Err(failure) => {
+                let (tenant, result) = (job.held.tenant().clone(), Err(failure));
+                io.effects.push(Effect::Answer { host, id, tenant, result });
+            }
         }
     }
 
@@ -243,9 +246,9 @@ impl HostCalls {
     }
 
     pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
-        let Some(Pending { host, .. }) = self.pending.remove(id) else { return };
+        let Some(Pending { host, tenant, .. }) = self.pending.remove(id) else { return };
         self.ids.remove(&id);
-        io.effects.push(Effect::Answer { host, id, result });
+        io.effects.push(Effect::Answer { host, id, tenant, result });
         if let Some((_, job)) = cells.running(id.activation) {
             let others = self.of(id.activation).filter_map(|id| self.pending.get(id));
             job.acts_until = others.map(Pending::acts_until).max().unwrap_or_default();
