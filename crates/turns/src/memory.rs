@@ -103,8 +103,10 @@ impl Memory {
     ) -> bool {
         self.now = now;
         let (tenant, likely) = (&service.tenant, &self.likely);
-        let likely_bytes = needed_bytes.saturating_add(self.guess(service));
         let common_bytes = less_reserve(less_reserve(self.budget_bytes));
+        // No guess takes a call into the reserve.
+        let likely_bytes =
+            needed_bytes.saturating_add(self.guess(service)).min(common_bytes).max(needed_bytes);
         // Beyond the common part, a tenant leaves as much free as it has, for those who come after it.
         let fits = likely_bytes <= likely.free_of(common_bytes)
             || (likely.is_within_share(tenant, likely_bytes, common_bytes)
@@ -139,8 +141,8 @@ impl Memory {
         self.held.change(tenant, held, call.held());
         self.likely.change(tenant, likely, call.likely());
         if call.growth() > growth {
-            let (service, more) = (call.service.clone(), call.growth() - growth);
-            self.learn(service, growth == 0, more);
+            let (service, grown) = (call.service.clone(), call.growth());
+            self.learn(service, growth, grown);
         }
         true
     }
@@ -152,7 +154,7 @@ impl Memory {
         self.held.change(&call.service.tenant, held, 0);
         self.likely.change(&call.service.tenant, call.likely(), 0);
         if call.growth() == 0 && self.guess(&call.service) > 0 {
-            self.learn(call.service, true, 0);
+            self.learn(call.service, 0, 0);
         }
         held
     }
@@ -166,10 +168,12 @@ impl Memory {
     }
 
     /// A call counts once: when it first grows, or else when it ends.
-    fn learn(&mut self, service: ServiceId, is_new_call: bool, growth_bytes: u64) {
+    fn learn(&mut self, service: ServiceId, from_bytes: u64, to_bytes: u64) {
         let old = self.guess(&service);
-        let kept = if is_new_call { old - old.div_ceil(GUESS_CALLS) } else { old };
-        self.guesses.insert(service, (kept + growth_bytes / GUESS_CALLS, self.now + GUESS_LIFE));
+        let kept = if from_bytes == 0 { old - old.div_ceil(GUESS_CALLS) } else { old };
+        // Many calls that go on growing would otherwise add up to more than any of them has.
+        let new = (kept + (to_bytes - from_bytes) / GUESS_CALLS).min(old.max(to_bytes));
+        self.guesses.insert(service, (new, self.now + GUESS_LIFE));
         if self.guesses.len() > GUESSES_MAX {
             let mut lapses: Vec<_> = self.guesses.values().map(|(_, lapses)| *lapses).collect();
             let middle = *lapses.select_nth_unstable(GUESSES_MAX / 2).1;
@@ -227,6 +231,30 @@ mod tests {
         memory.release(ActivationId(0));
         assert!((1..=20).all(|id| admit(&mut memory, id, "a", MIB)));
         assert!(admit(&mut memory, 21, "b", MIB) && memory.take(ActivationId(21), 60 * MIB));
+    }
+
+    #[test]
+    fn calls_that_grow_in_two_steps_raise_the_guess_no_higher_than_their_growth() {
+        let mut memory = Memory::new(1000 * MIB);
+        for id in 0..200 {
+            assert!(admit(&mut memory, id, "a", MIB / 8));
+        }
+        (0..200).for_each(|id| assert!(memory.take(ActivationId(id), 2 * MIB)));
+        for id in 0..200 {
+            assert!(memory.take(ActivationId(id), 48 * MIB));
+            memory.release(ActivationId(id));
+        }
+        assert!((0..15).all(|id| admit(&mut memory, id, "a", MIB)));
+    }
+
+    #[test]
+    fn a_guess_does_not_take_the_reserve() {
+        let mut memory = Memory::new(100 * MIB);
+        for id in 0..100 {
+            assert!(admit(&mut memory, id, "a", MIB) && memory.take(ActivationId(id), 100 * MIB));
+            memory.release(ActivationId(id));
+        }
+        assert!(admit(&mut memory, 0, "a", MIB) && admit(&mut memory, 1, "b", MIB));
     }
 
     #[test]
