@@ -13,7 +13,7 @@ const EngineResponse = Response;
 const EngineDecompression = DecompressionStream;
 
 // Nothing public tells whether a stream has been read from.
-for (const name of ["getReader", "cancel", "pipeTo", "values", Symbol.asyncIterator]) {
+for (const name of ["getReader", "cancel", "pipeTo", "pipeThrough", "values", Symbol.asyncIterator]) {
   const method = Reflect.get(ReadableStream.prototype, name);
   if (method) {
     const noting = new Proxy(method, {
@@ -26,6 +26,41 @@ for (const name of ["getReader", "cancel", "pipeTo", "values", Symbol.asyncItera
   }
 }
 
+for (const name of ["ReadableStreamDefaultReader", "ReadableStreamBYOBReader"]) {
+  wrapConstructor(name, (given) => {
+    if (given[0] instanceof ReadableStream) {
+      touchedStreams.add(given[0]);
+    }
+    return given;
+  });
+}
+
+/**
+ * Makes a global class pass its arguments through `change`, also when it is reached from an instance.
+ * @param {string} name
+ * @param {(given: any[]) => unknown[]} change
+ * @returns {void}
+ */
+function wrapConstructor(name, change) {
+  const wrapped = new Proxy(Reflect.get(globalThis, name), {
+    construct: (own, given, made) => Reflect.construct(own, change(given), made),
+  });
+  wrapped.prototype.constructor = wrapped;
+  Reflect.set(globalThis, name, wrapped);
+}
+
+/**
+ * Has the engine throw if the stream is no longer whole.
+ * @param {ReadableStream} stream
+ * @returns {ReadableStream}
+ */
+function unused(stream) {
+  if (stream.locked || touchedStreams.has(stream)) {
+    void new EngineResponse(stream);
+  }
+  return stream;
+}
+
 /**
  * The same body. If it is a stream, each chunk has a buffer of its own, and any other value is an error.
  * @param {BodyInit | null | undefined} body
@@ -35,16 +70,13 @@ function checked(body) {
   if (!(body instanceof ReadableStream) || checkedStreams.has(body)) {
     return body;
   }
-  if (body.locked || touchedStreams.has(body)) {
-    // The engine throws if the stream is no longer whole.
-    void new EngineResponse(body);
-  }
+  unused(body);
   /** @type {ReadableStreamDefaultReader | undefined} */
   let reader;
   const stream = new ReadableStream(
     {
       async pull(controller) {
-        reader ??= body.getReader();
+        reader ??= unused(body).getReader();
         const { done, value } = await reader.read();
         if (done) {
           controller.close();
@@ -81,13 +113,8 @@ function withCheckedBody(options) {
   );
 }
 
-globalThis.Response = new Proxy(Response, {
-  construct: (own, [body, options], made) => Reflect.construct(own, [checked(body), options], made),
-});
-
-globalThis.Request = new Proxy(Request, {
-  construct: (own, [input, options], made) => Reflect.construct(own, [input, withCheckedBody(options)], made),
-});
+wrapConstructor("Response", ([body, options]) => [checked(body), options]);
+wrapConstructor("Request", ([input, options]) => [input, withCheckedBody(options)]);
 
 globalThis.fetch = new Proxy(fetch, {
   apply: (own, self, [input, options]) => Reflect.apply(own, self, [input, withCheckedBody(options)]),

@@ -80,6 +80,22 @@ export const endings = {
       return new Response("refused");
     }
   },
+  "gives-a-piped-stream": async () => {
+    const stream = halves((controller) => controller.close());
+    await new Response(stream.pipeThrough(new TransformStream({ transform: (it, to) => to.enqueue(it) }))).text();
+    return new Response(stream);
+  },
+  "reads-what-it-gives": async () => {
+    const stream = halves((controller) => last(controller, encoder.encode("the rest")));
+    const [response, reader] = [new Response(stream), new ReadableStreamDefaultReader(stream)];
+    await reader.read();
+    reader.releaseLock();
+    return response;
+  },
+  "gives-a-view-by-constructor": () => {
+    const body = halves((controller) => last(controller, encoder.encode("SECRET, public").subarray(6)));
+    return Reflect.construct(new Response().constructor, [body]);
+  },
   "aborts-many": async (_, url) => {
     const giveUp = () => fetch(`${url}/silent`, { signal: AbortSignal.timeout(20) }).catch(() => {});
     await Promise.all(Array.from({ length: 16 }, giveUp));

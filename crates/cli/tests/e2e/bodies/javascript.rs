@@ -31,6 +31,9 @@ fn gives_a_whole_body_or_a_failure(component: &str) {
     assert_eq!(origin.requests().len(), 1, "half an upload was sent");
     assert_eq!(call("forwards").post("as options").send().text(), "as options");
     assert_eq!(call("gives-a-used-stream").send().text(), "refused");
+    for path in ["gives-a-piped-stream", "reads-what-it-gives"] {
+        assert!(call(path).send().status >= 500, "{path}");
+    }
 }
 
 /// The host knows a broken stream by the words of one engine, so users must get the one that is tested.
@@ -61,7 +64,9 @@ type Case = fn(&Cluster, &Origin);
 /// What only `guard.js` puts right.
 const GUARDED: [(&str, Case); 7] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
-        assert_eq!(cluster.call(0, "js", "/gives-a-view").send().text(), "the first half, public");
+        for path in ["/gives-a-view", "/gives-a-view-by-constructor"] {
+            assert_eq!(cluster.call(0, "js", path).send().text(), "the first half, public");
+        }
     }),
     ("half an upload is sent as whole", |cluster, origin| {
         // The request that follows the upload waits for all that was sent before it.
