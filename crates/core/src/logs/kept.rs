@@ -10,12 +10,10 @@ use torpor_model::activation::ActivationId;
 use torpor_model::logs::{LINE_BYTES_MAX, Output, Stream, TraceId};
 use torpor_model::{Generation, Name, ServiceId};
 
-/// So that one service leaves room for the others of its tenant.
+/// So that one service leaves room for the others of its tenant. It bounds an answer to a reader too.
 const SERVICE_BYTES_MAX: usize = 1 << 20;
 /// What a line takes beside its text, with its part of the tables.
 const LINE_OVERHEAD_BYTES: usize = 256;
-/// One node's answer to one reader.
-const ANSWER_BYTES_MAX: usize = 512 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
@@ -95,19 +93,11 @@ impl Kept {
     pub fn read(&self, id: &ServiceId, after: Option<u64>, limit: usize) -> Vec<Line> {
         let service = self.tenants.get(&id.tenant).and_then(|it| it.services.get(&id.service));
         let Some(Service { lines, .. }) = service else { return Vec::new() };
-        let mut bytes = 0;
-        let fits = |line: &&Line| {
-            bytes += line.bytes();
-            bytes <= ANSWER_BYTES_MAX
-        };
         let first = match after {
             Some(after) => lines.partition_point(|line| line.number <= after),
-            None => {
-                let count = lines.iter().rev().take(limit).take_while(fits).count();
-                return lines.range(lines.len() - count..).cloned().collect();
-            }
+            None => lines.len().saturating_sub(limit),
         };
-        lines.range(first..).take(limit).take_while(fits).cloned().collect()
+        lines.range(first..).take(limit).cloned().collect()
     }
 }
 
@@ -173,6 +163,13 @@ mod tests {
         assert_eq!(kept.read(&id("quiet", 0), None, 9).len(), 1);
         assert!(kept.bytes <= NODE_BYTES_MAX);
         assert!(!kept.tenants[&id("loud", 0).tenant].services.contains_key(&id("loud", 0).service));
+    }
+
+    #[test]
+    fn a_page_of_long_lines_has_all_that_are_kept() {
+        let mut kept = Kept::default();
+        (0..200).for_each(|_| print(&mut kept, id("t", 0), "x".repeat(4000)));
+        assert_eq!([None, Some(0)].map(|after| kept.read(&id("t", 0), after, 200).len()), [200; 2]);
     }
 
     #[test]
