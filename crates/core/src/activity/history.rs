@@ -52,6 +52,11 @@ impl History {
         }
     }
 
+    /// The calls that a removed member counted are in nobody's history.
+    pub fn lose_calls_until(&mut self, unix: Duration) {
+        self.whole_from_seconds = self.whole_from_seconds.max(unix.as_secs() + 1);
+    }
+
     pub fn add(&mut self, start_seconds: u64, traffic: Traffic) {
         let Traffic { mut tenants, nameless: mut all, crowded_out } = traffic;
         all.add(&crowded_out);

@@ -1,13 +1,14 @@
 //! Recent traffic: kept by the node that answered it, and gathered from all nodes for a reader.
 //!
 //! Nothing is sent or stored while nobody reads. A node is either in a reply once, or named as silent. A step is
-//! partial if some node has no history of its whole length, as after a restart.
+//! partial if some node has no history of its whole length, as after a restart, or if a member has been removed since it began.
 
 mod allowance;
 mod history;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ use self::history::History;
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
-use crate::map::NodeId;
+use crate::map::{ClusterMap, NodeId};
 use crate::timed::Timed;
 use crate::wire::Message;
 
@@ -63,6 +64,8 @@ pub struct Report {
 pub(crate) struct Activities {
     started: Instant,
     history: History,
+    /// The last one that was looked at for removals.
+    map: Option<Arc<ClusterMap>>,
     allowance: Allowance,
     /// Each holds one of the driver's bounded seats for control requests.
     readers: Timed<RequestId, Reader>,
@@ -87,8 +90,8 @@ impl Question {
 
 impl Activities {
     pub fn new(started: Instant) -> Activities {
-        let (history, allowance, readers) = Default::default();
-        Activities { started, history, allowance, readers }
+        let (history, map, allowance, readers) = Default::default();
+        Activities { started, history, map, allowance, readers }
     }
 
     pub fn len(&self) -> usize {
@@ -103,9 +106,16 @@ impl Activities {
         self.history.add(start_seconds, traffic);
     }
 
-    fn follow_clock(&mut self, io: &Io) {
-        if let Some(unix) = io.wall_clocks.read(io.config.node, io.now) {
-            self.history.follow_clock(unix, io.now - self.started);
+    fn follow_clock_and_map(&mut self, io: &Io) {
+        let Some(unix) = io.wall_clocks.read(io.config.node, io.now) else { return };
+        self.history.follow_clock(unix, io.now - self.started);
+        let map = &io.config.map;
+        let earlier = self.map.get_or_insert_with(|| map.clone());
+        if !Arc::ptr_eq(earlier, map) {
+            if earlier.members.iter().any(|member| map.member(member.id).is_none()) {
+                self.history.lose_calls_until(unix);
+            }
+            *earlier = map.clone();
         }
     }
 
@@ -158,7 +168,7 @@ impl Activities {
     }
 
     pub fn poll(&mut self, io: &mut Io) {
-        self.follow_clock(io);
+        self.follow_clock_and_map(io);
         while let Some((id, reader)) = self.readers.pop_due(io.now) {
             reader.reply(id, io);
         }
@@ -166,7 +176,7 @@ impl Activities {
 
     fn report(&mut self, mut question: Question, status: NodeStatus, io: &Io) -> Report {
         let (now, step_seconds) = (io.now, question.window.step_seconds);
-        self.follow_clock(io);
+        self.follow_clock_and_map(io);
         let own = settled_seconds(io).unwrap_or(question.settled_seconds);
         let starts: Vec<_> = question.starts().collect();
         let theirs = question.settled_seconds;

@@ -11,7 +11,9 @@ use torpor_model::activity::{SLOT_SECONDS, Tally, Traffic, Window};
 use torpor_model::call::Reply;
 use torpor_model::{Code, Name, ServiceId};
 
+use super::placement::change_members;
 use super::{measure, prepare};
+use crate::churn;
 use crate::dice::secs;
 use crate::setup::Weather;
 use crate::world::{Script, World, failure};
@@ -68,7 +70,28 @@ pub fn play(world: &mut World) -> Script {
     };
     (0..100).for_each(|_| world.control(reader, logs("busy"), Box::new(|_, _| {})));
     ask(world, reader, logs("calm"))?;
-    Ok(())
+    lose_member(world, reader, frozen)
+}
+
+/// Its tallies go with it.
+fn lose_member(world: &mut World, reader: NodeId, member: NodeId) -> Script {
+    world.run_for(secs(5));
+    let began_ms = world.machines[reader].clock.unix_ms(world.now);
+    let whole_steps = |world: &mut World| -> Script<u64> {
+        let window = Window { step_seconds: 2 * SLOT_SECONDS, points: 60 };
+        let request = ControlRequest::Activity { tenant: None, window };
+        let ControlReply::Activity(got) = ask(world, reader, request)? else {
+            unreachable!("it was activity")
+        };
+        Ok(got.points.iter().filter(|it| it.unix_ms < began_ms && !it.partial).count() as u64)
+    };
+    let none_whole = whole_steps(world)? == 0;
+    measure(world, "readings with no whole step before a removal", none_whole.into(), 0)?;
+    change_members(world, churn::remove(member))?;
+    world.wait_for("the removal", secs(600), |it| it.map.member(member).is_none().then_some(()))?;
+    world.run_for(secs(5));
+    let whole = whole_steps(world)?;
+    measure(world, "steps that pass for whole without a removed member", whole, 0)
 }
 
 fn tally_two_slots(world: &mut World, node: NodeId) {
