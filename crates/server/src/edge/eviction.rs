@@ -3,6 +3,8 @@
 //! Idle ones go first, then stalled ones, and last those that move. Within each kind, a tenant that
 //! holds much loses before one that holds little. A little room is kept for the idle and stalled
 //! connections of those who hold little, so that a flood which moves cannot have them all closed.
+//! A steady download looks stalled between the kernel's steps. So what a tenant holds beyond half of
+//! the bound goes before the stalled connections of others, however it moves.
 
 use std::time::Duration;
 
@@ -64,14 +66,18 @@ pub(super) fn choose<T>(
     // Running calls that fill the listener still leave some room for the others.
     let most = staying.plus(bound.sixteenths(2)).within(bound.sixteenths(13), bound.sixteenths(15));
     let reserve = staying.plus(bound.sixteenths(1)).within(Crowd::default(), most);
-    for (paces, room) in [
-        (&[Pace::Stalled, Pace::Idle][..], reserve),
-        (&[Pace::Moving], most),
-        (&[Pace::Stalled], most),
-        (&[Pace::Idle], most),
+    let (half, any) = (bound.bytes / 2, usize::MAX);
+    for (paces, held_max, room) in [
+        (&[Pace::Stalled, Pace::Idle][..], any, reserve),
+        (&[Pace::Moving], half, most),
+        (&[Pace::Stalled], half, most),
+        (&[Pace::Moving], any, most),
+        (&[Pace::Stalled], any, most),
+        (&[Pace::Idle], any, most),
     ] {
-        ranked.retain(|(_, (it, _))| {
-            let stays = paces.contains(&it.pace) && !staying.with(it.bytes).reaches(room);
+        ranked.retain(|((held, _), (it, _))| {
+            let has_turn = paces.contains(&it.pace) && *held < held_max;
+            let stays = has_turn && !staying.with(it.bytes).reaches(room);
             if stays {
                 staying = staying.with(it.bytes);
             }
@@ -116,6 +122,13 @@ mod tests {
                 assert_spared(others, |_| one("flood", kib, pace, 1));
             }
         }
+    }
+
+    /// The kernel takes a steady download in steps, between which it looks stalled.
+    #[test]
+    fn a_flood_that_trickles_costs_no_other_its_downloads() {
+        let downloads = (0..16).map(|_| one("other", 120, Stalled, 600)).collect();
+        assert_spared(downloads, |_| one("flood", 24, Moving, 40));
     }
 
     #[test]

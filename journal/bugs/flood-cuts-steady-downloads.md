@@ -1,0 +1,13 @@
+# Trickling uploads got another tenant's steady downloads cut
+
+**Found by** an independent tester of the listener's eviction. Beside 600 uploads of a byte every 40 ms, 6 to 9 of 16 downloads at 100 kB/s were cut after their 200.
+
+**Cause.** The node sees a download move only when the kernel takes bytes, which it does in large steps. In between, the download counts as stalled. All moving connections were kept before stalled ones, whoever held them.
+
+**Fix.** What a tenant holds beyond half of the bound goes before the stalled connections of others.
+
+**Not taken.** A least rate for counting as moving. Whatever the rate, a flood can just pass it.
+
+**Cost.** A tenant whose moving transfers hold over half of the bound can lose those above the half to a flood of stalled connections under many names. A trickle under several names still beats a download that looks stalled.
+
+**Test.** `eviction::tests::a_flood_that_trickles_costs_no_other_its_downloads`.
