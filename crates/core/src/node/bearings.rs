@@ -102,7 +102,6 @@ impl Node {
         let seat = self.io.config.map.seats.get(&self.io.config.node);
         self.replicas().any(|(id, _)| !id.is_root())
             || self.io.planted(Bug::ReadyWhenRemoved)
-            || self.io.planted(Bug::TrustStalePeers)
             || seat.is_some_and(|seat| seat.membership != Membership::Leaving)
                 && self.io.peers.any_serves(now)
     }

@@ -24,10 +24,10 @@ fn join(world: &mut World) -> Script<NodeId> {
 }
 
 /// Until it is lifted.
-fn cut_off(world: &mut World, nodes: &[NodeId]) {
+fn cut_off(world: &mut World, nodes: &[NodeId], lane: Option<Lane>) {
     let from: BTreeSet<_> = nodes.iter().copied().collect();
     let to = world.all_machines().filter(|node| !from.contains(node)).collect();
-    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(3600));
+    world.raise(Barrier { from, to, both_ways: true, lane, holds: false }, secs(3600));
 }
 
 /// Lets a founder's shards move to the new member, and deploys one service of those.
@@ -55,21 +55,29 @@ pub fn stale_peer(world: &mut World) -> Script {
         (world.map.seats.get(&victim)?.membership == Membership::Active).then_some(())
     })?;
     world.run_for(secs(1));
-    cut_off(world, &[stale]);
+    cut_off(world, &[stale], None);
     world.shunned.insert(stale);
     world.setup.code_time = ms(0);
     change_members(world, churn::drain(founder))?;
     hand_over_to(world, victim, founder)?;
 
     world.strike(Fault::Wipe, victim, LEASE);
-    world.lift_all();
-    cut_off(world, &[stale, victim]);
-    world.run_for(LEASE * 3);
+    stays_unready(world, victim, stale)?;
     // Nor may a second start take the map that the first one stored for the whole truth.
     world.stop(victim, ms(10));
-    world.run_for(LEASE * 2);
-    let ready = world.is_ready(victim);
-    measure(world, "nodes that are ready without their shards", ready.into(), 0)
+    stays_unready(world, victim, stale)
+}
+
+/// At first the victim hears only the stale peer. Then it hears nodes that serve, but gets no map.
+fn stays_unready(world: &mut World, victim: NodeId, stale: NodeId) -> Script {
+    for lane in [None, Some(Lane::Log)] {
+        world.lift_all();
+        cut_off(world, &[stale, victim], lane);
+        world.run_for(LEASE * 3);
+        let ready = world.is_ready(victim);
+        measure(world, "nodes that are ready without their shards", ready.into(), 0)?;
+    }
+    Ok(())
 }
 
 pub fn upload(world: &mut World) -> Script {
