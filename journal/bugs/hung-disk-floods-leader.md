@@ -9,6 +9,8 @@ to pass its window, and here every round of reads is a heartbeat.
 
 **Cost.** A lost probe is made up for after up to a tick and a round trip.
 
-**Left.** The window is still 64 appends of 512 KiB, which is most of what a small node may queue for all its peers.
+**A sibling.** Raft's window counts appends, and 64 of 512 KiB are most of what a small node may queue for all its peers. Once a follower lacks more than a
+usual log, its window is now about that many bytes, and at least four appends. So on a small node it catches up more slowly over a long link.
 
-**Test.** `a_follower_whose_disk_hangs_gets_no_entry_twice_however_many_read_and_then_catches_up`.
+**Tests.** `a_follower_that_answers_no_append_is_sent_about_one_usual_log`, and
+ `a_follower_whose_disk_hangs_gets_no_entry_twice_however_many_read_and_then_catches_up`.

@@ -9,8 +9,12 @@ the rows that differ. Slowing the shard's writes was rejected, as one slow follo
 
 **Cost.** Each further pass reads both states in full at the leader, which pins two. The journal has a new step that removes staged rows, within store format 4.
 
-**Left.** The log can still be outrun while the last piece is on its way, which costs another whole snapshot. The scenario first asked for exactly one for
-each shard, and 5 of 30 seeds took one more. That bound is now a test that is expected to fail. Writes that are faster than the link, or than the
-leader can compare its rows, still never let a snapshot end.
+**The last piece.** At first a pass was the last if a quarter of the log's room was left. More than that could be written while its last piece was on its
+way, and 5 of 30 seeds took a second snapshot. Counting that piece's bytes too left 1 of 150, where three shards shared the link. Now half of the room must be
+left beyond the piece, which may cost one more short pass. That left 1 of 250, where a burst made the log drop to half its bound. It now first
+drops only what is on its way to its followers, and none of 400 seeds failed.
 
-**Tests.** The scenario `outrun-snapshot`, and `changes.rs` among the store's tests.
+**Left.** The log is bounded, so a burst at that moment can still cost another snapshot. Writes that are faster than the link, or than the
+leader can compare its rows, never let a snapshot end.
+
+**Tests.** The scenario `outrun-snapshot`, which allows one snapshot for each shard, and `changes.rs` among the store's tests.

@@ -32,9 +32,3 @@ fn a_light_tenant_may_run_several_keys_at_once_beside_one_that_fills_small_disks
     let issue = "each running key counts as the largest outcome";
     expect_above(issue, Scenario::FullDisks, 3, "light calls refused side by side", 0);
 }
-
-#[test]
-fn one_snapshot_is_enough_however_much_is_written_meanwhile() {
-    let issue = "the log is outrun while a snapshot's last piece is on its way";
-    expect_above(issue, Scenario::OutrunSnapshot, 200, "snapshots beyond one for each shard", 0);
-}

@@ -49,6 +49,12 @@ fn no_single_wrong_clock_spoils_a_restore_or_a_recovery() {
     }
 }
 
+#[test]
+fn one_snapshot_is_enough_however_much_is_written_meanwhile() {
+    let summary = sweep_of(Plan { scenario: Scenario::OutrunSnapshot, ..Plan::default() }, 30, 0);
+    assert!(summary.held(), "{summary}");
+}
+
 #[derive(Clone, Default)]
 struct Shared(Rc<RefCell<Vec<u8>>>);
 

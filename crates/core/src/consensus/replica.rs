@@ -200,6 +200,9 @@ impl Replica {
         }
         self.reserves.flush(io);
         self.probed.clear();
+        if self.leads() {
+            self.size_windows(io);
+        }
         self.track_learners(io);
         self.yield_to_first(io);
         if self.leads() || self.counts_toward_election() {

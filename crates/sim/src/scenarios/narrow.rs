@@ -88,9 +88,8 @@ pub fn outrun(world: &mut World) -> Script {
     fill(world, leader, &service, GAP)?;
     measure(world, "nodes that are not ready", u64::from(!world.is_ready(victim)), 0)?;
     let groups = world.map.groups_of(victim).filter(|group| !group.is_root()).count() as u64;
-    // The log can still be outrun while the last piece is on its way, which a known issue's test shows.
     let again = count(world, Note::SnapshotInstalled).saturating_sub(groups);
-    measure(world, "snapshots beyond one for each shard", again, groups)?;
+    measure(world, "snapshots beyond one for each shard", again, 0)?;
     forbid(world, "a call failed", |call| !succeeded(call))
 }
 

@@ -178,12 +178,7 @@ fn a_follower_that_answers_no_append_is_sent_about_one_usual_log() {
         five.tick();
     }
     let appends = five.sent_bytes / BYTES - 3 * APPENDS_IN_FLIGHT_MAX;
-    torpor_check::expect_failure(
-        "a window of full appends fills a small node's send queues",
-        || {
-            assert!(appends <= 9, "{appends}");
-        },
-    );
+    assert!(appends <= 9, "{appends}");
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn bounds(stretch: Length, io: &Io) -> Length {
     Length { entries: io.config.bounds.log_entries * stretch.entries, bytes: bytes * stretch.bytes }
 }
 
-fn usual_bounds(io: &Io) -> Length {
+pub(super) fn usual_bounds(io: &Io) -> Length {
     bounds(Length { entries: 1, bytes: 1 }, io)
 }
 
@@ -35,10 +35,15 @@ impl Replica {
         let followed = if self.leads() { self.held_by_all(|_| true) } else { self.held_by_live };
         let applied = self.applied.index;
         let unneeded = pulled.fold(applied.min(followed), u64::min);
+        let unsent =
+            self.raft.raft.prs().iter().map(|(_, it)| it.next_idx).filter(|it| *it >= first);
+        let sent = unsent.filter(|_| self.leads()).fold(applied, |sent, next| sent.min(next - 1));
         let log = self.raft.mut_store();
         self.writer.start_applying(|| {
             let usual = log.compact(unneeded, usual_bounds(io));
-            log.compact(applied, bounds(stretch, io)).or(usual)
+            // What is on its way to a follower is missed least.
+            let spared = log.compact(sent, bounds(stretch, io));
+            log.compact(applied, bounds(stretch, io)).or(spared).or(usual)
         })
     }
 
@@ -72,7 +77,9 @@ impl Replica {
 
     /// Whether these end a pass, and the log after them is gone or may be before the follower has it.
     pub(super) fn is_outrun(&self, changes: &Changes, io: &Io) -> bool {
-        let safe = bounds(SNAPSHOT_STRETCH, io).part(3, 4);
+        let mut safe = bounds(SNAPSHOT_STRETCH, io).part(1, 2);
+        // Nearly as much may be written while this piece is on its way, and more if it shares its link.
+        safe.bytes = safe.bytes.saturating_sub(crate::wire::size_of(&changes.rows));
         let index = changes.position.index;
         // Another pass would find the same state.
         let has_moved_on = self.applied.index > index;
