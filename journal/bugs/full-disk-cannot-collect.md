@@ -10,7 +10,8 @@ also wrote recent slots again, which brought back what had just been dropped.
 **Fix.** A collection that finds the disk full borrows what it needs from the store's spare, of which the store keeps a quarter. A
 checkpoint that fails for lack of room casts no doubt on the index.
 
-**Cost.** The spare is smaller for up to 2 s. A pack whose records in use exceed what can be lent still waits for room.
+**Cost.** The spare is smaller for up to 2 s. A pack can have more in use than can be lent, which at first waited for the operator. It is now emptied from its
+end, 4 MiB at a time, and cut shorter after each step, which takes a checkpoint each. Only one record that is larger than the loan still waits.
 
-**Tests.** `a_collection_on_a_full_disk_borrows_the_room_that_it_needs` in the packs, and
+**Tests.** `a_collection_on_a_full_disk_borrows_the_room_that_it_needs` and `a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end` in the packs, and
 `the_spare_is_lent_in_part_and_taken_again` in the store.

@@ -17,3 +17,6 @@ asks for, and gives no answer if that takes over 2 s.
 twice more. A peer that asks for code which is not here may wait up to 2 s for a search.
 
 **Tests.** The two named `an_engine_stays_...` in the packs' `lost_slots.rs`, and `a_peer_is_not_denied_code_whose_slot_is_lost` in the server.
+
+**A sibling,** found by reading. If only the engine's slot was lost, a peer was denied every service on it, and those were marked as damaged. A request now also
+looks whether what each record needs has a slot, which reads those headers. The test is `a_peer_is_not_denied_code_whose_engine_has_lost_its_slot`.

@@ -210,11 +210,14 @@ impl Packs {
         })?;
         // The emptiest first, because a full disk has room for nothing else.
         let mut held: Vec<_> = held.into_iter().collect();
-        let bytes = |slots: &[Slot]| slots.iter().map(|it| u64::from(it.record_bytes)).sum::<u64>();
         held.sort_by_key(|(_, slots)| bytes(slots));
         for (pack, mut slots) in held {
             slots.sort_by_key(|slot| (slot.is(Slot::SHAPE), slot.offset));
-            if !with_room(lend, bytes(&slots), || self.move_out(pack, &slots))? {
+            let is_emptied = match self.move_out(pack, &slots) {
+                Err(error) if layout::is_full(&error) => self.cut_down(pack, slots, lend)?,
+                done => done?,
+            };
+            if !is_emptied {
                 continue;
             }
             let length = self.write(|writer| {
@@ -229,6 +232,32 @@ impl Packs {
             fs::remove_file(layout::pack_path(&self.dir, pack))?;
         }
         Ok(())
+    }
+
+    /// Like [`Packs::move_out`], with little room: it moves the last few records, and cuts them off the pack.
+    fn cut_down(&self, pack: u32, mut slots: Vec<Slot>, lend: Lender) -> io::Result<bool> {
+        let end = |slot: &Slot| u64::from(slot.offset) + u64::from(slot.record_bytes);
+        while let Some(length) = slots.iter().map(end).max() {
+            let is_last = |slot: &mut Slot| end(slot) + MOVE_BYTES as u64 > length;
+            let last: Vec<_> = slots.extract_if(.., is_last).collect();
+            self.cut(pack, length, lend)?;
+            if !with_room(lend, bytes(&last), || self.move_out(pack, &last))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// No slot may lie beyond `length`.
+    fn cut(&self, pack: u32, length: u64, lend: Lender) -> io::Result<()> {
+        self.write(|writer| {
+            writer.changed = true;
+            writer.packs.entry(pack).and_modify(|known| *known = length.min(*known));
+            Ok(())
+        })?;
+        with_room(lend, 0, || self.checkpoint())?;
+        let file = fs::File::options().write(true).open(layout::pack_path(&self.dir, pack))?;
+        file.set_len(length.min(file.metadata()?.len()))
     }
 
     /// Returns whether the pack may go. A failure to read may pass, so a record that was thought sound
@@ -263,6 +292,10 @@ impl Packs {
         }
         Ok(is_emptied)
     }
+}
+
+fn bytes(slots: &[Slot]) -> u64 {
+    slots.iter().filter(|it| !it.is(Slot::SHAPE)).map(|it| u64::from(it.record_bytes)).sum()
 }
 
 /// Tries `work` once more if it found the disk full, and room for `bytes` can be had.

@@ -65,6 +65,8 @@ impl Slot {
     pub const SHAPE: u8 = 4;
     /// It is damaged or for another engine. What is left of it may help to make it again.
     pub const UNUSABLE: u8 = 8;
+    /// Beside `UNUSABLE`, if it is for this engine. Its `run` may be sound, which a cell host checks anyway.
+    pub const DAMAGED: u8 = 16;
 
     /// Stands for a shared record that others need, and that is in no pack.
     pub fn of_absent(key: Key) -> Slot {
@@ -74,6 +76,14 @@ impl Slot {
 
     pub fn is(self, flag: u8) -> bool {
         self.flags & flag != 0
+    }
+
+    pub fn condemned(self) -> Slot {
+        Slot { flags: self.flags | Slot::UNUSABLE | Slot::DAMAGED, ..self }
+    }
+
+    pub fn may_run(self) -> bool {
+        !self.is(Slot::UNUSABLE) || self.is(Slot::DAMAGED)
     }
 
     fn encode(self) -> [u8; SLOT_BYTES] {

@@ -1,7 +1,7 @@
 //! The files of a code folder, and where records lie in a pack.
 //!
-//! A pack is records end to end, with zeros before those that are aligned. It is only ever walked from
-//! its start or from a checkpoint, never searched, because a tenant's bytes may look like a record.
+//! A pack is records end to end, with zeros before those that are aligned. It is only ever indexed by a
+//! walk from its start or from a checkpoint, because a tenant's bytes may look like a record.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions};

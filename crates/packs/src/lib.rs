@@ -4,7 +4,8 @@
 //! right to write. Neither keeps anything in memory for a record, or visits one when it starts.
 //!
 //! The packs are the truth. The index names only what is durable in them, and can be made again from
-//! them. So no pack is deleted on the index's word alone. A pack's bytes never change, and a pack's number is never used twice.
+//! them. So no pack is deleted on the index's word alone. A pack's bytes never change, though its end may be cut off, and
+//! a pack's number is never used twice.
 
 mod codec;
 mod collect;
@@ -15,6 +16,7 @@ mod packs;
 mod put;
 mod reader;
 mod record;
+mod remains;
 mod scrub;
 mod search;
 mod walk;
@@ -26,4 +28,5 @@ pub use self::packs::{Holding, Options, Packs};
 pub use self::put::PutError;
 pub use self::reader::{Found, ReadError, Reader, Run, Wait};
 pub use self::record::{Damaged, Draft, HEADER_BYTES, Header, NEEDS_MAX, Record};
+pub use self::remains::Strays;
 pub use self::scrub::Scrubbed;

@@ -143,11 +143,6 @@ impl Packs {
         record.verify().is_ok() && record.header().needs.iter().all(|need| self.has(*need))
     }
 
-    /// Whatever is left of a record, which may be damaged or for another engine.
-    pub fn salvage(&self, name: Digest) -> Option<Record> {
-        self.read(name)?.1
-    }
-
     /// The names of a few shared records that have this shape.
     pub fn of_shape(&self, shape: Digest) -> Vec<Digest> {
         let index = self.index();
@@ -221,7 +216,7 @@ impl Packs {
         index.get(index.table.key(name))
     }
 
-    fn read(&self, name: Digest) -> Option<(Slot, Option<Record>)> {
+    pub(crate) fn read(&self, name: Digest) -> Option<(Slot, Option<Record>)> {
         let attempt = || {
             let slot = self.slot(name)?;
             Some((slot, self.record(slot).filter(|record| record.name() == name)))
@@ -245,7 +240,7 @@ impl Packs {
     /// Marks a record as unusable, unless it has been replaced. Returns whether that is news.
     pub(crate) fn condemn(&self, slot: Slot) -> bool {
         let condemn = |writer: &mut Writer| match writer.index.get(slot.key) == Some(slot) {
-            true => writer.set(Slot { flags: slot.flags | Slot::UNUSABLE, ..slot }).map(|()| true),
+            true => writer.set(slot.condemned()).map(|()| true),
             false => Ok(false),
         };
         let news = !slot.is(Slot::UNUSABLE) && self.write(condemn).unwrap_or(false);

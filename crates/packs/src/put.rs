@@ -77,7 +77,7 @@ impl Packs {
         answers.iter().for_each(|answer| _ = answer.set(stored.clone()));
     }
 
-    fn check_room(&self, records: &[Record]) -> io::Result<()> {
+    pub(crate) fn check_room(&self, records: &[Record]) -> io::Result<()> {
         let disk = rustix::fs::statvfs(&self.dir)?;
         let spare = self.options.spare_bytes.min(disk.f_blocks * disk.f_frsize / SPARE_PARTS);
         let bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();

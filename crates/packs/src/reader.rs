@@ -113,7 +113,7 @@ impl Reader {
         let key = table.key(name);
         read(&file, table.bucket_offset(key.high), &mut bucket, wait)?;
         let slot = index::find(&bucket, key).map(|(_, slot)| slot);
-        slot.filter(|slot| !slot.is(Slot::UNUSABLE)).ok_or(ReadError::Absent)
+        slot.filter(|slot| slot.may_run()).ok_or(ReadError::Absent)
     }
 
     fn index(&self, wait: Wait) -> Result<(Arc<File>, Table), ReadError> {

@@ -14,7 +14,7 @@ pub const HEADER_BYTES: usize = 192;
 pub const NEEDS_MAX: usize = 2;
 
 /// The last byte is the version.
-const MAGIC: [u8; 8] = *b"torpor\x01\x01";
+pub(crate) const MAGIC: [u8; 8] = *b"torpor\x01\x01";
 /// With one of each, a record still fits 32 bits after a full pack.
 const SECTION_BYTES_MAX: usize = 3 << 29;
 const NONE: Digest = Digest([0; 32]);
@@ -158,6 +158,16 @@ impl Header {
         Ok(Header { name, engine, shared, shape, needs, note: fields.get_u64_le(), run, rest })
     }
 
+    /// Like [`Header::parse`], and first corrects one flipped bit in `bytes`.
+    pub(crate) fn mend(bytes: &mut [u8; HEADER_BYTES]) -> Option<Header> {
+        Header::parse(bytes).ok().or_else(|| {
+            (0..HEADER_BYTES * 8).find_map(|bit| {
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                Header::parse(bytes).inspect_err(|_| bytes[bit / 8] ^= 1 << (bit % 8)).ok()
+            })
+        })
+    }
+
     /// The header and `run`.
     pub(crate) fn head_bytes(&self) -> usize {
         HEADER_BYTES + self.run.stored_bytes as usize
@@ -196,9 +206,12 @@ impl Record {
     }
 
     pub fn verify(&self) -> Result<(), Damaged> {
-        let (head, rest) = self.bytes.split_at(self.header.head_bytes());
-        self.header.run.verify(&head[HEADER_BYTES..])?;
-        self.header.rest.verify(rest)
+        self.verify_run()?;
+        self.header.rest.verify(&self.bytes[self.header.head_bytes()..])
+    }
+
+    pub(crate) fn verify_run(&self) -> Result<(), Damaged> {
+        self.header.run.verify(&self.bytes[HEADER_BYTES..self.header.head_bytes()])
     }
 
     pub fn run(&self) -> Result<Bytes, Damaged> {

@@ -7,12 +7,20 @@
 use std::collections::HashMap;
 use std::io;
 
+use torpor_model::Digest;
+
 use crate::index::Slot;
 use crate::packs::{Packs, lock};
 use crate::record::Header;
 use crate::walk::Walk;
 
 impl Packs {
+    /// Whether the index knows where a record lies, and all that it needs.
+    pub fn is_indexed(&self, name: Digest) -> bool {
+        let header = |name| self.header(self.slot(name)?);
+        header(name).is_some_and(|it| it.needs.into_iter().all(|need| header(need).is_some()))
+    }
+
     /// Reads every header, and gives each sound record that has no slot one again. Those that a collection
     /// had dropped are left to the next. Returns how many it found.
     pub fn search(&self) -> io::Result<u64> {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use crate::index::Index;
@@ -19,16 +20,27 @@ pub(crate) struct Walk<'a> {
     offsets: Option<Vec<u64>>,
     /// Whether it passed over bytes that may hold records.
     pub has_gap: bool,
+    /// Those bytes, and the records whose headers have one flipped bit.
+    pub passed: Vec<Range<u64>>,
 }
 
 impl<'a> Walk<'a> {
     pub fn new(file: &'a File, pack: u32, from: u64, guide: Option<&'a Index>) -> io::Result<Self> {
         let length = file.metadata()?.len();
-        Ok(Walk { file, pack, end: from, length, guide, offsets: None, has_gap: false })
+        Ok(Walk {
+            file,
+            pack,
+            end: from,
+            length,
+            guide,
+            offsets: None,
+            has_gap: false,
+            passed: Vec::new(),
+        })
     }
 
     /// Where to go on, if one flipped bit is all that is wrong with the next header or the zeros before it.
-    fn after_flip(&self) -> Option<u64> {
+    fn after_flip(&mut self) -> Option<u64> {
         let aligned = layout::aligned(self.end);
         let padding = &mut [0; PAGE_BYTES][..(aligned - self.end) as usize];
         let is_padded = self.file.read_exact_at(padding, self.end).is_ok()
@@ -39,12 +51,9 @@ impl<'a> Walk<'a> {
         if offset > self.end && Header::parse(&bytes).is_ok() {
             return Some(offset);
         }
-        let header = (0..HEADER_BYTES * 8).find_map(|bit| {
-            let mut mended = bytes;
-            mended[bit / 8] ^= 1 << (bit % 8);
-            Header::parse(&mended).ok()
-        });
-        Some(offset + header?.record_bytes() as u64)
+        let header = Header::mend(&mut bytes)?;
+        self.passed.push(offset..offset + header.record_bytes() as u64);
+        Some(offset + header.record_bytes() as u64)
     }
 
     fn next_by_guide(&mut self) -> Option<u64> {
@@ -76,9 +85,12 @@ impl Iterator for Walk<'_> {
                 self.end = offset + header.record_bytes() as u64;
                 return Some((offset, header));
             }
-            let after_flip = self.after_flip();
-            self.has_gap |= after_flip.is_none();
-            self.end = after_flip.or_else(|| self.next_by_guide())?;
+            self.end = self.after_flip().unwrap_or_else(|| {
+                let next = self.next_by_guide().unwrap_or(self.length);
+                self.passed.push(self.end..next);
+                self.has_gap = true;
+                next
+            });
         }
         None
     }

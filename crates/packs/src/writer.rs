@@ -14,7 +14,7 @@ use torpor_model::Digest;
 use crate::index::{Index, Slot};
 use crate::layout::{self, PAGE_BYTES};
 use crate::packs::Options;
-use crate::record::Record;
+use crate::record::{Header, Record};
 
 const WRITE_BYTES: usize = 256 << 10;
 
@@ -69,13 +69,24 @@ impl Writer {
             self.tail = Some(tail);
             self.packs.insert(self.newest, end);
             for (record, &offset) in rest.iter().zip(&offsets) {
-                let usable = self.options.runs(record.header()) && record.verify().is_ok();
-                let slots = self.index.table.slots(record.header(), self.newest, offset, usable);
+                let slots =
+                    self.slots(record.header(), self.newest, offset, record.verify().is_ok());
                 slots.into_iter().try_for_each(|slot| self.set(slot))?;
             }
             rest = &rest[offsets.len()..];
         }
         Ok(())
+    }
+
+    /// The slots for a record. It counts as damaged if one that it needs does.
+    pub fn slots(&self, header: &Header, pack: u32, offset: u64, is_sound: bool) -> Vec<Slot> {
+        let (index, runs) = (&self.index, self.options.runs(header));
+        let mut needs = header.needs.iter().filter_map(|need| index.get(index.table.key(*need)));
+        let mut slots = index.table.slots(header, pack, offset, runs);
+        if runs && (!is_sound || needs.any(|need| need.is(Slot::DAMAGED))) {
+            slots[0] = slots[0].condemned();
+        }
+        slots
     }
 
     /// Writes as many records as the pack takes. Returns their offsets, and the pack's length.

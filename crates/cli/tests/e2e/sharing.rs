@@ -1,5 +1,7 @@
 //! Tenants that deploy one template share its code, and nothing else.
 
+mod remains;
+
 use std::fs;
 use std::path::Path;
 
@@ -34,9 +36,13 @@ fn activate(cluster: &Cluster, tenant: &str, component: Digest) -> Answer {
         .send()
 }
 
-/// All but the last upload through node 0, and the last through node 1.
 fn deployed() -> Cluster {
-    let cluster = Cluster::start(3);
+    deployed_on(3)
+}
+
+/// All but the last upload through node 0, and the last through the next.
+fn deployed_on(nodes: usize) -> Cluster {
+    let cluster = Cluster::start(nodes);
     for (index, tenant) in TENANTS.into_iter().enumerate() {
         cluster
             .control(0, &format!("/v1/tenants/{tenant}"))
@@ -44,7 +50,7 @@ fn deployed() -> Cluster {
             .method("PUT")
             .send()
             .json(201);
-        assert_eq!(put(&cluster, index / 4, tenant, upload_of(tenant)).status, 201);
+        assert_eq!(put(&cluster, index / 4 % nodes, tenant, upload_of(tenant)).status, 201);
         activate(&cluster, tenant, Digest::of(&upload_of(tenant))).json(201);
     }
     cluster

@@ -104,3 +104,31 @@ fn what_lies_behind_a_damaged_header_is_moved_to_where_a_new_index_finds_it() {
     let packs = open_for(dir.path(), ENGINE + 1);
     assert!((0..50).all(|number| packs.salvage(name(number)) == Some(record(number))));
 }
+
+#[test]
+fn a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end() {
+    const RUN_BYTES: usize = 1 << 20;
+    let (dir, run) = (tempfile::tempdir().unwrap(), vec![7; RUN_BYTES]);
+    let record = |number| {
+        let (name, run, run_codec) = (name(number), &run, torpor_packs::Codec::Raw);
+        let (engine, shared, shape, needs, rest) = (None, false, None, &[], &[]);
+        torpor_packs::Draft { name, engine, shared, shape, needs, run, run_codec, rest }.seal()
+    };
+    let options = torpor_packs::Options { spare_bytes: 0, ..torpor_packs::Options::new(ENGINE) };
+    let large = Packs::open(dir.path(), options).unwrap();
+    large.put(&(0..24).map(record).collect::<Vec<_>>()).unwrap();
+    large.checkpoint().unwrap();
+
+    // From now on each record gets a pack of its own, and every write to this device finds it full.
+    let (packs, pack) = (open(dir.path()), pack_files(dir.path()).remove(0));
+    for full in [2, 10] {
+        std::os::unix::fs::symlink("/dev/full", pack.with_file_name(format!("{full:08x}")))
+            .unwrap();
+    }
+    let (mut marks, kept) = (packs.begin_collection().unwrap(), || (0..24).step_by(2));
+    kept().for_each(|number| marks.add(name(number)));
+    let has_shrunk = || pack.metadata().unwrap().len() < 16 * RUN_BYTES as u64;
+    packs.collect_with(marks, &|bytes| bytes < 6 * RUN_BYTES as u64 && has_shrunk()).unwrap();
+    let packs = open(dir.path());
+    assert!(!pack.exists() && kept().all(|it| packs.get(name(it)) == Some(record(it))));
+}

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use tokio::time::Instant;
 use torpor_cell::parts::Needs;
 use torpor_core::map::NodeId;
-use torpor_model::Digest;
+use torpor_model::{Digest, Problem};
 use torpor_packs::{PutError, Record};
 
 use super::transfer::{Client, join_records};
@@ -59,7 +59,10 @@ impl CodeService {
             let began = Instant::now();
             let copy = async { self.copy(&client, &lacking).await.map(Some) };
             let Some(copied) = attempt("obtain", first, FETCH_TIMEOUT, copy).await else { break };
-            let Some((last, _)) = copied.last() else { return (here, true) };
+            let Some((last, _)) = copied.last() else {
+                attempt("obtain", first, FETCH_TIMEOUT, self.take_remains(&client, &lacking)).await;
+                return (here, true);
+            };
             // The peer goes through them in order, so it lacks those that it passed over.
             lacking
                 .drain(..=lacking.iter().position(|name| name == last).expect("it was asked for"));
@@ -73,20 +76,21 @@ impl CodeService {
 
     /// The bytes that were uploaded, from this node's disk or else from one of `replicas`.
     pub async fn original(self: &Arc<Self>, name: Digest, replicas: &[NodeId]) -> Option<Bytes> {
-        let rebuild = async || {
-            let (_turn, files) = (self.rebuilds.acquire().await, self.files.clone());
-            self.pool.run(move || files.original(name)).await
-        };
         let mut replicas = replicas.iter().filter(|replica| **replica != self.node);
         loop {
-            if let Some(bytes) = rebuild().await {
+            if let Some(bytes) = self.own_original(name).await {
                 return Some(bytes);
             }
             let Some(replica) = replicas.next() else { break };
             self.clone().fetch(*replica, name).await;
         }
         self.search_for(name).await;
-        rebuild().await
+        self.own_original(name).await
+    }
+
+    pub(super) async fn own_original(&self, name: Digest) -> Option<Bytes> {
+        let (_turn, files) = (self.rebuilds.acquire().await, self.files.clone());
+        self.pool.run(move || files.original(name)).await
     }
 
     /// For a backup: the first of `names` and a few more, end to end. None of them is stored here.
@@ -174,16 +178,26 @@ impl CodeService {
         }
         let files = self.files.clone();
         let Some(record) = self.pool.run(move || files.salvage(name)).await else {
-            return Ok(false);
+            return self.compile_original(name).await;
         };
         match Needs::of(record.header()) {
-            Some(needs) => self.restore_engine(record, needs).await?,
+            Some(needs) => match self.restore_engine(record, needs).await {
+                Err(error) if may_pass(&error) || !self.compile_original(name).await? => {
+                    return Err(error);
+                }
+                _ => {}
+            },
             None => self.compile_from(record).await?,
         }
         Ok(true)
     }
 }
 
-fn unheld(record: &Record) -> Record {
+/// Whether a compiler or the disk has failed, so that nothing need be lost.
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.is::<Problem>() || matches!(error.downcast_ref(), Some(PutError::Disk(_)))
+}
+
+pub(super) fn unheld(record: &Record) -> Record {
     Record::take(&mut Bytes::copy_from_slice(record.bytes())).expect("it was a record before")
 }

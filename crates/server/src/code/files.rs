@@ -5,13 +5,13 @@
 use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use torpor_cell::{artifact, parts};
 use torpor_model::Digest;
-use torpor_packs::{Codec, Draft, Options, Packs, Record};
+use torpor_packs::{Codec, Draft, Options, Packs, Record, Strays};
 
 use super::{lock, released};
 use crate::driver::disk::disk_bytes;
@@ -30,13 +30,15 @@ pub(crate) struct CodeFiles {
     check: Mutex<Option<Lacks>>,
     /// Held during a search.
     next_search: Mutex<Instant>,
+    /// As of the last search that did not find what it was for.
+    strays: Mutex<Arc<Strays>>,
 }
 
 impl CodeFiles {
     pub fn new(data: &Path) -> CodeFiles {
         let (packs, check, next_search) =
             (OnceLock::new(), Mutex::default(), Instant::now().into());
-        CodeFiles { dir: data.join("code"), packs, check, next_search }
+        CodeFiles { dir: data.join("code"), packs, check, next_search, strays: Mutex::default() }
     }
 
     pub fn dir(&self) -> &Path {
@@ -69,10 +71,8 @@ impl CodeFiles {
 
     /// The last resort for code that no peer gave: if the index lacks part of it, the packs may not.
     pub(super) fn search_for(&self, component: Digest) {
-        let is_indexed =
-            |record: Record| record.header().needs.iter().all(|need| self.salvage(*need).is_some());
         let (mut next_search, began) = (lock(&self.next_search), Instant::now());
-        if began < *next_search || self.salvage(component).is_some_and(is_indexed) {
+        if began < *next_search || self.is_indexed(component) {
             return;
         }
         match self.search() {
@@ -82,12 +82,17 @@ impl CodeFiles {
                 tracing::warn!(event = "CodeSearchFailed", %cause, "cannot read the packs")
             }
         }
+        if !self.is_indexed(component) {
+            *lock(&self.strays) = self.strays().unwrap_or_default().into();
+        }
         *next_search = Instant::now() + SEARCH_PAUSE_MIN.max(began.elapsed() * SEARCH_PAUSE_FACTOR);
     }
 
     /// The bytes that were uploaded, if enough is left of them. They do not depend on the engine.
     pub(super) fn original(&self, component: Digest) -> Option<Bytes> {
-        parts::original(component, |name| self.salvage(name)).ok()
+        let strays = lock(&self.strays).clone();
+        parts::original(component, |name| self.salvage(name).or_else(|| strays.get(name, self)))
+            .ok()
     }
 }
 

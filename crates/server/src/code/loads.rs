@@ -16,10 +16,18 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_PER_RECORD: Duration = Duration::from_millis(20);
 const BYTES_PER_SECOND_MIN: f64 = 2e6;
 
+/// Which copies will do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Copies {
+    Whole,
+    /// Also those that are damaged, and can still run.
+    Remains,
+}
+
 impl CodeService {
     /// This node's sound copies of the first few of `names`, in order.
     pub(super) async fn load(&self, names: Vec<Digest>) -> Vec<Record> {
-        self.load_within(names, Duration::MAX).await.unwrap_or_default()
+        self.load_within(names, Copies::Whole, Duration::MAX).await.unwrap_or_default()
     }
 
     /// The same, unless the disk hangs. It may still wait for room, which only transfers hold.
@@ -28,23 +36,32 @@ impl CodeService {
     pub(super) async fn load_for_peer(
         self: &Arc<Self>,
         names: Vec<Digest>,
+        copies: Copies,
     ) -> Result<Vec<Record>, Elapsed> {
         let (files, asked) = (self.files.clone(), names.clone());
-        let find = self
-            .readers
-            .run(move || asked.into_iter().find(|name| files.size_bytes(*name).is_none()));
-        if let Some(name) = tokio::time::timeout(PATIENCE, find).await? {
+        let find = self.readers.run(move || {
+            let mut total = 0;
+            let due = |name: &Digest| {
+                let is_due = total < LOAD_BYTES;
+                total += files.size_bytes(*name).filter(|_| files.has(*name)).unwrap_or(0);
+                is_due
+            };
+            asked.into_iter().take_while(due).find(|name| !files.is_indexed(*name))
+        });
+        let patience = PATIENCE + PATIENCE_PER_RECORD * names.len() as u32;
+        if let Some(name) = tokio::time::timeout(patience, find).await? {
             // It outlasts the wait, so that a slow one keeps its turn and takes only one thread.
             let code = self.clone();
             let search = self.runtime.spawn(async move { code.search_for(name).await });
             _ = tokio::time::timeout(PATIENCE, search).await?;
         }
-        self.load_within(names, PATIENCE).await
+        self.load_within(names, copies, PATIENCE).await
     }
 
     async fn load_within(
         &self,
         names: Vec<Digest>,
+        copies: Copies,
         patience: Duration,
     ) -> Result<Vec<Record>, Elapsed> {
         let (files, same_files) = (self.files.clone(), self.files.clone());
@@ -52,7 +69,7 @@ impl CodeService {
             let (mut chosen, mut total) = (Vec::new(), 0);
             let sizes = names.into_iter().filter_map(|name| Some((name, files.size_bytes(name)?)));
             for (name, bytes) in sizes {
-                if total < LOAD_BYTES && files.claim(name) {
+                if total < LOAD_BYTES && (files.claim(name) || copies == Copies::Remains) {
                     chosen.push(name);
                     total += bytes;
                 }
@@ -64,7 +81,11 @@ impl CodeService {
         let claim = Arc::new(self.outgoing.claim(bytes).await);
         let reading = PATIENCE_PER_RECORD * chosen.len() as u32
             + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-        let get = move || Vec::from_iter(chosen.into_iter().filter_map(|it| same_files.get(it)));
+        let read = move |name| match copies {
+            Copies::Whole => same_files.get(name),
+            Copies::Remains => same_files.remains(name),
+        };
+        let get = move || Vec::from_iter(chosen.into_iter().filter_map(read));
         let read = tokio::time::timeout(patience.saturating_add(reading), self.readers.run(get));
         Ok(read.await?.into_iter().map(|record| held(record, claim.clone())).collect())
     }

@@ -13,6 +13,7 @@ pub(crate) mod line;
 mod loads;
 mod read_ahead;
 mod released;
+mod remains;
 mod sharing;
 #[cfg(test)]
 mod tests;

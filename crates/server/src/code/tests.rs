@@ -5,7 +5,10 @@ use std::sync::Barrier;
 use tempfile::TempDir;
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, artifact};
 
+use torpor_packs::{Codec, Draft};
+
 use super::line::tests::capacity;
+use super::loads::Copies;
 use super::*;
 
 const NODE: NodeId = NodeId(1);
@@ -68,7 +71,7 @@ async fn code_is_read_while_writes_hang_and_a_peer_is_refused_while_reads_do() {
     let writes = hang(&code.pool, FILE_THREADS).await;
     assert_eq!(code.load(vec![record.name()]).await, std::slice::from_ref(&record));
     let reads = hang(&code.readers, READ_THREADS).await;
-    assert!(code.load_for_peer(vec![record.name()]).await.is_err());
+    assert!(code.load_for_peer(vec![record.name()], Copies::Whole).await.is_err());
     for barrier in [writes, reads] {
         barrier.wait();
     }
@@ -97,11 +100,34 @@ async fn a_peer_is_not_denied_code_whose_slot_is_lost() {
     code.store(vec![record.clone()]).await.unwrap();
     let index = std::fs::File::options().write(true).open(dir.path().join("code/index"));
     std::os::unix::fs::FileExt::write_all_at(&index.unwrap(), &[0; 4 * 4096], 4096).unwrap();
-    let given = loop {
+    assert_eq!(given(&code, record.name()).await, [record]);
+}
+
+async fn given(code: &Arc<CodeService>, name: Digest) -> Vec<Record> {
+    loop {
         // A slow machine gives no answer at first, and a peer asks again.
-        if let Ok(given) = code.load_for_peer(vec![record.name()]).await {
-            break given;
+        if let Ok(given) = code.load_for_peer(vec![name], Copies::Whole).await {
+            return given;
         }
-    };
-    assert_eq!(given, [record]);
+    }
+}
+
+#[tokio::test]
+async fn a_peer_is_not_denied_code_whose_engine_has_lost_its_slot() {
+    let ((dir, code), engine) =
+        (start(), torpor_cell::parts::engine_record(b"skeleton", b"native"));
+    let index = dir.path().join("code/index");
+    let empty = std::fs::read(&index).unwrap();
+    code.store(vec![engine.clone()]).await.unwrap();
+    let with_engine = std::fs::read(&index).unwrap();
+    let (name, needs, run_codec) = (Digest::of(b"service"), &[engine.name()], Codec::Raw);
+    let (run, rest) = (b"image", b"recipe");
+    let draft =
+        Draft { name, engine: None, shared: false, shape: None, needs, run, run_codec, rest };
+    code.store(vec![draft.seal()]).await.unwrap();
+    let at = empty.iter().zip(&with_engine).position(|(old, new)| old != new).unwrap();
+    let index = std::fs::File::options().write(true).open(index).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&index, &[with_engine[at] ^ 1], at as u64).unwrap();
+    assert!(code.files.has(name) && !code.files.has(engine.name()));
+    assert_eq!(given(&code, name).await, [draft.seal()]);
 }

@@ -1,8 +1,8 @@
 //! Code between two members, over HTTP/2 on connections that carry nothing else.
 //!
 //! `PUT` stores records, or answers 409 with the names of the shared records that they need. `POST`
-//! takes names, and gives the first few of those records that are here. Bodies are records or names
-//! end to end. Every task here ends with its session.
+//! takes names, and gives the first few of those records that are here, at `/remains` also damaged ones.
+//! Bodies are records or names end to end. Every task here ends with its session.
 
 use std::convert::Infallible;
 use std::io;
@@ -25,10 +25,13 @@ use torpor_core::map::NodeId;
 use torpor_model::Digest;
 use torpor_packs::{PutError, Record};
 
+use super::loads::Copies;
 use super::{CodeService, lock};
 use crate::budget::{Budget, tie};
 use crate::links::Stream;
 
+const RECORDS: &str = "https://peer/";
+const REMAINS: &str = "https://peer/remains";
 const BODY_BYTES_MAX: u64 = u32::MAX as u64;
 const NAMES_BYTES_MAX: u64 = 1 << 20;
 const STREAMS_MAX: u32 = 32;
@@ -99,7 +102,8 @@ impl CodeService {
     async fn answer(self: Arc<Self>, request: Request<Incoming>) -> http::Result<Response<Body>> {
         let answer = match *request.method() {
             Method::PUT => self.take(request.into_body()).await,
-            _ => self.give(request.into_body()).await,
+            _ if request.uri() == REMAINS => self.give(request.into_body(), Copies::Remains).await,
+            _ => self.give(request.into_body(), Copies::Whole).await,
         };
         let (status, body) = answer.unwrap_or_else(|error| {
             let cause = format!("{error:#}");
@@ -118,8 +122,12 @@ impl CodeService {
         }
     }
 
-    async fn give(self: &Arc<Self>, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
-        let loaded = self.load_for_peer(receive_names(body).await?).await;
+    async fn give(
+        self: &Arc<Self>,
+        body: Incoming,
+        copies: Copies,
+    ) -> anyhow::Result<(StatusCode, Bytes)> {
+        let loaded = self.load_for_peer(receive_names(body).await?, copies).await;
         Ok((StatusCode::OK, join_records(loaded.context("this node's disk does not answer")?)))
     }
 }
@@ -146,20 +154,33 @@ pub(super) struct Client(SendRequest<Body>);
 impl Client {
     /// The shared records that the peer lacks. Only if there are none has it stored anything.
     pub async fn put(&self, records: Vec<Record>) -> anyhow::Result<Vec<Digest>> {
-        receive_names(self.send(Method::PUT, join_records(records)).await?).await
+        receive_names(self.send(Method::PUT, RECORDS, join_records(records)).await?).await
     }
 
     /// The first few of `names` that the peer has. Their sections are not verified yet.
     pub async fn get(&self, names: &[Digest], room: &Budget) -> anyhow::Result<Vec<Record>> {
+        self.get_at(RECORDS, names, room).await
+    }
+
+    /// The same for copies that can run, whether or not they are whole.
+    pub async fn remains(&self, names: &[Digest], room: &Budget) -> anyhow::Result<Vec<Record>> {
+        self.get_at(REMAINS, names, room).await
+    }
+
+    async fn get_at(
+        &self,
+        uri: &str,
+        names: &[Digest],
+        room: &Budget,
+    ) -> anyhow::Result<Vec<Record>> {
         let records =
-            receive_records(self.send(Method::POST, join_names(names)).await?, room).await?;
+            receive_records(self.send(Method::POST, uri, join_names(names)).await?, room).await?;
         ensure!(records.iter().all(|it| names.contains(&it.name())), "a peer sent other code");
         Ok(records)
     }
 
-    async fn send(&self, method: Method, body: Bytes) -> anyhow::Result<Incoming> {
-        let request =
-            Request::builder().method(method).uri("https://peer/").body(Body::new(body))?;
+    async fn send(&self, method: Method, uri: &str, body: Bytes) -> anyhow::Result<Incoming> {
+        let request = Request::builder().method(method).uri(uri).body(Body::new(body))?;
         let response = self.0.clone().send_request(request).await.map_err(link_broke)?;
         match response.status() {
             StatusCode::OK | StatusCode::CONFLICT => Ok(response.into_body()),

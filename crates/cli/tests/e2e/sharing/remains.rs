@@ -1,0 +1,68 @@
+//! Damage to the only copy of some code costs no more than what it has destroyed.
+
+use torpor_packs::HEADER_BYTES;
+
+use super::*;
+use crate::members::{invite, join};
+
+/// Stops the only node, and changes the pack that has the record, from that record's start on.
+fn spoil(cluster: &Cluster, name: Digest, change: impl FnOnce(&mut [u8], usize)) {
+    cluster.kill(0);
+    let reader = Reader::new(cluster.data(0).join("code"));
+    let found = reader.find(name, Wait::Yes).unwrap();
+    let mut bytes = fs::read(reader.pack_path(found.pack)).unwrap();
+    change(&mut bytes[found.offset as usize..], found.bytes);
+    fs::write(reader.pack_path(found.pack), bytes).unwrap();
+}
+
+fn wait_served(cluster: &Cluster, node: usize, tenants: &[&str]) {
+    for tenant in tenants {
+        let is_served = || sleep(cluster, node, tenant).once().is_ok_and(|it| it.body == *tenant);
+        wait_until("a service to answer", is_served);
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_header_of_a_shared_record_loses_nothing() {
+    for is_base in [false, true] {
+        let mut cluster = deployed_on(1);
+        let Needs { engine, base } = stored(&cluster, 0, TENANTS[3]).0.unwrap();
+        spoil(&cluster, if is_base { base } else { engine }, |bytes, _| bytes[150] ^= 1);
+        cluster.restart(0);
+        wait_served(&cluster, 0, &TENANTS);
+    }
+}
+
+#[test]
+fn code_behind_a_destroyed_header_outlives_its_index() {
+    let mut cluster = deployed_on(1);
+    let first = Digest::of(&upload_of(TENANTS[0]));
+    spoil(&cluster, first, |bytes, _| bytes[..HEADER_BYTES].fill(0xff));
+    fs::remove_file(cluster.data(0).join("code/index")).unwrap();
+    cluster.restart(0);
+    wait_served(&cluster, 0, &TENANTS[1..]);
+    assert_serves(&cluster, 0, &TENANTS[1..]);
+}
+
+#[test]
+fn an_engine_whose_source_is_damaged_runs_on_a_new_member() {
+    let mut cluster = deployed_on(1);
+    let engine = stored(&cluster, 0, TENANTS[3]).0.unwrap().engine;
+    // It is then covered by a checkpoint, as most code is.
+    cluster.power_cut();
+    spoil(&cluster, engine, |bytes, source| bytes[source + 100] ^= 1);
+    cluster.restart(0);
+    wait_served(&cluster, 0, &TENANTS);
+
+    let token = invite(&cluster, "heir", "127.0.0.2");
+    let heir = join(&mut cluster, "heir", &token);
+    let has = |tenant| {
+        let name = Digest::of(&upload_of(tenant));
+        Reader::new(cluster.data(heir).join("code")).find(name, Wait::Yes).is_ok()
+    };
+    wait_until("the new member to get what is left", || TENANTS.into_iter().all(has));
+    // Its cell hosts have the engine loaded.
+    cluster.kill(0);
+    cluster.restart(0);
+    cluster.nodes().for_each(|node| wait_served(&cluster, node, &TENANTS));
+}
