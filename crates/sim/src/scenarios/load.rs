@@ -213,8 +213,6 @@ pub fn spill(world: &mut World) -> Script {
             ..world.stream(&services, kind.target, 2 * kind.capacity)
         };
         let light = Stream { per_second: kind.capacity / 4, ..heavy.clone() };
-        // An entry that has been idle sends its first calls to whichever replica it heard last.
-        offer(world, light.clone(), secs(1));
         let before = offer(world, light.clone(), secs(1));
         let during = offer(world, heavy, secs(4));
         let after = offer(world, light, RETURNING + secs(1));
