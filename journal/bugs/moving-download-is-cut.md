@@ -11,6 +11,7 @@ bytes, which it does in steps of tens of KiB. Between two steps a slow client lo
 
 **Not chosen.** A longer wait for other tenants' transfers, which only lowers the rate at which they are cut. Asking the kernel for acknowledged bytes, which says nothing of one HTTP/2 stream.
 
-**Cost.** As in the last release, a large response can be lost while other tenants' unread answers hold much of the pool. A tenant's own slow download can still be cut for its own responses.
+**Cost.** A large response could again be lost while other tenants' unread answers held much of the pool, which has [another fix](response-finds-no-room.md). A tenant's own slow download can
+still be cut for its own calls.
 
 **Test.** `edge::tests::transfers::no_transfer_is_given_up_for_another_tenant`.

@@ -6,13 +6,11 @@
 
 **Cause.** The room stayed with those who did not read, and the newest response was the one that was lost. Admission did not look at that room.
 
-**Fix.** A service with unsent responses is refused new calls once its tenant could not hold as much again. A response that still finds no room has its own tenant's stalled answers and
-uploads given up for it.
+**Fix.** A service with unsent responses is refused new calls once its tenant could not hold as much again, and that tenant's stalled transfers are then given up.
 
-**Not chosen.** Refusing all calls of the tenant: a few readers with no token could then stop all its services.
+**Not chosen.** Refusing all calls of the tenant at that point: a few readers with no token could then stop all its services.
 
-**What is left.** A response's size is not known before its guest runs. So one can still be lost if many running calls answer at once, or if their own request bodies fill the share.
-Curing that needs cell hosts that keep a response until the node has room for it. `floods::a_call_that_ran_keeps_its_response_…` is expected to fail.
+**What it missed.** [Running calls' bodies, and other tenants' answers](response-finds-no-room.md), could still fill the room.
 
 **Cost.** Small calls of a service whose responses pile up are refused too. A response of over 2 KiB takes one more lock, twice.
 

@@ -1,9 +1,8 @@
 //! Room for a guest's response, from when the core lets go of it until its client has taken it.
 //!
-//! Its size is known only once its guest has run, and then a refusal would come too late. So a service
-//! whose responses pile up takes no new calls while its tenant still has room for as much again. A
-//! response that finds the share full all the same waits briefly, and is counted apart while it does.
-//! In both cases, the same tenant's transfers that have stalled give way.
+//! Its size is known only once its guest has run, and then a refusal would come too late. So there is a
+//! reserve that no request can take, and a call is refused if its response is likely to find no room.
+//! A tenant that holds little is refused only the calls of services that have given such a response.
 
 use std::hash::Hash;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -11,27 +10,31 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use torpor_model::call::Call;
+use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 use torpor_model::{Name, Problem, ServiceId};
 
 use crate::metrics::Level;
-use crate::shares::{Claim, Shares, Tenant, no_room_for};
+use crate::shares::{Claim, Limit, Shares, Tenant, no_room_for};
 
-/// Well below the lease under which the response was made, which is checked after the wait.
-const WAIT_MAX: Duration = Duration::from_millis(500);
-const RECLAIM_INTERVAL: Duration = Duration::from_millis(25);
-/// A transfer that has not moved for this long gives way to a response, and to a new call.
-const STALL_FOR_RESPONSE: Duration = Duration::from_millis(250);
-const STALL_FOR_CALL: Duration = Duration::from_secs(2);
-/// While all responses together hold less than this part of the room, a new call takes no lock.
+/// A transfer that has not moved for this long gives way to its own tenant's calls.
+const STALL: Duration = Duration::from_secs(2);
+/// Unsent responses are few while they hold less than this part of the room.
 const FEW_PARTS: usize = 32;
 /// A body up to this size needs no room. Its call's seat covers it, or its connection.
 pub(crate) const UNCOUNTED_BYTES_MAX: usize = 2 << 10;
+/// A service's largest response is remembered if it has more than this, for so many services.
+const LARGE_BYTES: usize = 64 << 10;
+const LARGE_SERVICES_MAX: usize = 4096;
 
 #[derive(Clone)]
 pub(crate) struct Room {
     /// Also holds the bodies of requests.
     pub bodies: Shares,
-    waiting: Shares,
+    /// Only for responses that find no room among those.
+    reserve: Shares,
+    /// What one response costs there at most, or on a small node the largest would never fit.
+    reserve_claim_max: usize,
     unsent: Arc<Unsent>,
     few_bytes: usize,
     /// For how many open calls there is memory, beside those bytes.
@@ -39,9 +42,10 @@ pub(crate) struct Room {
 }
 
 pub(crate) enum Place {
-    /// None for a body that needs no room.
-    Held(Option<Claim>),
-    Waiting(Claim),
+    /// The body needs no room.
+    Anywhere,
+    Held(Lodging),
+    /// The response is lost.
     Nowhere,
 }
 
@@ -60,79 +64,70 @@ pub(crate) struct Wanted {
 
 impl Room {
     pub fn new(body_bytes: usize, seats: usize) -> Room {
-        let (bodies, waiting) = (Shares::new(body_bytes), Shares::new(body_bytes / 4));
-        Room { bodies, waiting, unsent: Arc::default(), few_bytes: body_bytes / FEW_PARTS, seats }
+        let (bodies, reserve) = (Shares::new(body_bytes), Shares::new(body_bytes / 4));
+        let (reserve_claim_max, few_bytes) = (reserve.claim_max(), body_bytes / FEW_PARTS);
+        Room { bodies, reserve, reserve_claim_max, unsent: Arc::default(), few_bytes, seats }
     }
 
     /// Never waits.
-    pub fn place(&self, tenant: Tenant, bytes: usize) -> Place {
+    pub fn place(&self, service: ServiceId, bytes: usize) -> Place {
         if bytes <= UNCOUNTED_BYTES_MAX {
-            return Place::Held(None);
+            return Place::Anywhere;
         }
-        let mut claim = self.bodies.open(tenant);
-        if claim.try_raise(bytes) {
-            return Place::Held(Some(claim));
-        }
-        // On a small node, the largest response could otherwise never wait.
-        let bytes = bytes.min(self.waiting.claim_max());
-        self.waiting.try_claim(claim.tenant().clone(), bytes).map_or(Place::Nowhere, Place::Waiting)
+        let tenant = Some(service.tenant.clone());
+        let (_counted, unsent_bytes) = Counted::new(&self.unsent, service, bytes);
+        let claim = self.ways(bytes, unsent_bytes).find_map(|(shares, bytes, limit)| {
+            let mut claim = shares.open(tenant.clone());
+            claim.try_raise_within(bytes, limit).then_some(claim)
+        });
+        claim.map_or(Place::Nowhere, |_claim| Place::Held(Lodging { _claim, _counted }))
     }
 
-    /// Refuses a new call of a service whose responses pile up.
-    pub fn admit(&self, service: &ServiceId, reclaim: impl Fn(Wanted)) -> Result<(), Problem> {
+    /// Where a response may go, and at what cost, if its tenant has `unsent_bytes` of others.
+    fn ways(
+        &self,
+        bytes: usize,
+        unsent_bytes: usize,
+    ) -> impl Iterator<Item = (&Shares, usize, Limit)> {
+        let reserve_bytes = bytes.min(self.reserve_claim_max);
+        let within_share =
+            [(&self.bodies, bytes, Limit::Share), (&self.reserve, reserve_bytes, Limit::Share)];
+        let beyond =
+            [(&self.reserve, reserve_bytes, Limit::Bound), (&self.bodies, bytes, Limit::Bound)];
+        let holds_little = unsent_bytes < self.few_bytes;
+        within_share.into_iter().chain(beyond.into_iter().filter(move |_| holds_little))
+    }
+
+    /// Refuses a call whose service's responses pile up, or whose own is likely to find no room.
+    pub fn admit(&self, call: &Call, reclaim: impl Fn(Wanted)) -> Result<(), Problem> {
+        // Then the reserve has room for any response.
         if self.unsent.bytes.load(Relaxed) < self.few_bytes {
             return Ok(());
         }
-        let owners = self.unsent.owners();
-        let piled = owners.services.contains_key(service).then(|| owners.tenants[&service.tenant]);
+        let (owners, service) = (self.unsent.owners(), &call.service);
+        let unsent_bytes = owners.tenants.get(&service.tenant).copied().unwrap_or(0);
+        let has_unsent = owners.services.contains_key(service);
+        let largest = owners.largest.get(service).copied().unwrap_or(0);
         drop(owners);
+        let bytes_max = if call.key.is_some() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX };
+        let bytes = if unsent_bytes < self.few_bytes { largest.min(bytes_max) } else { bytes_max };
         let tenant = Some(service.tenant.clone());
-        let Some(bytes) = piled.filter(|bytes| !self.bodies.has_room(&tenant, *bytes)) else {
+        let piles_up = has_unsent && !self.bodies.has_room(&tenant, unsent_bytes, Limit::Share);
+        let has_room =
+            |(shares, bytes, limit): (&Shares, _, _)| shares.has_room(&tenant, bytes, limit);
+        if !piles_up && (bytes == 0 || self.ways(bytes, unsent_bytes).any(has_room)) {
             return Ok(());
-        };
-        reclaim(Wanted { tenant, bytes: bytes / 4, stalled_for: STALL_FOR_CALL });
+        }
+        reclaim(Wanted { tenant, bytes: unsent_bytes / 4, stalled_for: STALL });
         Err(no_room_for("responses"))
     }
 
-    /// None if the response is lost.
-    pub async fn settle(
-        &self,
-        service: ServiceId,
-        place: Place,
-        bytes: usize,
-        wait: Duration,
-        reclaim: impl Fn(Wanted),
-    ) -> Option<Option<Lodging>> {
-        let count = || Counted::new(&self.unsent, service, bytes);
-        let (_claim, _counted) = match place {
-            Place::Held(None) => return Some(None),
-            Place::Held(Some(claim)) => (claim, count()),
-            Place::Waiting(waiting) => {
-                let (counted, claim) = (count(), self.make_room(waiting.tenant(), bytes, reclaim));
-                (Box::pin(tokio::time::timeout(wait.min(WAIT_MAX), claim)).await.ok()?, counted)
-            }
-            Place::Nowhere => return None,
-        };
-        Some(Some(Lodging { _claim, _counted }))
-    }
-
-    async fn make_room(&self, tenant: &Tenant, bytes: usize, reclaim: impl Fn(Wanted)) -> Claim {
-        let mut claim = std::pin::pin!(self.bodies.claim(tenant.clone(), bytes));
-        loop {
-            let bytes = self.waiting.held(tenant).max(bytes);
-            reclaim(Wanted { tenant: tenant.clone(), bytes, stalled_for: STALL_FOR_RESPONSE });
-            if let Ok(claim) = tokio::time::timeout(RECLAIM_INTERVAL, &mut claim).await {
-                return claim;
-            }
-        }
-    }
-
     pub fn levels(&self) -> [Level; 2] {
-        [self.bodies.level_with_wait("body_bytes"), self.waiting.level("waiting_response_bytes")]
+        [self.bodies.level("body_bytes"), self.reserve.level("waiting_response_bytes")]
     }
 }
 
-/// The responses that have room or wait for it.
+/// The responses that have room.
 #[derive(Default)]
 struct Unsent {
     bytes: AtomicUsize,
@@ -144,6 +139,8 @@ struct Unsent {
 struct Owners {
     tenants: HashMap<Name, usize>,
     services: HashMap<ServiceId, usize>,
+    /// Of any one response so far. All are forgotten once there are too many.
+    largest: HashMap<ServiceId, usize>,
 }
 
 impl Unsent {
@@ -159,12 +156,20 @@ struct Counted {
 }
 
 impl Counted {
-    fn new(unsent: &Arc<Unsent>, service: ServiceId, bytes: usize) -> Counted {
+    /// Also says how much its tenant had before.
+    fn new(unsent: &Arc<Unsent>, service: ServiceId, bytes: usize) -> (Counted, usize) {
         let mut owners = unsent.owners();
-        *owners.tenants.entry(service.tenant.clone()).or_default() += bytes;
+        if bytes > owners.largest.get(&service).copied().unwrap_or(LARGE_BYTES) {
+            if owners.largest.len() >= LARGE_SERVICES_MAX {
+                owners.largest.clear();
+            }
+            owners.largest.insert(service.clone(), bytes);
+        }
+        let of_tenant = owners.tenants.entry(service.tenant.clone()).or_default();
+        let before = std::mem::replace(of_tenant, *of_tenant + bytes);
         *owners.services.entry(service.clone()).or_default() += bytes;
         unsent.bytes.fetch_add(bytes, Relaxed);
-        Counted { unsent: unsent.clone(), service, bytes }
+        (Counted { unsent: unsent.clone(), service, bytes }, before)
     }
 }
 
@@ -188,7 +193,7 @@ fn subtract<K: Eq + Hash>(held: &mut HashMap<K, usize>, owner: &K, bytes: usize)
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shares::tests::{take_all, tenant};
+    use crate::shares::tests::take_all;
 
     const MIB: usize = 1 << 20;
 
@@ -196,54 +201,74 @@ mod tests {
         ServiceId::from_host(&format!("{host}.d"), "d").unwrap()
     }
 
-    async fn lodge(
-        room: &Room,
-        host: &str,
-        bytes: usize,
-        reclaim: impl Fn(Wanted),
-    ) -> Option<Lodging> {
-        let place = room.place(Some(service(host).tenant), bytes);
-        room.settle(service(host), place, bytes, WAIT_MAX, reclaim).await.flatten()
+    fn admits(room: &Room, host: &str) -> bool {
+        let (key, timeout, doubt, request) = Default::default();
+        room.admit(&Call { service: service(host), key, timeout, doubt, request }, drop).is_ok()
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_service_whose_responses_pile_up_is_refused_while_its_tenant_still_has_room() {
+    fn lodge(room: &Room, host: &str, bytes: usize) -> Option<Lodging> {
+        match room.place(service(host), bytes) {
+            Place::Held(lodging) => Some(lodging),
+            Place::Anywhere | Place::Nowhere => None,
+        }
+    }
+
+    /// As from many calls that started together, and whose clients are slow.
+    fn burst(room: &Room, host: &str, bytes: usize) -> Vec<Lodging> {
+        std::iter::from_fn(|| lodge(room, host, bytes)).collect()
+    }
+
+    #[test]
+    fn a_service_whose_responses_pile_up_is_refused_while_its_tenant_still_has_room() {
         let (room, mut unread) = (Room::new(96 * MIB, 1), Vec::new());
-        while room.admit(&service("files.acme"), drop).is_ok() {
-            unread.push(lodge(&room, "files.acme", 4 * MIB, drop).await.unwrap());
+        while admits(&room, "files.acme") {
+            unread.push(lodge(&room, "files.acme", 4 * MIB).unwrap());
         }
         for host in ["orders.acme", "files.other"] {
-            assert!(room.admit(&service(host), drop).is_ok());
-            assert!(lodge(&room, host, 16 * MIB, drop).await.is_some());
+            assert!(admits(&room, host));
+            assert!(lodge(&room, host, 16 * MIB).is_some());
         }
         unread.truncate(4);
-        assert!(room.admit(&service("files.acme"), drop).is_ok());
+        assert!(admits(&room, "files.acme"));
         drop(unread);
         assert!(room.unsent.owners().services.is_empty());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn even_the_largest_response_on_a_small_node_waits_for_stalled_transfers_to_give_way() {
+    #[test]
+    fn no_requests_leave_the_largest_response_on_a_small_node_without_room() {
         let room = Room::new(48 * MIB, 1);
-        let stalled = std::cell::RefCell::new(take_all(&room.bodies, "acme", 8 * MIB));
-        let reclaim = |_| drop(stalled.borrow_mut().pop());
-        assert!(lodge(&room, "orders.acme", 16 * MIB, reclaim).await.is_some());
+        let _bodies = ["acme", "b", "c"].map(|name| take_all(&room.bodies, name, 4 << 10));
+        let _small = lodge(&room, "orders.acme", MIB).unwrap();
+        assert!(admits(&room, "orders.acme") && lodge(&room, "orders.acme", 16 * MIB).is_some());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_response_waits_for_its_tenants_slow_readers_and_for_nobody_elses() {
-        let room = Room::new(64 * MIB, 1);
-        let mut unread = take_all(&room.bodies, "slow", MIB);
-        assert!(matches!(room.place(tenant("other"), MIB), Place::Held(_)));
+    #[test]
+    fn a_tenant_whose_answers_fill_its_room_is_refused_and_another_is_served() {
+        let room = Room::new(48 * MIB, 1);
+        let unread = burst(&room, "files.slow", MIB);
+        assert!(!admits(&room, "orders.slow"));
+        assert!(admits(&room, "files.other") && lodge(&room, "files.other", 16 * MIB).is_some());
+        drop(unread);
+        assert!(admits(&room, "orders.slow"));
+    }
 
-        let settle = || lodge(&room, "app.slow", MIB, drop);
-        assert!(settle().await.is_none());
-        let read_one = async {
-            tokio::time::sleep(WAIT_MAX / 2).await;
-            assert_eq!(room.levels()[1].depth, MIB);
-            unread.pop();
-        };
-        assert!(tokio::join!(settle(), read_one).0.is_some());
-        assert_eq!(room.levels()[1].depth, 0);
+    #[test]
+    fn on_a_full_node_only_services_with_large_responses_are_refused() {
+        let room = Room::new(48 * MIB, 1);
+        lodge(&room, "files.acme", 8 * MIB).unwrap();
+        let unread = ["a.a", "b.b", "c.c"].map(|host| burst(&room, host, MIB));
+        assert!(!admits(&room, "files.acme") && admits(&room, "orders.acme"));
+        drop(unread);
+        assert!(admits(&room, "files.acme"));
+    }
+
+    #[test]
+    fn known_issue_calls_that_started_together_answer_with_more_than_there_is_room_for() {
+        let room = Room::new(48 * MIB, 1);
+        let admitted = (0..8).filter(|_| admits(&room, "files.acme")).count();
+        let placed: Vec<_> = (0..admitted).map(|_| lodge(&room, "files.acme", 16 * MIB)).collect();
+        torpor_check::expect_failure("the last responses are lost", || {
+            assert!(placed.iter().all(Option::is_some));
+        });
     }
 }

@@ -26,6 +26,14 @@ pub(crate) fn no_room_for(what: &str) -> Problem {
     Code::Overloaded.because(format_args!("this node has no room for more {what} of this tenant"))
 }
 
+/// How far a claim may go.
+#[derive(Clone, Copy)]
+pub(crate) enum Limit {
+    Share,
+    /// For what cannot be refused any more.
+    Bound,
+}
+
 #[derive(Clone)]
 pub(crate) struct Shares(Arc<Mutex<State>>);
 
@@ -93,8 +101,8 @@ impl Shares {
         self.lock().bound / 3 * 2
     }
 
-    pub fn has_room(&self, tenant: &Tenant, units: usize) -> bool {
-        self.lock().fits(tenant, units, units)
+    pub fn has_room(&self, tenant: &Tenant, units: usize, limit: Limit) -> bool {
+        self.lock().fits_within(tenant, units, units, limit)
     }
 
     pub fn held(&self, tenant: &Tenant) -> usize {
@@ -134,6 +142,13 @@ impl State {
         let Some(before_last) = more.checked_sub(1) else { return true };
         let free = self.bound.saturating_sub(self.used + before_last);
         may_take(weight * (self.held(tenant) + before_last), free)
+    }
+
+    fn fits_within(&self, tenant: &Tenant, more: usize, units: usize, limit: Limit) -> bool {
+        match limit {
+            Limit::Share => self.fits(tenant, more, units),
+            Limit::Bound => self.used + more <= self.bound,
+        }
     }
 
     fn take(&mut self, tenant: &Tenant, units: usize) {
@@ -197,9 +212,13 @@ impl Claim {
 
     /// Raises the claim to `units` in all, if its tenant may have them now.
     pub fn try_raise(&mut self, units: usize) -> bool {
+        self.try_raise_within(units, Limit::Share)
+    }
+
+    pub fn try_raise_within(&mut self, units: usize, limit: Limit) -> bool {
         let more = units.saturating_sub(self.units);
         let mut state = self.shares.lock();
-        let fits = state.fits(&self.tenant, more, units);
+        let fits = state.fits_within(&self.tenant, more, units, limit);
         if fits {
             state.take(&self.tenant, more);
             self.units += more;

@@ -5,7 +5,6 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use torpor_check::expect_failure;
 
 use crate::harness::{Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_for, wait_until};
 
@@ -134,9 +133,7 @@ fn a_call_that_ran_keeps_its_response_when_running_calls_hold_the_room() {
         let is_lost = String::from_utf8_lossy(&answer.body).contains("response_too_large");
         (bodies.are_held() && (is_lost || answer.status == 200)).then_some(answer)
     });
-    expect_failure("a response is lost if calls that still run hold its tenant's room", || {
-        assert_eq!(answer.status, 200);
-    });
+    assert_eq!((answer.status, answer.body.len()), (200, 15_000_000));
 }
 
 #[test]
@@ -161,12 +158,17 @@ fn a_lost_response_is_no_failure_while_its_guest_goes_on() {
     let mut bodies = Bodies::of(&cluster);
     wait_until("a response to be lost", || {
         bodies.hold();
-        let mut reader = raw::connect(&cluster.file.nodes[0].calls);
-        raw::send(&mut reader, b"GET /outlive/15 HTTP/1.1\r\nhost: tour.default.localhost\r\n\r\n");
-        let mut start = [0; 12];
-        let is_broken = reader.peek(&mut start).unwrap() == 0;
-        assert_ne!(&start, b"HTTP/1.1 502");
-        is_broken
+        // Both start while there is room for one.
+        let mut readers = [(); 2].map(|()| raw::connect(&cluster.file.nodes[0].calls));
+        for reader in &mut readers {
+            raw::send(reader, b"GET /outlive/15 HTTP/1.1\r\nhost: tour.default.localhost\r\n\r\n");
+        }
+        readers.iter().any(|reader| {
+            let mut start = [0; 12];
+            let is_broken = reader.peek(&mut start).unwrap() == 0;
+            assert_ne!(&start, b"HTTP/1.1 502");
+            is_broken
+        })
     });
 }
 

@@ -153,7 +153,7 @@ impl Desk {
         if reply.ran_warm() {
             self.warmth.ran_warm(&service, now);
         }
-        let place = self.room.place(Some(service.tenant), reply.body_bytes());
+        let place = self.room.place(service, reply.body_bytes());
         let _client_left = answer.send((reply, place));
     }
 

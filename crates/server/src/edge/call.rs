@@ -17,7 +17,7 @@ use super::{Answer, Body, Client, Edge, Occupant, Withheld, headers, invalid, re
 use crate::budget::tie;
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
-use crate::responses::{Lodging, Room, UNCOUNTED_BYTES_MAX};
+use crate::responses::{Place, Room, UNCOUNTED_BYTES_MAX};
 use crate::shares::{Claim, no_room_for};
 use crate::traffic::Tallies;
 
@@ -111,7 +111,7 @@ impl CallEdge {
         let (tenant, arrived, read) = (&call.service.tenant, body.date.earliest, now());
         occupant.serve(head, Some(tenant))?;
         let reclaim = |wanted| occupant.occupancy.reclaim(wanted);
-        self.room.admit(&call.service, reclaim)?;
+        self.room.admit(&call, reclaim)?;
         let seat = self.inputs.seat(&call, read)?;
         body.count_for(tenant);
         // The service's own timeout is not known here.
@@ -122,13 +122,14 @@ impl CallEdge {
         call.timeout.map_or(Ok(()), |timeout| call.check_date(read - arrived, timeout))?;
         let answer_by = torpor_core::refuse_by(&call, arrived);
         body.await_reset(head.version, answer_by).await?;
+        if !bytes.is_empty() {
+            // The room may have filled while the body came.
+            self.room.admit(&call, reclaim)?;
+        }
         call.request = request(head, bytes, &occupant.client)?;
-        let service = call.service.clone();
         let (fenced, place) = seat.call(call, arrived).await?;
-        let (bytes, wait) = (fenced.body_bytes(), answer_by - now());
-        let room = self.room.settle(service, place, bytes, wait, reclaim).await;
-        let (redirects, is_lost) = (fenced.redirects, fenced.is_confirmed && room.is_none());
-        let reply = keep(fenced.release(now()), room);
+        let is_lost = fenced.is_confirmed && matches!(place, Place::Nowhere);
+        let (redirects, reply) = (fenced.redirects, keep(fenced.release(now()), place));
         Ok(Ended { is_withheld: is_lost && reply.kind() == OutcomeKind::Failure, reply, redirects })
     }
 
@@ -154,15 +155,17 @@ fn rejection(head: &Parts, problem: Problem) -> Reply {
 }
 
 /// A response holds its room until its client has taken it, and is lost without any.
-fn keep(mut reply: Reply, room: Option<Option<Lodging>>) -> Reply {
+fn keep(mut reply: Reply, place: Place) -> Reply {
     let Outcome::Success(response) = &mut reply.outcome else { return reply };
-    if let Some(room) = room {
-        if let Some(claim) = room {
-            response.body = tie(std::mem::take(&mut response.body), claim);
+    match place {
+        Place::Anywhere => return reply,
+        Place::Held(lodging) => {
+            response.body = tie(std::mem::take(&mut response.body), lodging);
+            return reply;
         }
-        return reply;
+        Place::Nowhere => {}
     }
-    let detail = "this node has no room for the response, as this tenant's clients are slow";
+    let detail = "this node has no room for the response, beside others that are not yet taken";
     let keyed = reply.standing != Standing::Unkeyed;
     let failed = Reply::unrecorded(Code::ResponseTooLarge.because(detail), keyed);
     Reply { generation: reply.generation, timing: reply.timing, ..failed }

@@ -50,7 +50,7 @@ pub(crate) struct Sizing {
     pub control_connections: Crowd,
     pub outbound_connections: usize,
     pub seats: usize,
-    /// Large heads and bodies at the call listener. A quarter as much is for responses that wait.
+    /// Large heads and bodies at the call listener. A quarter as much is a reserve for responses.
     pub body_bytes: usize,
 }
 
