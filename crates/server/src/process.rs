@@ -70,7 +70,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
         }
         _ => tracing::warn!(event = "StoreDoubted", "{}", opened.condition),
     }
-    credentials.keyring.keep_record_in(&config.data);
+    credentials.keyring.keep_records(&config.data, &config.witness);
     let map = opened.recovered.map.as_ref().unwrap_or(&credentials.charter.map);
     // No error: the member may have joined while this node was down, or before its disk was lost.
     let is_known = |name: &torpor_model::Name| {

@@ -236,12 +236,17 @@ fn credentials_that_are_put_back_bring_no_old_token_back_with_no_peer_to_ask() {
     assert_eq!(first_status(&cluster, 0, &cluster.file.token), 401);
     cluster.cli(&["cluster", "status"]).ok();
 
-    cluster.kill(0);
-    put_back();
-    fs::remove_file(cluster.data(0).join("operator-token-1.json")).unwrap();
-    cluster.restart(0);
-    let status = first_status(&cluster, 0, &cluster.file.token);
-    torpor_check::expect_failure("a node whose data is put back too takes the old token", || {
+    let copies = ["n1/operator-token-1.json", "n1.witness.operator-token-1.json"];
+    let mut status_without = |copies: &[&str]| {
+        cluster.kill(0);
+        put_back();
+        copies.iter().for_each(|it| fs::remove_file(cluster.path(".torpor").join(it)).unwrap());
+        cluster.restart(0);
+        first_status(&cluster, 0, &cluster.file.token)
+    };
+    assert_eq!(copies.map(|copy| status_without(&[copy])), [401, 401]);
+    let status = status_without(&copies);
+    torpor_check::expect_failure("a node whose files are all put back takes the old token", || {
         assert_eq!(status, 401);
     });
 }

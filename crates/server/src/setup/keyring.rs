@@ -33,7 +33,7 @@ use super::rotation::{Holder, Replacement, SignedUpdate, Update};
 use crate::driver::Inputs;
 use crate::durable::write_durably;
 
-/// In the data folder. It is checked like a peer's record, so one that is lost or damaged does no harm.
+/// In the data folder, and after the witness's name. It is checked like a peer's record, so one that is lost or damaged does no harm.
 const RECORD_FILE: &str = "operator-token-1.json";
 const UNPOISONED: &str = "a panic ends the process";
 /// How long after its start a node waits to hear a peer's record of the operator's token. Peers dial
@@ -45,7 +45,7 @@ pub(crate) struct Keyring {
     name: Name,
     node: NodeId,
     dir: PathBuf,
-    record_path: OnceLock<PathBuf>,
+    record_paths: OnceLock<[PathBuf; 2]>,
     current: watch::Sender<Arc<Keys>>,
     /// Whether a peer has told its record of the operator's token.
     compared: watch::Sender<bool>,
@@ -99,7 +99,7 @@ impl Keyring {
             name: name.clone(),
             node,
             dir: dir.into(),
-            record_path: OnceLock::new(),
+            record_paths: OnceLock::new(),
             current: watch::Sender::new(Arc::new(keys)),
             compared: watch::Sender::new(false),
             loaded: Instant::now(),
@@ -129,31 +129,47 @@ impl Keyring {
         }
     }
 
-    /// Keeps a copy of the token's record in `data` from now on, and takes the one there if it is newer.
-    /// So credentials that are put back bring no old token back, even on a node that reaches no peer.
-    pub fn keep_record_in(&self, data: &Path) {
-        let path = self.record_path.get_or_init(|| data.join(RECORD_FILE));
+    /// Keeps copies of the token's record in `data` and beside `witness` from now on, and takes one
+    /// that is newer. So an old token comes back only with all three, even on a node that reaches no peer.
+    pub fn keep_records(&self, data: &Path, witness: &Path) {
+        let paths = [data.join(RECORD_FILE), witness.with_added_extension(RECORD_FILE)];
+        let copies = self.record_paths.get_or_init(|| paths).each_ref().map(|path| {
+            read_file(path, |bytes| Ok(serde_json::from_slice::<OperatorToken>(bytes)?)).ok()
+        });
         let mut stored = self.stored.lock().expect(UNPOISONED);
-        let copy = read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?));
         // A node that was made from a join token takes any record, and so only a peer's.
-        match copy.ok().filter(|_| stored.charter.operator().serial().is_some()) {
+        if stored.charter.operator().serial().is_none() {
+            return;
+        }
+        let [in_data, at_witness] = copies.clone();
+        if let Some(copy) = in_data {
             // It was verified before it was written, perhaps by an authority that put-back
             // credentials do not know.
-            Some(copy) => self.take_if_newer(copy, &mut stored, |_, signed| {
+            self.take_if_newer(copy, &mut stored, |_, signed| {
                 let update = serde_json::from_str::<Update>(&signed.update);
                 update.is_ok_and(|it| it.holder.cluster == self.cluster)
-            }),
-            None => self.copy_record(&stored),
+            });
+        }
+        if let Some(copy) = at_witness {
+            // Others may be able to write in that folder.
+            self.take_if_newer(copy, &mut stored, Stored::vouches_for);
+        }
+        let own = stored.charter.operator().digest;
+        if !copies.iter().all(|copy| copy.as_ref().is_some_and(|it| it.digest == own)) {
+            self.copy_record(&stored);
         }
     }
 
     fn copy_record(&self, stored: &Stored) {
         let record = stored.charter.operator();
-        let Some(path) = self.record_path.get().filter(|_| record.serial() > Some(0)) else {
-            return;
-        };
-        if let Err(error) = write_durably(path, &serde_json::to_vec(&record).expect("it encodes")) {
-            tracing::warn!(event = "TokenUncopied", cause = %error, "only the credentials have it");
+        let paths = self.record_paths.get().filter(|_| record.serial() > Some(0));
+        for path in paths.into_iter().flatten() {
+            if let Err(cause) =
+                write_durably(path, &serde_json::to_vec(&record).expect("it encodes"))
+            {
+                let path = path.display();
+                tracing::warn!(event = "TokenUncopied", %path, %cause, "the credentials have it");
+            }
         }
     }
 
