@@ -38,6 +38,7 @@ pub(super) struct Operation {
     id: HostCallId,
     tenant: Name,
     bytes: usize,
+    began: Instant,
     expires: Instant,
     kind: Kind,
 }
@@ -138,7 +139,7 @@ impl Operation {
         }
         in_flight.bytes_by_tenant.insert(tenant.clone(), held + bytes);
         in_flight.bytes += bytes;
-        Some(Operation { id, tenant, bytes, expires, kind })
+        Some(Operation { id, tenant, bytes, began: io.now, expires, kind })
     }
 
     pub fn end(self, answer: Result<Found, Silence>, io: &mut Io) {
@@ -158,7 +159,7 @@ impl Operation {
         }
         let result = match answer {
             Ok(Found::KeyValue(accessed)) => {
-                meter::record_growth(&self.tenant, accessed.grown_bytes, io);
+                meter::record_growth(&self.tenant, accessed.grown_bytes, self.began, io);
                 Ok(HostReply::KeyValue(accessed.reply))
             }
             Ok(Found::Larger { bytes }) => {

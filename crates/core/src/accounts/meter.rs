@@ -16,10 +16,10 @@ use torpor_model::tenant::Usage;
 use torpor_model::{Executed, Instant, Name, ServiceId};
 
 use super::{Purpose, Silence, standing};
-use crate::config::CONTROL_TIMEOUT;
+use crate::config::{CONTROL_TIMEOUT, stretch};
 use crate::io::Io;
 use crate::map::Hash;
-use crate::state::{Command, Found, TenantAction, TenantCommand, Token};
+use crate::state::{Command, Found, Growth, TenantAction, TenantCommand, Token};
 use crate::timed::Table;
 use crate::wire::{Guard, Op};
 
@@ -58,6 +58,20 @@ pub(crate) struct Meter {
 struct Tab {
     services: BTreeMap<Name, Usage>,
     grown_bytes: i64,
+    /// From the lowest point that `grown_bytes` has had.
+    regrown_bytes: u64,
+    /// Nothing in it was freed before this.
+    freed_since: Option<Instant>,
+}
+
+impl Tab {
+    fn grow(&mut self, bytes: i64, since: Instant) {
+        self.grown_bytes += bytes;
+        self.regrown_bytes = self.regrown_bytes.saturating_add_signed(bytes);
+        if bytes < 0 {
+            self.freed_since = Some(self.freed_since.map_or(since, |it| it.min(since)));
+        }
+    }
 }
 
 /// A change to a tenant's sums. The journal keeps these by position.
@@ -90,7 +104,7 @@ impl Meter {
     pub fn resume(&mut self, journal: &[u8], now: Instant) {
         let Some((&JOURNAL_FORMAT, mut rest)) = journal.split_first() else { return };
         while let Ok(((tenant, step), later)) = postcard::take_from_bytes(rest) {
-            self.carry_out(&tenant, step, now);
+            self.carry_out(&tenant, step, Instant(0));
             rest = later;
         }
         self.oldest_first = self.tabs.keys().map(|tenant| (now, tenant.clone())).collect();
@@ -107,7 +121,10 @@ impl Meter {
         let open = self.open.iter().map(|(tenant, (token, tab))| (tenant, tab, Some(*token)));
         for (tenant, tab, token) in open.chain(self.tabs.iter().map(|it| (it.0, it.1, None))) {
             let uses = tab.services.iter().map(|(name, usage)| Step::Use(name.clone(), *usage));
-            let steps = uses.chain([Step::Grow(tab.grown_bytes)]).chain(token.map(Step::Open));
+            let regrown = tab.regrown_bytes as i64;
+            let steps = uses
+                .chain([tab.grown_bytes - regrown, regrown].map(Step::Grow))
+                .chain(token.map(Step::Open));
             steps.for_each(|step| write_down(&mut bytes, tenant, &step));
         }
         self.journal_room_bytes = bytes.len().max(JOURNAL_GROWTH_BYTES);
@@ -122,12 +139,12 @@ impl Meter {
     fn carry_out(&mut self, tenant: &Name, step: Step, now: Instant) {
         match step {
             Step::Use(service, usage) => self.add(tenant, service, usage, now),
-            Step::Grow(bytes) => self.tab(tenant, now).grown_bytes += bytes,
+            Step::Grow(bytes) => self.tab(tenant, now).grow(bytes, now),
             Step::Open(token) => {
                 let mut tab = self.tabs.swap_remove(tenant).unwrap_or_default();
                 if let Some(first_left) = tab.services.keys().nth(REPORT_SERVICES_MAX).cloned() {
                     let services = tab.services.split_off(&first_left);
-                    self.tabs.insert(tenant.clone(), Tab { services, grown_bytes: 0 });
+                    self.tabs.insert(tenant.clone(), Tab { services, ..Tab::default() });
                 }
                 self.open.insert(tenant.clone(), (token, tab));
             }
@@ -170,10 +187,10 @@ impl Meter {
     }
 }
 
-/// What a tenant stores has grown or shrunk, and nobody else will report it.
-pub(crate) fn record_growth(tenant: &Name, bytes: i64, io: &mut Io) {
+/// What a tenant stores has grown or shrunk, no earlier than `since`, and nobody else will report it.
+pub(crate) fn record_growth(tenant: &Name, bytes: i64, since: Instant, io: &mut Io) {
     if bytes != 0 {
-        io.accounts.meter.take(tenant, Step::Grow(bytes), io.now);
+        io.accounts.meter.take(tenant, Step::Grow(bytes), since);
         hurry(tenant, io);
     }
 }
@@ -244,9 +261,12 @@ fn has_leader(tenant: &Name, io: &mut Io) -> bool {
 }
 
 fn send(tenant: Name, io: &mut Io) {
-    let (token, Tab { services, grown_bytes }) = io.accounts.meter.open[&tenant].clone();
-    let (node, usage) = (io.config.node, services.into_iter().collect());
-    let action = TenantAction::Report { node, usage, grown_bytes };
+    let (token, tab) = io.accounts.meter.open[&tenant].clone();
+    let (node, usage) = (io.config.node, tab.services.into_iter().collect());
+    // The leader takes what is left of the ask's time off it.
+    let age = stretch(io.now - tab.freed_since.unwrap_or(io.now) + CONTROL_TIMEOUT);
+    let growth = Growth { bytes: tab.grown_bytes, bytes_max: tab.regrown_bytes, age };
+    let action = TenantAction::Report { node, usage, growth };
     let command = TenantCommand { tenant: tenant.clone(), token, action };
     let (hash, op) = (command.hash(), Op::Command(Command::Tenant(command), Guard::None));
     super::ask(hash, op, Purpose::Report(tenant), io.now + CONTROL_TIMEOUT, io);

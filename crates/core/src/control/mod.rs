@@ -8,13 +8,15 @@ mod translate;
 mod upload;
 mod warrants;
 
+use std::collections::BTreeMap;
+
 use torpor_model::api::Change;
 use torpor_model::{Code, Instant, Name, Problem};
 
 pub use self::api::{Bearer, ControlReply, ControlRequest};
 use self::greeting::Greeting;
 use self::listing::Listing;
-use self::tenants::{Ended, Ending, Errands};
+use self::tenants::{Ended, Ending, Errands, Reserved, Subject};
 pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::translate::cluster_status;
 use self::translate::own_view;
@@ -36,6 +38,8 @@ pub(crate) struct Control {
     uploads: Timed<RequestId, Upload>,
     asking: Timed<RequestId, Asking>,
     errands: Errands,
+    /// Those of `uploads`, `asking` and `greeting` that their tenants' quotas have admitted.
+    admitted: BTreeMap<RequestId, Option<Reserved>>,
     /// Requests that wait to hear from peers with which this node was not in touch.
     greeting: Timed<RequestId, Greeting>,
     /// Each with its reply, once it only waits for warrants to end.
@@ -93,14 +97,23 @@ impl Control {
 
     fn start(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
         match request {
-            ControlRequest::Upload { service, component, facts } => {
+            ControlRequest::Upload { service, component, facts }
+                if self.admitted.contains_key(&id) =>
+            {
                 let upload = Upload::start(id, service, component, facts, io);
                 self.uploads.insert(id, io.now + UPLOAD_TIMEOUT, upload);
                 self.advance_upload(id, io);
             }
-            ControlRequest::Room { service, component, size_bytes } => {
+            ControlRequest::Upload { ref service, component, facts } => {
+                let (service, size_bytes) = (service.clone(), facts.size_bytes);
+                let tenant = service.tenant.clone();
                 let upload = UploadQuery { service, component, size_bytes, limit: None };
-                self.errands.admit_upload(id, upload, io);
+                self.errands.admit(id, tenant, Subject::Upload(request.into(), upload), io);
+            }
+            ControlRequest::Room { service, component, size_bytes } => {
+                let tenant = service.tenant.clone();
+                let upload = UploadQuery { service, component, size_bytes, limit: None };
+                self.errands.admit(id, tenant, Subject::Room(upload), io);
             }
             // Those who run a cluster need its status most when the root is down.
             ControlRequest::Cluster if io.leader(io.config.map.root.group).is_none() => {
@@ -140,11 +153,21 @@ impl Control {
                             | Change::Purge
                     ) =>
                 {
-                    self.errands.admit(id, (request, command.clone()), io);
+                    let change = Subject::Change((request, command.clone()).into());
+                    self.errands.admit(id, command.service.tenant.clone(), change, io);
                 }
                 ops => self.ask(id, request, ops.to_vec(), Instant::NEVER, io),
             },
         }
+    }
+
+    /// Ends a request that may have a reservation. That stays if the request may still take effect.
+    fn finish(&mut self, id: RequestId, result: Result<ControlReply, Problem>, io: &mut Io) {
+        let is_open = result.as_ref().is_err_and(|it| it.code == Code::OutcomeUnavailable);
+        if let Some(reserved) = self.admitted.remove(&id).flatten().filter(|_| !is_open) {
+            self.errands.release(reserved, io);
+        }
+        reply(id, result, io);
     }
 
     /// The tenant's leader asks again later if this node has no room.
@@ -156,14 +179,19 @@ impl Control {
 
     fn errand_ended(&mut self, (id, ending, expires): Ended, io: &mut Io) {
         match ending {
-            Ok(Ending::Admitted(change)) => {
+            Ok(Ending::Upload(request, reserved)) => {
+                self.admitted.insert(id, reserved);
+                self.greet(id, *request, io);
+            }
+            Ok(Ending::Change(change, reserved)) => {
+                self.admitted.insert(id, reserved);
                 let (request, command) = *change;
                 let shard = io.config.map.shard_of(Hash::of_service(&command.service));
                 let op = Op::Command(Command::Change(command), Guard::None);
                 self.ask(id, request, vec![(shard, op)], expires, io);
             }
             Ok(Ending::Reply(answer)) => self.reply_to_errand(id, Ok(*answer), io),
-            Ok(Ending::Recounted) => unreachable!("no client asks for that"),
+            Ok(Ending::Own) => unreachable!("no client asks for that"),
             Err(problem) => self.reply_to_errand(id, Err(problem), io),
         }
     }
@@ -210,7 +238,7 @@ impl Control {
             let (request, op) = upload.record(io.now);
             return self.ask(id, request, vec![op], Instant::NEVER, io);
         }
-        reply(id, Err(upload.failure(io)), io);
+        self.finish(id, Err(upload.failure(io)), io);
     }
 
     pub fn answered(&mut self, id: RequestId, ask: AskId, found: Found, io: &mut Io) {
@@ -242,7 +270,7 @@ impl Control {
             (request, found) => translate::reply(request, found, io),
         };
         cancel(&self.asking.remove(id).expect("just found").asks, io);
-        reply(id, result, io);
+        self.finish(id, result, io);
     }
 
     pub fn tick(&mut self, io: &mut Io) {
@@ -270,7 +298,7 @@ impl Control {
                 (_, ControlRequest::Cluster) => Ok(own_view(io)),
                 (may_change, _) => Err(io.name_awaited(unanswered(may_change), &asking.groups)),
             };
-            reply(id, result, io);
+            self.finish(id, result, io);
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::wire::Op;
 
 /// A node that has missed one turn to ask still has its calls.
 const DEMAND_LASTS: Duration = SHARE_REFRESH.saturating_mul(5).checked_div(2).unwrap();
-/// How often a tenant whose storage seems full is counted, while it has calls.
+/// How often a tenant whose storage may be full is counted, while it has calls.
 const RECOUNT_EVERY: Duration = Duration::from_secs(10);
 
 /// Holds only tenants with quotas that were asked about within seconds, so the asks bound it.
@@ -100,7 +100,7 @@ impl Demands {
             share
         });
         let full = book.is_storage_full();
-        let recount = full != Some(false) && !self.recounted.contains_key(tenant);
+        let recount = book.needs_census() && !self.recounted.contains_key(tenant);
         self.recounted.extend(recount.then(|| (tenant.clone(), now)));
         let quota = book.quota(Quota::KeyValueBytes).unwrap_or(KEY_VALUE_BYTES_DEFAULT);
         let (storage_bytes, is_full) = (book.quota(Quota::StorageBytes), full == Some(true));

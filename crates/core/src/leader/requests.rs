@@ -1,6 +1,7 @@
 //! How a leader takes asks from other nodes, and when it may answer them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
@@ -18,8 +19,8 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::Undated;
 use crate::shares::{OfTenant, Shared, Tally, may_take};
-use crate::state::RescueCommand;
 use crate::state::{CallRecord, CodeCommand, Command, Finish, Found, Query, TenantQuery, Token};
+use crate::state::{RescueCommand, TenantAction, TenantCommand};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -168,6 +169,17 @@ fn write_fence(ask: &Ask) -> Instant {
     }
 }
 
+/// Its sender gives this as of when the ask expires.
+fn age_in(command: &mut Command) -> Option<&mut Duration> {
+    match command {
+        Command::Code(CodeCommand::Record { age, .. }) => Some(age),
+        Command::Tenant(TenantCommand { action: TenantAction::Report { growth, .. }, .. }) => {
+            Some(&mut growth.age)
+        }
+        _ => None,
+    }
+}
+
 /// Only ever with a planted bug.
 fn skips_barrier(found: &Found, io: &Io) -> bool {
     match found {
@@ -236,7 +248,9 @@ impl Leader {
             return;
         }
         self.requests.remember(requester, &ask);
-        if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut ask.op {
+        if let Op::Command(command, _) = &mut ask.op
+            && let Some(age) = age_in(command)
+        {
             *age = age.saturating_sub(ask.expires - io.now);
         }
         if let Op::Query(Query::Upload(upload)) = &mut ask.op {

@@ -89,7 +89,7 @@ impl Storage {
     pub fn applied(applied: &Applied, io: &mut Io) {
         for (tenant, bytes) in &applied.growth {
             if !applied.is_booked {
-                meter::record_growth(tenant, *bytes, io);
+                meter::record_growth(tenant, *bytes, io.now, io);
             }
             if *bytes > 0 {
                 standing::grew(tenant, io);

@@ -66,7 +66,8 @@ use self::storage::{Charged, Steps};
 pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
-    Book, Census, Charge, LISTED_BOOKS_MAX, TenantAction, TenantCommand, TenantQuery,
+    Book, Census, Charge, Growth, LISTED_BOOKS_MAX, Reservation, TenantAction, TenantCommand,
+    TenantQuery,
 };
 pub use self::unsettled::Unsettled;
 pub(crate) use self::unsettled::without_outcome;

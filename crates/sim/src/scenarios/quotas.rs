@@ -216,16 +216,9 @@ mod tests {
         });
         assert!(is_charged);
         world.freeze(slow, secs(4), true);
-        _ = world.ask(Some(leader), &second).unwrap();
+        let answer = world.wait_on(secs(10), |world, then| world.control(leader, second, then));
+        assert_eq!(answer.unwrap().unwrap_err().code, Code::QuotaExceeded);
         world.wait_for_answers().unwrap();
-
-        let made = world.clients.acknowledged.len();
-        assert!(made > 0);
-        torpor_check::expect_failure(
-            "a count misses a deploy that is charged and not yet made",
-            || {
-                assert_eq!(made, 1);
-            },
-        );
+        assert_eq!(world.clients.acknowledged.len(), 1);
     }
 }

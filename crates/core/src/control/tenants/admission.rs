@@ -1,70 +1,114 @@
 //! Holding a change or an upload to its tenant's quotas, before it goes to its service's shard.
 //!
 //! ```text
-//! read the book ─► ask what it would add ─► charge that ─► admitted
-//!   │ no quotas: admitted                     │ no room by the estimate
-//!                                             ▼
-//!                                   count every shard ─► charge again
+//! read the book ─► ask what it would add ─► reserve that ─► admitted
+//!   │ no quotas: admitted    ▲                │ no room by the estimate
+//!                            │                ▼
+//!                          pause ◄── count every shard, and try again
+//!                              room only if others that are under way fail
 //! ```
 //!
-//! An upload is stored before its shard hears of it, so it then also asks that for room on the disks.
+//! An upload goes through this twice. Before it is compiled it is only checked, and its shard is then
+//! asked for room on the disks.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use torpor_model::Name;
 use torpor_model::tenant::{Holdings, Quota};
+use torpor_model::{Code, Name, Problem};
 
 use super::gathering::count;
-use super::{Ending, Errands, Heard, Step, Work};
+use super::{Ending, Heard, Step};
+use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::control::{ControlReply, ControlRequest};
-use crate::event::RequestId;
-use crate::io::Io;
 use crate::map::Hash;
 use crate::state::{Book, Census, ChangeCommand, Charge, Found, Query, TenantAction, TenantQuery};
-use crate::state::{Limit, UploadQuery};
+use crate::state::{Limit, Reservation, Token, UploadQuery};
+
+/// Each later pause is twice as long.
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+/// A request is asked for during half of it. The rest is for a commit that is slow.
+const RESERVED_FOR: Duration = CONTROL_TIMEOUT.saturating_mul(2);
 
 pub(super) struct Admission {
     tenant: Name,
     /// None where the census itself is all that is wanted.
     subject: Option<Subject>,
+    stage: Stage,
     charge: Charge,
     census: Census,
+    /// Names its reservation.
+    id: Token,
+    limits_holdings: bool,
+    pauses: u32,
 }
 
-enum Subject {
+pub(in crate::control) enum Subject {
     Change(Box<(ControlRequest, ChangeCommand)>),
-    Upload(UploadQuery),
-    /// The upload's shard is being asked for room.
-    Room,
+    Upload(Box<ControlRequest>, UploadQuery),
+    /// An upload that is not compiled yet.
+    Room(UploadQuery),
 }
 
-impl Errands {
-    pub fn admit_upload(&mut self, id: RequestId, upload: UploadQuery, io: &mut Io) {
-        let (admission, step) =
-            Admission::of(upload.service.tenant.clone(), Some(Subject::Upload(upload)));
-        self.begin(id, Work::Admission(admission), step, io);
-    }
+#[derive(PartialEq)]
+enum Stage {
+    Opening,
+    Counting,
+    /// The upload's shard is being asked for room.
+    Disks,
 }
 
 impl Admission {
-    pub fn begin(tenant: Name, change: Option<(ControlRequest, ChangeCommand)>) -> (Self, Step) {
-        Admission::of(tenant, change.map(Box::new).map(Subject::Change))
+    pub fn begin(tenant: Name, subject: Option<Subject>, id: Token) -> (Self, Step) {
+        let (charge, census, limits_holdings, pauses) = Default::default();
+        let stage = Stage::Opening;
+        let mut admission =
+            Admission { tenant, subject, stage, charge, census, id, limits_holdings, pauses };
+        let step = admission.start();
+        (admission, step)
     }
 
-    fn of(tenant: Name, subject: Option<Subject>) -> (Self, Step) {
-        let step = Step::of_tenant(&tenant, TenantQuery::Book);
-        let (charge, census) = Default::default();
-        (Admission { tenant, subject, charge, census }, step)
+    /// Also after a pause.
+    pub fn start(&mut self) -> Step {
+        if self.subject.is_none() {
+            return self.start_census();
+        }
+        (self.stage, self.charge) = (Stage::Opening, Charge::default());
+        Step::of_tenant(&self.tenant, TenantQuery::Book)
+    }
+
+    fn start_census(&mut self) -> Step {
+        self.stage = Stage::Counting;
+        Step::of_tenant(&self.tenant, TenantQuery::Settled)
+    }
+
+    /// Why its time ran out, unless a shard did not answer.
+    pub fn delay(&self) -> Option<Problem> {
+        let tenant = &self.tenant;
+        let detail =
+            format_args!("other changes of {tenant} that are under way may fill its quota");
+        (self.pauses > 0).then(|| Code::Overloaded.because(detail))
     }
 
     pub fn hear(&mut self, heard: Heard) -> Step {
         match heard {
-            _ if matches!(self.subject, Some(Subject::Room)) => self.end(),
+            _ if self.stage == Stage::Disks => {
+                Step::End(Ok(Ending::Reply(ControlReply::Stored { created: false }.into())))
+            }
+            Heard::Found(Found::Book(book)) if self.stage == Stage::Counting => {
+                self.census = Census { counted: Holdings::default(), charged: book.charged };
+                count(&self.tenant, Bytes::new())
+            }
             Heard::Found(Found::Book(book)) => self.open(&book),
             Heard::Found(Found::Growth { growth, is_deploy }) => {
                 self.charge = Charge { is_deploy, growth, census: None };
                 if is_deploy || growth != Holdings::default() { self.pay() } else { self.end() }
             }
-            Heard::Found(Found::Nothing) => count(&self.tenant, Bytes::new()),
+            Heard::Found(Found::Nothing) if self.stage == Stage::Counting => {
+                self.pauses += 1;
+                Step::Pause(FIRST_PAUSE * (1 << (self.pauses - 1).min(5)))
+            }
+            Heard::Found(Found::Nothing) => self.start_census(),
             Heard::Gathered(services) => {
                 services.count_into(&self.tenant, &mut self.census.counted).unwrap_or_else(|| {
                     self.charge.census = Some(self.census);
@@ -77,34 +121,52 @@ impl Admission {
     }
 
     fn open(&mut self, book: &Book) -> Step {
-        self.census.charged = book.charged;
+        self.limits_holdings = book.limits_holdings();
         match &self.subject {
-            None => count(&self.tenant, Bytes::new()),
             Some(Subject::Change(change))
-                if book.limits_holdings() || book.quota(Quota::DeploysPerMinute).is_some() =>
+                if self.limits_holdings || book.quota(Quota::DeploysPerMinute).is_some() =>
             {
                 let growth = Query::Growth(Box::new(change.1.clone()));
                 Step::Query(Hash::of_service(&change.1.service), growth)
             }
-            Some(Subject::Upload(upload)) if book.quota(Quota::StorageBytes).is_some() => {
+            Some(Subject::Upload(_, upload) | Subject::Room(upload))
+                if book.quota(Quota::StorageBytes).is_some() =>
+            {
                 ask_about(upload.clone())
             }
-            Some(_) => self.end(),
+            _ => self.end(),
         }
     }
 
+    fn reservation(&self) -> Option<Reservation> {
+        let lasts = match self.subject.as_ref()? {
+            Subject::Change(_) => RESERVED_FOR,
+            Subject::Upload(..) => UPLOAD_TIMEOUT + RESERVED_FOR,
+            Subject::Room(_) => return None,
+        };
+        let is_needed = self.limits_holdings && self.charge.growth != Holdings::default();
+        is_needed.then_some(Reservation { id: self.id, lasts })
+    }
+
     fn pay(&self) -> Step {
-        Step::Act(self.tenant.clone(), TenantAction::Charge(self.charge), None)
+        let action = match (&self.subject, self.reservation()) {
+            (_, Some(reservation)) => TenantAction::Reserve(self.charge, reservation),
+            (Some(Subject::Room(_)), _) => TenantAction::Check(self.charge),
+            _ => TenantAction::Charge(self.charge),
+        };
+        Step::Act(self.tenant.clone(), action, None)
     }
 
     fn end(&mut self) -> Step {
-        Step::End(Ok(match self.subject.replace(Subject::Room) {
-            None => Ending::Recounted,
-            Some(Subject::Change(change)) => Ending::Admitted(change),
-            Some(Subject::Upload(upload)) => {
+        let reserved = self.reservation().map(|it| (self.tenant.clone(), it.id));
+        Step::End(Ok(match self.subject.take() {
+            None => Ending::Own,
+            Some(Subject::Change(change)) => Ending::Change(change, reserved),
+            Some(Subject::Upload(request, _)) => Ending::Upload(request, reserved),
+            Some(Subject::Room(upload)) => {
+                self.stage = Stage::Disks;
                 return ask_about(UploadQuery { limit: Some(Limit::Disks(u64::MAX)), ..upload });
             }
-            Some(Subject::Room) => Ending::Reply(ControlReply::Stored { created: false }.into()),
         }))
     }
 }

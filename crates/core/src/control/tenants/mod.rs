@@ -4,10 +4,13 @@ mod admission;
 mod gathering;
 mod requests;
 
+use std::time::Duration;
+
 use torpor_model::tenant::Quota;
 use torpor_model::{CallKey, Instant, Name, Problem};
 
 use self::admission::Admission;
+pub(super) use self::admission::Subject;
 use self::gathering::Gathering;
 use self::requests::Serving;
 pub use self::requests::{TenantReply, TenantRequest};
@@ -44,6 +47,9 @@ struct Errand {
 enum Work {
     Serving(Serving),
     Admission(Admission),
+    /// An admission that begins anew when it is due.
+    Paused(Admission),
+    Releasing,
     /// Quotas have changed, and nodes may still refuse by the old ones.
     Outlasting {
         created: bool,
@@ -55,6 +61,7 @@ enum Step {
     Query(Hash, Query),
     Act(Name, TenantAction, Option<CallKey>),
     Survey(Survey),
+    Pause(Duration),
     End(Result<Ending, Problem>),
 }
 
@@ -66,10 +73,15 @@ enum Heard {
 
 pub(super) enum Ending {
     Reply(Box<ControlReply>),
-    /// The tenant's quotas allow this change.
-    Admitted(Box<(ControlRequest, ChangeCommand)>),
-    Recounted,
+    /// The tenant's quotas allow this change, or this upload.
+    Change(Box<(ControlRequest, ChangeCommand)>, Option<Reserved>),
+    Upload(Box<ControlRequest>, Option<Reserved>),
+    /// No client waits for it.
+    Own,
 }
+
+/// Names a reservation in a tenant's book.
+pub(super) type Reserved = (Name, Token);
 
 /// How an errand for a client ended, and until when that client's request may go on.
 pub(super) type Ended = (RequestId, Result<Ending, Problem>, Instant);
@@ -98,14 +110,19 @@ impl Errands {
         self.begin(id, Work::Serving(serving), step, io);
     }
 
-    pub fn admit(&mut self, id: RequestId, change: (ControlRequest, ChangeCommand), io: &mut Io) {
-        let (admission, step) = Admission::begin(change.1.service.tenant.clone(), Some(change));
+    pub fn admit(&mut self, id: RequestId, tenant: Name, subject: Subject, io: &mut Io) {
+        let (admission, step) = Admission::begin(tenant, Some(subject), io.token());
         self.begin(id, Work::Admission(admission), step, io);
     }
 
     pub fn recount(&mut self, tenant: Name, io: &mut Io) {
-        let (admission, step) = Admission::begin(tenant, None);
+        let (admission, step) = Admission::begin(tenant, None, io.token());
         self.begin(RequestId(OWN_BIT | io.number()), Work::Admission(admission), step, io);
+    }
+
+    pub fn release(&mut self, (tenant, id): Reserved, io: &mut Io) {
+        let step = Step::Act(tenant, TenantAction::Release(id), None);
+        self.begin(RequestId(OWN_BIT | io.number()), Work::Releasing, step, io);
     }
 
     fn begin(&mut self, id: RequestId, work: Work, step: Step, io: &mut Io) {
@@ -125,6 +142,14 @@ impl Errands {
         let map = &io.config.map;
         let ops = match step {
             Step::End(ending) => return errand.end(id, ending),
+            Step::Pause(pause) => {
+                let Work::Admission(admission) = errand.work else {
+                    unreachable!("only that pauses")
+                };
+                let due = errand.expires.min(io.now + pause);
+                self.open.insert(id, due, Errand { work: Work::Paused(admission), ..errand });
+                return None;
+            }
             Step::Query(hash, query) => vec![(map.shard_of(hash), Op::Query(query))],
             Step::Act(tenant, action, key) => {
                 if let TenantAction::Put { quotas, .. } = &action {
@@ -178,7 +203,8 @@ impl Errands {
                 self.open.insert(id, io.now + stretch(FRESH_FOR), errand);
                 return None;
             }
-            (_, Work::Outlasting { .. }) => unreachable!("it asks nothing more"),
+            (_, Work::Outlasting { .. } | Work::Paused(_)) => unreachable!("it has no ask open"),
+            (_, Work::Releasing) => Step::End(Ok(Ending::Own)),
             (heard, Work::Serving(serving)) => serving.hear(heard),
             (heard, Work::Admission(admission)) => admission.hear(heard),
         };
@@ -189,11 +215,22 @@ impl Errands {
     pub fn pop_due(&mut self, io: &mut Io) -> Option<Ended> {
         loop {
             let (id, errand) = self.open.pop_due(io.now)?;
-            if let Work::Outlasting { created } = errand.work {
-                return errand.end(id, Ok(Ending::Reply(ControlReply::Stored { created }.into())));
-            }
+            let delay = match errand.work {
+                Work::Outlasting { created } => {
+                    return errand
+                        .end(id, Ok(Ending::Reply(ControlReply::Stored { created }.into())));
+                }
+                Work::Paused(mut admission) if io.now < errand.expires => {
+                    let step = admission.start();
+                    self.take(id, Errand { work: Work::Admission(admission), ..errand }, step, io);
+                    continue;
+                }
+                Work::Admission(ref admission) | Work::Paused(ref admission) => admission.delay(),
+                Work::Serving(_) | Work::Releasing => None,
+            };
             let changes = matches!(&errand.work, Work::Serving(serving) if serving.changes());
-            let problem = super::unanswered(super::cancel(&errand.asks, io) && changes);
+            let may_change = super::cancel(&errand.asks, io) && changes;
+            let problem = delay.unwrap_or_else(|| super::unanswered(may_change));
             if let Some(ended) = errand.end(id, Err(problem)) {
                 return Some(ended);
             }

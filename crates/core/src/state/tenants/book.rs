@@ -1,10 +1,12 @@
 //! A tenant's quotas, and what has been charged against them. A tenant with none has no book.
 //!
 //! Services lie in many shards, so the book holds an estimate. Each change adds its growth before it
-//! is made, and nothing is given back, so the estimate is too high, if anything. Only when it leaves
-//! no room does somebody count the shards, and that census replaces it.
+//! is made, and nodes report what else is added or freed. Reports are rounded and late, so a change is
+//! not admitted to room that only a report has freed. When no other room is left, somebody counts the
+//! shards, and that census replaces the estimate.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{Holdings, Quota, QuotaChanges, Quotas};
@@ -15,6 +17,7 @@ use crate::map::Hash;
 use crate::state::GroupTime;
 use crate::state::limit::ROOM_ADVICE;
 use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::state::rules::Rules;
 
 const MINUTE_US: u64 = 60_000_000;
 /// A leader of more books than this keeps no list of them.
@@ -29,6 +32,25 @@ pub struct Book {
     pub charged: Holdings,
     /// On the group's clock: when the deploys so far will have been paid for at the quota's rate.
     paid_at_us: u64,
+    /// Stored only if it is not the default, as version 0.4 had none.
+    since: SinceCensus,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct SinceCensus {
+    at: GroupTime,
+    /// What reports have taken off the estimate.
+    freed_bytes: u64,
+}
+
+/// How much more a tenant stores after some changes that were not charged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Growth {
+    pub bytes: i64,
+    /// Counted from their lowest point. No census among them has missed more.
+    pub bytes_max: u64,
+    /// None of them that freed anything is older.
+    pub age: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,13 +63,15 @@ pub struct Charge {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
     pub counted: Holdings,
-    /// The book's `charged` from before the count began.
+    /// The book's `charged` from before the count began, less what was then reserved.
     pub charged: Holdings,
 }
 
 impl Book {
     pub(super) fn load(rows: &impl Rows, tenant: &Name) -> Result<Book, DiskError> {
-        Ok(Key::of_tenant(Space::Book, tenant).get(rows)?.unwrap_or_default())
+        let stored = Key::of_tenant(Space::Book, tenant).get_extended(rows)?;
+        let ((quotas, held, charged, paid_at_us), since) = stored.unwrap_or_default();
+        Ok(Book { quotas, held, charged, paid_at_us, since: since.unwrap_or_default() })
     }
 
     /// The hashes of all tenants that have one. None if they are too many.
@@ -67,8 +91,11 @@ impl Book {
         let before = Book::load(rows, tenant)?;
         let mut book = before.clone();
         let result = edit(&mut book);
-        if book != before {
-            Key::of_tenant(Space::Book, tenant).put(rows, &book)?;
+        let key = Key::of_tenant(Space::Book, tenant);
+        match book.since == SinceCensus::default() {
+            _ if book == before => {}
+            true => key.put(rows, &(&book.quotas, book.held, book.charged, book.paid_at_us))?,
+            false => key.put(rows, &book)?,
         }
         Ok(result)
     }
@@ -85,6 +112,16 @@ impl Book {
     pub fn is_storage_full(&self) -> Option<bool> {
         let Some(quota) = self.quota(Quota::StorageBytes) else { return Some(false) };
         Some(self.held?.storage_bytes >= quota)
+    }
+
+    /// Whether only a census can show that storage is not full.
+    pub fn needs_census(&self) -> bool {
+        let is_full = |quota| self.held_max().is_none_or(|held| held.storage_bytes >= quota);
+        self.quota(Quota::StorageBytes).is_some_and(is_full)
+    }
+
+    fn held_max(&self) -> Option<Holdings> {
+        Some(self.held?.plus(Holdings { services: 0, storage_bytes: self.since.freed_bytes }))
     }
 
     /// Returns whether any quota changed.
@@ -109,17 +146,51 @@ impl Book {
         }
     }
 
-    pub(super) fn charge(&mut self, tenant: &Name, charge: &Charge, now: GroupTime) -> Verdict {
-        if let Some(Census { counted, charged }) = charge.census {
-            self.held = Some(counted.plus(self.charged.less(charged)));
+    /// What was freed before the last census is not taken off again.
+    pub(super) fn report(&mut self, growth: Growth, now: GroupTime) {
+        let Some(held) = self.held else { return };
+        let is_news = Duration::from_millis(now.0.saturating_sub(self.since.at.0)) > growth.age;
+        let bytes = if is_news { growth.bytes } else { growth.bytes_max as i64 };
+        self.since.freed_bytes += bytes.min(0).unsigned_abs().min(held.storage_bytes);
+        self.grow(bytes);
+    }
+
+    /// As [`Book::charge`], but takes only the census.
+    pub(super) fn check(&mut self, tenant: &Name, charge: &Charge, now: GroupTime) -> Verdict {
+        self.take_census(charge.census, now, Rules::Current);
+        self.clone().charge(tenant, charge, now, Rules::Current)
+    }
+
+    fn take_census(&mut self, census: Option<Census>, at: GroupTime, rules: Rules) {
+        let Some(Census { counted, charged }) = census else { return };
+        self.held = Some(counted.plus(self.charged.less(charged)));
+        if rules == Rules::Current {
+            self.since = SinceCensus { at, freed_bytes: 0 };
         }
+    }
+
+    pub(super) fn charge(
+        &mut self,
+        tenant: &Name,
+        charge: &Charge,
+        now: GroupTime,
+        rules: Rules,
+    ) -> Verdict {
+        self.take_census(charge.census, now, rules);
         let paid_at_us = match self.pay(tenant, charge.is_deploy, now.0 * 1000) {
             Ok(paid_at_us) => paid_at_us,
             Err(problem) => return Verdict::Rejected(problem),
         };
         if self.limits_holdings() && charge.growth != Holdings::default() {
-            match (self.held.map(|held| self.excess(tenant, held, charge.growth)), charge.census) {
+            let excess = |held| self.excess(tenant, held, charge.growth);
+            match (self.held_max().map(excess), charge.census) {
                 (Some(None), _) => {}
+                // Changes under way make the difference. They may fail, or be counted twice.
+                (_, Some(census))
+                    if rules == Rules::Current && excess(census.counted).is_none() =>
+                {
+                    return Verdict::Uncounted;
+                }
                 (Some(Some(problem)), Some(_)) => return Verdict::Rejected(problem),
                 _ => return Verdict::Uncounted,
             }

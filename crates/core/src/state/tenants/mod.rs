@@ -1,6 +1,7 @@
 //! What a tenant's own shard keeps: that it exists, its tokens, its quotas and its usage.
 
 mod book;
+mod reservations;
 pub(super) mod roster;
 mod tokens;
 
@@ -8,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usage};
 use torpor_model::{Code, Digest, Name, Problem};
 
-pub use self::book::{Book, Census, Charge, LISTED_BOOKS_MAX};
+pub use self::book::{Book, Census, Charge, Growth, LISTED_BOOKS_MAX};
+pub use self::reservations::Reservation;
 pub(super) use self::tokens::{
     is_valid, summary as token_summary, suspend as suspend_token, token_key,
 };
@@ -60,8 +62,13 @@ pub enum TenantAction {
     Report {
         node: NodeId,
         usage: Vec<(Name, Usage)>,
-        grown_bytes: i64,
+        growth: Growth,
     },
+    /// As `Charge`, for growth that a census must not miss.
+    Reserve(Charge, Reservation),
+    Release(Token),
+    /// Answers as `Charge` would, and charges nothing.
+    Check(Charge),
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -91,6 +98,8 @@ pub enum TenantQuery {
         after: Option<Name>,
         limit: usize,
     },
+    /// The book, whose `charged` lacks what is still reserved. A census begins with it.
+    Settled,
 }
 
 impl TenantAction {
@@ -133,9 +142,20 @@ impl TenantCommand {
         rules: Rules,
     ) -> Result<Found, DiskError> {
         let now = clock.now;
-        let (name, act) = ((self.hash(), self.token), |rows: &mut _| self.act(rows, now, rules));
+        let mut is_first = false;
+        let act = |rows: &mut _| {
+            is_first = true;
+            self.act(rows, now, rules)
+        };
         let was_done = |verdict: &_| matches!(verdict, Verdict::Done { .. });
-        Ok(match once_for_client(rows, clock, name, act, was_done)? {
+        let verdict = once_for_client(rows, clock, (self.hash(), self.token), act, was_done)?;
+        if let TenantAction::Reserve(charge, reservation) = &self.action
+            && is_first
+            && was_done(&verdict)
+        {
+            reservation.keep(rows, clock, &self.tenant, charge.growth)?;
+        }
+        Ok(match verdict {
             Verdict::Done { .. } if self.shows_no_token(rows)? => {
                 let detail = "this key has made a token already, and a token is shown only once";
                 Found::Rejected(Code::KeyReused.because(detail))
@@ -171,16 +191,26 @@ impl TenantCommand {
             TenantAction::ReinstateToken { id, unix_ms } => {
                 tokens::change(rows, tenant, *id, AuditAction::ReinstateToken, (*unix_ms, rules))
             }
-            TenantAction::Charge(charge) => {
-                Book::edit(rows, tenant, |book| book.charge(tenant, charge, now))
+            TenantAction::Charge(charge) | TenantAction::Reserve(charge, _) => {
+                Book::edit(rows, tenant, |book| book.charge(tenant, charge, now, rules))
+            }
+            TenantAction::Check(charge) => {
+                Book::edit(rows, tenant, |book| book.check(tenant, charge, now))
+            }
+            TenantAction::Release(id) => {
+                reservations::release(rows, tenant, *id).map(|()| Verdict::Done { created: false })
             }
             TenantAction::Report { node, .. }
                 if !is_new_report(rows, tenant, *node, self.token)? =>
             {
                 Ok(Verdict::Done { created: false })
             }
-            TenantAction::Report0_4 { usage, grown_bytes }
-            | TenantAction::Report { usage, grown_bytes, .. } => {
+            TenantAction::Report { usage, growth, .. } => {
+                add_usage(rows, tenant, usage)?;
+                Book::edit(rows, tenant, |book| book.report(*growth, now))?;
+                Ok(Verdict::Done { created: false })
+            }
+            TenantAction::Report0_4 { usage, grown_bytes } => {
                 add_usage(rows, tenant, usage)?;
                 Book::edit(rows, tenant, |book| book.grow(*grown_bytes))?;
                 Ok(Verdict::Done { created: false })
@@ -257,6 +287,11 @@ impl TenantQuery {
         Ok(match self {
             TenantQuery::Book | TenantQuery::Standing { .. } => {
                 Found::Book(Book::load(rows, tenant)?)
+            }
+            TenantQuery::Settled => {
+                let mut book = Book::load(rows, tenant)?;
+                book.charged = book.charged.less(reservations::sum(rows, tenant)?);
+                Found::Book(book)
             }
             TenantQuery::Status => Found::Tenant {
                 created: rows.get(&tenant_key(tenant).0)?.is_some(),

@@ -173,7 +173,11 @@ fn a_report_counts_once_however_late_it_comes_again() {
     let reports = [(1, 1, 5), (1, 1, 5), (2, 2, 1), (1, 3, 1), (1, 1, 5), (1, 3, 2), (1, 3, 1)];
     let counted = reports.map(|(node, boot, number)| {
         let usage = vec![(service("s").service, Usage { calls: 1, ..Usage::default() })];
-        let action = TenantAction::Report { node: crate::map::NodeId(node), usage, grown_bytes: 0 };
+        let action = TenantAction::Report {
+            node: crate::map::NodeId(node),
+            usage,
+            growth: Growth::default(),
+        };
         let token = Token { boot: Boot(boot), number };
         group.run(Command::Tenant(TenantCommand { tenant: tenant.clone(), token, action }));
         group.sweep_at(group.time.0 + DAY_MS);
@@ -195,9 +199,32 @@ fn a_census_does_not_forget_what_was_charged_while_it_ran() {
     };
     assert_eq!(create(None), Found::Nothing);
     assert!(matches!(create(Some((1, 0))), Found::Stored { .. }));
-    assert!(matches!(create(Some((1, 0))), Found::Rejected(_)));
+    assert_eq!(create(Some((1, 0))), Found::Nothing);
+    assert!(matches!(create(Some((2, 1))), Found::Rejected(_)));
     assert_eq!(create(None), Found::Nothing);
     assert!(matches!(create(Some((1, 1))), Found::Stored { .. }));
+}
+
+#[test]
+fn room_that_a_census_saw_freed_is_not_freed_again_and_only_a_census_frees_it_for_a_deploy() {
+    let mut group = Group::default();
+    group.act(TenantAction::Put { quotas: [(Quota::StorageBytes, Some(100))].into(), unix_ms: 0 });
+    let bytes = |storage_bytes| Holdings { services: 0, storage_bytes };
+    let census = Some(Census { counted: bytes(60), charged: bytes(0) });
+    group.time = GroupTime(10_000);
+    group.act(TenantAction::Charge(Charge { census, ..Charge::default() }));
+    group.time = GroupTime(11_000);
+    let reports = [(-40, 0, 2000), (-30, 10, 2000), (-50, 0, 500), (30, 30, 0)];
+    let books = reports.map(|(bytes, bytes_max, age_ms)| {
+        let growth = Growth { bytes, bytes_max, age: Duration::from_millis(age_ms) };
+        group.act(TenantAction::Report { node: crate::map::NodeId(1), usage: Vec::new(), growth });
+        let book = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Book };
+        let Ok(Found::Book(book)) = query(&group, &book) else { panic!() };
+        (book.held.unwrap().storage_bytes, book.needs_census())
+    });
+    assert_eq!(books, [(60, false), (70, false), (20, false), (50, true)]);
+    let deploy = Charge { growth: bytes(1), ..Charge::default() };
+    assert_eq!(group.act(TenantAction::Charge(deploy)), Found::Nothing);
 }
 
 #[test]
