@@ -5,14 +5,14 @@
 **Cause.** The followers committed the claim, but the leader learns what it has claimed only by applying it. It handed over the
 lead, and its successor gave the ticks up 2 s later, as nobody had renewed them.
 
-**Fix.** A deposed leader with a claim on its way renews `Claim::Unapplied`, during which the successor gives up no tick. A former
-leader returns each tick whose claim ran out before its guest had run, by `GiveBack`. No guest runs on the first of these, so it
-needs no fence.
+**Fix.** A former leader returns each tick whose claim ran out before its guest had run, by `GiveBack`, and [a claim that it has not applied](stall-in-a-move-loses-ticks.md)
+as a whole.
+
+**What failed.** At first it only asked its successor to wait for its disk, for up to 30 s.
 
 **Not chosen.** Renewing the claims of a whole term so that the old leader fires them, which would have to stay a fence through
 splits.
 
-**Cost.** Ticks of a node that really died are recorded as lost later, if another former leader's disk hangs meanwhile. A disk
-that hangs for over 30 s still costs the ticks of its last claim, and holds those schedules up for that long.
+**Cost.** Those ticks fire late.
 
 **Tests.** The scenario `troubled-ticks`, and `a_tick_that_is_given_back_is_claimed_once_more`.

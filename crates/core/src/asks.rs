@@ -19,6 +19,7 @@ use crate::control::Warrants;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::peers::Peers;
+use crate::state::schedules::ScheduleCommand;
 use crate::state::{Begin, CodeCommand, Command, Finish, Query, Token};
 use crate::wire::{Ask, AskId, Attempt, Guard, LeaderMessage, Op};
 
@@ -182,9 +183,14 @@ impl Asks {
             .for_each(|at| *at = Instant(0));
     }
 
-    /// No command that is pending is sent any more, but for a word that a key's guest never ran.
+    /// No command that is pending is sent any more, but for word that a guest never ran.
     pub fn expire_commands(&mut self, now: Instant) {
-        let is_stopped = |op: &Op| matches!(op, Op::Command(..)) && withdrawn(op).is_none();
+        let is_stopped = |op: &Op| match op {
+            Op::Query(_) | Op::Command(Command::Schedules(ScheduleCommand::GiveBackAll(_)), _) => {
+                false
+            }
+            Op::Command(..) => withdrawn(op).is_none(),
+        };
         let commands = self.pending.values_mut().filter(|it| is_stopped(&it.op));
         commands.for_each(|pending| pending.expires = now);
     }

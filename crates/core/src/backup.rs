@@ -31,7 +31,6 @@ use crate::io::Io;
 use crate::map::{GroupId, Hash, NodeId};
 use crate::planted::{Bug, Planted};
 use crate::schedule::WallTime;
-use crate::state::schedules::ScheduleCommand;
 use crate::state::{
     self, BackupNote, Command, Found, GroupTime, Query, RescueCommand, Row, Unsettled,
 };
@@ -227,16 +226,6 @@ impl Part {
             vote: Some(Vote { term: 1, candidate: None }),
             ..self.install()
         }
-    }
-
-    /// The same for a single node on the machine that restores it, whose clock is thus the operator's.
-    pub fn restore_here(self, operator_ms: u64, suspend_tokens: bool) -> GroupWrite {
-        let mut write = self.restore(operator_ms, suspend_tokens);
-        let position = LogPosition { term: 1, index: self.index + 2 };
-        let data =
-            state::encode(Default::default(), &Command::Schedules(ScheduleCommand::SameClock));
-        write.append.push(LogEntry { position, data });
-        write
     }
 }
 

@@ -13,7 +13,6 @@ use crate::leader::Leader;
 use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId, Verdict};
 use crate::note::Note;
-use crate::schedule::{Scheduler, claim_settled};
 use crate::wire::{GroupMessage, HeirReport, LeaderMessage};
 
 pub(crate) struct Group {
@@ -22,8 +21,6 @@ pub(crate) struct Group {
     /// The term that the replica leads, and when it won.
     elected: Option<(u64, Instant)>,
     pub leader: Option<Leader>,
-    /// The scheduler of the last term that it led, for a claim that is applied after that term's end.
-    deposed: Option<(u64, Box<Scheduler>)>,
     /// When this node's replica started.
     started: Instant,
     /// What the leader was last told of this replica's progress toward a heir, within this tick.
@@ -32,7 +29,7 @@ pub(crate) struct Group {
 
 impl Group {
     pub fn new(id: GroupId, replica: Replica, started: Instant) -> Group {
-        Group { id, replica, elected: None, leader: None, deposed: None, started, reported: None }
+        Group { id, replica, elected: None, leader: None, started, reported: None }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -43,15 +40,12 @@ impl Group {
     pub fn close(&mut self, base: Option<LogPosition>, io: &mut Io) -> bool {
         self.elected = None;
         self.end_term(io);
-        claim_settled(self.id, io);
         self.replica.close(base)
     }
 
     fn end_term(&mut self, io: &mut Io) {
-        if let Some(Leader { term, mut scheduler, .. }) = self.leader.take() {
-            scheduler.end_term(Vec::new(), io);
-            scheduler.deposed(io);
-            self.deposed = Some((term, Box::new(scheduler)));
+        if let Some(leader) = self.leader.take() {
+            leader.scheduler.end_term(io);
         }
     }
 
@@ -179,10 +173,6 @@ impl Group {
             resolver.state_replaced(self.id, io);
             leases.sublessor.state_replaced(self.id, before);
         }
-        let is_past = |(term, _): &(u64, _)| applied.last().is_some_and(|(at, _)| at.term > *term);
-        if installed || self.deposed.as_ref().is_some_and(is_past) {
-            claim_settled(self.id, io);
-        }
         let mut routes_changed = installed;
         for (position, applied) in applied {
             if let Some((service, record)) = &applied.route {
@@ -201,12 +191,7 @@ impl Group {
                     self.leader =
                         Some(Leader::establish(self.id, position, applied, at, self.started, io));
                 }
-                (None, _) => {
-                    let deposed = self.deposed.as_mut().filter(|(term, _)| *term == position.term);
-                    if let (Some((_, scheduler)), Some(outlook)) = (deposed, applied.schedules) {
-                        scheduler.end_term(outlook.claimed, io);
-                    }
-                }
+                (None, _) => {}
             }
         }
         leases.applied(self.id, self.replica.applied(), io);

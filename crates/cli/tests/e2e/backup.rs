@@ -180,19 +180,27 @@ fn a_backup_under_keyed_writes_has_each_key_with_its_write_or_with_no_promise() 
 }
 
 #[test]
-fn a_restore_by_a_wrong_clock_neither_repeats_ticks_nor_holds_them_back() {
+fn a_restore_by_a_wrong_clock_repeats_no_tick_and_says_why_it_holds_any_back() {
     let mut cluster = Cluster::start(1);
     deploy_ticking(&cluster);
     cluster.call(0, "tick", "/").key("once").send().text();
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     let kept = wait_ticking(&cluster, 0);
     let [.., lost] = [(); 3].map(|()| wait_ticking(&cluster, 0));
-    for offset in ["-2m", "+1d"] {
+    for offset in ["-2m", "+1d", "+0"] {
         cluster.down();
         fs::remove_dir_all(cluster.path(".torpor")).unwrap();
         run(cluster.command(&RESTORE).args(["--nodes", "1"]).envs(wrong_clock(offset))).ok();
         cluster.up(&[]);
-        assert_none_fired_again(&kept, &lost, &wait_ticking(&cluster, 0));
+        if offset == "+1d" {
+            // The node's own clock may be the one that is a day behind, among ticks that have fired.
+            let log = || fs::read_to_string(cluster.path(".torpor/n1.log")).unwrap();
+            wait_until("the node to say why it waits", || log().contains("ClocksDisagree"));
+            let page = cluster.control(0, "S/tick/schedules").send().json(200);
+            assert!(page["items"][0]["fired"].as_u64().unwrap() <= kept.fired, "{page}");
+        } else {
+            assert_none_fired_again(&kept, &lost, &wait_ticking(&cluster, 0));
+        }
         assert!(cluster.call(0, "tick", "/").key("once").send().replayed());
     }
 }

@@ -34,11 +34,10 @@ impl Claims {
         }
         let ticks = self.ends.range(Claim::Tick(Place::default())..);
         let live = ticks.filter(|(_, ends)| now < **ends).map(|(claim, _)| match claim {
-            Claim::Tick(place) => Some(*place),
-            Claim::Unapplied(_) => None,
+            Claim::Tick(place) => *place,
             Claim::Key(_) => unreachable!("keys come first"),
         });
-        live.collect()
+        Some(live.collect())
     }
 
     pub fn open(&mut self, claim: Claim, now: Instant) {

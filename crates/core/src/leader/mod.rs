@@ -212,7 +212,10 @@ impl Leader {
         renewals
             .chain(std::mem::take(&mut self.claim_renewals))
             .for_each(|it| self.confirm_first(it));
-        self.tick_handover(applied, io);
+        // A former leader whose disk hangs learns of no heir, so it must give its claim back first.
+        if !self.scheduler.has_inherited() || self.claims.live_ticks(io.now).is_some() {
+            self.tick_handover(applied, io);
+        }
         self.plan(io);
         self.claims.tick(io.now);
         self.demands.tick(io.now);

@@ -21,8 +21,6 @@ use crate::wire::LeaderMessage;
 pub enum Claim {
     Key(Token),
     Tick(Place),
-    /// Any ticks that a former leader of this group has claimed, and has yet to learn of.
-    Unapplied(GroupId),
 }
 
 /// Bounded by the keyed calls and the firings that hold them.

@@ -5,11 +5,10 @@
 //! unless the node gives the tick back as unrun before that.
 //!
 //! A node learns which ticks it has claimed by applying its entry, which a slow disk can delay until long
-//! after the others have. Meanwhile it asks the present leader to give up on none. Nothing runs on that word.
-
-use std::time::Duration;
+//! after the others have. So it gives a claim back whole if its term ends first. That takes no disk.
 
 use torpor_model::Instant;
+use torpor_model::limits::SCHEDULE_DELAY_MAX;
 
 use super::firings::Firings;
 use crate::asks::Asker;
@@ -19,21 +18,18 @@ use crate::lease::Claim;
 use crate::map::GroupId;
 use crate::note::Note;
 use crate::state::Command;
-use crate::state::schedules::{Due, Place, ScheduleCommand};
+use crate::state::schedules::{ClaimId, Due, Place, ScheduleCommand};
 use crate::timed::Timed;
 use crate::wire::{AskId, Guard, Op};
-
-/// A disk that hangs for longer costs the ticks that were being claimed. Their successors wait meanwhile,
-/// so it is well within the default grace.
-const UNAPPLIED_MAX: Duration = Duration::from_secs(30);
 
 /// Each term leaves a bounded number, and each ends by its grace and its deadline.
 #[derive(Default)]
 pub(crate) struct FormerFirings {
     firings: Firings,
-    recording: Timed<AskId, Place>,
-    /// The shards in which this node may have claimed ticks that it does not know yet.
-    unapplied: Timed<GroupId, ()>,
+    /// Each is about one tick, or about a whole claim.
+    recording: Timed<AskId, Option<Place>>,
+    /// Whole claims whose shards have long had no leader. No stop waits for these.
+    lingering: Timed<AskId, ()>,
 }
 
 impl FormerFirings {
@@ -42,7 +38,7 @@ impl FormerFirings {
     }
 
     pub fn next_due(&self) -> Instant {
-        self.firings.next_due().min(self.recording.next_due()).min(self.unapplied.next_due())
+        self.firings.next_due().min(self.recording.next_due()).min(self.lingering.next_due())
     }
 }
 
@@ -55,19 +51,10 @@ pub(super) fn keep(firings: &mut Firings, io: &mut Io) {
 }
 
 /// This node has stopped leading `group` with a claim on its way through the log.
-pub(super) fn await_claim(group: GroupId, io: &mut Io) {
-    if io.config.map.group(group).is_some() {
-        claim_settled(group, io);
-        io.claims.hold(Claim::Unapplied(group), *io.config.map.range(group).start(), io.now);
-        io.former_firings.unapplied.insert(group, io.now + UNAPPLIED_MAX, ());
-    }
-}
-
-/// That claim is applied here, or never will be.
-pub(crate) fn claim_settled(group: GroupId, io: &mut Io) {
-    if io.former_firings.unapplied.remove(group).is_some() {
-        io.claims.release(Claim::Unapplied(group));
-    }
+pub(super) fn give_back(group: GroupId, id: ClaimId, io: &mut Io) {
+    let op = Op::Command(Command::Schedules(ScheduleCommand::GiveBackAll(id)), Guard::None);
+    let ask = io.ask(group, op, Asker::Firing, io.now + SCHEDULE_DELAY_MAX.0);
+    io.former_firings.recording.insert(ask, io.now + CONTROL_TIMEOUT, None);
 }
 
 pub(crate) fn with_former(io: &mut Io, act: impl FnOnce(&mut Firings, &mut Io)) {
@@ -92,7 +79,7 @@ fn tell(shard: GroupId, place: Place, command: ScheduleCommand, io: &mut Io) {
     let (op, expires) =
         (Op::Command(Command::Schedules(command), Guard::None), io.now + CONTROL_TIMEOUT);
     let ask = io.ask(shard, op, Asker::Firing, expires);
-    io.former_firings.recording.insert(ask, expires, place);
+    io.former_firings.recording.insert(ask, expires, Some(place));
 }
 
 pub(crate) fn poll_former(io: &mut Io) {
@@ -100,17 +87,22 @@ pub(crate) fn poll_former(io: &mut Io) {
         return;
     }
     with_former(io, Firings::poll);
-    while let Some((group, ())) = io.former_firings.unapplied.pop_due(io.now) {
-        io.claims.release(Claim::Unapplied(group));
-    }
     while let Some((ask, place)) = io.former_firings.recording.pop_due(io.now) {
+        let Some(place) = place else {
+            io.former_firings.lingering.insert(ask, io.asks.expires(ask), ());
+            continue;
+        };
         io.asks.cancel(ask);
         io.claims.release(Claim::Tick(place));
+    }
+    while let Some((ask, ())) = io.former_firings.lingering.pop_due(io.now) {
+        io.asks.cancel(ask);
     }
 }
 
 pub(crate) fn former_recorded(ask: AskId, io: &mut Io) {
-    let place =
-        io.former_firings.recording.remove(ask).expect("an ask is cancelled with its place");
-    io.claims.release(Claim::Tick(place));
+    io.former_firings.lingering.remove(ask);
+    if let Some(place) = io.former_firings.recording.remove(ask).flatten() {
+        io.claims.release(Claim::Tick(place));
+    }
 }

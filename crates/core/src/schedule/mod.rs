@@ -22,15 +22,13 @@ use torpor_model::Instant;
 
 pub(crate) use self::dating::Undated;
 pub(crate) use self::firings::{Firings, is_firing};
-pub(crate) use self::former::{
-    FormerFirings, claim_settled, former_recorded, poll_former, with_former,
-};
+pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
 use crate::io::Io;
 use crate::map::GroupId;
 use crate::note::Note;
-use crate::state::schedules::{BATCH_MAX, Due, Outlook, Place, ScheduleCommand};
+use crate::state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleCommand};
 
 /// Outcomes in one entry. Each rewrites a page of its own, while all other writes wait.
 const RECORD_FIRINGS_MAX: usize = 256;
@@ -60,8 +58,8 @@ pub(crate) struct Scheduler {
     disputed_ticks: u32,
     /// When to look at the outlook again.
     advance_at: Instant,
-    /// The time by which the last claim was made, which also times its firings.
-    claimed_at: Option<WallTime>,
+    /// The last claim, and the time by which it was made, which also times its firings.
+    last_claim: Option<(ClaimId, WallTime)>,
     /// That claim has not been applied.
     is_claiming: bool,
     record_at: Instant,
@@ -104,7 +102,7 @@ impl Scheduler {
             behind_ticks: 0,
             advance_at: Instant(0),
             disputed_ticks: 0,
-            claimed_at: None,
+            last_claim: None,
             is_claiming: false,
             record_at: Instant::NEVER,
             recording: 0,
@@ -142,9 +140,8 @@ impl Scheduler {
         match time.is_alone {
             // Every clock is behind the state, which may itself come from a wrong future.
             _ if open.is_ahead_of(latest_ms) => Resuming::No,
-            false => Resuming::By(ScheduleCommand::Resume { reached_ms, latest_ms }),
             true if latest_ms < open.operator_ms => Resuming::Waits,
-            true => Resuming::By(ScheduleCommand::ResumeAlone { now_ms: latest_ms }),
+            _ => Resuming::By(ScheduleCommand::Resume { reached_ms, latest_ms }),
         }
     }
 
@@ -222,12 +219,13 @@ impl Scheduler {
         }
         // One batch may all be one tenant's, and must still leave room for others.
         let limit = self.firings.room(io).div_ceil(2).min(BATCH_MAX);
-        (self.claimed_at, self.is_claiming) = (Some(time), limit > 0);
-        (limit > 0).then(|| ScheduleCommand::ClaimDue {
-            now_ms,
-            limit,
-            sated: self.firings.sated(io),
-        })
+        if limit == 0 {
+            return None;
+        }
+        let claimer = self.last_claim.map_or_else(|| io.token(), |(id, _)| id.claimer);
+        let id = ClaimId { claimer, number: io.number() };
+        (self.last_claim, self.is_claiming) = (Some((id, time)), true);
+        Some(ScheduleCommand::ClaimDue { id, now_ms, limit, sated: self.firings.sated(io) })
     }
 
     /// Takes the result of a step, or without one, of a change to some service's schedules.
@@ -249,26 +247,22 @@ impl Scheduler {
         }
         outlook.withdrawn.iter().for_each(|place| self.firings.withdraw(*place));
         outlook.revised.iter().for_each(|due| self.firings.revise(due));
-        self.take_claims(std::mem::take(&mut outlook.claimed), io);
+        for due in std::mem::take(&mut outlook.claimed) {
+            self.firings.add(due, self.last_claim.expect("it made the claim").1, io);
+        }
         (self.outlook, self.advance_at) = (outlook, io.now);
     }
 
-    fn take_claims(&mut self, claimed: Vec<Due>, io: &mut Io) {
-        for due in claimed {
-            self.firings.add(due, self.claimed_at.expect("it made the claim"), io);
-        }
+    /// Whether ticks that earlier leaders claimed may still be open.
+    pub fn has_inherited(&self) -> bool {
+        !matches!(self.inherited, Inherited::None)
     }
 
-    /// Its replica goes on as a follower, and may yet apply its last claim.
-    pub fn deposed(&self, io: &mut Io) {
-        if self.is_claiming {
-            former::await_claim(self.group, io);
-        }
-    }
-
-    /// The term is over. `claimed` has the ticks of a claim that was applied only after that.
-    pub fn end_term(&mut self, claimed: Vec<Due>, io: &mut Io) {
-        self.take_claims(claimed, io);
+    /// It is consumed, so no tick of a claim that is applied after this ever fires here.
+    pub fn end_term(mut self, io: &mut Io) {
         former::keep(&mut self.firings, io);
+        if let Some((id, _)) = self.last_claim.filter(|_| self.is_claiming) {
+            former::give_back(self.group, id, io);
+        }
     }
 }

@@ -39,8 +39,6 @@ pub struct Restoring {
     unix_ms: u64,
     /// Whether a restore leaves tenants' tokens good, and does not suspend them.
     pub keeps_tokens: bool,
-    /// Whether the new cluster is sure to run on this machine.
-    pub stays_here: bool,
     interrupted: AtomicBool,
     _lock: File,
 }
@@ -105,7 +103,6 @@ impl Restoring {
                 key_file,
                 unix_ms,
                 keeps_tokens,
-                stays_here: false,
                 interrupted,
                 _lock,
             })
@@ -183,10 +180,7 @@ impl Restoring {
         files.open()?;
         for group in map.groups_of(node).filter(|group| !group.is_root()) {
             self.plant((store, &files), group, map.range(group), |part| {
-                match self.stays_here && map.members.len() == 1 {
-                    true => part.restore_here(self.unix_ms, !self.keeps_tokens),
-                    false => part.restore(self.unix_ms, !self.keeps_tokens),
-                }
+                part.restore(self.unix_ms, !self.keeps_tokens)
             })?;
         }
         Ok(())

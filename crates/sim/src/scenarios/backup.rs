@@ -103,6 +103,7 @@ fn ask_page(world: &mut World, taking: Taking) {
         // Once the faults have ended, the operator does what that refusal asks for.
         if world.winding_down
             && result.as_ref().is_err_and(|it| it.detail.contains("set the clocks right"))
+            && has_no_majority_of_clocks(world)
         {
             world.machines.0.iter_mut().for_each(|machine| machine.clock.put_right());
         }
@@ -128,6 +129,16 @@ fn ask_page(world: &mut World, taking: Taking) {
         world.after(pause, |world| ask_page(world, taking));
     };
     world.control(entry, ControlRequest::Backup(cursor), Box::new(then));
+}
+
+/// Whether some shard cannot outvote a wrong clock, even with all its replicas up. No other may refuse for good.
+fn has_no_majority_of_clocks(world: &World) -> bool {
+    world.map.shards.iter().any(|shard| {
+        let read = |node: &NodeId| world.machines[*node].clock.unix_ms(world.now);
+        let mut readings: Vec<_> = shard.replicas.iter().map(read).collect();
+        readings.sort_unstable();
+        readings[readings.len() / 2] - readings[(readings.len() - 1) / 2] > 500
+    })
 }
 
 pub fn finish(world: &mut World, taking: &Taking) -> Script<Backup> {

@@ -1,6 +1,7 @@
 //! Restores and recoveries that go on from a state which is known to be old, with one wrong clock.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use torpor_check::history::{FiringRun, Record};
 use torpor_core::control::{ControlReply, ControlRequest};
@@ -9,7 +10,7 @@ use torpor_core::note::Note;
 use torpor_core::state::TenantAction;
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::tenant::TokenId;
-use torpor_model::{Code, Digest, Generation, Outcome, ServiceId};
+use torpor_model::{Code, Digest, Generation, Instant, Outcome, ServiceId};
 
 use super::backup::{self, Backup};
 use super::losses::take_stock;
@@ -27,6 +28,7 @@ use crate::world::{Script, World, failure};
 const RESTORES: u32 = 4;
 const DAY_MS: i64 = 24 * 3600 * 1000;
 const ERRORS_MS: [i64; 4] = [-DAY_MS, -120_000, 120_000, DAY_MS];
+const WAITED_OUT_MAX: Duration = secs(120);
 
 /// What all the clusters that come from one have done.
 struct Lineage {
@@ -89,14 +91,32 @@ fn await_ticks(world: &mut World, fired_early: &BTreeSet<u64>) -> Script {
     }
 }
 
-/// No tick may fire, and the node must say why.
-fn await_dispute(world: &mut World) -> Script {
+/// No tick may fire, and the node must say why. They go on once its clock has reached the operator's reading.
+fn await_dispute(world: &mut World, operator_ms: u64, fired_early: &BTreeSet<u64>) -> Script {
     world.run_for(secs(10));
     if let Some(run) = firings(world).next() {
         return Err(failure("FiredInDoubt", format_args!("{run:?}")));
     }
-    let is_told = world.reached.contains_key(&State::Note(Note::ClocksDisagree));
-    is_told.then_some(()).ok_or_else(|| failure("TicksHeldBack", "and no note says why"))
+    if !world.reached.contains_key(&State::Note(Note::ClocksDisagree)) {
+        return Err(failure("TicksHeldBack", "and no note says why"));
+    }
+    let left = ms(operator_ms - true_unix_ms(world.now));
+    if left > WAITED_OUT_MAX {
+        return Ok(());
+    }
+    world.run_for(left);
+    await_ticks(world, fired_early)
+}
+
+/// A lone clock that was right is set back to before the restore, and runs through the ticks that were lost.
+fn set_back_wrongly(world: &mut World, founded: Instant, fired_early: &BTreeSet<u64>) -> Script {
+    let error = world.now - founded + secs(70);
+    world.machines[NodeId(1)].clock.set_wall_error(-(error.as_millis() as i64));
+    world.run_for(error);
+    // The ticks that it then jumps over fire late, one after the other.
+    world.machines[NodeId(1)].clock.put_right();
+    world.run_for(error / 4);
+    await_ticks(world, fired_early)
 }
 
 /// Each restored cluster is lost in turn. Some are backed up first, so some backups are restored twice.
@@ -145,12 +165,16 @@ fn live_and_restore(
         // Nothing tells this from a lone node that is behind, and whose next ticks have fired already.
         let must_wait = count == 1 && operator_ms > true_unix_ms(new.now);
         let has_jumped = new.machines.0.iter().any(|machine| machine.clock.has_jumped());
-        lineage.clocks_were_right &= !has_jumped && operator_ms == true_unix_ms(new.now);
+        let (are_right, founded) = (!has_jumped && operator_ms == true_unix_ms(new.now), new.now);
+        lineage.clocks_were_right &= are_right;
         backup.found(new, operator_ms);
         new.wait_until_ready()?;
         match must_wait {
-            true => await_dispute(new)?,
+            true => await_dispute(new, operator_ms, &lineage.fired_early)?,
             false => await_ticks(new, &lineage.fired_early)?,
+        }
+        if count == 1 && are_right {
+            set_back_wrongly(new, founded, &lineage.fired_early)?;
         }
         live_and_restore(new, Some(backup), restores_left, lineage)
     })

@@ -61,7 +61,6 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         arguments;
     let mut restoring = Restoring::open(&backup, key.as_deref())?;
     restoring.keeps_tokens = arguments.keep_tokens;
-    restoring.stays_here = data.is_some();
     let restoring = Arc::new(restoring);
     let Contents { tally, fit, mut tokens } = restoring.check(check)?;
     match &key {

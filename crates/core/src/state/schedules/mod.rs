@@ -1,10 +1,11 @@
 //! A shard's schedules: a row for each, and an index that holds each one's next tick by due time.
 //!
 //! The index entries up to the timeline's cursor are *claimed*: the leader that moved the cursor over
-//! them may fire them, and no other will unless it gives them back unrun. An entry leaves the index only with its outcome or as
-//! missed, and its successor is put after the cursor. So each tick runs at most once, and is
-//! accounted for exactly once.
+//! them may fire them, and no other will unless it gives them back unrun. An entry leaves the index only
+//! with its outcome or as missed, and its successor is put after the cursor. So each tick runs at most
+//! once, and is accounted for exactly once.
 
+mod last_claims;
 mod progress;
 mod resumption;
 mod timeline;
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use torpor_model::schedule::{Firing, MissCause, ScheduleStatus};
 use torpor_model::{Code, Digest, GenerationRecord, Name, Problem, Schedule, ServiceId};
 
+pub(crate) use self::last_claims::ClaimId;
+use self::last_claims::LastClaim;
 use self::progress::Progress;
 pub(super) use self::progress::doubt_firings;
 pub(super) use self::resumption::interrupt;
@@ -63,13 +66,10 @@ pub enum ScheduleCommand {
         reached_ms: u64,
         latest_ms: u64,
     },
-    /// As `Resume`, where there is only one clock.
-    ResumeAlone {
-        now_ms: u64,
-    },
     /// Claims up to `limit` ticks that are due, or reports them as missed. Those of `sated` tenants are
     /// put off, so that others get past them.
     ClaimDue {
+        id: ClaimId,
         now_ms: u64,
         limit: usize,
         sated: BTreeSet<Name>,
@@ -80,8 +80,8 @@ pub enum ScheduleCommand {
         place: Place,
         tick_ms: u64,
     },
-    /// The operator's reading at a restore came from the shard's only clock, so a later one replaces it.
-    SameClock,
+    /// The same for every tick of a claim.
+    GiveBackAll(ClaimId),
 }
 
 /// From a schedule's service, expression and path. Tenants cannot make two collide.
@@ -265,10 +265,12 @@ impl ScheduleCommand {
                 claimed = claim(rows, batch, now_ms, &mut timeline)?;
                 timeline.spend_0_4(&claimed);
             }
-            ScheduleCommand::ClaimDue { now_ms, limit, sated } if timeline.rewind.is_none() => {
-                let batch = choose(rows, (now_ms, now_ms), limit, &sated, &timeline)?;
+            ScheduleCommand::ClaimDue { id, now_ms, limit, sated } if timeline.rewind.is_none() => {
+                let (batch, after) =
+                    (choose(rows, (now_ms, now_ms), limit, &sated, &timeline)?, timeline.cursor);
                 claimed = claim(rows, batch, now_ms, &mut timeline)?;
                 timeline.spend(&claimed, now_ms);
+                LastClaim { id, after, up_to: timeline.cursor }.store(rows)?;
             }
             ScheduleCommand::GiveBack { service, place, tick_ms } => {
                 let progress = place.id.key(&service).get::<Progress>(rows)?;
@@ -279,11 +281,7 @@ impl ScheduleCommand {
                     progress.put_off(timeline.cursor.unix_ms + 1, rows)?;
                 }
             }
-            ScheduleCommand::SameClock => Resumption::forget_operator(rows)?,
-            ScheduleCommand::ResumeAlone { now_ms } => {
-                Resumed::skip_to(rows, now_ms)?;
-                Resumption::close_alone(rows, &mut timeline, now_ms)?;
-            }
+            ScheduleCommand::GiveBackAll(id) => give_back_all(rows, id, &timeline)?,
             ScheduleCommand::Resume { reached_ms, latest_ms } => {
                 Resumed::skip_to(rows, reached_ms)?;
                 Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), planted)?;
@@ -320,6 +318,19 @@ fn expire(
         record(rows, Ended { service: due.service, place: due.place, firing }, timeline)?;
     }
     Ok(is_all)
+}
+
+fn give_back_all(
+    rows: &mut impl RowsMut,
+    id: ClaimId,
+    timeline: &Timeline,
+) -> Result<(), DiskError> {
+    let Some(LastClaim { after, up_to, .. }) = LastClaim::find(rows, id)? else { return Ok(()) };
+    for due in after.key_after().scan::<Due>(rows, &up_to.key_after(), BATCH_MAX)? {
+        let progress = Progress::load(rows, &due.service, due.place.id)?;
+        progress.put_off(timeline.cursor.unix_ms + 1, rows)?;
+    }
+    Ok(())
 }
 
 /// The next ticks to claim. It puts off those of `sated` tenants that lie among them.
@@ -398,6 +409,7 @@ fn rewind(
         (to_ms, Key::new(Space::Schedule).0)
     });
     Resumption::set_back(rows, to_ms)?;
+    LastClaim::forget_all(rows)?;
     let batch = rows.scan(&start, &Key::new(Space::Schedule).end().0, BATCH_MAX + 1)?;
     timeline.rewind = batch.get(BATCH_MAX).map(|next| (to_ms, next.key.to_vec()));
     for row in batch.iter().take(BATCH_MAX) {

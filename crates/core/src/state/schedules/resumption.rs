@@ -5,8 +5,8 @@
 //! shard's replicas. A clock that is behind the state is wrong. Of the other two, the earlier bars its
 //! ticks for good, and the replicas' bars the rest only until their clocks are set back.
 //!
-//! A single node's clock may well be the operator's too, so on a single node nothing is barred for good
-//! beyond the state's own time.
+//! The bar stays even if all clocks go back later. Nothing tells whether they were wrong then or are
+//! wrong now, and a tick that is reported as missed does less harm than one that fires twice.
 
 use serde::{Deserialize, Serialize};
 use torpor_model::limits::SCHEDULE_DELAY_MAX;
@@ -71,25 +71,6 @@ impl Resumption {
         timeline.bar((earliest_ms, certain_ms + SKEW_MS));
         timeline.reach(reached_ms);
         key().put(rows, &Resumption { until_ms: certain_ms.max(reached_ms) + SKEW_MS, open: None })
-    }
-
-    /// The only clock reads `now_ms`, which is no earlier than the operator's reading.
-    pub fn close_alone(
-        rows: &mut impl RowsMut,
-        timeline: &mut Timeline,
-        now_ms: u64,
-    ) -> Result<(), DiskError> {
-        if Resumption::load(rows)?.open.is_none() {
-            return Ok(());
-        }
-        timeline.reach(now_ms);
-        key().put(rows, &Resumption { until_ms: now_ms + SKEW_MS, open: None })
-    }
-
-    pub fn forget_operator(rows: &mut impl RowsMut) -> Result<(), DiskError> {
-        let Resumption { until_ms, open } = Resumption::load(rows)?;
-        let open = open.map(|open| Open { operator_ms: 0, ..open });
-        key().put(rows, &Resumption { until_ms, open })
     }
 
     pub fn set_back(rows: &mut impl RowsMut, to_ms: u64) -> Result<(), DiskError> {

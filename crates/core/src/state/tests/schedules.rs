@@ -2,7 +2,7 @@ use torpor_model::schedule::{MissCause, Missed, ScheduleEvent};
 use torpor_model::{Schedule, Span};
 
 use super::*;
-use crate::state::schedules::{BATCH_MAX, Ended};
+use crate::state::schedules::{BATCH_MAX, ClaimId, Ended};
 
 const MINUTE_MS: u64 = 60_000;
 const YEAR_MS: u64 = 365 * 24 * 60 * MINUTE_MS;
@@ -29,7 +29,13 @@ impl Group {
     }
 
     fn claim(&mut self, now_ms: u64) -> Vec<Due> {
-        self.step(ScheduleCommand::Claim { now_ms, until_ms: now_ms, limit: usize::MAX }).claimed
+        self.claim_as(0, now_ms).1.claimed
+    }
+
+    fn claim_as(&mut self, claimer: u64, now_ms: u64) -> (ClaimId, Outlook) {
+        let id = ClaimId { claimer: Token { boot: Boot(1), number: claimer }, number: self.index };
+        let claim = ScheduleCommand::ClaimDue { id, now_ms, limit: BATCH_MAX, sated: [].into() };
+        (id, self.step(claim))
     }
 
     fn record(&mut self, claimed: &[Due]) {
@@ -44,8 +50,7 @@ impl Group {
     fn fire(&mut self, now_ms: u64) -> Vec<u64> {
         let (mut ticks, mut now_ms, end_ms) = (Vec::new(), now_ms, now_ms + 99);
         loop {
-            let claim = ScheduleCommand::ClaimDue { now_ms, limit: BATCH_MAX, sated: [].into() };
-            let Outlook { claimed, next, .. } = self.step(claim);
+            let (_, Outlook { claimed, next, .. }) = self.claim_as(0, now_ms);
             self.record(&claimed);
             ticks.extend(claimed.iter().map(|due| due.tick_ms));
             match next.filter(|next| next.unix_ms <= end_ms) {
@@ -160,8 +165,7 @@ fn schedules_come_back_from_a_wrong_future_and_pass_over_what_fired_there() {
 
 #[test]
 fn a_wrong_future_is_remembered_even_if_nothing_fired_there() {
-    let claim = ScheduleCommand::Claim { now_ms: YEAR_MS, until_ms: YEAR_MS, limit: 1 };
-    let outlook = Group::with_schedule().step(claim);
+    let (_, outlook) = Group::with_schedule().claim_as(0, YEAR_MS);
     assert_eq!((outlook.claimed, outlook.reached_ms), (vec![], YEAR_MS));
 }
 
@@ -190,18 +194,6 @@ fn a_jump_stays_open_however_long_the_pauses_before_it_were() {
 }
 
 #[test]
-fn a_lone_clock_that_was_ahead_at_a_restore_bars_nothing_once_it_is_right() {
-    let mut group = Group::with_schedule();
-    group.fire(MINUTE_MS);
-    let reopen = RescueCommand::Reopen { operator_ms: YEAR_MS, suspend_tokens: false };
-    group.run(Command::Rescue(reopen));
-    group.step(ScheduleCommand::ResumeAlone { now_ms: YEAR_MS });
-    assert_eq!(group.fire(YEAR_MS), []);
-    group.step(ScheduleCommand::Rewind { to_ms: 0 });
-    assert_eq!(group.fire(2 * MINUTE_MS), [2 * MINUTE_MS]);
-}
-
-#[test]
 fn a_tick_that_is_given_back_is_claimed_once_more() {
     let mut group = Group::with_schedule();
     let Due { service, place, tick_ms, .. } = group.claim(MINUTE_MS).remove(0);
@@ -215,35 +207,84 @@ fn a_tick_that_is_given_back_is_claimed_once_more() {
     assert_eq!((group.statuses()[0].fired, group.statuses()[0].missed), (1, 0));
 }
 
-/// A shard that fired its first tick, and goes on from there at `present_ms` by `resume`.
-fn restored(present_ms: u64, resume: ScheduleCommand) -> Group {
+#[test]
+fn a_claim_is_given_back_whole_and_once_and_takes_no_other_leaders_tick_with_it() {
+    let mut group = Group::with_schedule();
+    let earlier = group.claim_as(1, MINUTE_MS).1.claimed;
+    let lenient = |path| Schedule { grace: Span(Duration::from_secs(600)), ..every_minute(path) };
+    group.schedule("unapplied", &[lenient("/a"), lenient("/b")], 100);
+    let (id, unapplied) = group.claim_as(1, 2 * MINUTE_MS);
+    group.schedule("successors", &[every_minute("/")], 100);
+    let later = group.claim_as(2, 3 * MINUTE_MS).1.claimed;
+    assert_eq!([earlier.len(), unapplied.claimed.len(), later.len()], [1, 2, 1]);
+
+    group.step(ScheduleCommand::GiveBackAll(ClaimId { number: u64::MAX, ..id }));
+    assert_eq!(group.claim_as(3, 3 * MINUTE_MS + 1).1.claimed, []);
+    let again = [(); 2].map(|()| {
+        group.step(ScheduleCommand::GiveBackAll(id));
+        let claimed = group.claim_as(3, 3 * MINUTE_MS + 1).1.claimed;
+        claimed.into_iter().map(|due| due.service).collect::<Vec<_>>()
+    });
+    assert_eq!(again, [vec![service("unapplied"); 2], vec![]]);
+}
+
+/// They claimed ahead of time, and of more than 16 spent stretches they joined the two closest.
+#[test]
+fn stored_claims_of_version_0_4_apply_as_they_did() {
+    const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
+    let ticks: Vec<u64> = (1..=20).map(|n| n * (n + 3) / 2 * DAY_MS).collect();
+    // The positions of `Claim` and of `ClaimExcept`, which ends in an empty set of tenants.
+    for (variant, end) in [(1_u8, &[][..]), (4, &[0])] {
+        let (mut group, mut cursor) = (Group::default(), Place::default());
+        group.schedule("s", &[Schedule::new("0 0 * * *".parse().unwrap(), "/")], 100);
+        let keys_before = group.rows.len();
+        for &tick_ms in &ticks {
+            let fields = rows::encode(&(group.time, 9_u8, variant, tick_ms - 100, tick_ms, 1_u8));
+            let data = Bytes::from([&fields[..], end].concat());
+            let entry = LogEntry { position: LogPosition { term: 1, index: group.index }, data };
+            // The first passes over the days in between.
+            let [missed, claimed] = [(); 2].map(|()| {
+                apply(&mut group, &entry, Default::default()).unwrap().schedules.unwrap().claimed
+            });
+            let [due] = &claimed[..] else { panic!("{claimed:?}") };
+            assert_eq!((missed, due.tick_ms), (vec![], tick_ms));
+            cursor = due.place;
+            group.record(&claimed);
+        }
+        let mut spent = vec![(ticks[0], ticks[4])];
+        spent.extend(ticks[5..].iter().map(|it| (*it, *it)));
+        let (barred, rewind) = (Vec::<u8>::new(), None::<u8>);
+        let timeline = rows::encode(&(cursor, ticks[19], spent, barred, rewind));
+        assert_eq!(group.rows[&Key::new(Space::Timeline).0], timeline);
+        assert_eq!((group.rows.len(), group.statuses()[0].fired), (keys_before, 20));
+    }
+}
+
+/// A shard that fired its first tick is restored when all clocks read `restored_ms`. Then they go back.
+fn set_back_after_a_restore(restored_ms: u64) -> Group {
     let mut group = Group::with_schedule();
     group.fire(MINUTE_MS);
-    group.run(Command::Rescue(RescueCommand::Reopen {
-        operator_ms: present_ms,
-        suspend_tokens: false,
-    }));
-    group.step(resume);
-    assert_eq!(group.fire(present_ms), []);
+    let reopen = RescueCommand::Reopen { operator_ms: restored_ms, suspend_tokens: false };
+    group.run(Command::Rescue(reopen));
+    group.step(ScheduleCommand::Resume { reached_ms: restored_ms, latest_ms: restored_ms });
+    assert_eq!(group.fire(restored_ms), []);
+    group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
     group
 }
 
 #[test]
-fn a_lone_clock_that_is_wrongly_set_back_after_a_restore_repeats_no_lost_tick() {
-    let now_ms = 10 * MINUTE_MS;
-    let mut group = restored(now_ms, ScheduleCommand::ResumeAlone { now_ms });
-    group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
-    let fired = group.fire(3 * MINUTE_MS);
-    torpor_check::expect_failure("it is taken for a correction", || assert_eq!(fired, []));
+fn clocks_that_are_wrongly_set_back_after_a_restore_repeat_no_lost_tick() {
+    let mut group = set_back_after_a_restore(10 * MINUTE_MS);
+    assert_eq!(group.fire(3 * MINUTE_MS), []);
+    let passed_over = missed(3 * MINUTE_MS, 10 * MINUTE_MS, MissCause::ClockSetBack);
+    assert_eq!(group.statuses()[0].recent[0], passed_over);
+    assert_eq!(group.fire(11 * MINUTE_MS), [11 * MINUTE_MS]);
 }
 
 #[test]
 fn clocks_that_were_all_ahead_at_a_restore_bar_nothing_once_they_are_right() {
-    let resume = ScheduleCommand::Resume { reached_ms: YEAR_MS, latest_ms: YEAR_MS };
-    let mut group = restored(YEAR_MS, resume);
-    group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
-    let fired = group.fire(3 * MINUTE_MS);
-    torpor_check::expect_failure("the ticks up to their time stay barred", || {
+    let fired = set_back_after_a_restore(YEAR_MS).fire(3 * MINUTE_MS);
+    torpor_check::expect_failure("nothing tells this from clocks that are wrong now", || {
         assert_eq!(fired, [3 * MINUTE_MS]);
     });
 }
