@@ -9,7 +9,6 @@
 **Fix.** A replica remembers for 4 s which timeouts were replaced, and answers with the longest. After a snapshot it cannot know, and says nothing for as long.
 For the opposite case, a holder that pins a call within 4 s of such a change tells the entry its timeout at once.
 
-**Cost.** One more message for each forwarded call in those 4 s, and one more row read for each change. With a frozen holder, a timeout that has just been lowered can be
-overrun until the holder is given up.
+**Cost.** One more message for each forwarded call in those 4 s, and one more row read for each change.
 
 **Test.** The first part of the scenario `changed-timeout`.

@@ -10,8 +10,12 @@
 the call up 500 ms after that timeout. It says `lease_lost`, because a deploy may have raised the timeout since. The first idea was to hold each call to the remembered value, which
 would have brought back [another generation's timeout](new-timeout-ends-older-call.md).
 
-An entry that has never had a result of the service, and hears no replica, still takes 2 s. It cannot know the timeout without a copy of the catalog.
+For 4 s after a deploy had lowered the timeout, replicas answered only with the longer one, and a frozen holder overran the new one as far. They now also say
+which timeout they had since the call came, and the entry gives a silent holder up 500 ms after that.
+
+An entry that has never had a result of the service, and hears no replica, still takes 2 s. It cannot know the timeout without a copy of the catalog, and giving
+every such call up sooner would fail those of services with long timeouts in each short pause.
 
 **Cost.** A few bytes in each result, and a lookup for each forwarded call.
 
-**Test.** The second part of the scenario `changed-timeout`.
+**Test.** The second and third parts of the scenario `changed-timeout`.

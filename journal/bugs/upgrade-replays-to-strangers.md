@@ -8,6 +8,11 @@ This bug is open.
 
 **Cause.** Such a record says nothing of credentials. The node refuses to replay it only if the answer looks personal, as one with `Set-Cookie` does.
 
-**Why it stays.** Nothing tells the owner from a stranger. So either strangers get the answer, or its owner loses it. We keep the replay. It ends when the record expires.
+**Why it stays.** The record has only a digest of the method, the target and the body. An owner who sent no credentials and a stranger who leaves them out send the same bytes
+and meet the same record. So either strangers get the answer, or its owner loses it.
+
+**What was weighed.** `key_reused` for every such success leaks nothing and gives no second outcome. But it takes their answers from the clients that retry across the upgrade, to whom
+the changelog promises them, and the tests of released stores demand those replays. Refusing only requests that carry credentials stops no stranger, who can leave them out.
+0.3.0 gave the same answer to the same stranger, and that ends when the record expires.
 
 **Test.** `fingerprint::tests::an_outcome_stored_without_credentials_is_kept_from_strangers` is expected to fail.

@@ -45,18 +45,32 @@ pub struct Call {
 /// How far the date of a call may be off in any case.
 pub const UNCOUNTED_WAIT_MAX: Duration = Duration::from_millis(40);
 
+/// How far a service's `timeout` may be overrun, less the time that it takes to say so.
+const TIMEOUT_DOUBT_MAX: Duration = Duration::from_millis(650);
+
 impl Call {
     /// Whether the call may run with `timeout`, when it is dated `age` ago. It does not run late, nor
-    /// on a deadline that may be early by over a twentieth of its time.
+    /// on a deadline that is in doubt by over a twentieth of its time.
     pub fn check_date(&self, age: Duration, timeout: Duration) -> Result<(), Problem> {
         let is_unsure = self.doubt > UNCOUNTED_WAIT_MAX.max(timeout / 20);
         if is_unsure && age < timeout + self.doubt {
-            return Err(
-                Code::Overloaded.because("the call lay unread, and its deadline is in doubt")
-            );
+            return Err(in_doubt());
         }
         if age >= timeout { Err(never_started()) } else { Ok(()) }
     }
+
+    /// Its service's `timeout`, counted from the latest that the call can have come. A client that has
+    /// named a shorter time has given up by then, so that counts from the earliest.
+    pub fn time_allowed(&self, timeout: Duration) -> Result<Duration, Problem> {
+        if self.doubt <= UNCOUNTED_WAIT_MAX || self.timeout.is_some_and(|asked| asked <= timeout) {
+            return Ok(timeout);
+        }
+        if self.doubt > TIMEOUT_DOUBT_MAX { Err(in_doubt()) } else { Ok(timeout + self.doubt) }
+    }
+}
+
+fn in_doubt() -> Problem {
+    Code::Overloaded.because("the call lay unread, and its deadline is in doubt")
 }
 
 pub fn never_started() -> Problem {
@@ -173,5 +187,34 @@ impl Reply {
     pub fn invites_retry(&self) -> bool {
         matches!(self.standing, Standing::Unkeyed | Standing::Undecided)
             && matches!(&self.outcome, Outcome::Problem(problem) if problem.code.is_transient())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    fn unread(timeout: Option<Duration>, doubt_ms: u64) -> Call {
+        let service = ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
+        let doubt = Duration::from_millis(doubt_ms);
+        Call { service, key: None, timeout, doubt, request: Request::default() }
+    }
+
+    #[test]
+    fn a_services_timeout_ends_no_call_early_and_none_much_too_late() {
+        let allowed = |doubt_ms| unread(None, doubt_ms).time_allowed(TIMEOUT).ok();
+        let late = TIMEOUT + Duration::from_millis(600);
+        assert_eq!([40, 600, 701].map(allowed), [Some(TIMEOUT), Some(late), None]);
+    }
+
+    #[test]
+    fn no_call_starts_on_a_clients_deadline_that_may_be_early() {
+        let call = unread(Some(TIMEOUT), 600);
+        assert_eq!(call.time_allowed(2 * TIMEOUT), Ok(2 * TIMEOUT));
+        torpor_check::expect_failure("it may end early by a twentieth of its time", || {
+            assert!(call.check_date(call.doubt, TIMEOUT).is_err());
+        });
     }
 }

@@ -132,7 +132,10 @@ pub(crate) async fn run(
         None if has_responded => Ending::AfterResponse,
         None => {
             let problem = ended.err().unwrap_or_else(|| Code::GuestTrapped.because(NO_RESPONSE));
-            line.0.remark(&problem);
+            // The node tells of a deadline, as it is often the first to see it.
+            if problem.code != Code::DeadlineExceeded {
+                line.0.remark(&problem);
+            }
             return Ending::Failed(problem);
         }
     };

@@ -177,6 +177,28 @@ fn fresh_calls_that_cannot_be_dated_do_not_expire_early() {
 }
 
 #[test]
+fn a_call_whose_date_is_a_little_in_doubt_has_all_of_its_services_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(8);
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, &format!("{STORES}\nlimits.timeout = '8s'"));
+    let mut client = Client::new(&cluster, false, false);
+    // A busy machine may make the freeze so long that the call is refused.
+    wait_until("a call to run out of time", || {
+        client.send("app", 900_000, READ);
+        client.answers();
+        freeze(&cluster);
+        sleep(Duration::from_millis(250));
+        let sent = Instant::now();
+        client.send("app", 900_000, "sleep 800000");
+        process::signal(cluster.pid(0), Signal::CONT);
+        let answer = client.answers().concat();
+        let took = sent.elapsed();
+        assert!(is_refused(&answer) || took > TIMEOUT - Duration::from_millis(40), "{took:?}");
+        answer.contains("deadline_exceeded")
+    });
+}
+
+#[test]
 fn a_connections_idle_time_counts_for_none_of_its_calls() {
     let cluster = start();
     let mut clients = open_clients(&cluster);

@@ -33,7 +33,7 @@ const ASK_FIRST_AFTER: Duration = Duration::from_millis(18);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(6);
 /// Doubles after each further question, up to a tick.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(18);
-/// With no answer at all, a silent holder is given up this long after the service's last known `timeout`.
+/// A silent holder is given up this long after the `timeout` that its call is likely to have.
 const UNHEARD_GRACE: Duration = Duration::from_millis(500);
 /// A question and its answer are two envelopes, as are a call and its result.
 const CALLS_PER_QUESTION: u32 = 25;
@@ -76,6 +76,8 @@ pub(super) struct Dispatched {
     pub lane: Lane,
     /// The service's `timeout`, by the best word so far.
     timeout: Option<Duration>,
+    /// Shorter than that, if a deploy lowered it just before the call.
+    likely: Option<Duration>,
     /// The wait before the next question. None once the holder enforces what the entry knows.
     pause: Option<Duration>,
     questions: usize,
@@ -101,6 +103,7 @@ impl Dispatched {
             holder,
             lane: Lane::for_body(&call.request.body),
             timeout: None,
+            likely: None,
             pause: (!informed).then_some(ASK_FIRST_AFTER),
             questions: 0,
             patience: if client.keyed { Instant(0) } else { patience },
@@ -154,26 +157,28 @@ impl Dispatched {
         self.questions += 1;
         asked.retain(|node| if is_silent { *node != self.holder } else { budget.spend() });
         for node in asked {
-            io.send(
-                node,
-                Message::AskTimeout { id: self.client.id, service: self.service.clone() },
-            );
+            let (service, age) = (self.service.clone(), io.now - self.client.deadline.arrived);
+            io.send(node, Message::AskTimeout { id: self.client.id, service, age });
         }
     }
 
-    /// Whether nobody answers, and the call is over unless its service's `timeout` has been raised. As
-    /// it may have been, such a call is lost, and not out of time.
+    /// Whether its holder is silent, and the call is over unless it runs on a generation with a longer
+    /// `timeout`. As it may, such a call is lost, and not out of time.
     pub fn is_unheard(&self, last_timeouts: &LastTimeouts, io: &Io) -> bool {
         let is_over = |timeout| io.now - self.client.deadline.arrived >= timeout + UNHEARD_GRACE;
-        self.timeout.is_none()
-            && !io.peers.is_responsive(self.holder, io.now)
-            && last_timeouts.get(Hash::of_service(&self.service)).is_some_and(is_over)
+        let likely = match self.timeout {
+            None => last_timeouts.get(Hash::of_service(&self.service)),
+            Some(_) => self.likely,
+        };
+        !io.peers.is_responsive(self.holder, io.now) && likely.is_some_and(is_over)
     }
 
-    /// `pinned` is the holder's word. Any other is the longest of the generations that it may have chosen.
-    pub fn learn_timeout(&mut self, timeout: Duration, pinned: bool) {
-        if pinned || self.pause.is_some() {
-            (self.timeout, self.pause) = (Some(timeout), self.pause.filter(|_| !pinned));
+    /// Without `likely` it is the holder's word. Any other is the longest of the generations that it may
+    /// have chosen.
+    pub fn learn_timeout(&mut self, timeout: Duration, likely: Option<Duration>) {
+        if likely.is_none() || self.pause.is_some() {
+            (self.timeout, self.likely) = (Some(timeout), likely);
+            self.pause = self.pause.filter(|_| likely.is_some());
         }
     }
 

@@ -275,9 +275,15 @@ impl Entry {
         self.place_later(Unplaced::new(Client { redirects, ..client }, call, io.now), io);
     }
 
-    pub fn learn_timeout(&mut self, id: RequestId, timeout: Duration, pinned: bool, io: &Io) {
+    pub fn learn_timeout(
+        &mut self,
+        id: RequestId,
+        timeout: Duration,
+        likely: Option<Duration>,
+        io: &Io,
+    ) {
         if let Some(mut dispatched) = self.dispatched.remove(id) {
-            dispatched.learn_timeout(timeout, pinned);
+            dispatched.learn_timeout(timeout, likely);
             self.wait(dispatched, io);
         }
     }

@@ -101,19 +101,23 @@ impl Resolver {
         Some((self.at_hand(service, io)?, lease_ends))
     }
 
-    /// The longest that a recent call may take, whichever replica has it.
+    /// The longest that a recent call may take, whichever replica has it, and the same if that replica
+    /// was no further behind than this one when the call came, `age` ago.
     pub fn timeout_of(
         &mut self,
         service: &ServiceId,
+        age: Duration,
         leases: &RouteLeases,
         io: &mut Io,
-    ) -> Option<Duration> {
+    ) -> Option<(Duration, Duration)> {
         // Calls that wait for slow reads are all asked about, and must not each cause another.
         if self.lookups.len() >= BEHIND_CALLS / 2 && !self.cache.contains(service) {
             return None;
         }
         let (record, _) = self.current(service, leases, io)?;
-        self.changes.longest(service, io.shard_of(service), record.longest_timeout()?)
+        let (shard, current) = (io.shard_of(service), record.longest_timeout()?);
+        let longest_since = |time| self.changes.longest(service, shard, current, time);
+        longest_since(Instant(0)).zip(longest_since(io.now - shrink(age)))
     }
 
     pub fn forget_old_changes(&mut self, now: Instant) {
@@ -232,19 +236,19 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mu
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
         return unrouted(held, problem, io);
     };
-    let timeout = revision.limits.timeout.0;
-    let is_short = timeout < held.deadline.longest.min(LEASE);
-    held.deadline = held.deadline.capped(timeout);
-    if let Err(problem) =
-        held.call.check_date(io.now - held.deadline.arrived, held.deadline.timeout)
-    {
-        return held.reject(problem, io);
-    }
+    let (timeout, age) = (revision.limits.timeout.0, io.now - held.deadline.arrived);
     held.arrival.timeout = Some(timeout);
+    let is_short = timeout < held.deadline.longest.min(LEASE);
+    let dated = held.call.check_date(age, held.deadline.timeout.min(timeout));
+    let timeout = match dated.and_then(|()| held.call.time_allowed(timeout)) {
+        Ok(allowed) => allowed,
+        Err(problem) => return held.reject(problem, io),
+    };
+    held.deadline = held.deadline.capped(timeout);
     let (id, is_forwarded) = (held.id, held.id.entry != io.config.node);
     if is_forwarded && changes.concern(&held.call.service, lease.group) {
         // Its entry may have another generation's timeout from a replica.
-        id.tell(Message::Timeout { id: id.request, timeout, pinned: true }, io);
+        id.tell(Message::Timeout { id: id.request, timeout, likely: None }, io);
     } else if is_forwarded && is_short {
         io.signal(Signal::ShortTimeout(held.id));
     }

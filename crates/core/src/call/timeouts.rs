@@ -40,14 +40,17 @@ impl Changes {
         self.services.contains_key(service) || self.shards.contains_key(&shard)
     }
 
-    /// The longest timeout that a recent call can have, if that is known.
+    /// The longest timeout that the service has lately had here, from `since` on, if that is known.
     pub fn longest(
         &self,
         service: &ServiceId,
         shard: GroupId,
         current: Duration,
+        since: Instant,
     ) -> Option<Duration> {
-        let earlier = self.services.get(service).into_iter().flatten().map(|(timeout, _)| *timeout);
+        let replaced = self.services.get(service).into_iter().flatten();
+        let later = replaced.filter(|(_, until)| *until >= since + CHANGE_MATTERS_FOR);
+        let earlier = later.map(|(timeout, _)| *timeout);
         (!self.shards.contains_key(&shard)).then(|| earlier.fold(current, Duration::max))
     }
 

@@ -139,7 +139,7 @@ impl Node {
                 }
             }
             Message::RenewPatience { id, timeout } => {
-                self.entry.learn_timeout(id, timeout, true, io);
+                self.entry.learn_timeout(id, timeout, None, io);
                 self.renew_patience(id);
             }
             Message::Patience { id, until } => {
@@ -156,16 +156,20 @@ impl Node {
             }
             Message::Succeeded { id } => self.succeeded(call_id(id)),
             Message::Return { id, call } => self.entry.returned(id, call, io),
-            Message::AskTimeout { id, service } => {
+            Message::AskTimeout { id, service, age } => {
                 let pinned =
                     self.keyed.timeout_of(call_id(id)).or(self.cells.timeout_of(call_id(id)));
-                let known = pinned.or_else(|| self.resolver.timeout_of(&service, &self.leases, io));
-                if let Some(timeout) = known {
-                    io.send(from, Message::Timeout { id, timeout, pinned: pinned.is_some() });
+                let known = pinned.map(|timeout| (timeout, None)).or_else(|| {
+                    let (longest, likely) =
+                        self.resolver.timeout_of(&service, age, &self.leases, io)?;
+                    Some((longest, Some(likely)))
+                });
+                if let Some((timeout, likely)) = known {
+                    io.send(from, Message::Timeout { id, timeout, likely });
                 }
             }
-            Message::Timeout { id, timeout, pinned } => {
-                self.entry.learn_timeout(id, timeout, pinned, io)
+            Message::Timeout { id, timeout, likely } => {
+                self.entry.learn_timeout(id, timeout, likely, io)
             }
             Message::Sublease(service, number, message) => {
                 let stay = Stay { node: from, boot, number };
@@ -239,7 +243,7 @@ impl Node {
         self.resolver.forget_old_changes(self.io.now);
         for id in std::mem::take(&mut self.resolver.short_timeouts) {
             if let Some(timeout) = self.keyed.timeout_of(id).or(self.cells.timeout_of(id)) {
-                id.tell(Message::Timeout { id: id.request, timeout, pinned: true }, &mut self.io);
+                id.tell(Message::Timeout { id: id.request, timeout, likely: None }, &mut self.io);
             }
         }
     }

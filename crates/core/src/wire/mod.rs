@@ -164,12 +164,15 @@ pub enum Message {
     AskTimeout {
         id: RequestId,
         service: ServiceId,
+        /// Of the call.
+        age: Duration,
     },
-    /// `pinned` if the sender holds the call to this. Otherwise it is the service's `timeout`.
+    /// Without `likely`, the sender holds the call to this. Otherwise it is the longest that the call can
+    /// have, and `likely` is what it has unless its holder had missed a deploy.
     Timeout {
         id: RequestId,
         timeout: Duration,
-        pinned: bool,
+        likely: Option<Duration>,
     },
     /// With the number of the service's stay at the outpost.
     Sublease(ServiceId, u64, SubleaseMessage),

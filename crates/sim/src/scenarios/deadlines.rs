@@ -70,6 +70,21 @@ pub fn changed_timeout(world: &mut World) -> Script {
     let is_lost = answer.is_some_and(|answer| answer.code == Some(Code::LeaseLost));
     measure(world, "answers that claim to know the timeout", u64::from(!is_lost), 0)?;
     world.wait_until_ready()?;
+    world.deploy(&service, None)?;
+
+    // A call that comes after the timeout was lowered does not wait as an older one would.
+    world.run_for(secs(5));
+    let holder = send_sleepers(world, entry, &service, 1)?;
+    world.wait_for_answers()?;
+    world.setup.workload.timeout = SHORT;
+    let lowered = world.draft_deploy(&service, 100);
+    world.setup.workload.timeout = usual;
+    world.deploy_draft(&service, Some(entry), lowered)?;
+    world.strike(Fault::Freeze, holder, secs(3));
+    let (start, draft) = (world.now, CallDraft::plain(&service));
+    world.wait_on(RECOVERY, |world, then| _ = world.call(entry, draft, then))?;
+    measure_ms(world, "to answer just after a deploy", world.now - start, SHORT + ms(700))?;
+    world.wait_until_ready()?;
     world.deploy(&service, None)
 }
 

@@ -1,7 +1,7 @@
 //! Calls from one service to another.
 
 use super::{GUESTS, TRACEPARENT, deploy_both, order};
-use crate::harness::{Answer, Ask, Cluster, PROBE, wait_for};
+use crate::harness::{Answer, Ask, Cluster, PROBE, wait_for, wait_until};
 
 const GRANT: &str = "capabilities.allowed_services = ['p2', 'p3', 'absent']";
 
@@ -140,6 +140,19 @@ fn a_callee_ends_by_its_callers_deadline() {
     let answer = ask.header("torpor-timeout-ms", "1000").send();
     assert!(String::from_utf8_lossy(&answer.body).contains("deadline_exceeded"), "{answer:?}");
     cluster.wait_busy(0, 0);
+}
+
+#[test]
+fn the_log_says_once_that_a_guest_was_stopped_at_its_deadline() {
+    let cluster = Cluster::start(1);
+    deploy_both(&cluster, GRANT);
+    let count = |text| cluster.cli(&["logs", "p3"]).ok().matches(text).count();
+    wait_until("three callees to run out of time", || {
+        let ask = order(&cluster, "p2", &fetch("p3", "torpor-timeout-ms=500\nsleep 800000"));
+        ask.send();
+        count("stopped before its response: the guest ran out of time (deadline_exceeded)") >= 3
+    });
+    assert_eq!(count("deadline_exceeded"), count("stopped before its response"));
 }
 
 #[test]

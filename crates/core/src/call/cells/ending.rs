@@ -29,8 +29,9 @@ impl Cells {
     pub(super) fn time_out(&mut self, admitted: Admitted, leases: &RouteLeases, io: &mut Io) {
         let problem = match io.now < admitted.job.stops_at {
             true => Code::LeaseLost.because("nobody confirmed the call's success"),
-            false => Code::DeadlineExceeded.because("the guest ran out of time"),
+            false => out_of_time(),
         };
+        admitted.remark_on_deadline(&problem, io);
         self.cut(admitted, problem, leases, io);
     }
 
@@ -86,20 +87,33 @@ impl Cells {
 impl Admitted {
     /// Nobody else tells the tenant when work after a response is cut short.
     pub(super) fn remark_on_cut(&self, reason: &str, io: &mut Io) {
-        let (Answer::Given | Answer::Withheld(_), Some(activation)) =
-            (&self.answer, self.activation())
-        else {
-            return;
-        };
+        if !matches!(self.answer, Answer::Owed) {
+            self.remark(format!("stopped after its response: {reason}"), io);
+        }
+    }
+
+    /// The node's timer and the cell host's race, so the node writes this line for both.
+    pub(super) fn remark_on_deadline(&self, problem: &Problem, io: &mut Io) {
+        if matches!(self.answer, Answer::Owed) && problem.code == Code::DeadlineExceeded {
+            self.remark(format!("stopped before its response: {}", out_of_time()), io);
+        }
+    }
+
+    fn remark(&self, line: String, io: &mut Io) {
+        let Some(activation) = self.activation() else { return };
         let call = &self.job.held.call;
         io.signal(Signal::Remark(Box::new(Output {
             service: call.service.clone(),
             generation: self.job.record.generation,
             activation,
             trace_id: call.request.header(header::TRACEPARENT).and_then(TraceId::of),
-            lines: vec![(Stream::Torpor, format!("stopped after its response: {reason}"))],
+            lines: vec![(Stream::Torpor, line)],
         })));
     }
+}
+
+fn out_of_time() -> Problem {
+    Code::DeadlineExceeded.because("the guest ran out of time")
 }
 
 pub(super) fn refuse(job: Job, problem: Problem, io: &mut Io) {

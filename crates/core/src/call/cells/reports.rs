@@ -123,7 +123,10 @@ impl Cells {
             (Ending::Answered(response), _) if admitted.may_answer(&response) => {
                 Outcome::Success(response)
             }
-            (Ending::Failed(problem), Answer::Owed) => problem.into(),
+            (Ending::Failed(problem), Answer::Owed) => {
+                admitted.remark_on_deadline(&problem, io);
+                problem.into()
+            }
             (Ending::TooLate, Answer::Owed) => too_late().into(),
             (Ending::CodeUnusable, Answer::Owed) => return self.await_code(admitted, io),
             _ => {
