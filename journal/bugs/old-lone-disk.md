@@ -24,6 +24,7 @@ as part of that harm, a few seconds ahead. So no copy was ever older than a grow
 **Cost.** If a lone node reboots between its release and the handover, its heirs need a roll call.
 
 **What remains.** Until such a node hears of the later map, it serves what it has, like any cluster of one. Its disk may not
-even know that there are others.
+even know that there are others. Then all that it can see is the same as after a reboot of a cluster that never grew, which must serve. A wait at
+each start would only help where the others can reach it in time. `a_disk_from_a_time_of_one_member_serves_nothing_until_it_has_heard_the_later_ones` is an expected failure for that.
 
 **Tests.** The scenario `lone-disk`, and the planted bug `TrustLoneDisk`.

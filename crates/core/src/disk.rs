@@ -185,11 +185,10 @@ impl Write {
 
     /// Whether the commit, and all before it, must be durable before it is reported.
     pub fn must_sync(&self) -> bool {
-        // A recovery counts on its maps, where any other can be learned again.
-        let is_recovered = self.map.as_ref().is_some_and(|map| map.era() > Default::default());
+        // A recovery goes on from the maps that its survivors have stored.
         self.groups.values().any(GroupWrite::must_sync)
             || !self.handovers.is_empty()
-            || is_recovered
+            || self.map.is_some()
     }
 
     /// The first write to a founding member's store. Nothing else ever starts a group.

@@ -205,9 +205,10 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
         let ready = alive && io.peers.advert(id, io.now).is_some_and(|advert| advert.ready);
         let (membership, groups) = (map.seats[&id].membership, groups.get(&id).map_or(0, |it| *it));
         let boot = io.peers.boot(id).map(Boot::name);
-        let is_done =
-            io.peers.advert(id, io.now).is_some_and(|it| it.carried_out >= Some(membership));
-        let finishing = alive && membership >= Membership::Draining && !is_done;
+        // Its calls go on while its link is made again.
+        let is_at_work =
+            io.peers.advert(id, io.now).is_some_and(|it| it.carried_out < Some(membership));
+        let finishing = membership >= Membership::Draining && is_at_work;
         MemberStatus { name, zone, peer, alive, ready, membership, groups, finishing, boot }
     };
     let group = |group: GroupId| GroupStatus {

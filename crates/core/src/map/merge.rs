@@ -5,6 +5,7 @@
 //! maps merge, in any order, with no root.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ClusterMap, GroupId, Hash, Shard};
 
@@ -15,6 +16,7 @@ pub struct MapVersion {
     /// Each half of each group's ID, and then of what it has given up, summed over all hashes.
     progress: [u128; 4],
     decisions: u64,
+    plans: u64,
     fingerprint: u64,
 }
 
@@ -54,8 +56,14 @@ impl ClusterMap {
         MapVersion {
             progress,
             decisions: self.epoch + self.roster_progress(),
+            plans: self.plans(),
             fingerprint: marks.fold(self.epoch, u64::wrapping_add),
         }
+    }
+
+    /// Tells apart what a root that was put back in time has planned under one epoch twice.
+    fn plans(&self) -> u64 {
+        xxh3_64(&postcard::to_stdvec(&self.moves).expect("our types encode"))
     }
 
     pub fn merged(&self, other: &ClusterMap) -> ClusterMap {
@@ -65,7 +73,8 @@ impl ClusterMap {
         let mut shards: Vec<_> = self.shards.iter().chain(&*other.shards).filter(stands).collect();
         shards.sort_by_key(|shard| shard.start);
         shards.dedup();
-        let (newer, older) = if self.epoch >= other.epoch { (self, other) } else { (other, self) };
+        let order = self.epoch.cmp(&other.epoch).then_with(|| self.plans().cmp(&other.plans()));
+        let (newer, older) = if order.is_ge() { (self, other) } else { (other, self) };
         let mut map = ClusterMap {
             groups_named: newer.groups_named.max(older.groups_named),
             root: later(&self.root, &other.root).clone(),
@@ -102,7 +111,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::map_of;
+    use crate::map::{Move, NodeId, map_of};
 
     fn split(map: &ClusterMap, group: u128, first: u128) -> ClusterMap {
         let (range, replicas) = (map.range(GroupId(group)), map.root.replicas.clone());
@@ -126,6 +135,18 @@ mod tests {
             assert!(founded.version() < part.version() && part.version() < all.version());
             assert_eq!(all.merged(part), all);
         }
+    }
+
+    #[test]
+    fn maps_of_one_epoch_that_plan_different_moves_merge_to_one() {
+        let planned = |node| {
+            let heirs = vec![Shard::new(GroupId(4), Hash(0), vec![NodeId(node)])];
+            ClusterMap { epoch: 2, moves: vec![Move { from: GroupId(1), heirs }], ..map_of(3) }
+        };
+        let (one, other) = (planned(1), planned(2));
+        assert_ne!(one.version(), other.version());
+        assert_eq!(one.merged(&other), other.merged(&one));
+        assert_eq!(one.merged(&other).version(), one.version().max(other.version()));
     }
 
     #[test]

@@ -24,7 +24,7 @@ use crate::map::{ClusterMap, GroupId, Hash, Move, Shard};
 use crate::note::Note;
 use crate::state::Found;
 
-/// A map that changes none of this node's groups is stored at most this often.
+/// A map that changes neither this node's groups nor who is a member is stored at most this often.
 const STORE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -69,7 +69,9 @@ impl Node {
         }
         // A group that was closed is ended even if a later move wants it here again.
         if self.groups.keys().eq(&followed) && !self.groups.values().any(Group::is_closed) {
-            self.reshape.store_at.get_or_insert(self.io.now + STORE_EVERY);
+            let is_urgent = !map.roster().eq(self.io.config.map.roster());
+            let due = if is_urgent { self.io.now } else { self.io.now + STORE_EVERY };
+            self.reshape.store_at = Some(self.reshape.store_at.map_or(due, |at| at.min(due)));
             self.adopt(map);
         }
         roused

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use torpor_check::Rule;
 use torpor_check::history::{Access, Effect, Record};
 use torpor_core::map::NodeId;
 use torpor_core::state;
@@ -38,6 +39,8 @@ pub struct Data {
     open: BTreeMap<u64, Operation>,
     /// What anybody last read, for the next swap to expect.
     last_read: BTreeMap<(ServiceId, String), Option<Bytes>>,
+    /// The history up to a loss, and what guests did among old replicas that had not heard of the recovery.
+    stranded: Vec<Record>,
 }
 
 #[derive(Clone)]
@@ -61,6 +64,8 @@ struct Operation {
     start: Instant,
     /// Its call had been given up by then.
     is_late: bool,
+    /// Its node had not yet followed the recovery.
+    is_unaware: bool,
 }
 
 /// The target of a call whose guest writes `key` into its service's data.
@@ -174,7 +179,30 @@ impl World {
         let call = HostCall::KeyValue(KeyValueCall { store: STORE.into(), op: op.clone() });
         self.tell_as_guest(guest.node, guest.id, call);
         let is_late = self.observer.effects.is_given_up(&guest.actor, self.now);
-        self.clients.data.open.insert(place, Operation { guest, op, start: self.now, is_late });
+        let is_unaware = guest.is_stranded && self.has_old_replicas(guest.node);
+        let operation = Operation { guest, op, start: self.now, is_late, is_unaware };
+        self.clients.data.open.insert(place, operation);
+    }
+
+    fn has_old_replicas(&self, node: NodeId) -> bool {
+        let replicas = self.status(node).map(|it| it.replicas).unwrap_or_default();
+        let is_sealed = |number| self.observer.sealed.iter().any(|it| it.number() == number);
+        replicas.iter().any(|replica| is_sealed(replica.group))
+    }
+
+    /// Old replicas that come back go on from what has been done so far.
+    pub fn fork_data(&mut self) {
+        let bears_on_data = |it: &&Record| matches!(it, Record::Access(_) | Record::Change(_));
+        self.clients.data.stranded = self.history.iter().filter(bears_on_data).cloned().collect();
+    }
+
+    pub fn check_stranded_data(&mut self) {
+        let accesses = std::mem::take(&mut self.clients.data.stranded);
+        for violation in torpor_check::check(&accesses, &self.rules()).examples {
+            if violation.rule == Rule::NotLinearizable {
+                self.fail("NotLinearizable", format_args!("among old replicas: {violation}"));
+            }
+        }
     }
 
     /// A write has reached a node that would take it, if it led. Only a value tells whose it is.
@@ -249,11 +277,8 @@ impl World {
     }
 
     fn record_operation(&mut self, operation: Operation, reply: Option<KeyValueReply>) {
-        if operation.guest.is_stranded {
-            return;
-        }
-        let Operation { guest: Guest { node, service, deadline, actor, .. }, op, start, is_late } =
-            operation;
+        let Operation { guest, op, start, is_late, is_unaware } = operation;
+        let Guest { node, service, deadline, actor, is_stranded, .. } = guest;
         let (holder, end) = (node_index(node), reply.is_some().then_some(self.now));
         let deadline = deadline.min(self.observer.effects.failed_at(&actor).unwrap_or(deadline));
         for (key, effect) in effects(op, reply) {
@@ -264,8 +289,15 @@ impl World {
                 let value = value.clone().map(Bytes::from);
                 self.clients.data.last_read.insert((service.clone(), key.clone()), value);
             }
-            let service = service.clone();
-            self.history.push(Access { service, key, effect, holder, start, end, deadline }.into());
+            let (service, writes) = (service.clone(), effect.writes());
+            let access = Access { service, key, effect, holder, start, end, deadline };
+            match (is_stranded && writes, end) {
+                _ if is_unaware => self.clients.data.stranded.push(access.into()),
+                (true, Some(_)) => self.fail("StrandedWrite", format_args!("{access:?}")),
+                // If it shows all the same, nothing explains that.
+                (true, None) => {}
+                (false, _) => self.history.push(access.into()),
+            }
         }
     }
 }

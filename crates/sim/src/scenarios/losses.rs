@@ -114,6 +114,7 @@ impl Break {
     /// Judges the spared keys, and leaves the rest of what is not excused for the end of the run.
     pub fn cut_out(self, world: &mut World) {
         world.close_data_use();
+        world.check_stranded_data();
         let of_spared_key = |record: &Record| match record {
             Record::Call(it) if self.has_spared(&it.service, it.key.as_ref()) => Some(it.id),
             _ => None,

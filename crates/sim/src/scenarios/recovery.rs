@@ -5,6 +5,8 @@
 //! what was reported as lost and what the old replicas did among themselves.
 
 #[cfg(test)]
+mod members;
+#[cfg(test)]
 mod returns;
 #[cfg(test)]
 mod tests;
@@ -132,6 +134,7 @@ pub(super) fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
         down.iter().for_each(|node| world.record_fault(*node, FaultKind::Down, going_on));
     }
     world.check_history();
+    world.fork_data();
     world.observer.uploads.clear();
     world.clients.acknowledged.clone()
 }

@@ -1,0 +1,113 @@
+//! What nodes keep and say of their members.
+
+use torpor_check::expect_failure;
+use torpor_model::api::MemberStatus;
+
+use super::tests::run;
+use super::*;
+use crate::audit::RECOVERY;
+use crate::scenarios::placement::change_members;
+use crate::{Plan, Scenario, churn};
+
+/// What `viewer` says of `node`, by its own map.
+fn view(world: &mut World, viewer: NodeId, node: NodeId) -> Option<MemberStatus> {
+    let members = world.process(viewer).node.cluster_status().members;
+    members.into_iter().find(|member| member.name == churn::member(node.0.into()).name)
+}
+
+#[test]
+fn a_node_that_knew_of_a_removal_still_does_after_a_power_cut() {
+    run(0, 3, |world| {
+        let (survivor, removed) = (NodeId(1), NodeId(3));
+        prepare(world)?;
+        world.stop(removed, FOR_GOOD);
+        change_members(world, churn::remove(removed))?;
+        world.wait_for("the removal", RECOVERY, |world| {
+            view(world, survivor, removed).is_none().then_some(())
+        })?;
+        world.run_for(ms(200));
+        world.nodes().for_each(|node| world.cut_power(node, FOR_GOOD));
+        world.start(survivor);
+        world.run_for(secs(3));
+        assert_eq!(view(world, survivor, removed), None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_member_is_not_drained_because_its_link_broke() {
+    run(0, 3, |world| {
+        let (viewer, drained) = (NodeId(1), NodeId(3));
+        let service = prepare(world)?.remove(0);
+        let draft = CallDraft { target: "/sleep/9000/data".into(), ..CallDraft::plain(&service) };
+        world.call(drained, draft, Box::new(|_, _| {}));
+        change_members(world, churn::drain(drained))?;
+        world.wait_for("its groups to move", secs(6), |world| {
+            (view(world, viewer, drained)?.groups == 0).then_some(())
+        })?;
+        world.break_link(viewer, drained);
+        for _ in 0..10_000 {
+            assert!(!view(world, viewer, drained).is_some_and(|it| it.is_drained()));
+            world.run_for(Duration::from_micros(50));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_removal_ends_beside_a_stopped_member_and_a_new_one() {
+    for seed in 0..12 {
+        run(seed, 4, |world| {
+            prepare(world)?;
+            world.stop(NodeId(4), FOR_GOOD);
+            change_members(world, churn::join(5))?;
+            world.run_for(secs(world.plan.seed % 2 * 10));
+            let removed =
+                NodeId(if world.plan.seed < 4 { 4 } else { world.plan.seed as u16 % 3 + 1 });
+            change_members(world, churn::remove(removed))?;
+            let bound = world.setup.bounds[0].replace_after + RECOVERY * 3;
+            world.wait_for("the removal", bound, |it| it.map.is_removed(removed).then_some(()))
+        });
+    }
+}
+
+#[test]
+fn a_disk_from_a_time_of_one_member_serves_nothing_until_it_has_heard_the_later_ones() {
+    let is_stale = run(0, 1, |world| {
+        let (lone, later) = (NodeId(1), [NodeId(2), NodeId(3)]);
+        let service = prepare(world)?.remove(0);
+        world.copy_disk(lone);
+        later.iter().try_for_each(|node| change_members(world, churn::join(node.0.into())))?;
+        world.run_for(secs(5));
+        world.wait_until_placed()?;
+        world.deploy(&service, None)?;
+
+        let (from, to) = ([lone].into(), later.into());
+        world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, FOR_GOOD);
+        world.excuse_ended_groups();
+        world.observer.stranded.insert(lone);
+        world.strike(Fault::OldMachine, lone, ms(10));
+        world.run_for(secs(10));
+        let draft = CallDraft::plain(&service);
+        let answer = world.wait_on(RECOVERY, |world, then| _ = world.call(lone, draft, then))?;
+        let latest = world.clients.acknowledged[&service];
+        Ok(answer.and_then(|it| it.generation).is_some_and(|generation| generation < latest))
+    });
+    expect_failure("it serves an old generation", || assert!(!is_stale));
+}
+
+#[test]
+fn the_scenario_reaches_recoveries_that_are_broken_off_and_old_quorums_that_serve() {
+    let mut missing = vec!["recovery: attempts broken off", "recovery: old quorums that served"];
+    // Each is reached in about one seed of four.
+    for seed in 0..100 {
+        let plan = Plan { seed, scenario: Scenario::Recover, nodes: Some(3), ..Plan::default() };
+        let report = crate::run(&plan, None).unwrap();
+        assert!(report.held(), "{report}");
+        missing.retain(|what| !report.endings.contains_key(*what));
+        if missing.is_empty() {
+            return;
+        }
+    }
+    panic!("no seed reached {missing:?}");
+}
