@@ -1,7 +1,7 @@
 //! When a node is so far behind with its code that it should leave calls to other replicas.
 //!
 //! That is so from its start, or from when a replica fell behind, until it has caught up and has what its
-//! rows name, which after a change of engine is everything.
+//! rows name, which after a change of engine is everything. A replica also falls behind if its code is slow to come.
 //! It is also so whenever it lacks code beside a replica with another engine, as it may then
 //! have to compile. Code that a whole pass could not obtain does not count, since it may be gone for good.
 
@@ -16,20 +16,27 @@ use crate::map::NodeId;
 /// How long after its start a node waits to hear its fellows, which may spare it a compile.
 const FELLOWS_WAIT: Duration = LEASE.saturating_mul(2);
 
+/// A pass that spends this long on the code of the node's own groups shows that it is behind.
+const FETCH_TICKS_MAX: u32 = 30;
+
 pub(crate) struct Arrears {
     started: Instant,
     since_start: bool,
     hopeless: u64,
     /// What was wanted when the present pass began, until that pass obtains something.
     fruitless: Option<u64>,
+    fetch_ticks: u32,
 }
 
 impl Arrears {
     pub fn new(started: Instant) -> Arrears {
-        Arrears { started, since_start: true, hopeless: 0, fruitless: None }
+        Arrears { started, since_start: true, hopeless: 0, fruitless: None, fetch_ticks: 0 }
     }
 
-    pub fn tick(&mut self, wanted: u64, is_catching_up: bool) {
+    /// `is_fetching` is about the code of groups that this node votes in.
+    pub fn tick(&mut self, wanted: u64, is_catching_up: bool, is_fetching: bool) {
+        self.fetch_ticks = if wanted == 0 { 0 } else { self.fetch_ticks + u32::from(is_fetching) };
+        self.since_start |= self.fetch_ticks > FETCH_TICKS_MAX;
         self.hopeless = self.hopeless.min(wanted);
         self.fruitless = self.fruitless.map(|fruitless| fruitless.min(wanted));
         self.since_start = is_catching_up || (self.since_start && wanted > self.hopeless);
@@ -40,6 +47,7 @@ impl Arrears {
     }
 
     pub fn begin_pass(&mut self, wanted: u64) {
+        self.fetch_ticks = 0;
         self.hopeless = self.fruitless.replace(wanted).unwrap_or(self.hopeless);
     }
 

@@ -161,7 +161,7 @@ impl Repair {
 
     /// Whether there are calls that this node could only refuse, until its disk has room.
     pub fn is_stuck(&self) -> bool {
-        self.full && self.owed() > 0
+        self.full && self.met.0 && self.wanted_count > 0
     }
 
     pub fn lacks_room(&self) -> bool {
@@ -190,7 +190,9 @@ impl Repair {
     /// Starts a pass. What the last one could not get is tried again.
     pub fn tick(&mut self, is_catching_up: bool, io: &mut Io) {
         self.census.tick(io);
-        self.arrears.tick(self.wanted_count, is_catching_up);
+        let learned = |it: &Batch| io.config.map.learners(it.group).any(|it| it == io.config.node);
+        let is_fetching = self.met.0 && !self.batches.values().all(learned);
+        self.arrears.tick(self.wanted_count, is_catching_up, is_fetching);
         self.lost.tick(io.now);
         if self.wanted_count == 0 {
             (self.met, self.lost) = ((false, false), Lost::default());

@@ -39,12 +39,18 @@ pub struct Room {
     light_bytes: u64,
     is_short: bool,
     refuses_code: bool,
+    hangs: bool,
 }
 
 impl Room {
     /// With whether the node wants code that its disk refuses. A large component is refused early.
     pub(crate) fn refusing_code(self, refuses_code: bool) -> Room {
         Room { refuses_code, ..self }
+    }
+
+    /// With whether one of the node's writes has been under way for seconds.
+    pub(crate) fn hanging(self, hangs: bool) -> Room {
+        Room { hangs, ..self }
     }
 }
 
@@ -53,6 +59,14 @@ impl Io {
     pub fn is_crowded(&self, node: NodeId) -> bool {
         let room = self.peers.advert(node, self.now).and_then(|advert| advert.room);
         room.is_some_and(|it| it.is_short || it.refuses_code)
+    }
+
+    pub fn disk_hangs(&self, node: NodeId) -> bool {
+        self.peers.advert(node, self.now).and_then(|advert| advert.room).is_some_and(|it| it.hangs)
+    }
+
+    pub fn takes_no_copy(&self, node: NodeId) -> bool {
+        self.is_crowded(node) || self.disk_hangs(node)
     }
 }
 
@@ -105,6 +119,7 @@ impl DiskSpace {
             light_bytes: usable_bytes / LIGHT_PARTS / shards,
             is_short: self.is_short(),
             refuses_code: false,
+            hangs: false,
         }
     }
 }

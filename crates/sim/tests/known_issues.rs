@@ -22,12 +22,6 @@ fn calls_wait_no_longer_than_promised_when_a_flood_starts() {
 }
 
 #[test]
-fn a_node_with_a_slow_disk_refuses_no_call() {
-    let issue = "it refuses the calls that it holds when its lease lapses";
-    expect_above(issue, Scenario::SlowLeader, 100, "calls refused through the slow node", 0);
-}
-
-#[test]
 fn a_light_tenant_may_run_several_keys_at_once_beside_one_that_fills_small_disks() {
     let issue = "each running key counts as the largest outcome";
     expect_above(issue, Scenario::FullDisks, 3, "light calls refused side by side", 0);

@@ -1,5 +1,6 @@
 //! Drives one `RawNode`: lets through only what is safe for it to see.
 
+mod deadlock;
 mod probes;
 #[cfg(test)]
 mod quorum_tests;
@@ -18,6 +19,7 @@ use raft::eraftpb::{self, Entry, MessageType};
 use raft::{INVALID_ID, SnapshotStatus, StateRole};
 use torpor_model::Instant;
 
+use self::deadlock::Deadlock;
 pub(crate) use self::ready::Progress;
 use self::rejoining::CodeWait;
 use super::lag::Lag;
@@ -59,6 +61,7 @@ pub(crate) struct Replica {
     /// It also follows each start, as the last boot may have ended within it.
     code_wait: Option<CodeWait>,
     lag: Lag,
+    deadlock: Deadlock,
     pull: Option<Pull>,
     offers: Offers,
     /// The last entry that all live followers have, as the leader last said.
@@ -125,6 +128,7 @@ impl Replica {
             obstacle: None,
             code_wait: Some(CodeWait::START),
             lag: Lag::default(),
+            deadlock: Deadlock::default(),
             pull: None,
             offers: Offers::default(),
             held_by_live: 0,
@@ -193,6 +197,7 @@ impl Replica {
         if stalled && self.leads() {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
+        self.break_deadlock(io);
         let (term, ticks) = self.term_age;
         self.term_age = (self.term(), if term == self.term() { ticks + 1 } else { 0 });
         if self.leader().is_some() {
@@ -234,6 +239,7 @@ impl Replica {
             // A heir that has nothing yet is not at the start of its log, but before it.
             && self.last().index > 0
             && !self.stalled
+            && !self.deadlock.rests()
             && self.writer.is_synced()
             && self.term_age.1 + ELECTION_TICKS >= ELECTION_TICKS << doublings
     }

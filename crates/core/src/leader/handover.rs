@@ -34,7 +34,7 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(300);
 /// Doubles with each pause that fails, for slow disks. As long again passes before the next.
 const PAUSE_FIRST: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
-/// A move whose nodes stay away or lack room for this long is given up.
+/// A move whose nodes stay away, lack room or have hung disks for this long is given up.
 const ABSENT_TICKS_MAX: u32 = 100;
 
 pub(super) struct Handover {
@@ -116,7 +116,7 @@ impl Leader {
         let present = |node| io.peers.is_present(node, io.now);
         let able = map.learners(self.group).all(present)
             && has_quorums(planned, present)
-            && !copiers(planned, &map).any(|node| io.is_crowded(node));
+            && !copiers(planned, &map).any(|node| io.takes_no_copy(node));
         handover.absent_ticks = if able { 0 } else { handover.absent_ticks + 1 };
         let unwanted = |node| map.membership(node) != Some(Membership::Active);
         if handover.absent_ticks > ABSENT_TICKS_MAX || map.learners(self.group).any(unwanted) {

@@ -1,6 +1,7 @@
 //! The holder's side of route leases, for every shard that this node replicates.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use torpor_model::Instant;
 use torpor_model::limits::TIMEOUT_MAX;
@@ -17,6 +18,8 @@ use crate::wire::LeaderMessage;
 
 /// Beyond it, the oldest grant that waits for its index is dropped.
 const WAITING_GRANTS_MAX: usize = 32;
+/// A grant that waits for longer shows that its node is behind.
+const APPLY_WAIT: Duration = Duration::from_millis(300);
 
 /// One stretch of a route lease without a gap. A call's activation lease ends with it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,6 +115,14 @@ impl RouteLeases {
     pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {
         let lease = self.leases.get(&group).filter(|_| !self.given_back)?;
         (now < lease.ends?).then_some(LeaseRun { group, number: lease.runs, sublet: false })
+    }
+
+    /// Whether a lease is on its way to lapse, as entries that its renewal waits for are slow to be applied.
+    pub fn is_failing(&self, now: Instant) -> bool {
+        self.leases.values().any(|lease| {
+            let is_late = |&(_, ends): &(u64, Instant)| ends - now < LEASE - APPLY_WAIT;
+            lease.ends.is_some() && lease.waiting.front().is_some_and(is_late)
+        })
     }
 
     /// When `run` ends unless it is renewed, or none if it is over.

@@ -50,7 +50,13 @@ impl Node {
             awaits: self.awaits(),
             sync_time: self.writes.syncs.advertised,
             load: self.cells.load(),
-            room: Some(self.io.disk.room(shards).refusing_code(self.repair.lacks_room())),
+            room: Some(
+                self.io
+                    .disk
+                    .room(shards)
+                    .refusing_code(self.repair.lacks_room())
+                    .hanging(self.writes.hangs()),
+            ),
         }
     }
 

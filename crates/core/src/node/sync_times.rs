@@ -60,6 +60,19 @@ impl SyncTimes {
 }
 
 impl Node {
+    /// Whether its disk is about to cost it a lease, and the calls that it holds then, while faster replicas serve.
+    pub(super) fn is_outpaced(&self) -> bool {
+        let (io, own) = (&self.io, self.writes.syncs.advertised);
+        let has_faster = |group| {
+            let mut adverts =
+                io.config.map.replicas(group).iter().filter_map(|it| io.peers.advert(*it, io.now));
+            adverts.any(|it| it.serves.contains(&group) && is_much_slower(own, it.sync_time))
+        };
+        own >= SLOW
+            && self.leases.is_failing(io.now)
+            && io.config.map.groups_of(io.config.node).filter(|it| !it.is_root()).all(has_faster)
+    }
+
     pub(super) fn tick_sync_times(&mut self) {
         let (syncs, io) = (&mut self.writes.syncs, &mut self.io);
         let (own, ticks) = (syncs.sum(io.now), syncs.slow_ticks);

@@ -23,6 +23,11 @@ pub(super) struct Writes {
 }
 
 impl Writes {
+    /// Whether any write has run for so long that this node is in no state to copy a group.
+    pub fn hangs(&self) -> bool {
+        self.ticks.iter().any(|ticks| *ticks >= Some(WRITE_TICKS_MAX))
+    }
+
     /// Returns whether the disk is stuck. A split that was not copied ahead may rightly take longer.
     pub fn tick(&mut self) -> bool {
         self.ticks.iter_mut().flatten().for_each(|ticks| *ticks = ticks.saturating_add(1));

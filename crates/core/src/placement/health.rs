@@ -20,6 +20,7 @@ const PROBE_TICKS: usize = 10;
 /// The brake. If more than one member in this many is silent, the cause is likely the network or a
 /// whole zone, and copying all their data would only add to the trouble.
 const SILENT_ONE_IN: usize = 5;
+const ABSENT_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Health {
@@ -27,12 +28,21 @@ pub(super) struct Health {
     probed: VecDeque<NodeId>,
     /// The first and the latest probe that each has failed since it last answered.
     silent: BTreeMap<NodeId, (Instant, Instant)>,
+    /// The first again, which the brake leaves alone.
+    silent_since: BTreeMap<NodeId, Instant>,
     braking: bool,
 }
 
 impl Health {
     pub fn silent(&self) -> BTreeSet<NodeId> {
         self.silent.keys().copied().collect()
+    }
+
+    /// Those that have been silent for longer than a restart takes, even if the brake keeps them active.
+    pub fn absent(&self) -> BTreeSet<NodeId> {
+        let is_absent =
+            |(node, since): &(&NodeId, &Instant)| self.silent[node].1 - **since >= ABSENT_AFTER;
+        self.silent_since.iter().filter(is_absent).map(|(node, _)| *node).collect()
     }
 
     pub fn tick(&mut self, io: &mut Io) {
@@ -45,9 +55,11 @@ impl Health {
         let due = self.probed.len().saturating_sub(PROBES_PER_TICK * PROBE_TICKS);
         for node in self.probed.drain(..due) {
             self.silent.entry(node).or_insert((now, now)).1 = now;
+            self.silent_since.entry(node).or_insert(now);
         }
         let lacking = |node| map.member(node).is_some() && !io.peers.is_present(node, now);
         self.silent.retain(|node, _| lacking(*node));
+        self.silent_since.retain(|node, _| self.silent.contains_key(node));
     }
 
     /// The memberships that should change.

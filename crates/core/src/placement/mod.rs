@@ -44,6 +44,8 @@ pub(crate) struct Planner {
 #[derive(Default, PartialEq, Eq)]
 struct Unfit {
     silent: BTreeSet<NodeId>,
+    /// Those of them that a drain waits for no longer.
+    absent: BTreeSet<NodeId>,
     crowded: BTreeSet<NodeId>,
 }
 
@@ -65,7 +67,8 @@ impl Planner {
         }
         let known = io.gossip.known().clone();
         let judged = self.health.judge(&known, io);
-        let unfit = Unfit { silent: self.health.silent(), crowded: self.crowding.nodes(io.now) };
+        let (silent, absent) = (self.health.silent(), self.health.absent());
+        let unfit = Unfit { silent, absent, crowded: self.crowding.nodes(io) };
         let inputs = (io.gossip.version(), unfit);
         let left = self.health.done_leaving(&known, io);
         let is_quiet = judged.is_empty() && left.is_empty() && self.muster.is_none();

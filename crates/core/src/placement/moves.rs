@@ -13,6 +13,7 @@ use super::Unfit;
 use super::pools::Pools;
 use super::spread::Spread;
 use crate::map::{ClusterMap, Hash, Move, NodeId, Shard};
+use crate::planted::Planted;
 
 /// The throttle: moves that one node takes part in at a time.
 const MOVES_PER_NODE_MAX: i64 = 2;
@@ -51,6 +52,7 @@ struct Board<'a> {
     spread: &'a Spread,
     pools: &'a Pools,
     silent: &'a BTreeSet<NodeId>,
+    absent: &'a BTreeSet<NodeId>,
     crowded: &'a BTreeSet<NodeId>,
     capacities: BTreeMap<u16, i64>,
     shards: usize,
@@ -66,7 +68,7 @@ pub(super) fn plan(
     map: &mut ClusterMap,
     spread: &Spread,
     pools: &Pools,
-    Unfit { silent, crowded }: &Unfit,
+    Unfit { silent, absent, crowded }: &Unfit,
 ) {
     let part = |shard: &Shard| Part { shard: shard.clone(), last: *map.range(shard.group).end() };
     let mut parts: Vec<_> = map.all().map(part).collect();
@@ -80,6 +82,7 @@ pub(super) fn plan(
         spread,
         pools,
         silent,
+        absent,
         crowded,
         pool_loads: Counts::default(),
         loads: Counts(BTreeMap::new()),
@@ -177,6 +180,16 @@ impl Board<'_> {
 
     /// The least loaded of `nodes`, where a present replica counts as having `bonus` less.
     fn choose(&self, part: &Part, nodes: &[NodeId], bonus: i64) -> Option<Vec<NodeId>> {
+        self.choose_within(self.spread, part, nodes, bonus)
+    }
+
+    fn choose_within(
+        &self,
+        spread: &Spread,
+        part: &Part,
+        nodes: &[NodeId],
+        bonus: i64,
+    ) -> Option<Vec<NodeId>> {
         let holds = |node| part.shard.replicas.contains(&node);
         let mut nodes = nodes.to_vec();
         nodes.retain(|node| {
@@ -185,7 +198,7 @@ impl Board<'_> {
         nodes.sort_by_key(|node| {
             (self.silent.contains(node), self.loads.of(*node) - i64::from(holds(*node)) * bonus)
         });
-        Some(self.spread.pick(nodes)).filter(|chosen| chosen.len() == self.spread.replicas)
+        Some(spread.pick(nodes)).filter(|chosen| chosen.len() == spread.replicas)
     }
 
     /// What a pool would hold per node with `extra` more.
@@ -214,7 +227,16 @@ impl Board<'_> {
             (pool, count) if count * 2 > replicas.len() => &self.pools[&pool],
             _ => &self.pools[&self.emptiest(part.width() / 2)],
         };
-        Some(vec![self.choose(part, nodes, i64::MAX / 2)?])
+        // A member that is told to go does not wait for absent ones to take its place.
+        let without_absent = || {
+            let is_absent = |node| self.absent.contains(&node) && !replicas.contains(&node);
+            let spread = Spread::without(self.map, Planted::default(), is_absent)?;
+            let nodes: Vec<_> = spread.sites.keys().copied().collect();
+            self.choose_within(&spread, part, &nodes, i64::MAX / 2)
+        };
+        let may_shrink = !self.absent.is_empty() && !replicas.iter().all(stays);
+        let chosen = self.choose(part, nodes, i64::MAX / 2);
+        Some(vec![chosen.or_else(|| may_shrink.then(without_absent)?)?])
     }
 
     fn change_pool(&self, part: &Part) -> Option<Sets> {

@@ -57,9 +57,22 @@ fn minority(replicas: usize) -> usize {
 impl Spread {
     /// None if no member is active.
     pub fn of(map: &ClusterMap, planted: Planted) -> Option<Spread> {
+        Spread::without(map, planted, |_| false)
+    }
+
+    /// As it would be if the active members that `are_absent` were dead.
+    pub fn without(
+        map: &ClusterMap,
+        planted: Planted,
+        are_absent: impl Fn(NodeId) -> bool,
+    ) -> Option<Spread> {
+        let membership = |node| match map.seats[&node].membership {
+            Membership::Active if are_absent(node) => Membership::Dead,
+            membership => membership,
+        };
         let (mut zones, mut machines) = (BTreeMap::new(), BTreeMap::new());
         let mut sites_of = |wanted: Membership| -> BTreeMap<NodeId, Site> {
-            let members = map.members.iter().filter(|it| map.seats[&it.id].membership == wanted);
+            let members = map.members.iter().filter(|it| membership(it.id) == wanted);
             let site = |member: &Member| {
                 let zone = number(&mut zones, member.zone.clone());
                 let machine = number(&mut machines, (zone, member.machine().to_owned()));

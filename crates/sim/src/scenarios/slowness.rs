@@ -83,7 +83,7 @@ pub fn slow_leader(world: &mut World) -> Script {
         call.start > since && call.entry == node_index(slow) && is_refusal
     };
     let refused = calls(world).filter(is_refused).count() as u64;
-    measure(world, "calls refused through the slow node", refused, u64::MAX)?;
+    measure(world, "calls refused through the slow node", refused, 0)?;
     measure(world, "elections beside one slow disk", world.observer.work.elections - elections, 0)?;
     let all = lag(world, secs(2));
     for (lag, span) in [(all, secs(20)), (Lag::default(), secs(10))] {

@@ -8,7 +8,7 @@ use crate::consensus::reserves::PATIENCE;
 use crate::disk::{Track, Trust, Written};
 use crate::event::Effect;
 use crate::map::map_of;
-use crate::wire::{Lane, Message};
+use crate::wire::{Advert, Lane, Message};
 
 const GROUP: GroupId = GroupId::ROOT;
 
@@ -52,6 +52,10 @@ impl Five {
         let (leader, io) = &mut self.replicas[0];
         leader.tick(false, io);
         self.pass(Duration::ZERO);
+    }
+
+    fn beat(&mut self) {
+        self.replicas.iter_mut().for_each(|(_, io)| io.peers.beat(io.now));
     }
 
     fn pass(&mut self, time: Duration) {
@@ -187,13 +191,30 @@ fn a_leader_whose_appends_are_all_lost_gives_way() {
     five.muted = Some(five.replicas[0].1.config.node);
     assert!(!five.propose_quietly(1));
     for _ in 0..600 {
+        five.beat();
         five.replicas.iter_mut().for_each(|(replica, io)| replica.tick(false, io));
         five.pass(crate::config::TICK);
     }
-    let has_given_way = five.replicas[1..].iter().any(|(replica, _)| replica.leads());
-    torpor_check::expect_failure("heartbeats alone keep a leader that can commit nothing", || {
-        assert!(has_given_way);
-    });
+    assert!(five.replicas[1..].iter().any(|(replica, _)| replica.leads()));
+}
+
+#[test]
+fn a_leader_that_commits_nothing_stays_if_the_others_could_not_either() {
+    let mut five = Five::new();
+    for (replica, io) in &mut five.replicas[1..4] {
+        replica.stalled = true;
+        io.peers.advertise(
+            Advert { room: Some(io.disk.room(1).hanging(true)), ..Advert::default() },
+            io.now,
+        );
+    }
+    assert!(!five.propose_quietly(1));
+    for _ in 0..600 {
+        five.beat();
+        five.tick();
+        five.pass(crate::config::TICK);
+        assert!(five.leader().leads());
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ mod crowded;
 mod hung;
 mod readiness;
 
-use crate::dice::{Dice, ms};
+use crate::dice::Dice;
 use crate::setup::Setup;
 use crate::world::{Script, World};
 use crate::{Plan, Scenario};
@@ -27,14 +27,7 @@ fn a_node_is_not_ready_before_it_has_the_entries_and_the_code_that_it_missed() {
 
 #[test]
 fn moves_beside_full_disks_come_to_an_end_and_learners_stay_ready() {
-    holds(|world| crowded::play(world, ms(500)));
-}
-
-#[test]
-fn a_learner_without_room_is_never_unready() {
-    torpor_check::expect_failure("it is unready for a tick or two", || {
-        holds(|world| crowded::play(world, ms(0)));
-    });
+    holds(crowded::play);
 }
 
 #[test]
@@ -44,14 +37,20 @@ fn a_removal_ends_beside_a_member_that_is_down() {
 
 #[test]
 fn a_removal_ends_beside_a_member_whose_disk_hangs() {
-    torpor_check::expect_failure("the move to that member is never given up", || {
-        holds(|world| hung::play(world, true));
-    });
+    holds(|world| hung::play(world, true));
 }
 
 #[test]
 fn a_node_that_is_behind_only_with_its_code_is_not_ready() {
-    torpor_check::expect_failure("it is ready while it lacks a component", || {
-        holds(readiness::with_slow_code);
-    });
+    holds(readiness::with_slow_code);
+}
+
+#[test]
+fn a_disk_that_had_no_room_for_a_while_soon_gets_copies() {
+    holds(crowded::then_freed);
+}
+
+#[test]
+fn a_removal_does_not_wait_for_a_silent_member_to_take_its_place() {
+    holds(hung::with_silent_successor);
 }

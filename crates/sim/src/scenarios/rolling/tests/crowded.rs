@@ -1,7 +1,5 @@
 //! Moves beside disks that have no room for them.
 
-use std::time::Duration;
-
 use torpor_core::map::NodeId;
 
 use crate::churn;
@@ -10,9 +8,8 @@ use crate::scenarios::placement::change_members;
 use crate::scenarios::prepare;
 use crate::world::{Script, World, failure};
 
-/// A node with a full disk is replaced. Then one joins whose disk takes no code, and that may be
-/// unready for `lapse_max` at a time.
-pub fn play(world: &mut World, lapse_max: Duration) -> Script {
+/// A node with a full disk is replaced. Then one joins whose disk takes no code.
+pub fn play(world: &mut World) -> Script {
     prepare(world)?;
     let (full, count) =
         (world.dice.pick(&world.nodes().collect::<Vec<_>>()), world.map.members.len());
@@ -25,9 +22,9 @@ pub fn play(world: &mut World, lapse_max: Duration) -> Script {
     }
     change_members(world, churn::join(count + 1))?;
     world.machines[full].disk.contents().fill();
-    come_to_rest(world, &[], lapse_max)?;
+    come_to_rest(world, &[])?;
     change_members(world, churn::remove(full))?;
-    come_to_rest(world, &[], lapse_max)?;
+    come_to_rest(world, &[])?;
     world.wait_for("the removal", secs(10), |it| it.map.member(full).is_none().then_some(()))?;
 
     let small = NodeId(count as u16 + 2);
@@ -35,13 +32,28 @@ pub fn play(world: &mut World, lapse_max: Duration) -> Script {
     world.wait_for("the join", secs(10), |it| it.map.member(small).map(drop))?;
     world.machines[small].disk.contents().code.no_room = true;
     world.wait_for("it to be ready", secs(10), |it| it.is_ready(small).then_some(()))?;
-    come_to_rest(world, &[small], lapse_max)?;
+    come_to_rest(world, &[small])?;
     change_members(world, churn::remove(small))
 }
 
+/// A new member has no room for several moves in a row, and is then given some.
+pub fn then_freed(world: &mut World) -> Script {
+    prepare(world)?;
+    let count = world.map.members.len();
+    let small = NodeId(count as u16 + 1);
+    change_members(world, churn::join(count + 1))?;
+    world.wait_for("the join", secs(10), |it| it.map.member(small).map(drop))?;
+    world.machines[small].disk.contents().code.no_room = true;
+    world.wait_for("it to be ready", secs(10), |it| it.is_ready(small).then_some(()))?;
+    come_to_rest(world, &[])?;
+    world.machines[small].disk.contents().code.no_room = false;
+    let has_shard = |it: &mut World| it.map.groups_of(small).find(|it| !it.is_root()).map(drop);
+    world.wait_for("a copy", secs(30), has_shard)
+}
+
 /// Waits until nothing has moved for a while. Nodes that only learn must stay `ready` meanwhile.
-fn come_to_rest(world: &mut World, ready: &[NodeId], lapse_max: Duration) -> Script {
-    let [began, mut moved_at, mut ready_at] = [world.now; 3];
+fn come_to_rest(world: &mut World, ready: &[NodeId]) -> Script {
+    let [began, mut moved_at] = [world.now; 2];
     while world.now - moved_at < secs(3) {
         world.run_for(ms(10));
         if world.map.open_moves().next().is_some() {
@@ -51,11 +63,7 @@ fn come_to_rest(world: &mut World, ready: &[NodeId], lapse_max: Duration) -> Scr
             let status = world.status(**node).expect("it is up");
             !status.ready && status.wanted_components > 0 && status.replicas.is_empty()
         };
-        let stuck = ready.iter().find(is_stuck);
-        if stuck.is_none() {
-            ready_at = world.now;
-        }
-        if let Some(node) = stuck.filter(|_| world.now - ready_at > lapse_max) {
+        if let Some(node) = ready.iter().find(is_stuck) {
             return Err(failure("UnreadyForLearner", format_args!("n{} is not ready", node.0)));
         }
         if world.now - began > secs(120) {

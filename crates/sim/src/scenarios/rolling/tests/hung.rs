@@ -26,3 +26,19 @@ pub fn play(world: &mut World, hangs: bool) -> Script {
     change_members(world, churn::remove(founder))?;
     world.wait_for("the removal", secs(60), |it| it.map.member(founder).is_none().then_some(()))
 }
+
+/// One of two new members stops before it has any replica, and is not marked dead for minutes.
+pub fn with_silent_successor(world: &mut World) -> Script {
+    prepare(world)?;
+    let (founder, count) = (NodeId(1), world.map.members.len());
+    let victim = NodeId(count as u16 + 1);
+    change_members(world, churn::join(count + 1))?;
+    world.wait_for("the join", secs(10), |it| it.map.member(victim).map(drop))?;
+    world.machines[victim].disk.contents().code.no_room = true;
+    world.wait_for("it to be ready", secs(10), |it| it.is_ready(victim).then_some(()))?;
+    world.stop(victim, secs(300));
+    world.machines[victim].disk.contents().code.no_room = false;
+    change_members(world, churn::join(count + 2))?;
+    change_members(world, churn::remove(founder))?;
+    world.wait_for("the removal", secs(60), |it| it.map.member(founder).is_none().then_some(()))
+}
