@@ -55,6 +55,12 @@ fn one_snapshot_is_enough_however_much_is_written_meanwhile() {
     assert!(summary.held(), "{summary}");
 }
 
+#[test]
+fn a_node_with_a_slow_disk_refuses_no_call() {
+    let summary = sweep_of(Plan { scenario: Scenario::SlowLeader, ..Plan::default() }, 40, 0);
+    assert!(summary.held(), "{summary}");
+}
+
 #[derive(Clone, Default)]
 struct Shared(Rc<RefCell<Vec<u8>>>);
 
