@@ -6,4 +6,4 @@
 
 **Fix.** The call claims the key again.
 
-**Test.** None yet. Only the tester's script has shown it, before and after.
+**Test.** `a_key_whose_large_outcome_expires_as_it_is_asked_for_is_new` in the simulator.

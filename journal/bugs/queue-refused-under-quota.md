@@ -7,4 +7,4 @@ Two thirds of the writes got `quota_exceeded` under a quota of 5 MB.
 
 **Fix.** A large change is reported at once, in either direction.
 
-**Test.** None yet. Only the tester's script has shown it, before and after.
+**Test.** `tenants::what_one_node_adds_and_another_frees_does_not_fill_the_quota`.

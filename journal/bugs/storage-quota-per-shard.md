@@ -11,8 +11,14 @@ reported, which now happens at once, and a newer standing has come.
 
 We also worked out handing the quota to the leaders in exact grants. Near the quota, or under a small one, only one leader at a time could then write, and the others' calls would miss their deadlines.
 
-**Left.** We had expected the quota to be passed by at most two items, and the simulator showed one for each shard. Calls that are already running still record their outcomes. A shard that was idle may use a portion that is up to 1.5 s old.
+The simulator then showed up to four items beyond the quota, as each shard took one under an old standing. So while a portion holds fewer than four of a
+tenant's large items, each is reported at once and waits for a new standing. Doing so only for items larger than the portion changed nothing.
 
-**Cost.** A tenant with a storage quota waits for one commit and one read each time that it has used a portion.
+**Left.** A shard that was idle may use a portion that is up to 1.5 s old. And calls that are running record their outcomes: 100 at once stored
+50 MB under 10 MB. An outcome's size is known only after its guest has acted. So a bound must either drop an outcome of a call that ran, or
+count each running call as the 1 MiB that it may answer. The first loses answers. The second would let a tenant with 10 MB left run ten calls
+with keys in the whole cluster, however small their answers, and a chain of eleven would never end. We chose neither. `concurrent_calls` bounds the excess.
 
-**Test.** The simulator's scenario `quotas` fills a quota through all shards.
+**Cost.** A tenant with a storage quota waits for one commit and one read each time that it has used a portion, and near the quota for a read before each large item.
+
+**Tests.** The simulator's scenario `quotas` fills a quota through all shards. `calls_that_run_together_stop_at_the_quota` is an expected failure.

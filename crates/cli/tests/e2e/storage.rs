@@ -105,7 +105,7 @@ fn outcomes_count_toward_the_quota_until_they_expire() {
     let (cluster, body) = (Cluster::start(3), noise(MB));
     deploy_greedy(&cluster, "probe", PROBE, "");
     cluster.cli(&["tenant", "quota", "--tenant", "greedy", "--storage", "10000000"]).ok();
-    // Each of three shards may hold the quota until it hears of the others.
+    // A busy machine can silence the tenant's leader. The scenario `quotas` has the exact bound.
     let (taken, refusal) = flood(60, |number| echo(&cluster, number, &body));
     assert!(refusal.contains("quota of") && refusal.contains(r#""executed":"no""#), "{refusal}");
     assert!(taken.len() >= 9 && stored_bytes(&cluster) >= taken.len() as u64 * MB);

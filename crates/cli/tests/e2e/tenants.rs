@@ -237,3 +237,20 @@ fn a_raised_quota_on_data_holds_from_its_acknowledgment() {
         assert_eq!(add_key(), "done");
     }
 }
+
+#[test]
+fn what_one_node_adds_and_another_frees_does_not_fill_the_quota() {
+    use crate::key_value::{CAPABLE, STORES, guest};
+    let cluster = Cluster::start(2);
+    cluster.deploy("queue", CAPABLE, STORES);
+    let stored = &cluster.cli(&["tenant", "show", "--json"]).json()["holdings"]["storage_bytes"];
+    let quota = (stored.as_u64().unwrap() + 4_000_000).to_string();
+    cluster.cli(&["tenant", "quota", "--storage", &quota]).ok();
+    let set = format!("kv default set k\n{}", "v".repeat(200_000));
+    for _ in 0..100 {
+        for (node, order) in [(0, &*set), (1, "kv default delete k")] {
+            let answer = guest(&cluster, node, "queue", order);
+            assert!(!answer.contains("error"), "{answer}");
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
 use super::barrier::{Answer, Scope};
-use super::storage::{Promise, Storage};
+use super::storage::Promise;
 use super::{Leader, Purpose, turns};
 use crate::accounts::Demand;
 use crate::backup::{Cursor, Pass};
@@ -192,9 +192,8 @@ fn skips_barrier(found: &Found, io: &Io) -> bool {
 impl Leader {
     /// Takes the asks whose wait is over.
     pub(super) fn take_waiting(&mut self, io: &mut Io) {
-        while let Some((requester, ask)) = self
-            .awaiting_standing
-            .pop(io.now, |ask| Storage::awaits_standing(&ask.op, io).is_none())
+        while let Some((requester, ask)) =
+            self.awaiting_standing.pop(io.now, |ask| self.storage.holds_back(&ask.op, io).is_none())
         {
             self.take(requester, ask, io);
         }
@@ -222,7 +221,7 @@ impl Leader {
         if let Some(standing) = self.demands.foresee(&ask.op) {
             return self.send_answer(requester, Found::Standing(standing), io);
         }
-        if let Some(tenant) = Storage::awaits_standing(&ask.op, io) {
+        if let Some(tenant) = self.storage.holds_back(&ask.op, io) {
             return self.awaiting_standing.join(tenant.clone(), requester, ask);
         }
         let turn = turns::weigh(&ask.op).map(|(tenant, weight)| (tenant.clone(), weight));
@@ -358,7 +357,7 @@ impl Leader {
     /// Takes a result that shows no entry after `index`.
     pub(super) fn found_at(&mut self, index: u64, requester: Requester, found: Found, io: &mut Io) {
         let (subject, scope, promise) = &self.requests.open[&requester];
-        promise.iter().for_each(|promise| self.storage.answered(*promise, &found));
+        promise.iter().for_each(|promise| self.storage.answered(*promise, &found, io.now));
         let scope = scope.filter(|_| !skips_barrier(&found, io));
         match (subject, &found) {
             (Subject::Change { tenant }, Found::Rejected(problem)) => {

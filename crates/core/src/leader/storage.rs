@@ -5,6 +5,8 @@
 //! each has a *promise* of room, which counts as if it were stored already.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use torpor_model::api::Change;
 use torpor_model::limits::KEYED_BODY_BYTES_MAX;
@@ -22,6 +24,9 @@ use crate::wire::Op;
 
 /// With its native code, a component takes about this many times its size.
 const CODE_FACTOR: u64 = 4;
+/// A claim waits for the room of its tenant's running calls only while one began or ended this lately.
+/// They may be long, or be waiting for that very claim.
+const TURNOVER: Duration = Duration::from_secs(1);
 
 /// Names a promise by what it is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,7 +68,8 @@ fn is_unchecked_change(command: &Command) -> bool {
 pub(super) struct Storage {
     group: GroupId,
     promises: Timed<Promise, (Name, u64)>,
-    promised: BTreeMap<Name, u64>,
+    /// Each sum with when it last changed.
+    promised: BTreeMap<Name, (u64, Instant)>,
     promised_bytes: u64,
 }
 
@@ -72,8 +78,9 @@ impl Storage {
         Storage { group, promises: Timed::default(), promised: BTreeMap::new(), promised_bytes: 0 }
     }
 
-    /// The tenant whose fresh standing this ask must wait for, which has then been asked for.
-    pub fn awaits_standing<'a>(op: &'a Op, io: &mut Io) -> Option<&'a Name> {
+    /// The tenant in whose line this ask must wait: for a fresh standing, which has then been asked
+    /// for, or for room that is only promised.
+    pub fn holds_back<'a>(&self, op: &'a Op, io: &mut Io) -> Option<&'a Name> {
         let Op::Command(command, _) = op else { return None };
         let tenant = command.growing_tenant()?;
         let waits = match command {
@@ -82,7 +89,13 @@ impl Storage {
             }
             _ => is_unchecked_change(command) && standing::awaits_fresh(tenant, io),
         };
-        waits.then_some(tenant)
+        let lacks_room = || matches!(command, Command::Begin(_)) && self.is_crowded(tenant, io);
+        (waits || lacks_room()).then_some(tenant)
+    }
+
+    fn is_crowded(&self, tenant: &Name, io: &Io) -> bool {
+        self.promised.get(tenant).is_some_and(|(_, changed)| io.now - *changed < TURNOVER)
+            && self.allowance(tenant, io).bytes() < KEYED_BODY_BYTES_MAX as u64
     }
 
     /// Tells the tenants' books what an entry changed, and learns the quotas of those that grow.
@@ -115,7 +128,7 @@ impl Storage {
         let disks = self.allowance(tenant, io);
         if let Command::Begin(begin) = command {
             let (promise, until) = (Promise::of_claim(begin.token), io.now + begin.timeout + LEASE);
-            self.promise(promise, tenant, KEYED_BODY_BYTES_MAX as u64, until);
+            self.promise(promise, tenant, KEYED_BODY_BYTES_MAX as u64, io.now..until);
         }
         Some(quota.filter(|quota| quota.bytes() <= disks.bytes()).unwrap_or(disks))
     }
@@ -126,7 +139,7 @@ impl Storage {
             return;
         };
         let (promise, until) = (Promise::of_upload(service, *component), io.now + UPLOAD_TIMEOUT);
-        self.promise(promise, &service.tenant, CODE_FACTOR * *size_bytes, until);
+        self.promise(promise, &service.tenant, CODE_FACTOR * *size_bytes, io.now..until);
         *limit = self.allowance(&service.tenant, io);
     }
 
@@ -136,18 +149,21 @@ impl Storage {
         }
         let (rooms, quorum) = (room::rooms(self.group, io), io.config.map.quorum(self.group));
         let allowed = room::allowance(rooms, quorum, self.promised_bytes);
-        Limit::Disks(allowed.saturating_sub(self.promised.get(tenant).map_or(0, |it| *it)))
+        Limit::Disks(
+            allowed.saturating_sub(self.promised.get(tenant).map_or(0, |(bytes, _)| *bytes)),
+        )
     }
 
-    fn promise(&mut self, promise: Promise, tenant: &Name, bytes: u64, until: Instant) {
-        self.end(promise);
-        self.promises.insert(promise, until, (tenant.clone(), bytes));
-        *self.promised.entry(tenant.clone()).or_default() += bytes;
+    fn promise(&mut self, promise: Promise, tenant: &Name, bytes: u64, lasts: Range<Instant>) {
+        self.end(promise, lasts.start);
+        self.promises.insert(promise, lasts.end, (tenant.clone(), bytes));
+        let promised = self.promised.entry(tenant.clone()).or_default();
+        *promised = (promised.0 + bytes, lasts.start);
         self.promised_bytes += bytes;
     }
 
     /// Ends a promise, unless the answer lets its call run or its upload go on.
-    pub fn answered(&mut self, promise: Promise, found: &Found) {
+    pub fn answered(&mut self, promise: Promise, found: &Found, now: Instant) {
         let lasts = match found {
             Found::Call(record) => {
                 record.recorded.is_none() && Promise::of_claim(record.token) == promise
@@ -156,21 +172,21 @@ impl Storage {
             _ => false,
         };
         if !lasts {
-            self.end(promise);
+            self.end(promise, now);
         }
     }
 
-    fn end(&mut self, promise: Promise) {
+    fn end(&mut self, promise: Promise, now: Instant) {
         if let Some(held) = self.promises.remove(promise) {
-            self.refund(held);
+            self.refund(held, now);
         }
     }
 
-    fn refund(&mut self, (tenant, bytes): (Name, u64)) {
+    fn refund(&mut self, (tenant, bytes): (Name, u64), now: Instant) {
         self.promised_bytes -= bytes;
         if let Some(promised) = self.promised.get_mut(&tenant) {
-            *promised -= bytes;
-            if *promised == 0 {
+            *promised = (promised.0 - bytes, now);
+            if promised.0 == 0 {
                 self.promised.remove(&tenant);
             }
         }
@@ -178,7 +194,7 @@ impl Storage {
 
     pub fn tick(&mut self, now: Instant) {
         while let Some((_, held)) = self.promises.pop_due(now) {
-            self.refund(held);
+            self.refund(held, now);
         }
     }
 }

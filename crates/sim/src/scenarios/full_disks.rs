@@ -1,8 +1,5 @@
 //! Small disks: a tenant with no quota tries to fill them, and then something else does.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use torpor_check::history::Call;
 use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
@@ -68,7 +65,7 @@ pub fn play(world: &mut World) -> Script {
     fill_and_restart(world, greedy)
 }
 
-/// Reports what the light tenant is refused if it does not wait for each answer.
+/// The room that its running calls are promised is more than a light tenant's part of such small disks.
 fn call_side_by_side(world: &mut World, light: &ServiceId) -> Script {
     let since = world.now;
     for _ in 0..BURST_CALLS {
@@ -77,7 +74,7 @@ fn call_side_by_side(world: &mut World, light: &ServiceId) -> Script {
     }
     world.wait_for_answers()?;
     let failed = calls(world).filter(|call| call.start >= since && !succeeded(call)).count();
-    measure(world, "light calls refused side by side", failed as u64, u64::MAX)
+    measure(world, "light calls refused side by side", failed as u64, 0)
 }
 
 fn taken_bytes(world: &World, service: &ServiceId) -> u64 {
@@ -85,19 +82,15 @@ fn taken_bytes(world: &World, service: &ServiceId) -> u64 {
     calls(world).filter(is_taken).count() as u64 * OUTCOME_BYTES
 }
 
-/// Offers the disks more than they hold, while the light tenant calls with keys. It makes one call at a time,
-/// because the room that a running call is promised is more than a light tenant's part of such small disks.
+/// Offers the disks more than they hold, while the light tenant calls with keys.
 fn flood(world: &mut World, greedy: &ServiceId, light: &ServiceId) -> Script {
     let body: Vec<u8> = (0..OUTCOME_WORDS).flat_map(|_| world.dice.any().to_le_bytes()).collect();
     let large = CallDraft { body: body.into(), ..CallDraft::plain(greedy) };
-    let light_is_free = Rc::new(Cell::new(true));
     for _ in 0..DISK_BYTES / OUTCOME_BYTES / BURST_CALLS as u64 * 3 / 2 {
-        let small = light_is_free.take().then(|| CallDraft::plain(light));
+        let small = [CallDraft::plain(light)];
         for draft in std::iter::repeat_n(large.clone(), BURST_CALLS).chain(small) {
             let (entry, key) = (world.any_entry().expect("the nodes are up"), world.new_key());
-            let frees = (draft.service == *light).then(|| light_is_free.clone());
-            let then = move |_: &mut World, _| frees.iter().for_each(|is_free| is_free.set(true));
-            world.call(entry, CallDraft { key: Some(key), ..draft }, Box::new(then));
+            world.call(entry, CallDraft { key: Some(key), ..draft }, Box::new(|_, _| {}));
         }
         world.run_for(ms(200));
         world.nodes().try_for_each(|node| check_reserve(world, node))?;

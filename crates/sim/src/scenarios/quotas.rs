@@ -1,5 +1,8 @@
 //! A tenant whose calls move between nodes, flood them, and get a larger quota.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use torpor_core::map::NodeId;
@@ -122,9 +125,7 @@ fn fill_storage(world: &mut World, nodes: &[NodeId]) -> Script {
     }
     let stored = calls(world).filter(|call| call.start >= start && succeeded(call)).count() as u64;
     measure(world, "outcomes short of the quota", FITTING.saturating_sub(stored), 2)?;
-    // The last that each shard takes may be larger than its portion.
-    let shards = world.map.shards.len() as u64;
-    measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), shards)?;
+    measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), 2)?;
     world.set_quotas(service.tenant, [(Quota::StorageBytes, None)].into())
 }
 
@@ -177,48 +178,5 @@ fn flood(world: &mut World, service: &ServiceId, nodes: &[NodeId], each: u64) ->
     match (QUOTA * 9 / 10..=QUOTA + UNASKED_CALLS * nodes.len() as u64).contains(&peak) {
         true => Ok(asked),
         false => Err(failure("WrongQuota", format_args!("{peak} calls ran under {QUOTA}"))),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use torpor_core::disk::{Read, ReadResult};
-    use torpor_core::map::Hash;
-    use torpor_core::state::{Found, Query, TenantQuery};
-
-    use super::*;
-    use crate::dice::{Dice, us};
-    use crate::setup::Setup;
-
-    #[test]
-    fn a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services() {
-        let mut world = World::new(Default::default(), Setup::calm(3), Dice::new(0), None);
-        world.nodes().for_each(|node| world.start(node));
-        world.wait_until_ready().unwrap();
-        let services = world.name_services_of("frugal", 2);
-        let tenant = services[0].tenant.clone();
-        world.set_quotas(tenant.clone(), [(Quota::Services, Some(1))].into()).unwrap();
-        let [first, second] = [0, 1].map(|place| {
-            let (upload, change) = world.draft_deploy(&services[place], 100);
-            world.ask(None, &upload).unwrap().unwrap();
-            world.keyed_change(services[place].clone(), change)
-        });
-        let group = world.map.shard_of(Hash::of_tenant(&tenant));
-        let leader = world.leader_of(group).unwrap();
-        let slow = world.nodes().find(|node| *node != leader).unwrap();
-
-        world.control(slow, first, Box::new(|_, _| {}));
-        let book = Read::Query { group, query: Query::Tenant { tenant, query: TenantQuery::Book } };
-        let is_charged = (0..1_000_000).any(|_| {
-            world.run_for(us(5));
-            let found = world.process(leader).store.read(&book).unwrap();
-            matches!(found, ReadResult::Query(Found::Book(book)) if book.charged.services == 1)
-        });
-        assert!(is_charged);
-        world.freeze(slow, secs(4), true);
-        let answer = world.wait_on(secs(10), |world, then| world.control(leader, second, then));
-        assert_eq!(answer.unwrap().unwrap_err().code, Code::QuotaExceeded);
-        world.wait_for_answers().unwrap();
-        assert_eq!(world.clients.acknowledged.len(), 1);
     }
 }

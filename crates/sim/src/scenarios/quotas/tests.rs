@@ -1,0 +1,122 @@
+use torpor_check::expect_failure;
+use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
+use torpor_core::disk::{Read, ReadResult};
+use torpor_core::map::Hash;
+use torpor_core::state::{Found, Query, TenantQuery};
+use torpor_model::Name;
+use torpor_model::tenant::TenantStatus;
+
+use super::*;
+use crate::dice::{Dice, us};
+use crate::setup::Setup;
+
+fn started(setup: Setup) -> World {
+    let mut world = World::new(Default::default(), setup, Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    world.wait_until_ready().unwrap();
+    world
+}
+
+fn status(world: &mut World, tenant: &Name) -> TenantStatus {
+    let request = ControlRequest::Tenant(TenantRequest::Status { tenant: tenant.clone() });
+    match world.ask(None, &request).unwrap() {
+        Ok(ControlReply::Tenant(TenantReply::Status(status))) => status,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn limit_storage(world: &mut World, tenant: &Name, bytes: u64) {
+    world.set_quotas(tenant.clone(), [(Quota::StorageBytes, Some(bytes))].into()).unwrap();
+}
+
+#[test]
+fn a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services() {
+    let mut world = started(Setup::calm(3));
+    let services = world.name_services_of("frugal", 2);
+    let tenant = services[0].tenant.clone();
+    world.set_quotas(tenant.clone(), [(Quota::Services, Some(1))].into()).unwrap();
+    let [first, second] = [0, 1].map(|place| {
+        let (upload, change) = world.draft_deploy(&services[place], 100);
+        world.ask(None, &upload).unwrap().unwrap();
+        world.keyed_change(services[place].clone(), change)
+    });
+    let group = world.map.shard_of(Hash::of_tenant(&tenant));
+    let leader = world.leader_of(group).unwrap();
+    let slow = world.nodes().find(|node| *node != leader).unwrap();
+
+    world.control(slow, first, Box::new(|_, _| {}));
+    let book = Read::Query { group, query: Query::Tenant { tenant, query: TenantQuery::Book } };
+    let is_charged = (0..1_000_000).any(|_| {
+        world.run_for(us(5));
+        let found = world.process(leader).store.read(&book).unwrap();
+        matches!(found, ReadResult::Query(Found::Book(book)) if book.charged.services == 1)
+    });
+    assert!(is_charged);
+    world.freeze(slow, secs(4), true);
+    let answer = world.wait_on(secs(10), |world, then| world.control(leader, second, then));
+    assert_eq!(answer.unwrap().unwrap_err().code, Code::QuotaExceeded);
+    world.wait_for_answers().unwrap();
+    assert_eq!(world.clients.acknowledged.len(), 1);
+}
+
+#[test]
+fn uploads_that_are_under_way_together_stop_at_the_quota() {
+    let mut world = started(Setup::calm(3));
+    let services = world.name_services_of("frugal", 12);
+    let tenant = services[0].tenant.clone();
+    let uploads = Vec::from_iter(services.iter().map(|it| world.draft_deploy(it, 100).0));
+    let ControlRequest::Upload { facts, .. } = uploads[0] else { unreachable!() };
+    limit_storage(&mut world, &tenant, 4 * facts.size_bytes);
+    for (upload, entry) in uploads.into_iter().zip(Vec::from_iter(world.nodes()).repeat(4)) {
+        world.control(entry, upload, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers().unwrap();
+    assert_eq!(status(&mut world, &tenant).holdings.storage_bytes, 4 * facts.size_bytes);
+}
+
+#[test]
+fn calls_that_run_together_stop_at_the_quota() {
+    let mut world = started(Setup::calm(3));
+    let service = add_tenant(&mut world, "hoarder", 1).unwrap().remove(0);
+    limit_storage(&mut world, &service.tenant, 1_000_000);
+    for entry in Vec::from_iter(world.nodes()).repeat(10) {
+        let (key, target) = (Some(world.new_key()), "/bytes/200000".into());
+        let draft = CallDraft { key, target, ..CallDraft::plain(&service) };
+        world.call(entry, draft, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers().unwrap();
+    let stored = status(&mut world, &service.tenant).holdings.storage_bytes;
+    expect_failure("each call that was admitted has its outcome recorded", || {
+        assert!(stored <= 1_400_000);
+    });
+}
+
+#[test]
+fn usage_outlasts_a_power_cut() {
+    let mut world = started(Setup::calm(1));
+    let service = add_tenant(&mut world, "billed", 1).unwrap().remove(0);
+    let node = world.nodes().next().unwrap();
+    world.call_until_success(node, &service).unwrap();
+    world.cut_power(node, ms(100));
+    world.wait_until_ready().unwrap();
+    world.run_for(secs(10));
+    let calls = status(&mut world, &service.tenant).usage.calls;
+    expect_failure("what was not reported is lost", || assert!(calls > 0));
+}
+
+#[test]
+fn a_key_whose_large_outcome_expires_as_it_is_asked_for_is_new() {
+    let mut setup = Setup::calm(3);
+    setup.workload.key_retention = secs(1);
+    let mut world = started(setup);
+    let service = add_tenant(&mut world, "repeater", 1).unwrap().remove(0);
+    let (key, target) = (Some(world.new_key()), "/bytes/20000".into());
+    let draft = CallDraft { key, target, ..CallDraft::plain(&service) };
+    let (start, nodes) = (world.now, Vec::from_iter(world.nodes()));
+    while world.now < start + secs(12) {
+        let entry = world.dice.pick(&nodes);
+        let call = |world: &mut World, then| _ = world.call(entry, draft.clone(), then);
+        world.wait_on(secs(10), call).unwrap();
+    }
+    assert!(calls(&world).filter(|call| call.start >= start).all(succeeded));
+}

@@ -1,0 +1,19 @@
+# A deploy whose node stalled took a tenant past its quota of services
+
+**Found by** an independent tester who tried the known issues. Under a quota of one, two deploys made two services, if the first one's node
+stalled between its charge and its change. Uploads passed the storage quota in the same way, during a whole compile.
+
+**Cause.** A census replaced the estimate, and added back only the charges that were made after it began.
+
+**Fix.** A charge leaves a reservation, which its node releases when the request has ended, and which otherwise expires. A census adds the
+reservations. A request for which only they make the difference waits and counts again, so a lost release refuses nobody for a quota. An upload
+is now only checked before its compile, and charged after it.
+
+We first meant to release before the client's answer and to refuse at once. A release that is lost would then refuse a client who makes one change after another.
+
+**Left.** A commit that takes over 10 s can outlast its reservation, and so can an upload whose node is frozen for over 20 s.
+
+**Cost.** One more read for each upload. For a tenant with such a quota, one more commit for each deploy, after its answer, and two for each upload.
+At the quota, a deploy waits up to 20 s for one whose node has died, and 80 s for an upload.
+
+**Tests.** `a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services` and `uploads_that_are_under_way_together_stop_at_the_quota` in the simulator.
