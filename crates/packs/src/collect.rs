@@ -5,6 +5,7 @@
 //! that is marked cannot be found. It runs beside all other work, but not beside another collection.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
 use torpor_model::Digest;
@@ -250,14 +251,20 @@ impl Packs {
 
     /// No slot may lie beyond `length`.
     fn cut(&self, pack: u32, length: u64, lend: Lender) -> io::Result<()> {
+        let file = fs::File::options().write(true).open(layout::pack_path(&self.dir, pack))?;
+        // A copy of the folder may share the file.
+        let alone = || match file.metadata()? {
+            found if found.nlink() == 1 => Ok(found.len()),
+            _ => Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full")),
+        };
+        alone()?;
         self.write(|writer| {
             writer.changed = true;
             writer.packs.entry(pack).and_modify(|known| *known = length.min(*known));
             Ok(())
         })?;
         with_room(lend, 0, || self.checkpoint())?;
-        let file = fs::File::options().write(true).open(layout::pack_path(&self.dir, pack))?;
-        file.set_len(length.min(file.metadata()?.len()))
+        file.set_len(length.min(alone()?))
     }
 
     /// Returns whether the pack may go. A failure to read may pass, so a record that was thought sound

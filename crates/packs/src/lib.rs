@@ -4,7 +4,7 @@
 //! right to write. Neither keeps anything in memory for a record, or visits one when it starts.
 //!
 //! The packs are the truth. The index names only what is durable in them, and can be made again from
-//! them. So no pack is deleted on the index's word alone. A pack's bytes never change, though its end may be cut off, and
+//! them. So no pack is deleted on the index's word alone. A pack's bytes never change, though its end may be cut off unless a copy links to it, and
 //! a pack's number is never used twice.
 
 mod codec;

@@ -107,6 +107,15 @@ fn what_lies_behind_a_damaged_header_is_moved_to_where_a_new_index_finds_it() {
 
 #[test]
 fn a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end() {
+    collect_on_a_full_disk(false);
+}
+
+#[test]
+fn a_pack_that_a_copy_links_to_is_never_cut() {
+    collect_on_a_full_disk(true);
+}
+
+fn collect_on_a_full_disk(is_linked: bool) {
     const RUN_BYTES: usize = 1 << 20;
     let (dir, run) = (tempfile::tempdir().unwrap(), vec![7; RUN_BYTES]);
     let record = |number| {
@@ -128,7 +137,16 @@ fn a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end(
     let (mut marks, kept) = (packs.begin_collection().unwrap(), || (0..24).step_by(2));
     kept().for_each(|number| marks.add(name(number)));
     let has_shrunk = || pack.metadata().unwrap().len() < 16 * RUN_BYTES as u64;
-    packs.collect_with(marks, &|bytes| bytes < 6 * RUN_BYTES as u64 && has_shrunk()).unwrap();
+    let (copy, length) = (dir.path().join("copy"), pack.metadata().unwrap().len());
+    if is_linked {
+        fs::hard_link(&pack, &copy).unwrap();
+    }
+    let collected =
+        packs.collect_with(marks, &|bytes| bytes < 6 * RUN_BYTES as u64 && has_shrunk());
+    assert!(!is_linked || copy.metadata().unwrap().len() == length);
+    assert_eq!((collected.is_err(), pack.exists()), (is_linked, is_linked));
+    let devices = pack_files(dir.path()).into_iter().filter(|it| it.is_symlink());
+    devices.for_each(|it| fs::remove_file(it).unwrap());
     let packs = open(dir.path());
-    assert!(!pack.exists() && kept().all(|it| packs.get(name(it)) == Some(record(it))));
+    assert!(kept().all(|it| packs.get(name(it)) == Some(record(it))));
 }
