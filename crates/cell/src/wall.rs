@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::OnceLock;
 
 use anyhow::Context;
 use landlock::{
-    ABI, Access, AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr, RulesetCreatedAttr,
-    RulesetStatus, path_beneath_rules,
+    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
+    path_beneath_rules,
 };
 use libc::c_long;
 use seccompiler::{
@@ -50,24 +51,38 @@ const ALLOWED: &[c_long] = {
     ]
 };
 
+/// Set for the children of a process that has found no Landlock, and may do without it.
+pub(crate) const NO_LANDLOCK_VARIABLE: &str = "TORPOR_NO_LANDLOCK";
+
+/// Whether a thread can confine itself as a child will. The answer never changes.
 pub fn has_landlock() -> bool {
-    let required = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-    required.handle_access(AccessFs::from_all(ABI::V1)).and_then(Ruleset::create).is_ok()
+    static FOUND: OnceLock<bool> = OnceLock::new();
+    *FOUND.get_or_init(|| {
+        let trial = std::thread::spawn(|| confine_thread(None).is_ok());
+        trial.join().expect("a panic ends the process")
+    })
 }
 
 /// Leaves this process only the files under `readable`, to read. Call it before the process has a
 /// second thread: only new threads inherit it.
 pub fn confine_files(readable: Option<&Path>) -> anyhow::Result<()> {
+    if std::env::var_os(NO_LANDLOCK_VARIABLE).is_none() {
+        return confine_thread(readable).context("cannot confine the process with Landlock");
+    }
+    if readable.is_some() {
+        tracing::warn!(event = "NoLandlock", "this kernel cannot keep a cell host from files");
+    }
+    Ok(())
+}
+
+fn confine_thread(readable: Option<&Path>) -> anyhow::Result<()> {
     let paths = readable.into_iter().chain([Path::new(PAGE_MAP)]);
     let status = Ruleset::default()
         .handle_access(AccessFs::from_all(ABI::V3))?
         .create()?
         .add_rules(path_beneath_rules(paths, AccessFs::ReadFile))?
-        .restrict_self()
-        .context("cannot confine the process with Landlock")?;
-    if status.ruleset == RulesetStatus::NotEnforced && readable.is_some() {
-        tracing::warn!(event = "NoLandlock", "this kernel cannot keep a cell host from files");
-    }
+        .restrict_self()?;
+    anyhow::ensure!(status.ruleset != RulesetStatus::NotEnforced, "the kernel has none");
     Ok(())
 }
 

@@ -31,9 +31,13 @@ fn every_thread_that_touches_a_guest_is_under_seccomp() {
 
 #[test]
 fn a_node_runs_without_landlock_only_if_it_is_told_to() {
-    const LANDLOCK_CREATE_RULESET: i64 = 444;
+    // Those that create a ruleset, add a rule to it, and enforce it.
+    [444, 445, 446].into_iter().for_each(starts_only_unconfined_without);
+}
+
+fn starts_only_unconfined_without(system_call: i64) {
     let absent = SeccompAction::Errno(rustix::io::Errno::NOSYS.raw_os_error() as u32);
-    let (rules, machine) = ([(LANDLOCK_CREATE_RULESET, Vec::new())], ARCH.try_into().unwrap());
+    let (rules, machine) = ([(system_call, Vec::new())], ARCH.try_into().unwrap());
     let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, absent, machine).unwrap();
     // The filter binds only this thread, and the processes that it starts.
     let without_landlock = || {
