@@ -164,7 +164,8 @@ impl Revision {
             let rest = target.strip_prefix(route.prefix.trim_end_matches('/'));
             rest.is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '?']))
         };
-        let longest = self.routes.iter().filter(matches).max_by_key(|route| route.prefix.len());
+        let length = |route: &&Route| route.prefix.trim_end_matches('/').len();
+        let longest = self.routes.iter().filter(matches).max_by_key(length);
         longest.map(|route| route.component)
     }
 
@@ -235,10 +236,14 @@ impl Revision {
 }
 
 impl Route {
-    /// Whether it is written as other routers write a wildcard or a parameter.
+    /// Whether it is written as other routers write a wildcard, a parameter or a regular expression.
     pub fn is_pattern(prefix: &str) -> bool {
-        prefix.contains(['*', '{', '<'])
-            || prefix.split('/').any(|part| part == "..." || part.starts_with(':'))
+        let is_special = |part: &str| {
+            part.starts_with([':', '(']) || part.starts_with("...") || part.ends_with('$')
+        };
+        prefix.contains(['*', '{', '<', '[', '\\', '^', '|'])
+            || prefix.contains(".+")
+            || prefix.split('/').any(is_special)
     }
 }
 
@@ -267,7 +272,13 @@ mod tests {
         };
         assert_eq!(["/api/...", "/api/*", "/api/:id/x", "/**"].map(check), [false; 4]);
         assert_eq!(["/a/{id}", "/a/<id>", "/a/*rest", "/a*", "/*.js"].map(check), [false; 5]);
+        assert_eq!(
+            ["/a/[id]", "/a/[...slug]", "/a/(.+)", "/a/(x)", "/a/.+"].map(check),
+            [false; 5]
+        );
+        assert_eq!(["/a/\\d+", "/v(1|2)", "/^a", "/a$", "/a/...rest"].map(check), [false; 5]);
         assert_eq!(["/", "/v1/files:copy", "/a...b"].map(check), [true; 3]);
+        assert_eq!(["/Items(1)", "/$metadata", "/c++", "/@me"].map(check), [true; 4]);
     }
 
     #[test]
@@ -305,7 +316,9 @@ mod tests {
         for (target, expected) in [("/", site), ("/apix", site), ("/api", api), ("/api?x", api)] {
             assert_eq!(revision.component(target), Some(expected), "{target}");
         }
-        revision.routes.remove(0);
+        revision.routes[0].prefix = "/api/b".into();
+        revision.routes[1].prefix = "/api////".into();
+        assert_eq!(revision.component("/api/b"), Some(site));
         assert_eq!(revision.component("/other"), None);
     }
 
