@@ -64,6 +64,7 @@ fn unusable_components() {
 fn bad_names_and_manifests() {
     changes_nothing(|cluster| {
         cluster.cli(&["deploy", &repo(HELLO), "--name", "a.b"]).fails(2, "only letters, digits");
+        cluster.cli(&["deploy", &repo(HELLO), "--name", "xn--a"]).fails(1, "Punycode");
         cluster.cli(&["deploy", "my_app.wasm"]).fails(2, "--name");
         cluster.cli(&["deploy", "--tenant", &"t".repeat(64)]).fails(2, "1 to 63");
         cluster.cli(&["deploy", "--canary", "0"]).fails(2, "--canary");

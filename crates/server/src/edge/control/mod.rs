@@ -206,6 +206,7 @@ impl ControlEdge {
             Route::Change(service) => {
                 let body = self.read_json(&seat, body).await?;
                 let asked = parse::change(&body, |name, value| self.seal(&service, name, value))?;
+                parse::check_host(&service, &asked)?;
                 change(head, &seat, service, asked)?
             }
             Route::Delete(service) => change(head, &seat, service, parse::delete(head)?)?,

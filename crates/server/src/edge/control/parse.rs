@@ -7,7 +7,7 @@ use torpor_model::activity::Window;
 use torpor_model::api::{Change, ChangeBody};
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::secret::Sealed;
-use torpor_model::{Generation, Invalid, Problem};
+use torpor_model::{Generation, Invalid, Name, Problem, ServiceId};
 
 use crate::edge::{headers, invalid};
 
@@ -31,6 +31,19 @@ pub(super) fn change(
     seal: impl Fn(&str, &str) -> Result<Sealed, Invalid>,
 ) -> Result<Change, Problem> {
     Change::sealing(object::<ChangeBody>(body)?, seal).map_err(invalid)
+}
+
+/// Browsers cannot call a host that is no part of a valid URL, and JavaScript traps on its requests.
+pub(super) fn check_host(service: &ServiceId, change: &Change) -> Result<(), Problem> {
+    let is_broken = |name: &&Name| {
+        name.as_str().starts_with("xn--") && url::Host::parse(name.as_str()).is_err()
+    };
+    match [&service.service, &service.tenant].into_iter().find(is_broken) {
+        Some(name) if matches!(change, Change::Deploy { .. }) => Err(invalid(format!(
+            "no URL can have the name \"{name}\", since what follows \"xn--\" must be Punycode"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// A parameter that is not understood is an error, or a misspelt purge would keep the data.
