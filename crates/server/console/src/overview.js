@@ -49,7 +49,7 @@ function shardMap(shards, moves) {
 
 /** @param {Visit} visit */
 export function overviewPage(visit) {
-  const [tenants, nodes] = [h("div", { class: "stack" }), h("div", { class: "stack" })];
+  const [tenants, nodes] = [h("div", { class: "stack sequel" }), h("div", { class: "stack" })];
   /** @type {{cluster?: Cluster, activity?: Activity}} */
   const known = {};
 

@@ -79,13 +79,15 @@ export function confirmRollback(path, signal, current, target, closed) {
   const trouble = h("div", { role: "alert" });
   const confirm = h("button", { class: "primary", click: send }, "Roll back");
   const cancel = h("button", { autofocus: true, click: () => dialog.close() }, "Cancel");
+  /** Escape must not hide the answer to such a request. */
+  const isUnderWay = () => cancel.disabled && !made && !signal.aborted;
   const dialog = h(
     "dialog",
     {
       "aria-labelledby": "rollback-title",
-      // Escape must not hide the answer to a request that is under way.
-      cancel: (/** @type {Event} */ event) => cancel.disabled && event.preventDefault(),
-      close: () => (dialog.remove(), closed(made)),
+      cancel: (/** @type {Event} */ event) => isUnderWay() && event.preventDefault(),
+      // A browser lets a page prevent only one Escape in a row.
+      close: () => (isUnderWay() ? dialog.showModal() : (dialog.remove(), closed(made))),
     },
     h("h2", { id: "rollback-title" }, `Roll back to generation ${target.generation}?`),
     h(

@@ -201,12 +201,35 @@ visit(
   },
 );
 
+visit("Escape hides no answer, however often", "#/tenants/acme/services/hasty", async (page) => {
+  await generations("hasty");
+  await signIn(page);
+  await rollBackTo(page, 1).click();
+  /** @type {(route: import("playwright-core").Route) => void} */
+  let hold = () => {};
+  const held = new Promise((resolve) => (hold = resolve));
+  await page.route("**/generations", (route) => hold(route));
+  await press(page, "Roll back");
+  const route = await held;
+  for (let count = 0; count < 4; count++) {
+    await page.keyboard.press("Escape");
+    await page.evaluate(() => new Promise((done) => requestAnimationFrame(() => setTimeout(done))));
+  }
+  await route.continue();
+  await page.getByText("Rolled back. Generation 3").waitFor();
+});
+
 visit("figures are marked as old while their node is frozen", "", async (page) => {
   await signIn(page);
   await shows(page, "Nodes", "of 3");
   process.kill(cluster.nodes[1].pid, "SIGSTOP");
   try {
     await page.getByText("The answer is late. This is what was last known.").first().waitFor();
+    await page.waitForFunction(() => {
+      /** @param {Element | null} it @returns {boolean} */
+      const isDim = (it) => !!it && (getComputedStyle(it).opacity < "1" || isDim(it.parentElement));
+      return [...document.querySelectorAll("main .card")].every(isDim);
+    });
   } finally {
     process.kill(cluster.nodes[1].pid, "SIGCONT");
   }
