@@ -130,11 +130,18 @@ impl Arrivals {
         }
     }
 
-    /// The first request is next. If the connection had to wait for it, it was not there before.
+    /// For after a proxy's header, which is taken off the socket undated.
+    pub fn await_if_empty(&mut self, socket: &TcpStream) {
+        let now = now();
+        if rustix::io::ioctl_fionread(socket) == Ok(0) {
+            (self.earliest, self.is_awaited) = (now, true);
+        }
+    }
+
+    /// The first request is next. It was not there before the end of a TLS handshake.
     pub fn opened(&mut self, is_tls: bool) {
-        let waited = self.lookout.earliest(now()) - self.last_read;
         self.is_tls = is_tls;
-        self.is_awaited |= is_tls || waited > UNCOUNTED_WAIT_MAX;
+        self.is_awaited |= is_tls;
     }
 
     /// A read found nothing.
@@ -201,10 +208,15 @@ impl Arrivals {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::edge::client::Proxies;
+    use crate::edge::proxy_protocol;
 
     #[tokio::test]
     async fn a_request_is_not_dated_back_to_when_its_socket_was_still_empty() {
@@ -223,5 +235,29 @@ mod tests {
         let (Arrived::Now(earliest) | Arrived::Earlier(Date { earliest, .. })) =
             arrivals.date(&socket, now());
         assert!(earliest > still_empty);
+    }
+
+    #[tokio::test]
+    async fn nor_to_when_it_held_only_a_proxys_header() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut socket, peer) = listener.accept().await.unwrap();
+        client.write_all(b"PROXY UNKNOWN\r\n").await.unwrap();
+        socket.readable().await.unwrap();
+        let only_header = now();
+        tokio::time::sleep(2 * UNCOUNTED_WAIT_MAX).await;
+
+        let (mut arrivals, proxies) = (Arrivals::new(&socket), Proxies::default());
+        {
+            let mut opening =
+                pin!(proxy_protocol::open(&mut socket, peer.ip(), &proxies, &mut arrivals));
+            assert!(opening.as_mut().now_or_never().is_none());
+            client.write_all(b"GET").await.unwrap();
+            opening.await.unwrap();
+        }
+        arrivals.opened(false);
+        let (Arrived::Now(earliest) | Arrived::Earlier(Date { earliest, .. })) =
+            arrivals.date(&socket, now());
+        assert!(earliest > only_header + UNCOUNTED_WAIT_MAX);
     }
 }

@@ -87,7 +87,7 @@ pub(super) async fn serve(
     let opened_by = Instant::now() + PATIENCE;
     let Ok(peer) = socket.peer_addr().map(|peer| peer.ip()) else { return };
     let mut arrivals = Arrivals::new(&socket);
-    let start = proxy_protocol::open(&mut socket, peer, &proxies);
+    let start = proxy_protocol::open(&mut socket, peer, &proxies, &mut arrivals);
     let Some(start) = opening(&occupant, opened_by, start).await else { return };
     let tls = certificates.filter(|_| start.first_byte == HANDSHAKE_RECORD);
     let scheme = if tls.is_some() || start.was_secure { Scheme::Https } else { Scheme::Http };

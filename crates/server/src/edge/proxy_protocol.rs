@@ -9,6 +9,7 @@ use ppp::{HeaderResult, v1, v2};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
+use super::arrival::Arrivals;
 use super::client::Proxies;
 use crate::log::Throttle;
 
@@ -32,6 +33,7 @@ pub(super) async fn open(
     socket: &mut TcpStream,
     peer: IpAddr,
     proxies: &Proxies,
+    arrivals: &mut Arrivals,
 ) -> io::Result<Opening> {
     static IGNORED: Throttle = Throttle::new();
     let mut buffer = [0; HEADER_BYTES_MAX];
@@ -47,6 +49,7 @@ pub(super) async fn open(
         tracing::warn!(event = "ProxyUntrusted", %peer, "a PROXY header is ignored, as trusted_proxies lacks its sender");
     }
     socket.read_exact(&mut buffer[..length]).await?;
+    arrivals.await_if_empty(socket);
     opening.first_byte = peek(socket, &mut buffer[..1]).await?[0];
     Ok(opening)
 }
