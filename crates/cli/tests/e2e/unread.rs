@@ -43,8 +43,11 @@ impl Client {
         let bytes = match &mut self.next_stream {
             Some(next) => {
                 let stream = std::mem::replace(next, *next + 2);
-                let head = raw::head(stream, &host, "/", &[("torpor-timeout-ms", &timeout)], 0);
-                [head, raw::frame(raw::DATA, raw::END_STREAM, stream, body.as_bytes())].concat()
+                let head = |flags| {
+                    raw::head(stream, &host, "/", &[("torpor-timeout-ms", &timeout)], flags)
+                };
+                let data = raw::frame(raw::DATA, raw::END_STREAM, stream, body.as_bytes());
+                if body.is_empty() { head(raw::END_STREAM) } else { [head(0), data].concat() }
             }
             None => {
                 let head =
@@ -81,6 +84,10 @@ fn is_refused(answer: &str) -> bool {
     answer.contains(r#""code":"overloaded""#) && answer.contains(r#""executed":"no""#)
 }
 
+fn is_undated(answer: &str) -> bool {
+    is_refused(answer) && answer.contains("its deadline is in doubt")
+}
+
 /// Each kind of connection, which has been answered once.
 fn open_clients(cluster: &Cluster) -> Vec<Client> {
     let open = |(is_http2, is_tls)| {
@@ -105,32 +112,35 @@ fn freeze(cluster: &Cluster) {
 }
 
 #[test]
-fn calls_whose_deadlines_pass_unread_do_not_run_and_fresh_ones_behind_them_do_not_expire() {
+fn calls_whose_deadlines_pass_unread_do_not_run_and_fresh_ones_behind_them_do() {
     let cluster = start();
     let (mut clients, mut mixed) = (open_clients(&cluster), open_clients(&cluster));
     freeze(&cluster);
     // These wait to be accepted.
     clients.extend([false, true].map(|is_http2| Client::new(&cluster, is_http2, false)));
     mixed.extend([false, true].map(|is_http2| Client::new(&cluster, is_http2, false)));
-    clients.iter_mut().for_each(|client| client.send("app", 200, WRITE));
+    for client in &mut clients {
+        (0..5).for_each(|_| client.send("app", 200, WRITE));
+        client.send("brief", 30_000, "");
+    }
     for client in &mut mixed {
         client.send("brief", 30_000, WRITE);
         (0..5).for_each(|_| client.send("app", 200, WRITE));
     }
     sleep(Duration::from_secs(5));
-    mixed.iter_mut().for_each(|client| client.send("app", 4000, READ));
+    // The kernel dates a head only if it ends with the connection's last byte.
+    mixed.iter_mut().for_each(|client| client.send("app", 4000, ""));
     process::signal(cluster.pid(0), Signal::CONT);
 
-    for (index, client) in clients.iter_mut().chain(&mut mixed).enumerate() {
-        let mut answers = client.answers();
+    for (index, answers) in clients.iter_mut().map(Client::answers).enumerate() {
+        assert!(answers.iter().all(|answer| is_late(answer)), "client {index}: {answers:?}");
+    }
+    for (index, mut answers) in mixed.iter_mut().map(Client::answers).enumerate() {
+        let fresh = answers.pop().unwrap();
+        assert!(!is_late(&fresh) && !is_undated(&fresh), "client {index}: {fresh}");
         // Nothing tells the node which of the calls before a fresh one are fresh too.
-        let has_fresh = answers.len() > 1;
-        let is_unrun = |answer| is_late(answer) || (has_fresh && is_refused(answer));
-        if has_fresh {
-            let fresh = answers.pop().unwrap();
-            assert!(!is_late(&fresh), "client {index}: {fresh}");
-        }
-        assert!(answers.iter().all(|answer| is_unrun(answer)), "client {index}: {answers:?}");
+        let is_unrun = |answer: &String| is_late(answer) || is_undated(answer);
+        assert!(answers.iter().all(is_unrun), "client {index}: {answers:?}");
     }
     assert_eq!(["app", "brief"].map(|service| guest(&cluster, 0, service, READ)), ["false"; 2]);
 }
