@@ -9,9 +9,8 @@
 **Wrong guess.** We first set aside the service's recent peak, and counted that against real growth too. An independent tester of that fix showed that one large call then got
 its service's empty calls refused, and failed another tenant's call on an almost empty host.
 
-**What is left.** A guest that grows far more than its service lately has, on a full host, still fails. Only setting aside all of `limits.memory` would rule that out, and a small host
-would then run one call at a time.
+**What it missed.** A guest that [grows far more than its service lately has](growth-fails-on-a-full-host.md).
 
 **Cost.** One tenant fits an eighth fewer calls on a host.
 
-**Tests.** `memory::calls_that_would_not_fit_once_grown_are_refused`, and the expected failure `sharing::known_issue_a_guest_within_its_limit_cannot_grow_on_a_full_host`.
+**Test.** `memory::calls_that_would_not_fit_once_grown_are_refused`.

@@ -12,5 +12,5 @@ mod patience;
 mod turns;
 
 pub use cache::Cache;
-pub use memory::Memory;
+pub use memory::{Growth, Memory};
 pub use turns::{Decision, Turns};

@@ -7,11 +7,16 @@
 //! only if there is room for what it and the others are likely to grow to. Such guesses never stand in
 //! the way of real growth.
 
+mod waits;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::activation::ActivationId;
 use torpor_model::{Instant, Name, ServiceId};
+
+pub use self::waits::Growth;
+use self::waits::Waits;
 
 /// The part of the budget that is not common, and the part of the common one that no start takes.
 const RESERVE_DIVISOR: u64 = 8;
@@ -33,6 +38,7 @@ pub struct Memory {
     guesses: BTreeMap<ServiceId, (u64, Instant)>,
     /// The time of the latest admission.
     now: Instant,
+    waits: Waits,
 }
 
 struct Holding {
@@ -40,6 +46,8 @@ struct Holding {
     needed_bytes: u64,
     likely_bytes: u64,
     taken_bytes: u64,
+    /// Its calls to other services that are not answered.
+    callees: i32,
 }
 
 impl Holding {
@@ -88,8 +96,8 @@ impl Tally {
 
 impl Memory {
     pub fn new(budget_bytes: u64) -> Memory {
-        let (calls, held, likely, guesses, now) = Default::default();
-        Memory { budget_bytes, calls, held, likely, guesses, now }
+        let (calls, held, likely, guesses, now, waits) = Default::default();
+        Memory { budget_bytes, calls, held, likely, guesses, now, waits }
     }
 
     /// Sets aside what a call needs to start.
@@ -108,15 +116,17 @@ impl Memory {
         let likely_bytes =
             needed_bytes.saturating_add(self.guess(service)).min(common_bytes).max(needed_bytes);
         // Beyond the common part, a tenant leaves as much free as it has, for those who come after it.
-        let fits = likely_bytes <= likely.free_of(common_bytes)
+        let fits = likely_bytes.saturating_add(self.waits.wanted_bytes())
+            <= likely.free_of(common_bytes)
             || (likely.is_within_share(tenant, likely_bytes, common_bytes)
                 && likely.of(tenant) + likely_bytes <= likely.free_of(self.budget_bytes))
             || (likely.total_bytes == 0 && needed_bytes <= self.budget_bytes);
         if fits {
             self.held.change(tenant, 0, needed_bytes);
             self.likely.change(tenant, 0, likely_bytes);
-            let service = service.clone();
-            self.calls.insert(id, Holding { service, needed_bytes, likely_bytes, taken_bytes: 0 });
+            let (service, taken_bytes, callees) = (service.clone(), 0, 0);
+            let call = Holding { service, needed_bytes, likely_bytes, taken_bytes, callees };
+            self.calls.insert(id, call);
         }
         fits
     }
@@ -131,13 +141,16 @@ impl Memory {
             call.taken_bytes += bytes;
             return true;
         }
-        let (tenant, common_bytes) = (&call.service.tenant, less_reserve(self.budget_bytes));
-        let is_alone = held == self.held.total_bytes;
-        let has_reserve = is_alone || self.held.is_within_share(tenant, more, common_bytes);
-        if more > self.held.free_of(if has_reserve { self.budget_bytes } else { common_bytes }) {
+        let ceiling_bytes = match held == self.held.total_bytes {
+            true => self.budget_bytes,
+            false => self.ceiling(&self.calls[&id], more, self.waits.favourite == Some(id)),
+        };
+        if more > self.held.free_of(ceiling_bytes) {
             return false;
         }
+        let call = self.calls.get_mut(&id).expect("just found");
         call.taken_bytes += bytes;
+        let tenant = &call.service.tenant;
         self.held.change(tenant, held, call.held());
         self.likely.change(tenant, likely, call.likely());
         if call.growth() > growth {
@@ -156,6 +169,7 @@ impl Memory {
         if call.growth() == 0 && self.guess(&call.service) > 0 {
             self.learn(call.service, 0, 0);
         }
+        self.pass_on_room_of(id);
         held
     }
 

@@ -110,6 +110,7 @@ impl Line {
         let Ok(permit) = permit else { return no_node() };
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let id = HostCallId { activation: self.activation, number };
+        let _callee = matches!(call, HostCall::Service(_)).then(|| self.holding.await_callee());
         let result = switchboard.call(id, call, permit, self.holding.clone()).await;
         let result = result.unwrap_or_else(no_node);
         if let Err(HostFailure::Denied(reason)) = &result {
@@ -175,9 +176,9 @@ impl Line {
     pub fn send_lines(&self) {
         let mut console = self.console();
         if console.has_lines()
-            && let Some(room) = self.machine.switchboard().and_then(|it| it.room())
+            && let Some(switchboard) = self.machine.switchboard()
         {
-            room.send(FromGuest::Output(Box::new(Output {
+            switchboard.notify(FromGuest::Output(Box::new(Output {
                 service: self.service.clone(),
                 generation: self.generation,
                 activation: self.activation,
@@ -206,5 +207,96 @@ impl Drop for OpenLine {
             at_once.close();
             switchboard.hang_up(line.activation);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use rand::rngs::StdRng;
+    use torpor_model::activation::ActivationLease;
+    use torpor_model::host_call::ServiceCall;
+    use torpor_model::{Digest, Limits};
+    use wasmtime::Store;
+
+    use super::*;
+    use crate::guest::memory::Initial;
+    use crate::guest::{Budget, State, Wait};
+    use crate::host::Switchboard;
+
+    /// A machine that runs no guest.
+    impl Machine for Switchboard {
+        fn switchboard(&self) -> Option<&Switchboard> {
+            Some(self)
+        }
+        fn now(&self) -> Instant {
+            unreachable!()
+        }
+        fn unix_time(&self) -> Duration {
+            unreachable!()
+        }
+        fn sleep_until(&self, _: Instant) -> Wait<'_> {
+            unreachable!()
+        }
+        fn random(&self) -> StdRng {
+            unreachable!()
+        }
+        fn arm(&self, _: &mut Store<State>) {}
+        fn charge(&self, _: &mut dyn FnMut()) -> Duration {
+            unreachable!()
+        }
+    }
+
+    fn open(switchboard: &Arc<Switchboard>, budget: &Budget, id: u64) -> OpenLine {
+        let (turn_by, start_by, deadline, may_be_extended) = Default::default();
+        let (id, generation) = (ActivationId(id), Generation(1));
+        let (variables, secrets, response_bytes_max, request) = Default::default();
+        let mut call = Activation {
+            lease: ActivationLease { id, generation, turn_by, start_by, deadline, may_be_extended },
+            service: ServiceId::from_host("s.t.d", "d").unwrap(),
+            component: Digest::of(b""),
+            limits: Limits::default(),
+            variables,
+            secrets,
+            response_bytes_max,
+            request,
+        };
+        let holding = budget.admit(&call, Initial::new(1, 0), Instant(0)).unwrap();
+        Line::open(switchboard.clone(), &Arc::new(holding), &mut call)
+    }
+
+    fn callee() -> HostCall {
+        let (service, request) = ("callee".parse().unwrap(), Default::default());
+        HostCall::Service(ServiceCall { service, request, timeout: None })
+    }
+
+    #[test]
+    fn a_guests_last_lines_are_sent_however_many_host_calls_wait() {
+        let ((switchboard, mut from_guests), budget) = (Switchboard::new(), Budget::new(u64::MAX));
+        let switchboard = Arc::new(switchboard);
+        let others: Vec<_> = (1..1000).map(|id| open(&switchboard, &budget, id)).collect();
+        let mut calls: Vec<_> = others.iter().map(|it| Box::pin(it.0.call(callee()))).collect();
+        let context = &mut Context::from_waker(Waker::noop());
+        assert!(calls.iter_mut().all(|call| call.as_mut().poll(context).is_pending()));
+
+        open(&switchboard, &budget, 0).0.print(Stream::Stdout, b"last words");
+        let mut said = switchboard.take_all(&mut from_guests);
+        assert!(
+            said.any(|it| matches!(it, FromGuest::Output(it) if it.lines[0].1 == "last words"))
+        );
+    }
+
+    #[test]
+    fn a_callee_does_not_wait_for_its_callers_memory() {
+        let ((switchboard, _from_guests), budget) = (Switchboard::new(), Budget::new(8 << 20));
+        let switchboard = Arc::new(switchboard);
+        let [caller, other] = [0, 1].map(|id| open(&switchboard, &budget, id));
+        assert!(caller.0.holding.take(5 << 20));
+        let mut call = Box::pin(caller.0.call(callee()));
+        assert!(call.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert!(!other.0.holding.take(5 << 20));
+        drop(call);
+        assert!(other.0.holding.take(5 << 20) && other.0.holding.may_wait());
     }
 }

@@ -6,17 +6,22 @@
 //!
 //! A denied `memory.grow` returns -1, so a guest may recover from it. A function of the host that
 //! takes the guest past its limit is a trap.
+//!
+//! Growth that the host cannot spare yet pauses the guest. `memory.grow` waits before it allocates. The
+//! host's own bytes are counted only afterwards, so they are owed, and the guest's turn ends at once.
 
+use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker, ready};
 
 use torpor_model::activation::{Activation, ActivationId};
 use torpor_model::{Code, Instant, Problem, Size};
-use torpor_turns::Memory;
-use wasmtime::{ResourceLimiter, ResourcesRequired};
+use torpor_turns::{Growth, Memory};
+use wasmtime::{ResourceLimiterAsync, ResourcesRequired};
 
 use crate::engine::TABLE_ELEMENTS_MAX;
 use crate::heap;
@@ -32,16 +37,23 @@ pub(super) const COPY_BYTES_MIN: usize = 4 << 20;
 
 /// A host's memory, as all its calls share it.
 #[derive(Clone)]
-pub(crate) struct Budget(Arc<Mutex<Memory>>);
+pub(crate) struct Budget(Arc<Mutex<Shared>>);
+
+struct Shared {
+    memory: Memory,
+    /// Of the calls that wait for growth.
+    wakers: BTreeMap<ActivationId, Vec<Waker>>,
+}
 
 impl Budget {
     pub fn new(bytes: u64) -> Budget {
-        Budget(Arc::new(Mutex::new(Memory::new(bytes))))
+        Budget(Arc::new(Mutex::new(Shared { memory: Memory::new(bytes), wakers: BTreeMap::new() })))
     }
 
     /// Ends a call's part, if it has one, and says how large it grew.
     pub fn release(&self, id: ActivationId) -> u64 {
-        self.memory().release(id)
+        self.shared().wakers.remove(&id);
+        self.with(|memory| memory.release(id))
     }
 
     pub(super) fn admit(
@@ -51,20 +63,34 @@ impl Budget {
         now: Instant,
     ) -> Result<Holding, Problem> {
         let (id, limit) = (call.lease.id, call.limits.memory);
-        let (memory_bytes, host_bytes, peak_bytes, denial) = Default::default();
+        let (memory_bytes, host_bytes, peak_bytes, may_wait, denial) = Default::default();
         let budget = self.clone();
-        let holding = Holding { budget, id, limit, memory_bytes, host_bytes, peak_bytes, denial };
+        let holding =
+            Holding { budget, id, limit, memory_bytes, host_bytes, peak_bytes, may_wait, denial };
         let body_bytes = call.request.body.len() as u64;
         // Memories over the call's own limit are its own fault, and fail as they are made.
         let bytes = initial.memory_bytes.min(limit.0) + initial.table_bytes;
-        let admitted = self.memory().admit(id, &call.service, bytes + body_bytes, now);
-        if admitted && holding.take(body_bytes) {
+        if self.with(|it| {
+            it.admit(id, &call.service, bytes + body_bytes, now) && it.take(id, body_bytes)
+        }) {
             return Ok(holding);
         }
         Err(Code::Overloaded.because("the host has too little memory left to start the guest"))
     }
 
-    fn memory(&self) -> MutexGuard<'_, Memory> {
+    /// Wakes the calls whose waits `work` ends. What it allocates is not a guest's.
+    fn with<T>(&self, work: impl FnOnce(&mut Memory) -> T) -> T {
+        let (result, _) = heap::weigh(|| {
+            let Shared { memory, wakers } = &mut *self.shared();
+            let result = work(memory);
+            let woken = memory.ended_waits().into_iter().filter_map(|id| wakers.remove(&id));
+            woken.flatten().for_each(Waker::wake);
+            result
+        });
+        result
+    }
+
+    fn shared(&self) -> MutexGuard<'_, Shared> {
         self.0.lock().expect("a panic ends the host")
     }
 }
@@ -110,8 +136,10 @@ pub(crate) struct Holding {
     memory_bytes: AtomicU64,
     /// Tables, and what the host and its node hold for the guest.
     host_bytes: AtomicI64,
-    /// What the budget has granted for those two together.
+    /// What the budget has been asked for, for those two together.
     peak_bytes: AtomicU64,
+    /// From when some growth has to wait until the guest's next turn.
+    may_wait: AtomicBool,
     denial: Mutex<Option<Problem>>,
 }
 
@@ -119,7 +147,58 @@ impl Holding {
     /// For the call's own request and response bodies, which have limits of their own.
     #[must_use]
     pub fn take(&self, bytes: u64) -> bool {
-        self.budget.memory().take(self.id, bytes)
+        self.ask(bytes, true)
+    }
+
+    /// True if the bytes are granted, or waited for.
+    fn ask(&self, bytes: u64, is_spent: bool) -> bool {
+        self.budget.with(|memory| {
+            memory.take(self.id, bytes) || {
+                let waits = memory.wait(self.id, bytes, is_spent);
+                self.may_wait.fetch_or(waits, Relaxed);
+                waits
+            }
+        })
+    }
+
+    pub fn may_wait(&self) -> bool {
+        self.may_wait.load(Relaxed)
+    }
+
+    /// Ready when the guest may have a turn.
+    pub fn poll_turn(&self, context: &Context) -> Poll<Result<(), Problem>> {
+        if self.may_wait() && ready!(self.poll_growth(context)) == Growth::Overdrawn {
+            return Poll::Ready(Err(host_is_short()));
+        }
+        self.may_wait.store(false, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_growth(&self, context: &Context) -> Poll<Growth> {
+        let (Shared { memory, wakers }, waker) = (&mut *self.budget.shared(), context.waker());
+        let growth = memory.growth(self.id);
+        if growth != Growth::Waits {
+            return Poll::Ready(growth);
+        }
+        heap::weigh(|| {
+            let known = wakers.entry(self.id).or_default();
+            if !known.iter().any(|it| it.will_wake(waker)) {
+                known.push(waker.clone());
+            }
+        });
+        Poll::Pending
+    }
+
+    /// While the result lives, no call waits for this one's memory.
+    pub fn await_callee(&self) -> impl Drop {
+        struct Awaiting<'a>(&'a Holding);
+        impl Drop for Awaiting<'_> {
+            fn drop(&mut self) {
+                self.0.budget.with(|memory| memory.count_callees(self.0.id, -1));
+            }
+        }
+        self.budget.with(|memory| memory.count_callees(self.id, 1));
+        Awaiting(self)
     }
 
     /// Counts what `work` allocates and frees as the guest's.
@@ -136,11 +215,26 @@ impl Holding {
     /// Whether what the guest has now is within its limit and the budget. Call it only inside
     /// [`Holding::counting`].
     pub fn check(&self) -> Result<(), Problem> {
-        self.fit(0, 0)
+        self.fit(0, 0).map(drop)
     }
 
-    /// Likewise, with this much more of linear memory and of the host's.
-    pub fn fit(&self, more_memory_bytes: u64, more_host_bytes: u64) -> Result<(), Problem> {
+    /// Likewise for more linear memory, for which it may wait.
+    async fn grow(&self, bytes: u64) -> Result<(), Problem> {
+        let asked_bytes = self.fit(bytes, 0)?;
+        if asked_bytes == 0 || !self.may_wait() {
+            return Ok(());
+        }
+        match poll_fn(|context| self.poll_growth(context)).await {
+            Growth::Granted => return Ok(()),
+            Growth::Denied => self.budget.with(|memory| memory.forget_denial(self.id)),
+            Growth::Waits | Growth::Overdrawn => {}
+        }
+        self.peak_bytes.fetch_sub(asked_bytes, Relaxed);
+        Err(self.deny(host_is_short()))
+    }
+
+    /// With this much more of linear memory and of the host's. Says what it has asked the budget for.
+    fn fit(&self, more_memory_bytes: u64, more_host_bytes: u64) -> Result<u64, Problem> {
         let memory = self.memory_bytes.load(Relaxed).saturating_add(more_memory_bytes);
         let host = (self.host_bytes.load(Relaxed) + heap::weighed_so_far()).max(0) as u64;
         let total_over =
@@ -150,12 +244,12 @@ impl Holding {
         }
         let above_peak = total_over(UNBUDGETED_BYTES).saturating_sub(self.peak_bytes.load(Relaxed));
         if above_peak > 0 {
-            if !heap::weigh(|| self.take(above_peak)).0 {
+            if !self.ask(above_peak, more_memory_bytes == 0) {
                 return Err(self.deny(host_is_short()));
             }
             self.peak_bytes.fetch_add(above_peak, Relaxed);
         }
-        Ok(())
+        Ok(above_peak)
     }
 
     /// What one function of the host may copy out of the guest, which it does before any check. Any
@@ -163,7 +257,9 @@ impl Holding {
     pub fn copy_bytes_max(&self) -> usize {
         match self.memory_bytes.load(Relaxed) as usize {
             ..=COPY_BYTES_MIN => COPY_BYTES_MIN,
-            bytes => bytes.min(self.budget.memory().free_bytes() as usize).max(COPY_BYTES_MIN),
+            bytes => {
+                bytes.min(self.budget.shared().memory.free_bytes() as usize).max(COPY_BYTES_MIN)
+            }
         }
     }
 
@@ -220,8 +316,9 @@ impl<F> Drop for Counted<F> {
 
 pub(super) struct Limiter(pub Arc<Holding>);
 
-impl ResourceLimiter for Limiter {
-    fn memory_growing(
+#[async_trait::async_trait]
+impl ResourceLimiterAsync for Limiter {
+    async fn memory_growing(
         &mut self,
         current: usize,
         desired: usize,
@@ -229,14 +326,14 @@ impl ResourceLimiter for Limiter {
     ) -> wasmtime::Result<bool> {
         let (Limiter(holding), bytes) = (self, (desired - current) as u64);
         // In this order, because the limit may be as large as a pool's maximum, and gets the blame.
-        let granted = holding.fit(bytes, 0).is_ok() && maximum.is_none_or(|it| desired <= it);
+        let granted = holding.grow(bytes).await.is_ok() && maximum.is_none_or(|it| desired <= it);
         if granted {
             holding.memory_bytes.fetch_add(bytes, Relaxed);
         }
         Ok(granted)
     }
 
-    fn table_growing(
+    async fn table_growing(
         &mut self,
         current: usize,
         desired: usize,
@@ -246,6 +343,6 @@ impl ResourceLimiter for Limiter {
             return Ok(false);
         }
         let bytes = (desired - current) as u64 * TABLE_ELEMENT_BYTES;
-        Ok(self.0.fit(0, bytes).map(|()| self.0.count(bytes as i64)).is_ok())
+        Ok(self.0.fit(0, bytes).map(|_| self.0.count(bytes as i64)).is_ok())
     }
 }

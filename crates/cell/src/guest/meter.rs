@@ -5,7 +5,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use torpor_model::{Code, Problem, Span};
@@ -23,6 +23,7 @@ pub(super) async fn run<T>(
     let mut guest = pin!(tokio::task::unconstrained(guest));
     let mut used = Duration::ZERO;
     let metered = poll_fn(|context| {
+        ready!(holding.poll_turn(context))?;
         let mut progress = Poll::Pending;
         let mut step = || match guest.as_mut().poll(context) {
             Poll::Pending if let Err(problem) = holding.check() => Poll::Ready(Err(problem)),
@@ -33,12 +34,21 @@ pub(super) async fn run<T>(
             let cause = format!("the guest used up its CPU limit of {cpu_max}");
             return Poll::Ready(Err(Code::CpuExceeded.because(cause)));
         }
+        if progress.is_pending() && holding.may_wait() {
+            // For a turn in which to learn what becomes of its growth.
+            context.waker().wake_by_ref();
+        }
         progress
     });
     tokio::select! {
         biased;
         output = metered => output,
         // Second, so that a guest which never waits sets no timer.
-        problem = time_up => Err(problem),
+        mut problem = time_up => {
+            if holding.may_wait() {
+                problem.detail += ", as it waited for memory on a full host";
+            }
+            Err(problem)
+        }
     }
 }

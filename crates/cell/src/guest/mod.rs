@@ -119,7 +119,7 @@ pub(crate) async fn run(
         let progress = metered.as_mut().poll(context);
         if progress.is_pending() {
             line.0.send_lines();
-            if let Some(response) = answer.end_turn() {
+            if let Some(response) = answer.end_turn(holding.may_wait()) {
                 has_responded = true;
                 respond(response);
             }

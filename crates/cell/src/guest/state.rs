@@ -62,7 +62,7 @@ impl State {
         state.http.set_field_size_limit(usize::MAX);
 
         let mut store = Store::new(engine, state);
-        store.limiter(|state| &mut state.limiter);
+        store.limiter_async(|state| &mut state.limiter);
         store.call_hook(check_memory);
         store.set_max_component_handles(usize::MAX);
         if let Some(tasks) = store.concurrent_resource_table() {
@@ -85,7 +85,12 @@ fn check_memory(mut store: StoreContextMut<State>, crossing: CallHook) -> Result
     let Limiter(holding) = &store.data().limiter;
     match crossing {
         CallHook::CallingHost => store.set_hostcall_fuel(holding.copy_bytes_max()),
-        CallHook::ReturningFromHost | CallHook::CallingWasm => holding.check()?,
+        CallHook::ReturningFromHost | CallHook::CallingWasm => {
+            holding.check()?;
+            if holding.may_wait() {
+                store.engine().increment_epoch();
+            }
+        }
         CallHook::ReturningFromWasm => {}
     }
     Ok(())

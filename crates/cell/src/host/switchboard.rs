@@ -24,8 +24,9 @@ pub(crate) struct Switchboard {
     to_node: mpsc::Sender<FromGuest>,
     /// Bounded by the permits.
     waiting: Mutex<BTreeMap<HostCallId, Waiting>>,
-    /// Those of `waiting` that their guests have dropped, and that the node has yet to hear of.
-    abandoned: Mutex<Vec<HostCallId>>,
+    /// What cannot wait for the channel: which of `waiting` their guests have dropped, and the output
+    /// of the turns since the loop last looked.
+    notices: Mutex<Vec<FromGuest>>,
     any_abandoned: Notify,
 }
 
@@ -36,7 +37,7 @@ impl Drop for Wait<'_> {
     fn drop(&mut self) {
         let Wait(switchboard, id) = *self;
         if switchboard.waiting().contains_key(&id) {
-            heap::weigh(|| switchboard.abandoned.lock().expect("a panic ends the host").push(id));
+            switchboard.notify(FromGuest::Abandoned(id));
             switchboard.any_abandoned.notify_one();
         }
     }
@@ -65,8 +66,8 @@ impl<'de> Deserialize<'de> for Answer {
 impl Switchboard {
     pub fn new() -> (Switchboard, mpsc::Receiver<FromGuest>) {
         let (to_node, from_guests) = mpsc::channel(MESSAGES_MAX);
-        let (waiting, abandoned, any_abandoned) = Default::default();
-        (Switchboard { to_node, waiting, abandoned, any_abandoned }, from_guests)
+        let (waiting, notices, any_abandoned) = Default::default();
+        (Switchboard { to_node, waiting, notices, any_abandoned }, from_guests)
     }
 
     /// None once the activation has ended, which closes the permit's semaphore.
@@ -91,9 +92,9 @@ impl Switchboard {
         answered.await.ok()
     }
 
-    /// For a message that does not wait.
-    pub fn room(&self) -> Option<mpsc::Permit<'_, FromGuest>> {
-        self.to_node.try_reserve().ok()
+    /// For a message that does not wait. It leaves after this turn.
+    pub fn notify(&self, message: FromGuest) {
+        heap::weigh(|| self.notices().push(message));
     }
 
     /// For each message that the loop takes from the channel.
@@ -119,12 +120,15 @@ impl Switchboard {
         from_guests: &mut mpsc::Receiver<FromGuest>,
         wire: &mut Reporter,
     ) {
-        while let Ok(message) = from_guests.try_recv() {
-            self.forward(message, wire);
-        }
-        for id in self.abandoned.lock().expect("a panic ends the host").drain(..) {
-            wire.queue(&Report::Guest(FromGuest::Abandoned(id)));
-        }
+        self.take_all(from_guests).for_each(|message| self.forward(message, wire));
+    }
+
+    pub fn take_all(
+        &self,
+        from_guests: &mut mpsc::Receiver<FromGuest>,
+    ) -> impl Iterator<Item = FromGuest> {
+        let notices = std::mem::take(&mut *self.notices());
+        std::iter::from_fn(|| from_guests.try_recv().ok()).chain(notices)
     }
 
     /// An answer that the guest has no room for becomes an error.
@@ -141,6 +145,10 @@ impl Switchboard {
     pub fn hang_up(&self, activation: ActivationId) {
         let id = |number| HostCallId { activation, number };
         self.waiting().extract_if(id(0)..=id(u32::MAX), |_, _| true).for_each(drop);
+    }
+
+    fn notices(&self) -> MutexGuard<'_, Vec<FromGuest>> {
+        self.notices.lock().expect("a panic ends the host")
     }
 
     fn waiting(&self) -> MutexGuard<'_, BTreeMap<HostCallId, Waiting>> {

@@ -7,6 +7,7 @@ use torpor_cell::now;
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::{Code, Instant, Size};
 
+use crate::direct::TOUR;
 use crate::fixture::*;
 
 const MIB: u64 = 1 << 20;
@@ -111,17 +112,33 @@ async fn a_newcomer_is_refused_and_no_running_call_is_ended_to_make_room() {
 }
 
 #[tokio::test]
-async fn known_issue_a_guest_within_its_limit_cannot_grow_on_a_full_host() {
+async fn growth_on_a_full_host_waits_for_another_call_to_end() {
     let large = holder(55);
-    let mut node = Node::start_with(&[PROBE, &large], |it| it.memory_bytes_max = 64 * MIB).await;
+    let guests = [PROBE, PROBE_P3, TOUR, &large];
+    let mut node = Node::start_with(&guests, |it| it.memory_bytes_max = 64 * MIB).await;
     let mut loads = get_as("hog", &large, "/");
     loads.limits.cpu.0 = Duration::from_millis(1);
     assert_failed(node.call(loads).await, Code::CpuExceeded, "1ms");
-    node.run(get_as("hog", &large, "/"));
-    let ending = node.call(get(PROBE, "/bytes/12000000")).await;
-    torpor_check::expect_failure("it neither succeeds nor is refused", || {
-        assert!(!matches!(ending, Ending::Failed(it) if it.code == Code::MemoryExceeded));
-    });
+    // The guest's memory, and then only its response. A 0.3 guest runs directly from its third call.
+    let sizes = [12_000_000, 5_000_000].repeat(2).into_iter();
+    let bytes =
+        sizes.flat_map(|it| [PROBE, PROBE_P3].map(|guest| (guest, format!("/bytes/{it}"), it)));
+    let cases = bytes.chain([(TOUR, "/hoard/methods/20".into(), 6)]);
+    for (index, (guest, target, length)) in cases.enumerate() {
+        let hog = node.run(get_as("hog", &large, "/"));
+        assert_failed(node.call(get_as("hog", &large, "/")).await, Code::Overloaded, "memory");
+        // Of a service whose growth the host has never seen.
+        let mut call = get(guest, &target);
+        call.service.service = format!("s{index}").parse().unwrap();
+        node.run(call);
+        // Time to run short in. The call must end well whether or not that was enough.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        node.hosts.cancel(HOST, hog);
+        for _ in 0..2 {
+            let finished = node.finished().await;
+            assert!(finished.id == hog || text(finished.ending).len() == length, "{target}");
+        }
+    }
 }
 
 fn large_echo(tenant: &str) -> Activation {

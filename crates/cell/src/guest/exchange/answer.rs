@@ -71,10 +71,13 @@ impl Answer {
         self.slot().is_preempted = true;
     }
 
-    /// The response, if it is to leave now.
-    pub fn end_turn(&self) -> Option<Response> {
+    /// The response, if it is to leave now. A guest that `waits_for_memory` is in the middle of its code.
+    pub fn end_turn(&self, waits_for_memory: bool) -> Option<Response> {
         let mut slot = self.slot();
-        if !mem::take(&mut slot.is_preempted) {
+        let is_preempted = mem::take(&mut slot.is_preempted);
+        if waits_for_memory {
+            return None;
+        } else if !is_preempted {
             slot.has_stopped = false;
         } else if slot.is_open && slot.unsent.is_some() && slot.slices_held < SLICES_HELD {
             slot.slices_held += 1;
@@ -108,8 +111,19 @@ mod tests {
         answer.open();
         answer.give(Response { status: 200, headers: Vec::new(), body: "half".into() }).unwrap();
         answer.preempt();
-        assert_eq!(answer.end_turn(), None);
+        assert_eq!(answer.end_turn(false), None);
         answer.disown();
-        assert_eq!((answer.end_turn(), answer.take()), (None, None));
+        assert_eq!((answer.end_turn(false), answer.take()), (None, None));
+    }
+
+    #[test]
+    fn a_wait_for_memory_is_no_reason_for_a_response_to_leave() {
+        let (answer, response) =
+            (Answer::default(), Response { status: 200, headers: Vec::new(), body: "all".into() });
+        answer.open();
+        answer.give(response.clone()).unwrap();
+        answer.preempt();
+        assert!((0..10).all(|_| answer.end_turn(true).is_none()));
+        assert_eq!(answer.end_turn(false), Some(response));
     }
 }
