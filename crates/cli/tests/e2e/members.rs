@@ -6,7 +6,7 @@ use std::process::Command;
 use torpor_model::cluster_file::ClusterFileNode;
 use torpor_server::NodeConfig;
 
-use crate::harness::{Cluster, Link, Network, run, wait_until};
+use crate::harness::{Cluster, Link, Network, run, wait_for, wait_until};
 
 /// The new member has a loopback address of its own, so the ports of the first founder are free.
 pub fn invite(cluster: &Cluster, name: &str, host: &str) -> String {
@@ -42,7 +42,11 @@ pub fn start_joined(cluster: &mut Cluster, name: &str) -> usize {
 /// The variables under which a program's wall clock is wrong: by an offset, such as `-2m`, or from a
 /// start, such as `@1970-01-01 00:00:00`.
 pub fn wrong_clock(clock: &str) -> [(&'static str, String); 3] {
-    let library = run(Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"])).ok();
+    // It names a semaphore by its process ID, which a killed process may have left behind.
+    let library = wait_for("faketime to find its semaphore free", || {
+        let ran = run(Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]));
+        (!ran.stderr.contains("File exists")).then(|| ran.ok())
+    });
     [("LD_PRELOAD", library.trim()), ("FAKETIME", clock), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]
         .map(|(name, value)| (name, value.to_owned()))
 }
