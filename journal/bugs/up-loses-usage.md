@@ -7,6 +7,10 @@
 **Fix.** It moves the journals into the cluster's folder, and back at its next start. We first left them in memory, where nothing would
 have removed them for as long as the folder was there.
 
+Our first version wrote the file under its own name. A later tester cut it short with a full disk, and the part without the reports billed
+those calls twice. It is now renamed into place.
+
 **Cost.** One small file for each node.
 
-**Test.** `tenants::usage_outlasts_the_end_of_up_and_the_removal_of_its_node`.
+**Tests.** `tenants::usage_outlasts_the_end_of_up_and_the_removal_of_its_node`, and
+`a_journal_that_is_moved_only_in_part_is_not_there` in the store.

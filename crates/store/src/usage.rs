@@ -64,7 +64,7 @@ pub fn shelve_usage(dir: &Path) {
     memory::forget_after(dir, |witness| {
         let [path, _] = paths(witness);
         let shelved = dir.join(path.file_name().expect("it is a file"));
-        _ = read_own(&path).and_then(|content| write_new(&shelved, &content));
+        _ = read_own(&path).and_then(|content| write_whole(&shelved, &content[..]));
     });
 }
 
@@ -74,15 +74,20 @@ pub fn unshelve_usage(dir: &Path) {
         let name = entry.file_name();
         if name.to_string_lossy().starts_with(memory::PREFIX)
             && let Ok(content) = fs::read(entry.path())
-            && fs::remove_file(entry.path()).is_ok()
+            && fs::remove_file(entry.path()).and_then(|()| File::open(dir)?.sync_all()).is_ok()
         {
-            _ = write_new(&Path::new(memory::FOLDER).join(name), &content);
+            _ = write_whole(&Path::new(memory::FOLDER).join(name), &content[..]);
         }
     }
 }
 
-fn write_new(path: &Path, content: &[u8]) -> io::Result<()> {
-    File::options().write(true).create_new(true).mode(MODE).open(path)?.write_all(content)
+/// A part of a journal would have calls without the reports that have billed them.
+fn write_whole(path: &Path, mut content: impl Read) -> io::Result<()> {
+    let draft = path.with_file_name(format!(".torpor-usage-{}", std::process::id()));
+    _ = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(MODE).open(&draft)?;
+    let written = io::copy(&mut content, &mut file).and_then(|_| file.sync_data());
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
 /// Anybody can put a file in that folder, and another user's must not decide what tenants are billed.
@@ -95,4 +100,17 @@ fn read_own(path: &Path) -> io::Result<Vec<u8>> {
         file.read_to_end(&mut content)?;
     }
     Ok(content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journal_that_is_moved_only_in_part_is_not_there() {
+        let dir = tempfile::tempdir().unwrap();
+        let unreadable = File::open(dir.path()).unwrap();
+        write_whole(&dir.path().join("journal"), b"a part".chain(unreadable)).unwrap_err();
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
 }
