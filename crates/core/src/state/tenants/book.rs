@@ -49,7 +49,7 @@ pub struct Growth {
     pub bytes: i64,
     /// Counted from their lowest point. No census among them has missed more.
     pub bytes_max: u64,
-    /// None of them that freed anything is older.
+    /// Of the oldest that freed anything, when the report was sent.
     pub age: Duration,
 }
 
@@ -146,7 +146,8 @@ impl Book {
         }
     }
 
-    /// What was freed before the last census is not taken off again.
+    /// What was freed before the last census is not taken off again. A report that was long on its way
+    /// seems newer, but what it frees counts toward the next census.
     pub(super) fn report(&mut self, growth: Growth, now: GroupTime) {
         let Some(held) = self.held else { return };
         let is_news = Duration::from_millis(now.0.saturating_sub(self.since.at.0)) > growth.age;
