@@ -32,7 +32,7 @@ pub(super) fn map_key() -> Key {
     Key::new(Space::Map).name("current")
 }
 
-fn given_up_key() -> Key {
+pub(super) fn given_up_key() -> Key {
     Key::new(Space::Map).name("given up")
 }
 

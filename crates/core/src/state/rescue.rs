@@ -126,7 +126,8 @@ fn for_each_row<R: RowsMut>(
     Ok(())
 }
 
-/// Gives a group a row of a backup, if that lies in its range.
+/// Gives a group a row of a backup, if that lies in its range. The moves that the old cluster gave up
+/// stay behind, as the new one gives their names to its own.
 pub fn restore_row(
     row: &Row,
     group: &mut impl RowsMut,
@@ -135,6 +136,7 @@ pub fn restore_row(
     match row.key.strip_prefix(&[UNSETTLED]) {
         Some(key) if unsettled::hash_in(key).is_some_and(|hash| !range.contains(&hash)) => Ok(()),
         Some(key) => unsettled::restore(group, key, &row.value),
+        None if row.key == placement::given_up_key().0 => Ok(()),
         None => home::inherit_row(row, group, range),
     }
 }

@@ -83,3 +83,16 @@ fn a_shard_knows_the_backups_of_a_rare_folder_beside_those_of_a_busy_one() {
     let knows = |backup| rows.iter().any(|row| row.notes_backup(backup));
     assert_eq!([1, 2, 11, 2998, 2999].map(knows), [true, false, false, true, true]);
 }
+
+#[test]
+fn a_restored_shard_has_given_up_none_of_the_old_clusters_moves() {
+    use crate::state::placement::{Learned, PlacementCommand};
+
+    let (mut group, mut restored) = (Group::default(), Group::default());
+    group.run(Command::Placement(PlacementCommand::GiveUp(crate::map::GroupId(900))));
+    assert!(Learned::load(&group).unwrap().is_some());
+    for row in group.scan(&[0], &[u8::MAX], usize::MAX).unwrap() {
+        restore_row(&row, &mut restored, &(Hash(0)..=Hash(u64::MAX))).unwrap();
+    }
+    assert_eq!(Learned::load(&restored).unwrap(), None);
+}
