@@ -266,6 +266,24 @@ fn credentials_from_before_both_rotations_bring_no_old_token_back() {
 }
 
 #[test]
+fn a_damaged_record_of_the_token_is_not_believed() {
+    let mut cluster = Cluster::start(1);
+    let put_back = copy_credentials(&cluster, "n1");
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    cluster.kill(0);
+    put_back();
+    let path = cluster.path(".torpor/n1/operator-token-1.json");
+    let text = fs::read_to_string(&path).unwrap();
+    let record: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let digest = record["digest"].as_str().unwrap();
+    let other = torpor_model::Digest::of(b"another token").to_string();
+    fs::write(path, text.replace(digest, &other)).unwrap();
+    cluster.restart(0);
+    let new = fs::read_to_string(cluster.path(".torpor/operator.token")).unwrap();
+    assert_eq!(first_status(&cluster, 0, new.trim()), 200);
+}
+
+#[test]
 fn secrets_from_the_middle_of_a_rotation_bring_no_void_token_back() {
     let cluster = Cluster::start(1);
     let rotation = Rotation::open(&cluster.path(".torpor"), Rotated::Token).unwrap();

@@ -33,7 +33,7 @@ use super::rotation::{Holder, Replacement, SignedUpdate, Update};
 use crate::driver::Inputs;
 use crate::durable::write_durably;
 
-/// In the data folder, and after the witness's name. It is checked like a peer's record, so one that is lost or damaged does no harm.
+/// In the data folder, and after the witness's name. One that is lost or damaged is written again.
 const RECORD_FILE: &str = "operator-token-1.json";
 const UNPOISONED: &str = "a panic ends the process";
 /// How long after its start a node waits to hear a peer's record of the operator's token. Peers dial
@@ -73,6 +73,18 @@ struct Stored {
     authorities: Vec<u8>,
     /// The first key in it counts. An update puts that beside its certificate, to write both at once.
     identity: Vec<u8>,
+}
+
+/// Credentials that were put back may not know who signed the record, so this shows that it is whole.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct RecordCopy {
+    #[serde(flatten)]
+    record: OperatorToken,
+    checksum: Digest,
+}
+
+fn checksum(record: &OperatorToken) -> Digest {
+    Digest::of(&serde_json::to_vec(record).expect("it encodes"))
 }
 
 impl Keyring {
@@ -134,7 +146,8 @@ impl Keyring {
     pub fn keep_records(&self, data: &Path, witness: &Path) {
         let paths = [data.join(RECORD_FILE), witness.with_added_extension(RECORD_FILE)];
         let copies = self.record_paths.get_or_init(|| paths).each_ref().map(|path| {
-            read_file(path, |bytes| Ok(serde_json::from_slice::<OperatorToken>(bytes)?)).ok()
+            let copy = read_file(path, |bytes| Ok(serde_json::from_slice::<RecordCopy>(bytes)?));
+            copy.ok().filter(|it| it.checksum == checksum(&it.record)).map(|it| it.record)
         });
         let mut stored = self.stored.lock().expect(UNPOISONED);
         // A node that was made from a join token takes any record, and so only a peer's.
@@ -163,10 +176,9 @@ impl Keyring {
     fn copy_record(&self, stored: &Stored) {
         let record = stored.charter.operator();
         let paths = self.record_paths.get().filter(|_| record.serial() > Some(0));
+        let copy = RecordCopy { checksum: checksum(&record), record };
         for path in paths.into_iter().flatten() {
-            if let Err(cause) =
-                write_durably(path, &serde_json::to_vec(&record).expect("it encodes"))
-            {
+            if let Err(cause) = write_durably(path, &serde_json::to_vec(&copy).expect("it encodes")) {
                 let path = path.display();
                 tracing::warn!(event = "TokenUncopied", %path, %cause, "the credentials have it");
             }
