@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
-use torpor_model::Name;
+use torpor_model::{Name, text_file};
 use torpor_tls::{Authority, Members};
 
 use crate::client::{Address, Client};
@@ -63,8 +63,9 @@ impl Context {
 
     pub fn load(name: &Name) -> anyhow::Result<Context> {
         let damaged = || format!("the context {name} is damaged: save it again, or delete it");
-        let context: Context =
-            serde_json::from_slice(&on_file(name, fs::read)?).ok().with_context(damaged)?;
+        let bytes = on_file(name, fs::read)?;
+        let text = text_file::decode(&bytes).with_context(damaged)?;
+        let context: Context = serde_json::from_str(text).ok().with_context(damaged)?;
         ensure!(context.version <= VERSION, "the context {name} is from a newer torpor");
         Ok(context)
     }

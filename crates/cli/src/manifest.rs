@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail};
 use serde::Deserialize;
 use toml::Spanned;
-use torpor_model::{Capabilities, Limits, Name, Schedule};
+use torpor_model::{Capabilities, Limits, Name, Schedule, text_file};
 
 use crate::builds::Build;
 use crate::exit::Exit;
@@ -145,15 +145,7 @@ fn decode(bytes: &[u8]) -> anyhow::Result<&str> {
     if bytes.starts_with(b"\0asm") {
         bail!("this is WebAssembly, not a manifest");
     }
-    // Text has no NUL in UTF-8, and has one beside every ASCII character in UTF-16.
-    if bytes.contains(&0) {
-        bail!("this is UTF-16 or binary data: save the manifest as UTF-8");
-    }
-    let text = str::from_utf8(bytes).map_err(|error| {
-        let line = bytes[..error.valid_up_to()].split(|byte| *byte == b'\n').count();
-        anyhow!("line {line} is not UTF-8: save the manifest as UTF-8")
-    })?;
-    Ok(text.trim_start_matches('\u{feff}'))
+    Ok(text_file::decode(bytes)?)
 }
 
 fn locate(text: &str, span: Option<Range<usize>>, message: &str) -> anyhow::Error {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Args;
 use torpor_model::cluster_file::{ClusterFile, ClusterFileNode, DEFAULT_DIR, FILE_NAME};
-use torpor_model::{Name, ServiceId};
+use torpor_model::{Name, ServiceId, text_file};
 use torpor_tls::{Authority, Members};
 
 use crate::client::{Address, Client};
@@ -168,7 +168,9 @@ impl Settings {
     }
 
     pub fn cluster_file(&self) -> anyhow::Result<Option<ClusterFile>> {
-        let read = |path: &Path| anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        let read = |path: &Path| {
+            anyhow::Ok(serde_json::from_str(text_file::decode(&std::fs::read(path)?)?)?)
+        };
         let read =
             |path: PathBuf| read(&path).with_context(|| format!("cannot read {}", path.display()));
         self.cluster_path()?.map(read).transpose()

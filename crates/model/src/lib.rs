@@ -26,6 +26,7 @@ pub mod schedule;
 pub mod secret;
 pub mod tenant;
 mod text;
+pub mod text_file;
 mod time;
 
 pub use cron::Cron;

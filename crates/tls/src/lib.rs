@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile, MEMBERS_DOMAIN};
+use torpor_model::text_file;
 
 use self::verifier::HostOrMember;
 
@@ -97,10 +98,8 @@ impl Authority {
             return Ok(roots);
         };
         let mut read = || {
-            let text = std::fs::read_to_string(path)?;
-            for root in
-                CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes())
-            {
+            let text = text_file::decode_ascii(&std::fs::read(path)?)?;
+            for root in CertificateDer::pem_slice_iter(text.as_bytes()) {
                 roots.add(root?)?;
             }
             ensure!(!roots.is_empty(), "it holds no certificate in PEM");

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 
 use crate::harness::{Ask, Cluster, HELLO, files_under, repo, run, wait_until};
 use crate::members::start_joined;
@@ -172,4 +172,53 @@ fn init_names_what_is_wrong_with_its_members() {
         cluster.cli(&[["cluster", "init"], members].concat()).fails(2, cause);
     }
     assert!(!cluster.path("cluster").exists());
+}
+
+#[test]
+fn files_that_an_editor_has_saved_still_work_or_name_their_fault() {
+    let mut cluster = Cluster::start(1);
+    cluster.down();
+    let is_text = |it: &&str| ["json", "pem", "key", "token", "toml"].contains(it);
+    for path in files_under(&cluster.path(".torpor")) {
+        if path.extension().and_then(|it| it.to_str()).filter(is_text).is_some() {
+            let text = fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+            fs::write(path, format!("\u{feff}{text}")).unwrap();
+        }
+    }
+    let token = cluster.file.token.clone();
+    cluster.up(&[]);
+    assert_eq!(cluster.file.token, token);
+    let file = cluster.path(".torpor/cluster.json");
+    let text = format!("\u{feff}{}", fs::read_to_string(&file).unwrap());
+    fs::write(&file, text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>()).unwrap();
+    cluster.cli(&["list"]).fails(1, "UTF-16");
+    fs::write(&file, text).unwrap();
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    let member = format!("n2=127.0.0.2:{}", port(&cluster.file.nodes[0].calls));
+    let invitation = cluster.cli(&["node", "invite", &member]).ok();
+    fs::write(cluster.path("token"), format!("\u{feff}{invitation}")).unwrap();
+    cluster.cli(&["node", "join", "token"]).ok();
+}
+
+#[test]
+fn init_fills_a_folder_that_is_there_and_does_not_replace_it() {
+    let cluster = Cluster::unfounded(0);
+    let init = |out| cluster.cli(&["cluster", "init", "a=one", "--out", out]);
+    // As the top of a new file system, after an earlier try was killed.
+    fs::create_dir_all(cluster.path("volume/lost+found")).unwrap();
+    fs::create_dir_all(cluster.path("volume/.partial/a")).unwrap();
+    fs::create_dir(cluster.path("private")).unwrap();
+    fs::set_permissions(cluster.path("private"), fs::Permissions::from_mode(0o700)).unwrap();
+    symlink("private", cluster.path("link")).unwrap();
+    for out in ["link", "volume"] {
+        let identity = || cluster.path(out).metadata().map(|it| (it.ino(), it.mode())).unwrap();
+        let before = identity();
+        init(out).ok();
+        assert_eq!(identity(), before);
+        assert!(cluster.path(out).join("a/node.toml").exists());
+        assert!(!cluster.path(out).join(".partial").exists());
+        init(out).fails(1, "not empty");
+    }
+    symlink("absent", cluster.path("dangling")).unwrap();
+    init("dangling").fails(1, "is not a folder");
 }

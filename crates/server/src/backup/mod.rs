@@ -18,7 +18,7 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use torpor_core::backup::Part;
 use torpor_core::map::{Era, Hash};
-use torpor_model::{Digest, Generation, Name};
+use torpor_model::{Digest, Generation, Name, text_file};
 
 pub use self::plant::{Contents, KeyFit, Restoring, TenantToken};
 pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
@@ -98,13 +98,14 @@ impl Manifest {
             return Ok(None);
         }
         let (bytes, damaged) = (fs::read(&path)?, || format!("{MANIFEST_FILE} is damaged"));
-        let Versioned { version } = serde_json::from_slice(&bytes).with_context(damaged)?;
+        let text = text_file::decode(&bytes).with_context(damaged)?;
+        let Versioned { version } = serde_json::from_str(text).with_context(damaged)?;
         ensure!(
             (1..=u64::from(VERSION)).contains(&version),
             "it has version {version}, and this build reads 1 to {VERSION}"
         );
         let Sealed { checksum, backup, version } =
-            serde_json::from_slice(&bytes).with_context(damaged)?;
+            serde_json::from_str(text).with_context(damaged)?;
         ensure!(checksum == backup.checksum(), damaged());
         Ok(Some(Manifest { version, ..backup }))
     }

@@ -20,6 +20,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use torpor_model::cluster_file::MEMBERS_DOMAIN;
+use torpor_model::text_file;
 
 use super::linger::Lingering;
 use crate::pool::Pool;
@@ -160,7 +161,7 @@ fn is_absent(error: &io::Error) -> bool {
 }
 
 fn certified(pem: &[u8], provider: &CryptoProvider) -> anyhow::Result<Arc<SingleCertAndKey>> {
-    let pem = String::from_utf8_lossy(pem).replace('\u{feff}', "");
+    let pem = text_file::decode_ascii(pem)?;
     let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
     let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
     let key = key.context("it must hold the private key, after the chain of certificates")?;

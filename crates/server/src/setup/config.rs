@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use torpor_cell::CpuBaseline;
-use torpor_model::{Name, Size, Span};
+use torpor_model::{Name, Size, Span, text_file};
 
 use super::collection::CollectionConfig;
 use super::sizing::{hosts_for, machine_cores};
@@ -86,7 +86,7 @@ impl NodeConfig {
     /// Reads and checks a file. Its relative paths are taken from its own folder.
     pub fn load(path: &Path) -> anyhow::Result<NodeConfig> {
         let read = || {
-            let mut config: NodeConfig = toml::from_str(&std::fs::read_to_string(path)?)?;
+            let mut config: NodeConfig = toml::from_str(text_file::decode(&std::fs::read(path)?)?)?;
             // Zone files write a domain with its final dot.
             config.domain.truncate(config.domain.trim_end_matches('.').len());
             let folder = std::path::absolute(folder_of(path))?;

@@ -24,7 +24,7 @@ use torpor_core::map::{ClusterMap, FoundingMap, Member, NodeId};
 use torpor_model::cluster_file::{
     AUTHORITY_FILE_NAME, AUTHORITY_NAME_PREFIX, MEMBERS_DOMAIN, MEMBERS_VALID_AT,
 };
-use torpor_model::{Digest, Name};
+use torpor_model::{Digest, Name, text_file};
 
 use super::keyring::Keyring;
 use super::operator::{OperatorToken, Origin};
@@ -273,10 +273,11 @@ pub(super) fn mutual_tls(
     Ok((Arc::new(server).into(), Arc::new(client).into()))
 }
 
+/// Any file of credentials or secrets. `parse` gets it as it was before an editor saved it.
 pub(super) fn read_file<T>(
     path: &Path,
     parse: impl FnOnce(&[u8]) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    let read = || parse(&std::fs::read(path)?);
+    let read = || parse(text_file::decode_ascii(&std::fs::read(path)?)?.as_bytes());
     read().with_context(|| format!("cannot read {}", path.display()))
 }

@@ -106,10 +106,8 @@ fn unpack(token: &str) -> anyhow::Result<Invitation> {
 pub fn join(token: &str, dir: Option<&Path>) -> anyhow::Result<PathBuf> {
     let Invitation { config, credentials } = unpack(token)?;
     let dir = dir.unwrap_or(Path::new(config.name.as_str()));
-    let taken = fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some());
-    ensure!(!taken, "{} is not empty: give another folder with --out", dir.display());
     let write = || {
-        let staging = Staging::beside(dir)?;
+        let staging = Staging::of(dir)?;
         let config = config.clone().inside(staging.path());
         create_folder(&config.credentials)?;
         for (name, text) in &credentials {
@@ -121,7 +119,7 @@ pub fn join(token: &str, dir: Option<&Path>) -> anyhow::Result<PathBuf> {
         charter.operator_token_origin = Origin::JoinToken;
         charter.write(&path)?;
         config.save(&staging.path().join(CONFIG_FILE))?;
-        staging.commit()
+        staging.commit(CONFIG_FILE)
     };
     write().with_context(|| format!("cannot write {}", dir.display()))?;
     Ok(dir.join(CONFIG_FILE))

@@ -178,7 +178,8 @@ impl Keyring {
         let paths = self.record_paths.get().filter(|_| record.serial() > Some(0));
         let copy = RecordCopy { checksum: checksum(&record), record };
         for path in paths.into_iter().flatten() {
-            if let Err(cause) = write_durably(path, &serde_json::to_vec(&copy).expect("it encodes")) {
+            if let Err(cause) = write_durably(path, &serde_json::to_vec(&copy).expect("it encodes"))
+            {
                 let path = path.display();
                 tracing::warn!(event = "TokenUncopied", %path, %cause, "the credentials have it");
             }

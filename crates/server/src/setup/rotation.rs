@@ -193,7 +193,7 @@ impl Rotation {
         let (next, old) = (dir.join(rotated.next_file()), authority(dir, &charter)?);
         let is_resumed = next.try_exists()?;
         let secret = match rotated {
-            _ if is_resumed => fs::read_to_string(next)?,
+            _ if is_resumed => read_file(&next, |text| Ok(str::from_utf8(text)?.into()))?,
             Rotated::Certificates => Authority::new(&charter)?.key_pem(),
             Rotated::Token => format!("{}\n", token::for_operator()),
         };

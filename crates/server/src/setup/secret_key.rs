@@ -85,7 +85,7 @@ pub(crate) fn load(folder: &Path) -> anyhow::Result<Option<SecretKey>> {
 
 pub(crate) fn parse(bytes: &[u8]) -> anyhow::Result<SecretKey> {
     let text = String::from_utf8_lossy(bytes);
-    let (hex, mut key) = (text.trim_start_matches('\u{feff}').trim().strip_prefix(FORMAT), [0; 32]);
+    let (hex, mut key) = (text.trim().strip_prefix(FORMAT), [0; 32]);
     let is_whole = hex.is_some_and(|hex| hex::decode_to_slice(hex, &mut key).is_ok());
     ensure!(is_whole, "it must hold {FORMAT:?} and 64 hex digits");
     Ok(SecretKey(key))

@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use torpor_model::Name;
 use torpor_model::cluster_file::{AUTHORITY_FILE_NAME, ClusterFile, ClusterFileNode, FILE_NAME};
 use torpor_server::backup::Restoring;
@@ -23,7 +23,7 @@ pub struct Arguments {
     /// NAME=HOST[:PORT][@ZONE] for each node, such as n1=10.0.0.1@east
     #[arg(required = true, value_name = "MEMBER")]
     pub members: Vec<Member>,
-    /// The folder to create
+    /// The folder to create, or an empty one to fill
     #[arg(long, value_name = "DIR", default_value = "cluster")]
     pub out: PathBuf,
     #[command(flatten)]
@@ -54,9 +54,6 @@ pub fn found(
     let (founding, nodes) = arguments.plan()?;
     let founding = Founding { backup, ..founding };
     let out = &arguments.out;
-    if fs::read_dir(out).is_ok_and(|mut entries| entries.next().is_some()) {
-        bail!("{} is not empty: give another folder with --out", out.display());
-    }
     write(out, &founding, nodes).with_context(|| format!("cannot write {}", out.display()))?;
     exit::took_effect(format_args!("The cluster is founded, in {}.", out.display()));
 
@@ -101,7 +98,7 @@ impl Arguments {
 }
 
 fn write(out: &Path, founding: &Founding, nodes: Vec<ClusterFileNode>) -> anyhow::Result<()> {
-    let staging = Staging::beside(out)?;
+    let staging = Staging::of(out)?;
     let cluster = torpor_server::found(&staging.path().join(SECRETS_DIR), founding)?;
     for config in &cluster.configs {
         gather(config, staging.path())?;
@@ -110,7 +107,7 @@ fn write(out: &Path, founding: &Founding, nodes: Vec<ClusterFileNode>) -> anyhow
     fs::rename(authority, staging.path().join(AUTHORITY_FILE_NAME))?;
     let file = serde_json::to_vec_pretty(&ClusterFile { token: cluster.token, nodes })?;
     torpor_server::write_durably(&staging.path().join(FILE_NAME), &file)?;
-    staging.commit()
+    staging.commit(FILE_NAME)
 }
 
 /// Moves one node's files into a folder of its own under `out`.

@@ -6,6 +6,7 @@ use std::path::Path;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use torpor_model::api::{ClusterStatus, GroupStatus, Membership};
+use torpor_model::text_file;
 
 use crate::metrics::Reading;
 
@@ -51,7 +52,7 @@ pub(super) fn of_files(data: &Path, certificates: &Path) -> Vec<Reading> {
 }
 
 fn expiry(file: &Path) -> Option<u64> {
-    let pem = std::fs::read_to_string(file).ok()?.replace('\u{feff}', "");
+    let pem = text_file::decode_ascii(&std::fs::read(file).ok()?).ok()?;
     let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
     // RFC 5280: `tbsCertificate`, its `validity`, and `notAfter` in either of its two forms.
     let item = |der: &[u8], index: usize| {
