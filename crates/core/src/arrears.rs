@@ -71,6 +71,15 @@ pub(crate) fn others_can_stand_in(io: &Io) -> bool {
     })
 }
 
+/// Whether each of this node's groups has another replica that is ready.
+pub(crate) fn others_are_ready(io: &Io) -> bool {
+    let (node, map) = (io.config.node, &io.config.map);
+    let is_ready = |peer: &NodeId| {
+        *peer != node && io.peers.advert(*peer, io.now).is_some_and(|advert| advert.ready)
+    };
+    map.groups_of(node).all(|group| map.replicas(group).iter().any(is_ready))
+}
+
 fn fellows(io: &Io) -> impl Iterator<Item = NodeId> {
     let map = &io.config.map;
     map.groups_of(io.config.node).flat_map(|group| map.replicas(group)).copied()

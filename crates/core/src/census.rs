@@ -25,6 +25,8 @@ pub(crate) struct Census {
     counting: bool,
     pause: Duration,
     unready_until: Option<Instant>,
+    /// The components that the last count did not find.
+    pub missing: u64,
 }
 
 impl Census {
@@ -49,9 +51,9 @@ impl Census {
     }
 
     /// Damage that was found during the count has made the next one due already.
-    pub fn counted(&mut self, whole: bool, now: Instant) {
-        self.counting = false;
-        if self.due.is_none() && whole {
+    pub fn counted(&mut self, missing: u64, now: Instant) {
+        (self.counting, self.missing) = (false, missing);
+        if self.due.is_none() && missing == 0 {
             self.unready_until = None;
         } else if self.due.is_none() {
             let most = if self.is_unready(now) { UNREADY_PAUSE_MAX } else { PAUSE_MAX };
@@ -73,7 +75,7 @@ mod tests {
             let due = census.due.take().unwrap();
             assert!(due - now <= UNREADY_PAUSE_MAX);
             now = due;
-            census.counted(false, now);
+            census.counted(1, now);
         }
         assert!(census.pause > UNREADY_PAUSE_MAX);
     }

@@ -210,9 +210,7 @@ impl Node {
                 .values_mut()
                 .for_each(|group| group.poll(self.repair.wanted_count, &self.reshape.copied, io));
             let closed_some = self.follow_map();
-            self.cells.stands_aside = self.io.stopping.has_begun()
-                || self.repair.stands_aside(&self.io)
-                || self.is_outpaced();
+            self.cells.stands_aside = self.should_stand_aside();
             if self.io.peers.advertise(self.advert(), now) {
                 self.io.resend_asks();
             }

@@ -175,11 +175,7 @@ impl Repair {
 
     /// Whether to leave calls to others. Where they are no better off, some calls beat none.
     pub fn stands_aside(&self, io: &Io) -> bool {
-        let (node, map) = (io.config.node, &io.config.map);
-        let ready = |peer: &NodeId| {
-            *peer != node && io.peers.advert(*peer, io.now).is_some_and(|advert| advert.ready)
-        };
-        (self.is_stuck() && map.groups_of(node).all(|group| map.replicas(group).iter().any(ready)))
+        (self.is_stuck() && arrears::others_are_ready(io))
             || (self.is_behind(io) && arrears::others_can_stand_in(io))
     }
 
@@ -220,7 +216,8 @@ impl Repair {
                 }
             }
             CodeEvent::Counted { mut missing } => {
-                self.census.counted(missing.is_empty(), io.now);
+                let components: BTreeSet<_> = missing.iter().map(|(it, _)| it).collect();
+                self.census.counted(components.len() as u64, io.now);
                 if self.full {
                     // Only a try shows that the disk has room again.
                     missing.truncate(1);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::process::Command;
+use std::time::Duration;
 
 use crate::harness::{Cluster, HELLO, repo, run, wait_until};
 
@@ -109,4 +110,29 @@ fn prometheus_accepts_the_metrics_and_the_rules() {
     let open =
         cluster.control(0, "/metrics").header("accept", "application/openmetrics-text").send();
     assert!(str::from_utf8(&open.body).unwrap().contains("# TYPE torpor_calls counter"));
+}
+
+/// Beyond 17 members, some pairs beat only while they have work.
+#[test]
+fn a_large_idle_cluster_shows_no_member_as_silent() {
+    let cluster = Cluster::start(19);
+    // For the pairs that met at the start to fall silent.
+    std::thread::sleep(Duration::from_secs(8));
+    for node in [0, 5, 10, 15] {
+        wait_until("a node to hear all others", || {
+            let body = cluster.control(node, "/metrics").send().body;
+            str::from_utf8(&body).unwrap().contains("\ntorpor_members_silent 0\n")
+        });
+    }
+}
+
+#[test]
+fn code_that_no_node_has_any_more_is_wanted_until_it_is_deployed_again() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("lost");
+    fs::rename(cluster.data(0).join("code"), cluster.path("code")).unwrap();
+    fs::remove_dir_all(cluster.path("code")).unwrap();
+    wait_until("the code to be wanted", || reading(&cluster, "components_wanted") == 1);
+    cluster.deploy_hello("found");
+    wait_until("no code to be wanted", || reading(&cluster, "components_wanted") == 0);
 }

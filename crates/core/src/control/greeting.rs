@@ -8,7 +8,7 @@ use crate::event::RequestId;
 use crate::io::Io;
 use crate::map::{Hash, NodeId};
 
-const GREETING_WAIT: Duration = Duration::from_millis(400);
+pub const GREETING_WAIT: Duration = Duration::from_millis(400);
 
 pub(super) struct Greeting {
     request: ControlRequest,

@@ -14,6 +14,7 @@ use torpor_model::api::Change;
 use torpor_model::{Code, Instant, Name, Problem};
 
 pub use self::api::{Bearer, ControlReply, ControlRequest};
+pub use self::greeting::GREETING_WAIT;
 use self::greeting::Greeting;
 use self::listing::Listing;
 use self::tenants::{Ended, Ending, Errands, Reserved, Subject};

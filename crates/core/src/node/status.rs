@@ -5,6 +5,7 @@ use torpor_model::api::{ClusterStatus, NodeStatus, ReplicaStatus};
 
 use super::Node;
 use super::leaving::Leaving;
+use crate::arrears::others_are_ready;
 use crate::config::Config;
 use crate::group::Group;
 use crate::map::GroupId;
@@ -25,7 +26,20 @@ impl Node {
             && !self.repair.is_stuck()
             && !self.repair.census.is_unready(now)
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
-            && !self.replicas().any(|(_, group)| group.replica.is_behind(&self.io))
+            && !self.has_log_behind()
+    }
+
+    fn has_log_behind(&self) -> bool {
+        self.replicas().any(|(_, group)| group.replica.is_behind(&self.io))
+    }
+
+    /// Whether to leave new calls to other replicas. While a log is behind, the leaders' answers to this
+    /// node wait behind the entries that it has missed, though it may have all its leases.
+    pub(super) fn should_stand_aside(&self) -> bool {
+        self.io.stopping.has_begun()
+            || self.repair.stands_aside(&self.io)
+            || self.is_outpaced()
+            || (self.has_log_behind() && others_are_ready(&self.io))
     }
 
     /// Whether entries that name code may be on their way.
@@ -77,11 +91,18 @@ impl Node {
             ready: self.is_ready(now),
             cells: self.cells.counts(),
             queued_calls: self.cells.queued() as u64,
-            wanted_components: self.repair.wanted_count,
+            wanted_components: self.repair.wanted_count.max(self.repair.census.missing),
             engine: format!("{:016x}", self.io.config.engine),
             stopping: self.io.stopping.has_begun(),
             replicas: self.replicas().map(replica).collect(),
         }
+    }
+
+    /// In a large cluster most pairs are silent. Returns whether any such member has yet to be heard,
+    /// for which [`Node::cluster_status`] should wait for [`GREETING_WAIT`](crate::control::GREETING_WAIT).
+    pub fn greet_members(&mut self, now: Instant) -> bool {
+        let io = &mut self.io;
+        io.config.map.members.iter().fold(false, |unheard, it| io.peers.greet(it.id, now) | unheard)
     }
 
     /// By its own map, so that it needs no answer from the root.

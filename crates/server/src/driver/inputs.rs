@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::{mpsc, oneshot};
 use torpor_cell::HostEvent;
 use torpor_core::config::Bounds;
-use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::control::{ControlReply, ControlRequest, GREETING_WAIT};
 use torpor_core::event::{Event, RequestId};
 use torpor_core::wire::{Envelope, Lane, Message};
 use torpor_model::api::{ClusterStatus, NodeStatus};
@@ -53,6 +53,7 @@ pub(crate) enum Input {
     HungUp { id: RequestId },
     Control { id: RequestId, request: Box<ControlRequest>, client: Box<ControlClient> },
     Inspect(oneshot::Sender<Inspection>),
+    Greet(oneshot::Sender<bool>),
 }
 
 pub(crate) struct ControlClient {
@@ -209,8 +210,19 @@ impl Inputs {
 
     /// Waits its turn, so that an overloaded node can still be watched.
     pub async fn inspect(&self) -> Inspection {
+        self.watch(Input::Inspect).await
+    }
+
+    /// Gives the members that are merely idle the time to be heard.
+    pub async fn greet_members(&self) {
+        if self.watch(Input::Greet).await {
+            tokio::time::sleep(GREETING_WAIT).await;
+        }
+    }
+
+    async fn watch<T>(&self, input: fn(oneshot::Sender<T>) -> Input) -> T {
         let (reply, answer) = oneshot::channel();
-        let _node_stops = self.inspections.send(Input::Inspect(reply)).await;
+        let _node_stops = self.inspections.send(input(reply)).await;
         self.turns.nudge();
         answer.await.expect("the core outlives the edge")
     }

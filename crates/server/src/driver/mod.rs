@@ -180,6 +180,10 @@ impl Driver {
                 });
                 return None;
             }
+            Input::Greet(reply) => {
+                let _client_left = reply.send(self.node.greet_members(now()));
+                return None;
+            }
             Input::Host(HostEvent::Up(host, link)) => {
                 lower_priority(link.pid());
                 self.outputs.hosts.attach(link);

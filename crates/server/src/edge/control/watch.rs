@@ -30,6 +30,7 @@ impl ControlEdge {
     pub(super) async fn metrics(&self, head: &Parts) -> Answer {
         let Watched { calls, control, links, room, metrics, calls_queued_max, data, certificates } =
             &self.watched;
+        self.inputs.greet_members().await;
         let Inspection { status, cluster, tables, mut levels, .. } = self.inputs.inspect().await;
         levels.extend(self.inputs.levels());
         levels.extend(calls.levels(["call_backlog", "call_connections", "call_connection_bytes"]));
@@ -49,7 +50,7 @@ impl ControlEdge {
         let leads = status.replicas.iter().filter(|replica| replica.leads).count();
         let readings = [
             ("ready", "1 if it serves and votes in all its groups", status.ready.into()),
-            ("components_wanted", "Components being fetched", status.wanted_components),
+            ("components_wanted", "Components that it lacks", status.wanted_components),
             ("components_recompiled", "Compiles for no upload here", self.code.recompiled()),
             ("groups_led", "Groups that it leads", leads as u64),
             ("peers_linked", "Peers with a session", links.peers_linked() as u64),

@@ -2,6 +2,7 @@
 
 mod crowded;
 mod hung;
+mod lagging;
 mod readiness;
 
 use crate::dice::Dice;
@@ -23,6 +24,11 @@ fn holds(play: fn(&mut World) -> Script) {
 #[test]
 fn a_node_is_not_ready_before_it_has_the_entries_and_the_code_that_it_missed() {
     holds(readiness::play);
+}
+
+#[test]
+fn a_replica_that_is_catching_up_leaves_calls_to_the_others() {
+    holds(lagging::play);
 }
 
 #[test]
