@@ -176,9 +176,15 @@ impl Firings {
         next
     }
 
-    /// The outcomes of the first `count` that ended are in the log.
+    /// The outcomes of the first `count` that ended are in the log. Tenants take turns for the rest,
+    /// because a schedule's next tick waits for the record of its last.
     pub(super) fn recorded(&mut self, count: usize) {
         self.ended.drain(..count).for_each(|ended| self.tally.remove(&ended.service.tenant));
+        let mut earlier = Tally::default();
+        self.ended.make_contiguous().sort_by_cached_key(|ended| {
+            earlier.add(&ended.service.tenant);
+            earlier.held(&ended.service.tenant)
+        });
     }
 
     pub(super) fn take_ended(&mut self) -> VecDeque<Ended> {

@@ -116,3 +116,34 @@ fn expect(what: &str, holds: bool, status: &ScheduleStatus) -> Script {
         .then_some(())
         .ok_or_else(|| failure("Scenario", format_args!("not so: {what}: {status:?}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+    use crate::dice::Dice;
+
+    /// One tenant has `services` times 16 ticks a second in a shard whose commits take 120 ms.
+    fn ticks_missed_beside(services: usize) -> Script<u64> {
+        let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready()?;
+        let modest = world.name_services_of("modest", 1).remove(0);
+        let mut greedy = world.name_services_of("greedy", 16 * services);
+        greedy.retain(|it| world.shard_of(it) == world.shard_of(&modest));
+        let quick: Vec<_> = (0..16).map(|index| format!("/work/1?{index}")).collect();
+        let mut deploy = |service, paths, grace| deploy_ticking(&mut world, service, paths, grace);
+        greedy[..services].iter().try_for_each(|service| deploy(service, &quick, secs(60)))?;
+        deploy(&modest, &quick[..1], secs(1))?;
+        world.setup.sync_time = ms(120);
+        world.run_for(secs(12));
+        let status = self::quick(&mut world, &modest)?;
+        expect("its ticks go on", status.fired + status.missed >= 9, &status)?;
+        Ok(status.missed)
+    }
+
+    #[test]
+    fn no_tick_is_missed_beside_a_tenant_whose_outcomes_outrun_the_log() {
+        assert_eq!(ticks_missed_beside(500).unwrap(), 0);
+    }
+}
