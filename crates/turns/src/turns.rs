@@ -22,6 +22,8 @@ const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
 const CALM_COLD_CALLS_MAX: u32 = 3;
 /// A host that runs sees within a slice that a call's wait is over. One that is this late was stalled.
 const STALL: Duration = Duration::from_millis(5);
+/// So was one that gave turns for less than this part of a call's wait.
+const STARVED_PARTS: u32 = 4;
 /// The time that a host has after a stall to start the calls that waited through it.
 const CATCH_UP: Duration = Duration::from_millis(25);
 /// How far either of a service's new and hungry calls may get ahead of the other.
@@ -43,6 +45,8 @@ pub struct Turns {
     due: BTreeSet<(Instant, ActivationId)>,
     /// When the time to catch up with the last stall ends.
     caught_up: Instant,
+    /// The cost of all turns so far.
+    worked: Duration,
     /// The tenants that get no turn for now.
     held: BTreeMap<Name, Seat>,
     hungry_tenants: u32,
@@ -85,8 +89,9 @@ struct Call {
     cold: bool,
     /// It gives its tenant a head start: it is short and has begun, or in a storm, it is warm.
     ahead: bool,
-    /// Its wait has been lengthened for a stall, which happens only once.
-    spared: bool,
+    /// What the host had worked when it arrived.
+    worked_before: Duration,
+    turn_by: Instant,
     used: Duration,
     arrived: Instant,
     due: Instant,
@@ -95,13 +100,14 @@ struct Call {
 
 impl Default for Turns {
     fn default() -> Turns {
-        let (calls, due, held, hungry_tenants, cold_calls, strangers) = Default::default();
+        let (calls, due, worked, held, hungry_tenants, cold_calls, strangers) = Default::default();
         let tenants = Fair::new(TENANTS_REMEMBERED);
         Turns {
             calls,
             tenants,
             due,
             caught_up: Instant(0),
+            worked,
             held,
             hungry_tenants,
             cold_calls,
@@ -133,10 +139,22 @@ impl Turns {
         patience.set_busy(now, true);
         let due = patience.ends(now, now, lease.turn_by);
         let (used, deadline) = (Duration::ZERO, lease.deadline);
-        let (lane, ahead, spared) = Default::default();
+        let (worked_before, turn_by) = (self.worked, lease.turn_by);
+        let (lane, ahead) = Default::default();
         self.cold_calls += u32::from(cold);
-        let call =
-            Call { tenant, service, lane, cold, ahead, spared, used, arrived: now, due, deadline };
+        let call = Call {
+            tenant,
+            service,
+            lane,
+            cold,
+            ahead,
+            worked_before,
+            turn_by,
+            used,
+            arrived: now,
+            due,
+            deadline,
+        };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
         self.due.insert((due, lease.id));
         self.shift(now, lease.id, Some(Lane::New));
@@ -196,9 +214,8 @@ impl Turns {
 
     /// Refuses a call that has waited too long, for a host that cannot give turns just now.
     pub fn overdue(&mut self, now: Instant) -> Option<Decision> {
-        // An overload shortens waits, and so can put their ends far into the past.
         let shows_stall = |(due, id): &(Instant, ActivationId)| {
-            now - *due > STALL && !self.tenants[self.calls[id].tenant].patience.overloaded(now)
+            *due <= now && self.shows_stall(now, &self.calls[id])
         };
         if now >= self.caught_up && self.due.first().is_some_and(shows_stall) {
             self.catch_up(now);
@@ -217,18 +234,36 @@ impl Turns {
         Some(self.refuse(now, id, "the tenant's share of the host's CPU is used up"))
     }
 
-    /// Calls have waited because the host did not run, which says nothing of its load. Those go on
-    /// waiting that have as much time left as the stall cost them, unless their tenant was overloaded.
+    /// For a call whose wait is over.
+    fn shows_stall(&self, now: Instant, call: &Call) -> bool {
+        let (waited, worked) = (now - call.arrived, self.worked - call.worked_before);
+        let was_starved = waited >= CATCH_UP && worked * STARVED_PARTS < waited;
+        (was_starved || now - call.due > STALL) && !self.is_to_blame(now, call.tenant)
+    }
+
+    /// Its calls wait because of its own load. An overload also puts the ends of waits into the past.
+    fn is_to_blame(&self, now: Instant, tenant: Seat) -> bool {
+        self.tenants[tenant].patience.overloaded(now) || self.is_held(tenant)
+    }
+
+    fn is_held(&self, tenant: Seat) -> bool {
+        self.held.values().any(|seat| *seat == tenant)
+    }
+
+    /// Calls have waited because the host did not run, which says nothing of its load. Those go on waiting
+    /// that have more time left than they have lost: once, and again until the host has had time for them.
     fn catch_up(&mut self, now: Instant) {
         self.caught_up = now + CATCH_UP;
         let soon = self.due.range(..(self.caught_up, ActivationId(0)));
         for (due, id) in Vec::from_iter(soon.copied()) {
-            let call = self.calls.get_mut(&id).expect("it waits");
-            let has_time = call.deadline - self.caught_up > self.caught_up - due + CATCH_UP;
-            if has_time && !call.spared && !self.tenants[call.tenant].patience.overloaded(now) {
+            let call = &self.calls[&id];
+            let has_time =
+                call.deadline - self.caught_up > self.caught_up - call.turn_by + CATCH_UP;
+            let is_owed = due == call.turn_by || self.worked - call.worked_before < CATCH_UP / 2;
+            if has_time && is_owed && !self.is_to_blame(now, call.tenant) {
                 self.due.remove(&(due, id));
                 self.due.insert((self.caught_up, id));
-                (call.due, call.spared) = (self.caught_up, true);
+                self.calls.get_mut(&id).expect("it waits").due = self.caught_up;
             }
         }
     }
@@ -237,7 +272,7 @@ impl Turns {
     pub fn ran(&mut self, now: Instant, id: ActivationId, cost: Duration) {
         let call = self.calls.get_mut(&id).expect("it has just had a turn");
         let sign = if call.used < HUNGRY { -1 } else { 1 };
-        call.used += cost;
+        (call.used, self.worked) = (call.used + cost, self.worked + cost);
         let (tenant, service) = (call.tenant, call.service);
         self.tenants.charge(tenant, cost);
         let services = &mut self.tenants[tenant].services;
@@ -336,8 +371,7 @@ impl Turns {
 
     fn set_want(&mut self, tenant: Seat) {
         let Tenant { services, calls_ahead, .. } = &self.tenants[tenant];
-        let is_held = self.held.values().any(|seat| *seat == tenant);
-        let want = Want::of(services.any_ready() && !is_held, *calls_ahead > 0);
+        let want = Want::of(services.any_ready() && !self.is_held(tenant), *calls_ahead > 0);
         self.tenants.set_want(tenant, want);
     }
 }

@@ -323,3 +323,31 @@ fn a_held_tenant_gets_no_turn_until_it_is_released() {
     assert!(turns.hold(Vec::new()));
     assert_eq!([turns.decide(now), turns.decide(now)], [run(0), run(2)]);
 }
+
+#[test]
+fn a_starved_host_refuses_no_call_for_which_it_has_not_had_the_time() {
+    // It gets a core for one turn in each period, and so notices the end of a wait early or late.
+    for period in [ms(4), ms(40)] {
+        let (mut turns, mut now) = (Turns::default(), Instant(0));
+        let (count, service) =
+            (200 / period.as_millis() as u64, ServiceId::from_host("s.t.c", "c").unwrap());
+        for id in (0..count).map(ActivationId) {
+            let (turn_by, deadline, generation) = (now + TURN_WAIT, now + DEADLINE, Generation(1));
+            let lease = ActivationLease {
+                id,
+                generation,
+                turn_by,
+                start_by: deadline,
+                deadline,
+                may_be_extended: false,
+            };
+            turns.arrive(now, &service, &lease, false);
+        }
+        for id in (0..count).map(ActivationId) {
+            now = now + period;
+            assert_eq!(turns.decide(now), Some(Decision::Run(id)), "{period:?}");
+            turns.ran(now, id, QUICK);
+            turns.leave(now, id);
+        }
+    }
+}
