@@ -70,9 +70,8 @@ Both have their first bounds again since the gate [lets bursts pass](bugs/gate-c
 
 ## What is left
 
-- Strain ran out fewer deadlines at three times capacity, and recovered a little sooner. With the median, nearly all such calls were in the first 4 s, so the gate closes too slowly.
+- Strain ran out fewer deadlines at three times capacity, and recovered a little sooner. With the median, nearly all such calls were in the first 4 s, so the gate closed too slowly.
+  It now [closes sooner](bugs/gate-closes-late.md), which only the simulator has shown.
 - One base serves all holders. A base for each would let the gate use the median, also where zones are unequally far.
-- A step in delay that meets a real queue closes the gate until it learns that the rest is distance. That took 2 s before `83da63c`, and refused 2% of a phase in one
-  seed of eight. The scenario takes its step from a calm network, and a test in `call/gate.rs` that is expected to fail shows the rest.
 - The gate sits in the core, so a refusal still costs the reading of its body.
 - Other traffic is no constant yet: 250 envelopes a second for a steady node, 430 with usage reports, and 560 when the network is slow.

@@ -11,6 +11,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         sent: Stamp { boot: torpor_core::config::Boot(0), at: torpor_model::Instant(0) },
         echo: None,
         to: None,
+        pace: 1,
+        lane: wire::Lane::Calls,
         sequence: 0,
         eager: false,
         messages: vec![message],

@@ -16,6 +16,6 @@ passed the old one. Asking for two rounds in a row was tried first, and was not 
 **Cost.** A mild overload queues for up to 250 ms longer before calls are refused. In the simulator, the p99 of successes in the first two seconds
 of a flood is 400 to 470 ms, where one seed had 406 ms before. This was not measured on real machines.
 
-**Left.** A step in delay that meets a burst still closes the gate, until it has learned the new distance.
+**Later.** A flood is now [seen sooner](gate-closes-late.md), and a step in delay that meets a burst refuses nothing.
 
 **Tests.** `a_burst_that_drains_by_itself_refuses_nothing`, `a_way_that_is_far_or_jittery_refuses_nothing`, and `traffic` with its first bound.

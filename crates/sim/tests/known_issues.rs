@@ -15,13 +15,6 @@ fn expect_above(issue: &str, scenario: Scenario, seeds: u64, figure: &str, most:
 }
 
 #[test]
-fn calls_wait_no_longer_than_promised_when_a_flood_starts() {
-    // Two waits of 100 ms, and the way there and back.
-    let (figure, most) = ("the start of a flood: ms for the p99 of successes", 220);
-    expect_above("calls queue unrefused until the gate closes", Scenario::Traffic, 3, figure, most);
-}
-
-#[test]
 fn a_light_tenant_may_run_several_keys_at_once_beside_one_that_fills_small_disks() {
     let issue = "each running key counts as the largest outcome";
     expect_above(issue, Scenario::FullDisks, 3, "light calls refused side by side", 0);

@@ -9,11 +9,12 @@ use torpor_model::call::{Call, Reply};
 use torpor_model::{Code, Instant, Name, OutcomeKind};
 
 use super::dispatched::{Client, Dispatched, Questions};
-use super::gate::Gate;
+use super::gate::{Gate, Transit, Verdict};
 use super::heat::Heat;
 use super::spill::{Given, SlowHolders, choose_holder};
 use super::timeouts::LastTimeouts;
 use super::{Cells, Conclusion, Deadline, ROUTE_WAIT, is_nested};
+use crate::config::stretch;
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
@@ -28,7 +29,7 @@ use crate::wire::{Load, Message, Terms};
 const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
 const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
-pub(super) const TRANSIT_MAX: Duration = Duration::from_secs(1);
+pub(crate) const TRANSIT_MAX: Duration = Duration::from_secs(1);
 /// With the pauses between them, enough for a heir to get its lease or an advert to arrive.
 const REDIRECTS_MAX: u8 = 12;
 /// Clocks differ in rate, which would hide the transit of a call that was at its holder for longer.
@@ -57,6 +58,8 @@ struct Unplaced {
     client: Client,
     call: Call,
     give_up: Instant,
+    /// When the gate first told it to wait.
+    at_gate_since: Option<Instant>,
 }
 
 impl OfTenant for Unplaced {
@@ -67,7 +70,8 @@ impl OfTenant for Unplaced {
 
 impl Unplaced {
     fn new(client: Client, call: Call, now: Instant) -> Unplaced {
-        Unplaced { client, call, give_up: client.deadline.refuse_by().min(now + ROUTE_WAIT) }
+        let give_up = client.deadline.refuse_by().min(now + ROUTE_WAIT);
+        Unplaced { client, call, give_up, at_gate_since: None }
     }
 }
 
@@ -128,21 +132,28 @@ impl Entry {
 
     fn place(&mut self, unplaced: Unplaced, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
         let holder = self.choose(&unplaced.call, cells, leases, io);
-        match holder.filter(|_| io.now < unplaced.client.deadline.at()) {
-            Some(holder)
-                if holder != io.config.node
-                    && !self.gate.admits(unplaced.tenant(), io.lot(), io.now) =>
-            {
+        let Some(holder) = holder.filter(|_| io.now < unplaced.client.deadline.at()) else {
+            return self.place_later(unplaced, io);
+        };
+        let verdict = match holder == io.config.node {
+            true => Verdict::Admit,
+            false => self.gate.judge(unplaced.tenant(), io.lot(), unplaced.at_gate_since, io.now),
+        };
+        match verdict {
+            Verdict::Admit => self.dispatch(unplaced.client, unplaced.call, holder, io),
+            Verdict::Wait if io.now < unplaced.give_up => {
+                let at_gate_since = unplaced.at_gate_since.or(Some(io.now));
+                self.place_later(Unplaced { at_gate_since, ..unplaced }, io);
+            }
+            Verdict::Wait | Verdict::Refuse => {
                 let problem = Code::Overloaded.because("the way to this node's peers is full");
                 unplaced.client.reject(problem, io);
             }
-            Some(holder) => self.dispatch(unplaced.client, unplaced.call, holder, io),
-            None => self.place_later(unplaced, io),
         }
     }
 
     fn place_later(&mut self, unplaced: Unplaced, io: &mut Io) {
-        let Unplaced { client, ref call, give_up } = unplaced;
+        let Unplaced { client, ref call, give_up, .. } = unplaced;
         if io.now >= give_up || client.redirects > REDIRECTS_MAX {
             let detail = format_args!("no replica can answer for {} just now", call.service);
             let problem = Code::RouteUnavailable.because(detail);
@@ -223,9 +234,12 @@ impl Entry {
         held: Duration,
         now: Instant,
     ) {
-        let transit = (held <= HELD_MAX).then(|| (now - sent).saturating_sub(held));
+        let transit = match held <= HELD_MAX {
+            true => Transit::Exact((now - sent).saturating_sub(held)),
+            false => Transit::AtLeast((now - sent).saturating_sub(stretch(held))),
+        };
         self.gate.observe(transit, reply.kind() != OutcomeKind::Refusal, now);
-        if let Some(transit) = transit {
+        if let Transit::Exact(transit) = transit {
             self.slow_holders.observe(holder, self.gate.excess(transit), now);
         }
     }

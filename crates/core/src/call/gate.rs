@@ -4,14 +4,17 @@
 //! gate takes the lower quartile of each *round*: the least hides a queue, and the median takes jitter for
 //! one. A network that is far has a long transit. One that is full has a transit that goes on rising.
 //!
-//! The gate is open until it sees more of that than a burst makes. It then admits
-//! about as many calls as holders serve, a few fewer while a queue is left. It cuts the tenants with
-//! the most calls first.
+//! The gate is open until it sees more of that than a burst makes, or any of it after a *surge* of calls.
+//! It then holds a *trial*: for one tick it admits a call for each result, and the others wait. If the queue
+//! outlasts that, the gate closes. It admits about as many calls as holders serve, a few fewer while a
+//! queue is left, and cuts the tenants with the most calls first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::{Instant, Name};
+
+use crate::config::TICK;
 
 /// A round lasts for at least this long, and until it has this many results.
 const ROUND_MIN: Duration = Duration::from_millis(25);
@@ -27,11 +30,14 @@ const DISTANCE_MAX: Duration = Duration::from_millis(400);
 /// The gate closes in on a queue of this length, and then keeps it so, so that the way is never idle.
 const QUEUE_TARGET: Duration = Duration::from_millis(20);
 /// A queue that is this short and ends this soon is a burst, which every busy machine has now and then.
-/// It costs calls less than the gate would, which refuses all until its next tick when it closes.
 const BURST_QUEUE_MAX: Duration = Duration::from_millis(120);
 const BURST_SPAN_MAX: Duration = Duration::from_millis(250);
+/// A surge is this many calls beyond this multiple of the usual rate, which is that of about this long.
+const SURGE_CALLS: f64 = 32.0;
+const SURGE_FACTOR: f64 = 1.5;
+const USUAL_SPAN: Duration = Duration::from_secs(1);
 /// The time in which a queue beyond the target is to drain.
-const DRAIN_TIME: Duration = Duration::from_millis(500);
+const DRAIN_TIME: Duration = Duration::from_millis(250);
 /// With no queue at all, the rate grows by this part in each `RATE_SPAN`.
 const GROWTH: f64 = 0.25;
 /// Calls a second that always go, as their results show when a queue is gone.
@@ -39,15 +45,34 @@ const RATE_MIN: f64 = 20.0;
 /// The gate opens once it has refused nothing for this long.
 const OPENS_AFTER: Duration = Duration::from_millis(300);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Admit,
+    /// Ask again soon. No call is told this for longer than a tick.
+    Wait,
+    Refuse,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Transit {
+    Exact(Duration),
+    /// Clocks differ in rate, which hides part of it if the call was at its holder for long.
+    AtLeast(Duration),
+}
+
 #[derive(Default)]
 pub(super) struct Gate {
     round: Round,
     /// Calls a second that holders have served.
     delivered: f64,
-    /// That of the last round.
+    /// Calls a second that were admitted.
+    usual: f64,
+    /// The calls that went beyond what is no surge.
+    surplus: f64,
+    /// The transit of the last round.
     latest: Duration,
     /// The transit without a queue.
-    base: Duration,
+    base: Option<Duration>,
     climb: Climb,
     /// Since when each round has shown a queue.
     queued_since: Option<Instant>,
@@ -57,10 +82,13 @@ pub(super) struct Gate {
 #[derive(Default)]
 struct Round {
     opened: Instant,
+    admitted: u32,
     results: u32,
     served: u32,
     /// A round ends with the first result after `ROUND_MIN`, so the calls of that time bound it.
     transits: Vec<Duration>,
+    /// Those that are not exact. They count only in a round that has no others.
+    floors: Vec<Duration>,
 }
 
 /// How the transit has moved since it was at its base.
@@ -81,38 +109,76 @@ struct Limit {
     offered: BTreeMap<Name, [u32; 2]>,
     shared_at: Instant,
     refused_at: Instant,
+    trial: Option<Trial>,
+}
+
+struct Trial {
+    /// Results for which no call has been admitted yet.
+    places: u32,
+    results: u32,
+    served: u32,
+    cause: Cause,
+    /// The transit at its start.
+    transit: Duration,
+}
+
+#[derive(Clone, Copy)]
+enum Cause {
+    Queue,
+    Surge,
 }
 
 impl Gate {
-    /// `lot` is as good as random.
-    pub fn admits(&mut self, tenant: &Name, lot: u64, now: Instant) -> bool {
-        let Some(limit) = &mut self.limit else { return true };
-        let [earlier, lately] = limit.offered.entry(tenant.clone()).or_default();
-        *lately += 1;
-        let admits = (lot as f64 / u64::MAX as f64) * f64::from(*earlier.max(lately)) < limit.share;
-        if !admits {
-            limit.refused_at = now;
-        }
-        admits
+    /// `lot` is as good as random. A call that was told to wait says since when it does.
+    pub fn judge(
+        &mut self,
+        tenant: &Name,
+        lot: u64,
+        waits_since: Option<Instant>,
+        now: Instant,
+    ) -> Verdict {
+        self.tick(now);
+        let verdict = match &mut self.limit {
+            Some(limit) => limit.judge(tenant, lot, waits_since, now),
+            None => Verdict::Admit,
+        };
+        self.round.admitted += u32::from(verdict == Verdict::Admit);
+        verdict
     }
 
-    /// Takes the result of a forwarded call, also one that was given up, with its transit if that is known.
-    pub fn observe(&mut self, transit: Option<Duration>, was_served: bool, now: Instant) {
+    /// Takes the result of a forwarded call, also one that was given up.
+    pub fn observe(&mut self, transit: Transit, was_served: bool, now: Instant) {
         self.round.results += 1;
         self.round.served += u32::from(was_served);
-        self.round.transits.extend(transit);
-        let span = now - self.round.opened;
-        if span >= ROUND_MIN && self.round.results >= ROUND_RESULTS_MIN {
-            let mut round =
-                std::mem::replace(&mut self.round, Round { opened: now, ..Round::default() });
-            let weight = span.div_duration_f64(RATE_SPAN).min(1.0);
-            self.delivered +=
-                weight * (f64::from(round.served) / span.as_secs_f64() - self.delivered);
-            round.transits.sort_unstable();
-            if let Some(quartile) = round.transits.get(round.transits.len() / 4) {
-                self.steer(*quartile, weight, now);
-            }
+        match transit {
+            Transit::Exact(transit) => self.round.transits.push(transit),
+            Transit::AtLeast(transit) => self.round.floors.push(transit),
         }
+        if let Some(trial) = self.limit.as_mut().and_then(|limit| limit.trial.as_mut()) {
+            (trial.places, trial.results) = (trial.places + 1, trial.results + 1);
+            trial.served += u32::from(was_served);
+        }
+        if now - self.round.opened >= ROUND_MIN && self.round.results >= ROUND_RESULTS_MIN {
+            self.end_round(now);
+        }
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round { opened: now, ..Round::default() });
+        let (span, admitted) = (now - round.opened, f64::from(round.admitted));
+        let [weight, slow_weight] =
+            [RATE_SPAN, USUAL_SPAN].map(|it| span.div_duration_f64(it).min(1.0));
+        self.delivered += weight * (f64::from(round.served) / span.as_secs_f64() - self.delivered);
+        self.surplus =
+            (self.surplus + admitted - SURGE_FACTOR * self.usual * span.as_secs_f64()).max(0.0);
+        self.usual += slow_weight * (admitted / span.as_secs_f64() - self.usual);
+        let quartile = |mut transits: Vec<Duration>| {
+            transits.sort_unstable();
+            transits.get(transits.len() / 4).copied()
+        };
+        let floor = || Some(quartile(round.floors)?.max(self.base.unwrap_or_default()));
+        let transit = quartile(round.transits).or_else(floor).expect("a round has results");
+        self.steer(transit, weight, now);
     }
 
     /// How much longer this transit is than that of the last round.
@@ -121,30 +187,69 @@ impl Gate {
     }
 
     pub fn tick(&mut self, now: Instant) {
+        let Some(limit) = self.limit.as_mut().filter(|it| now - it.shared_at >= TICK) else {
+            return;
+        };
+        if let Some(trial) = limit.trial.take() {
+            let offered: u32 = limit.offered.values().map(|[_, lately]| lately).sum();
+            let closes = match trial.cause {
+                // The transit of a burst falls by now.
+                Cause::Queue => self.latest + RISE_MIN >= trial.transit,
+                // That of a jittery way does not go on rising. Clients that wait for answers leave no excess.
+                Cause::Surge => {
+                    self.latest >= trial.transit + QUEUE_TARGET
+                        && f64::from(offered.saturating_sub(trial.results)) >= SURGE_CALLS
+                }
+            };
+            if !closes {
+                return self.open();
+            }
+            // The average still remembers the calm.
+            let served = f64::from(trial.served) / (now - limit.shared_at).as_secs_f64();
+            self.delivered = self.delivered.max(served);
+            limit.rate = limit.rate.min(self.delivered);
+        }
+        limit.share_out(now);
         self.limit.take_if(|limit| now - limit.refused_at >= OPENS_AFTER);
-        self.limit.iter_mut().for_each(|limit| limit.share_out(now));
+    }
+
+    fn open(&mut self) {
+        (self.limit, self.surplus) = (None, 0.0);
     }
 
     fn steer(&mut self, transit: Duration, weight: f64, now: Instant) {
-        (self.base, self.latest) = (self.base.min(transit), transit);
+        let base = self.base.map_or(transit, |base| base.min(transit));
+        (self.base, self.latest) = (Some(base), transit);
+        let has_risen = transit > self.climb.level;
         self.climb.follow(transit, now);
-        let queue = transit - self.base;
+        let has_risen = has_risen && self.climb.moved_at == now;
+        let queue = transit - base;
         if queue < RISE_MIN {
             self.climb.largest = Default::default();
         } else if now - self.climb.moved_at > STEADY_AFTER
             && (queue > 2 * QUEUE_TARGET || self.limit.is_none())
         {
-            (self.base, self.climb.largest, self.limit) = (transit, Default::default(), None);
-            self.queued_since = None;
-            return;
+            (self.base, self.climb.largest, self.queued_since) =
+                (Some(transit), Default::default(), None);
+            return self.open();
         }
-        let is_queue = queue >= self.climb.distance() + QUEUE_TARGET;
-        self.queued_since = is_queue.then(|| self.queued_since.unwrap_or(now));
-        let stands = |since: Instant| queue > BURST_QUEUE_MAX || now - since > BURST_SPAN_MAX;
-        if self.limit.is_none() && !self.queued_since.is_some_and(stands) {
-            return;
-        }
-        let limit = self.limit.get_or_insert_with(|| Limit::new(self.delivered, now));
+        let beyond_distance = queue.saturating_sub(self.climb.distance());
+        self.queued_since =
+            (beyond_distance >= QUEUE_TARGET).then(|| self.queued_since.unwrap_or(now));
+        let stands = self.queued_since.is_some_and(|since| now - since > BURST_SPAN_MAX)
+            || beyond_distance > BURST_QUEUE_MAX;
+        let limit = match &mut self.limit {
+            Some(Limit { trial: Some(_), .. }) if queue < QUEUE_TARGET => return self.open(),
+            Some(limit) => limit,
+            // A transit that keeps still is a longer way.
+            None if stands && has_risen => {
+                self.limit.insert(Limit::new(self.delivered, Cause::Queue, transit, now))
+            }
+            None if queue >= QUEUE_TARGET && self.surplus >= SURGE_CALLS => {
+                self.limit.insert(Limit::new(self.delivered, Cause::Surge, transit, now))
+            }
+            None => return,
+        };
         let spare = 1.0 - queue.div_duration_f64(QUEUE_TARGET);
         // While a queue stands, results come as fast as they can. Without one, they say nothing of that.
         let rate = match spare < 0.0 {
@@ -173,13 +278,43 @@ impl Climb {
 }
 
 impl Limit {
-    fn new(rate: f64, now: Instant) -> Limit {
-        Limit { rate, share: 0.0, offered: BTreeMap::new(), shared_at: Instant(0), refused_at: now }
+    fn new(rate: f64, cause: Cause, transit: Duration, now: Instant) -> Limit {
+        let trial = Some(Trial { places: 0, results: 0, served: 0, cause, transit });
+        Limit { rate, share: 0.0, offered: BTreeMap::new(), shared_at: now, refused_at: now, trial }
+    }
+
+    fn judge(
+        &mut self,
+        tenant: &Name,
+        lot: u64,
+        waits_since: Option<Instant>,
+        now: Instant,
+    ) -> Verdict {
+        let [earlier, lately] = self.offered.entry(tenant.clone()).or_default();
+        *lately += u32::from(waits_since.is_none());
+        let offered = f64::from(*earlier.max(lately));
+        let admits = match (&mut self.trial, waits_since) {
+            // It has waited through an earlier trial, which opened the gate.
+            (Some(_), Some(since)) if since < self.shared_at => true,
+            (Some(Trial { places: 0, .. }), _) => return Verdict::Wait,
+            (Some(Trial { places, .. }), _) => {
+                *places -= 1;
+                true
+            }
+            // Those above the share have had their part of the trial.
+            (None, Some(_)) => offered <= self.share,
+            (None, None) => (lot as f64 / u64::MAX as f64) * offered < self.share,
+        };
+        if admits {
+            return Verdict::Admit;
+        }
+        self.refused_at = now;
+        Verdict::Refuse
     }
 
     /// Finds the share at which the tenants' calls of the last tick would have come to the rate.
     fn share_out(&mut self, now: Instant) {
-        let span = (now - std::mem::replace(&mut self.shared_at, now)).min(crate::config::TICK);
+        let span = (now - std::mem::replace(&mut self.shared_at, now)).min(2 * TICK);
         self.offered.retain(|_, counts| {
             *counts = [counts[1], 0];
             counts[0] > 0
@@ -213,12 +348,19 @@ mod tests {
     /// Returns the percentage of each that was admitted from `judged_ms` on, and the last queue.
     fn admitted(gaps_ms: &[u64], far: impl Fn(u64) -> u64, judged_ms: u64) -> (Vec<u64>, usize) {
         let (mut gate, mut queue, mut flying) = (Gate::default(), VecDeque::new(), Vec::new());
-        let mut counts = vec![[0; 2]; gaps_ms.len()];
+        let (mut counts, mut waiting) = (vec![[0; 2]; gaps_ms.len()], Vec::new());
         for at in 0..8000 {
             let now = Instant(0) + ms(at);
-            for (tenant, _) in gaps_ms.iter().enumerate().filter(|(_, gap)| at % **gap == 0) {
+            let new = (0..gaps_ms.len()).filter(|it| at % gaps_ms[*it] == 0).map(|it| (it, None));
+            for (tenant, since) in std::mem::take(&mut waiting).into_iter().chain(new) {
                 let name = format!("t{tenant}").parse().unwrap();
-                let admits = gate.admits(&name, Hash(at).mix(tenant as u64), now);
+                let verdict = gate.judge(&name, Hash(at).mix(tenant as u64), since, now);
+                if verdict == Verdict::Wait {
+                    assert!(now - since.unwrap_or(now) < TICK);
+                    waiting.push((tenant, since.or(Some(now))));
+                    continue;
+                }
+                let admits = verdict == Verdict::Admit;
                 queue.extend(admits.then_some(at));
                 counts[tenant][usize::from(admits)] += u64::from(at >= judged_ms);
             }
@@ -226,7 +368,7 @@ mod tests {
                 flying.extend(queue.pop_front().map(|sent| (sent, at + far(at))));
             }
             for (sent, _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
-                gate.observe(Some(ms(at - sent)), true, now);
+                gate.observe(Transit::Exact(ms(at - sent)), true, now);
             }
             if at % 100 == 99 {
                 gate.tick(now);
@@ -248,6 +390,28 @@ mod tests {
     }
 
     #[test]
+    fn a_gate_that_closes_refuses_no_call_of_a_modest_tenant() {
+        assert_eq!(admitted(&[1, 20], |_| 1, 0).0[1], 100);
+    }
+
+    #[test]
+    fn a_surge_that_meets_a_stall_or_a_long_way_refuses_nothing() {
+        let stalled = |at: u64| if (200..290).contains(&at) { 290 - at } else { 1 };
+        assert_eq!(admitted(&[2], stalled, 0).0, [100]);
+        assert_eq!(admitted(&[2], |_| 150, 0).0, [100]);
+        assert_eq!(admitted(&[3], |at| 50 + Hash(at).mix(0) % 100, 0).0, [100]);
+    }
+
+    #[test]
+    fn calls_that_were_long_at_their_holders_show_a_queue_too() {
+        let mut gate = Gate::default();
+        for at in 0..2000 {
+            gate.observe(Transit::AtLeast(ms(at / 4)), true, Instant(0) + ms(at));
+        }
+        assert!(gate.limit.is_some());
+    }
+
+    #[test]
     fn a_queue_that_grows_unevenly_is_not_taken_for_distance() {
         // The machine stalls for 60 ms in every 150, as a starved one does.
         let (shares, queue) = admitted(&[1], |at| 60_u64.saturating_sub(at % 150), 2000);
@@ -259,10 +423,12 @@ mod tests {
         let (mut gate, tenant, mut admitted) = (Gate::default(), "t".parse().unwrap(), 0);
         for at in 0..3000 {
             let now = Instant(0) + ms(at);
-            admitted += u64::from(gate.admits(&tenant, Hash(at).mix(0), now) && at >= 2000);
+            admitted += u64::from(
+                gate.judge(&tenant, Hash(at).mix(0), None, now) == Verdict::Admit && at >= 2000,
+            );
             // One result in four is served, and one in eight has met no queue.
             let was_served = at % 4 == 0;
-            gate.observe(Some(ms(if at % 8 == 0 { 1 } else { at / 4 })), was_served, now);
+            gate.observe(Transit::Exact(ms(if at % 8 == 0 { 1 } else { at / 4 })), was_served, now);
             if at % 100 == 99 {
                 gate.tick(now);
             }
@@ -281,10 +447,7 @@ mod tests {
         let burst = |at: u64| 1 + 80_u64.saturating_sub(at.abs_diff(3500) / 2);
         let further = |at: u64| 75 * (u64::from(at > 3000) + u64::from(at > 3200));
         assert_eq!(admitted(&[3], further, 0).0, [100]);
-        let both = admitted(&[3], |at| further(at) + burst(at), 0).0;
-        torpor_check::expect_failure("a step in delay that meets a burst closes the gate", || {
-            assert_eq!(both, [100]);
-        });
+        assert_eq!(admitted(&[3], |at| further(at) + burst(at), 0).0, [100]);
     }
 
     #[test]

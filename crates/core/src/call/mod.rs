@@ -37,6 +37,7 @@ pub(crate) use self::backlog::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::cells::Cells;
 pub(crate) use self::dispatched::Client;
 pub(crate) use self::entry::Entry;
+pub(crate) use self::entry::TRANSIT_MAX;
 pub(crate) use self::host_calls::{HostCalls, is_nested};
 pub(crate) use self::keyed::{Keyed, in_progress};
 use self::lease::CallLease;
@@ -46,6 +47,7 @@ use crate::config::{Boot, LEASE, shrink, stretch};
 use crate::event::RequestId;
 use crate::io::Io;
 use crate::lease::LeaseRun;
+use crate::map::Hash;
 use crate::map::NodeId;
 use crate::shares::OfTenant;
 use crate::wire::{Message, Terms};
@@ -127,6 +129,7 @@ pub(crate) struct Held {
 /// When a dispatch was sent, on its entry's clock, and when it came. Its result tells the entry.
 #[derive(Clone, Copy)]
 struct Arrival {
+    tenant: Hash,
     sent: Instant,
     received: Instant,
     /// The service's, once the call is pinned.
@@ -209,9 +212,12 @@ impl CallId {
     fn conclude(self, conclusion: Conclusion, arrival: Arrival, io: &mut Io) {
         let Conclusion { reply, valid_until, goes_on } = conclusion;
         let valid_until = io.peers.translate(self.entry, valid_until, io.now);
-        let Arrival { sent, received, timeout } = arrival;
-        let (id, held) = (self.request, io.now - received);
-        self.tell(Message::Result { id, reply, valid_until, goes_on, sent, held, timeout }, io);
+        let Arrival { tenant, sent, received, timeout } = arrival;
+        let (id, held, tenant) = (self.request, io.now - received, Some(tenant));
+        self.tell(
+            Message::Result { id, reply, valid_until, goes_on, sent, held, tenant, timeout },
+            io,
+        );
     }
 
     /// Tells the entry that no result will come, in case it has not given up itself.
@@ -246,7 +252,8 @@ impl Held {
     pub fn new(id: CallId, call: Call, terms: Terms, now: Instant) -> Held {
         let Terms { sent, waited, arrived, accept_by, patience, .. } = terms;
         let (deadline, lease) = (Deadline::new(&call, now - waited), CallLease::first(patience));
-        let arrival = Arrival { sent, received: now, timeout: None };
+        let tenant = Hash::of_tenant(&call.service.tenant);
+        let arrival = Arrival { tenant, sent, received: now, timeout: None };
         Held { id, call, deadline, earliest_arrival: arrived, accept_by, lease, arrival }
     }
 
@@ -256,7 +263,11 @@ impl Held {
     }
 
     pub fn refuse_for_room(&self, io: &mut Io) {
-        self.reject(Code::Overloaded.because("the call's holder has no room for its body"), io);
+        self.reject(
+            Code::Overloaded
+                .because("there is no room for the call's body at its holder, or on the way"),
+            io,
+        );
     }
 
     fn reject(&self, problem: Problem, io: &mut Io) {

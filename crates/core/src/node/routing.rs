@@ -147,7 +147,7 @@ impl Node {
                     self.host_calls.resume(activation, &mut self.cells, &self.leases, io);
                 }
             }
-            Message::Result { id, reply, valid_until, goes_on, sent, held, timeout } => {
+            Message::Result { id, reply, valid_until, goes_on, sent, held, timeout, .. } => {
                 if from != io.config.node {
                     self.entry.observe(from, &reply, sent, held, io.now);
                     timeout.into_iter().for_each(|it| self.entry.remember_timeout(id, it));

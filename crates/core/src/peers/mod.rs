@@ -311,7 +311,9 @@ impl Peer {
         queued: &mut impl Iterator<Item = Message>,
     ) -> Envelope {
         let (mut messages, mut bytes) = (Vec::new(), 0);
-        while bytes < ENVELOPE_BYTES_FULL
+        // Bodies go singly, so that a driver can let tenants take turns.
+        let bytes_full = if lane == Lane::Bodies { 1 } else { ENVELOPE_BYTES_FULL };
+        while bytes < bytes_full
             && let Some(message) = queued.next()
         {
             bytes += wire::size_of(&message);
@@ -320,7 +322,7 @@ impl Peer {
         self.sequences[lane as usize] += 1;
         let to = self.session.as_ref().map(|session| session.boot);
         let (sequence, eager) = (self.sequences[lane as usize], sent.at < self.wanted_until);
-        Envelope { sent, echo: self.to_echo, to, sequence, eager, pace: self.pace, messages }
+        Envelope { sent, echo: self.to_echo, to, lane, sequence, eager, pace: self.pace, messages }
     }
 }
 

@@ -98,14 +98,13 @@ impl Session {
     }
 
     pub fn receive(&mut self, envelope: Envelope, now: Instant, received: &mut Received) {
-        let Envelope { sent, sequence, messages, .. } = envelope;
+        let Envelope { sent, lane, sequence, messages, .. } = envelope;
         // How much longer it took than the quickest: its time in outboxes, sockets and inboxes.
         let lag = shrink(self.earliest(now) - sent.at);
-        let lane = messages.first().map(Message::lane);
         // A duplicate would run a call twice. One that is only late counts, as nobody repeats it.
         let arrivals = match lane {
-            Some(Lane::Calls) => Some(&mut self.calls),
-            Some(Lane::Bodies) => Some(&mut self.bodies),
+            Lane::Calls => Some(&mut self.calls),
+            Lane::Bodies => Some(&mut self.bodies),
             _ => None,
         };
         let overtaken = arrivals.as_ref().is_some_and(|lane| sequence < lane.highest);

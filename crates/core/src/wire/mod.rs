@@ -1,5 +1,6 @@
 //! What nodes say to each other, and its encoding.
 
+mod bodies;
 mod raft;
 
 use std::sync::Arc;
@@ -72,7 +73,8 @@ pub struct Envelope {
     pub echo: Option<Stamp>,
     /// The boot of the receiver for which the messages are meant.
     pub to: Option<Boot>,
-    /// Rises with each envelope from one boot to one peer on one lane.
+    pub lane: Lane,
+    /// Rises with each envelope from one boot to one peer on that lane.
     pub sequence: u64,
     /// The sender has work for the receiver, and wants its beats.
     pub eager: bool,
@@ -116,6 +118,9 @@ pub enum Message {
         /// The dispatch's own `sent`, and how long the call was at its holder.
         sent: Instant,
         held: Duration,
+        /// Known only to the sender.
+        #[serde(skip)]
+        tenant: Option<Hash>,
         /// The `timeout` of the revision that it was given to.
         timeout: Option<Duration>,
     },
@@ -202,8 +207,7 @@ pub struct Terms {
     pub arrived: Instant,
     pub accept_by: Instant,
     pub patience: Instant,
-    /// Set by the receiver's driver, if it cannot keep the call's body.
-    #[serde(skip)]
+    /// Set by either node's driver, if it cannot keep the call's body.
     pub lacks_room: bool,
 }
 

@@ -4,7 +4,6 @@
 //! shows that an idle connection lives and may now rest for longer, and `GAP`, which says that the sender dropped envelopes.
 //! A third, `PROOF`, comes before a proof of the sender's credentials.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
@@ -23,6 +22,7 @@ use torpor_core::may_take;
 use torpor_core::wire::{self, ENVELOPE_BYTES_MAX, Envelope, Lane};
 use torpor_model::Instant;
 
+use super::lines::{Lines, Waiting};
 use super::proof;
 use crate::driver::LaneInput;
 use crate::net::within;
@@ -38,6 +38,8 @@ const REST_MAX: Duration = Duration::from_secs(30);
 const BUFFER_BYTES: usize = 16 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
 const QUEUE_BYTES_MAX: usize = 8 * ENVELOPE_BYTES_MAX;
+/// A tenant's bodies leave this part of their size free, for other tenants' and for its own that are shed.
+const SPARED_PARTS: usize = 8;
 
 /// The writers of lanes that were given envelopes.
 pub(crate) type Wakes = Vec<Arc<Notify>>;
@@ -64,8 +66,8 @@ pub(super) struct Queue {
 
 #[derive(Default)]
 struct Contents {
-    /// Each with its size and when it came. They are encoded by the writer, to spare the core.
-    envelopes: VecDeque<(Envelope, usize, Instant)>,
+    /// They are encoded by the writer, to spare the core.
+    envelopes: Lines,
     /// Includes the envelope that is being written.
     bytes: usize,
     overflowed: bool,
@@ -82,10 +84,12 @@ impl Unsent {
         self.bytes_max.min(QUEUE_BYTES_MAX)
     }
 
-    /// For a queue that will then hold `held`.
-    fn take(&self, bytes: usize, held: usize) -> bool {
+    /// For a queue that will then hold `held`, and must have room for `spare` more.
+    fn take(&self, bytes: usize, held: usize, spare: usize) -> bool {
+        let held = held + spare;
         let more = |total: usize| {
-            may_take(held, self.bytes_max.saturating_sub(total + bytes)).then_some(total + bytes)
+            may_take(held, self.bytes_max.saturating_sub(total + bytes + spare))
+                .then_some(total + bytes)
         };
         held <= QUEUE_BYTES_MAX && self.bytes.fetch_update(Relaxed, Relaxed, more).is_ok()
     }
@@ -118,17 +122,24 @@ impl Outbox {
     pub fn backlog(&self) -> (usize, Option<Instant>) {
         let Some(queue) = lock(&self.0).clone() else { return (0, None) };
         let contents = lock(&queue.contents);
-        (contents.bytes, contents.envelopes.front().map(|(.., since)| *since))
+        (contents.bytes, contents.envelopes.oldest())
     }
 
-    pub fn push(&self, envelope: Envelope, wakes: &mut Wakes) -> bool {
+    pub fn push(&self, mut envelope: Envelope, wakes: &mut Wakes) -> bool {
         let Some(queue) = lock(&self.0).clone() else { return false };
-        let bytes = wire::size_of(&envelope);
+        let mut bytes = wire::size_of(&envelope);
         let mut contents = lock(&queue.contents);
-        let fits = queue.unsent.take(bytes, contents.bytes + bytes);
+        let of_tenant = contents.envelopes.bytes_of_tenant(&envelope);
+        let for_others = of_tenant.unwrap_or(0) / SPARED_PARTS;
+        let mut fits = queue.unsent.take(bytes, contents.bytes + bytes, for_others);
+        if !fits && of_tenant.is_some() {
+            envelope.messages[0].shed_body();
+            bytes = wire::size_of(&envelope);
+            fits = queue.unsent.take(bytes, contents.bytes + bytes, 0);
+        }
         if fits {
             contents.bytes += bytes;
-            contents.envelopes.push_back((envelope, bytes, now()));
+            contents.envelopes.push(Waiting { envelope, bytes, since: now() });
         } else {
             contents.overflowed = true;
         }
@@ -203,7 +214,8 @@ async fn write(
             proof::write(&mut writer, &proof).await?;
         }
         for _ in 0..waiting {
-            let (envelope, bytes, _) = contents().envelopes.pop_front().expect("it was counted");
+            let Waiting { envelope, bytes, .. } =
+                contents().envelopes.pop(now()).expect("it was counted");
             let frame = wire::encode(&envelope);
             drop(envelope);
             assert!(frame.len() <= ENVELOPE_BYTES_MAX);

@@ -9,6 +9,7 @@
 
 mod handshake;
 mod lane;
+mod lines;
 mod proof;
 mod redial;
 #[cfg(test)]

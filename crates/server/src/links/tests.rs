@@ -1,5 +1,7 @@
 //! Real links over loopback, with the test in the place of the core.
 
+mod bodies;
+
 use std::collections::VecDeque;
 use std::path::Path;
 
@@ -164,6 +166,10 @@ impl End {
 
     /// The sequence number of the next envelope, or None for a `LinkBroke`.
     async fn next(&mut self, peer: NodeId) -> Option<u64> {
+        self.next_envelope(peer).await.map(|envelope| envelope.sequence)
+    }
+
+    async fn next_envelope(&mut self, peer: NodeId) -> Option<Envelope> {
         if self.taken.is_empty() {
             let mut batch = Vec::new();
             let filled = async {
@@ -176,7 +182,7 @@ impl End {
         }
         let Some(Input::Event { event, .. }) = self.taken.pop_front() else { panic!("no event") };
         match *event {
-            Event::Envelope { from, envelope } if from == peer => Some(envelope.sequence),
+            Event::Envelope { from, envelope } if from == peer => Some(envelope),
             Event::LinkBroke { peer: broken } if broken == peer => None,
             other => panic!("{other:?}"),
         }
@@ -197,7 +203,16 @@ fn envelope(sequence: u64, padding_bytes: usize) -> Envelope {
     let padding = GroupMessage::Snapshot(SnapshotMessage::Pull(request));
     let messages = vec![Message::Group(GroupId::ROOT, padding)];
     let sent = Stamp { boot: Boot(1), at: Instant(0) };
-    Envelope { sent, echo: None, to: None, sequence, eager: false, pace: 1, messages }
+    Envelope {
+        sent,
+        echo: None,
+        to: None,
+        lane: Lane::Log,
+        sequence,
+        eager: false,
+        pace: 1,
+        messages,
+    }
 }
 
 #[tokio::test]

@@ -23,6 +23,8 @@ const STEADY: u64 = 600;
 const FLOOD: u64 = 3000;
 /// Beats, leases and reports of usage, for each node and second, however slow or full the network is.
 const OTHER_ENVELOPES_MAX: u64 = 600;
+/// Two waits of 100 ms, and the way there and back.
+const SUCCESS_MS_MAX: u64 = 220;
 const MODEST: u64 = 20;
 
 /// What became of one phase's calls. Rates are for each node and second.
@@ -50,13 +52,6 @@ pub fn play(world: &mut World) -> Script {
 
     offer(world, steady.clone(), secs(1));
     let before = phase(world, "steady", steady.clone(), secs(1));
-    for link in world.nodes().flat_map(|node| Lane::ALL.map(|lane| (node, lane))) {
-        world.network.lags.insert(link, Lag { by: ms(75), until: Instant::NEVER });
-    }
-    let far = phase(world, "with 150 ms more for each round trip", steady.clone(), secs(3));
-    world.lift_all();
-    offer(world, steady.clone(), secs(1));
-
     let rush = phase(world, "the start of a flood", too_much.clone(), secs(2));
     let flood = phase(world, "flood", too_much, secs(2));
     offer(world, steady.clone(), secs(1));
@@ -68,6 +63,13 @@ pub fn play(world: &mut World) -> Script {
     offer(world, bystanders.clone(), secs(2));
     let mut beside = phase(world, "beside one tenant's flood", bystanders, secs(2));
     beside.calls.retain(|call| call.service.tenant != modest[0].tenant);
+    offer(world, steady.clone(), secs(2));
+
+    for link in world.nodes().flat_map(|node| Lane::ALL.map(|lane| (node, lane))) {
+        world.network.lags.insert(link, Lag { by: ms(75), until: Instant::NEVER });
+    }
+    let far = phase(world, "with 150 ms more for each round trip", steady, secs(3));
+    world.lift_all();
     world.run_for(secs(3));
 
     for phase in [&before, &after, &beside, &far] {
@@ -82,6 +84,8 @@ pub fn play(world: &mut World) -> Script {
         measure(world, &name, phase.other_envelopes, OTHER_ENVELOPES_MAX)?;
     }
     for phase in [&rush, &flood] {
+        let name = format!("{}: ms for the p99 of successes", phase.name);
+        measure(world, &name, world.report.figures[&name], SUCCESS_MS_MAX)?;
         let name = format!("{}: successes fewer than at the steady load", phase.name);
         measure(world, &name, before.successes.saturating_sub(phase.successes), STEADY / 10)?;
     }
