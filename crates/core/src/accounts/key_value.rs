@@ -14,7 +14,7 @@ use super::{Purpose, Silence, meter, standing};
 use crate::io::{Io, Signal};
 use crate::planted::Bug;
 use crate::shares::may_take;
-use crate::state::{Access, Command, Found, KeyValueCommand, Query};
+use crate::state::{Access, Command, Found, KeyValueCommand, Query, WriteClaim};
 use crate::wire::{self, AskId, Guard, Op};
 
 /// Outlasts an election, and leaves most guests time to answer for themselves.
@@ -47,7 +47,7 @@ enum Kind {
     /// Kept so that it can be asked again, with room for a larger answer.
     Read(Box<Access>),
     /// Kept so that it can be sent again, if a stale quota refuses it.
-    Write(Box<Access>, Basis),
+    Write(Box<(Access, Option<WriteClaim>)>, Basis),
 }
 
 /// What the node knew of the quota under which it sent a write.
@@ -68,6 +68,7 @@ pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut I
 pub(crate) fn write(
     id: HostCallId,
     access: Access,
+    claim: Option<WriteClaim>,
     fence: Instant,
     deadline: Instant,
     io: &mut Io,
@@ -76,7 +77,7 @@ pub(crate) fn write(
         false => (fence, deadline.min(io.now + ASK_FOR)),
         true => (Instant::NEVER, io.now + ASK_FOR),
     };
-    let kind = Kind::Write(Box::new(access.clone()), Basis::Unknown);
+    let kind = Kind::Write(Box::new((access.clone(), claim)), Basis::Unknown);
     if let Some(operation) = Operation::admit(id, &access, 0, expires, kind, io) {
         io.accounts.in_flight.writes.insert(id, (fence, None));
         standing::send_under_quota(Write(operation), false, io);
@@ -108,10 +109,11 @@ impl Write {
 
     pub fn send(self, quota_bytes: u64, basis: Basis, io: &mut Io) {
         let Write(mut operation) = self;
-        let Kind::Write(access, sent_on) = &mut operation.kind else { unreachable!("it is one") };
+        let Kind::Write(write, sent_on) = &mut operation.kind else { unreachable!("it is one") };
         *sent_on = basis;
-        let (hash, access, expires) = (access.hash(), Access::clone(access), operation.expires);
-        let command = Command::KeyValue(KeyValueCommand { access, token: io.token(), quota_bytes });
+        let (access, claim) = (**write).clone();
+        let (hash, token, expires) = (access.hash(), io.token(), operation.expires);
+        let command = Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim });
         let (id, (fence, _)) = (operation.id, io.accounts.in_flight.writes[&operation.id]);
         let op = Op::Command(command, Guard::Fence(fence));
         let ask = super::ask(hash, op, Purpose::Operation(operation), expires, io);

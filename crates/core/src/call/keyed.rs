@@ -245,7 +245,10 @@ impl Keyed {
         let is_unrun = matches!(guard, Guard::None);
         call.stage = Stage::Recording { until, goes_on, is_unrun };
         call.ask(
-            Op::Command(Command::Finish(Finish { service, key, token, recorded }), guard),
+            Op::Command(
+                Command::Finish(Finish { service, key, token, recorded, wrote: None }),
+                guard,
+            ),
             if is_unrun { io.now + PARKED_FOR } else { until },
             io,
         );

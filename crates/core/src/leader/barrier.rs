@@ -57,6 +57,7 @@ impl Scope {
                 Query::Call { .. }
                 | Query::LargeCall { .. }
                 | Query::KeyValue { .. }
+                | Query::Writes { .. }
                 | Query::Token { .. }
                 | Query::Tenant { .. }
                 | Query::Code { .. }

@@ -374,7 +374,7 @@ impl Leader {
                 return self.answer(requester, Found::Standing(standing), io);
             }
             (Subject::Call { .. }, Found::Rejected(_)) => io.note(Note::LedgerFull, self.group),
-            (Subject::Call { .. }, Found::Call(record)) => {
+            (Subject::Call { .. }, Found::Call(record) | Found::CallThatWrote(record, _)) => {
                 if let Some(expire) = self.time_claim(requester, record, io.now) {
                     io.note(Note::ClaimExpired, self.group);
                     return self.propose(&expire, Purpose::Request(requester), io);
@@ -409,7 +409,7 @@ impl Leader {
         } else if !self.claims.is_alive(Claim::Key(token), now) {
             let recorded = Code::LeaseLost.because("the call's holder fell silent").into();
             let (service, key) = (service.clone(), key.clone());
-            return Some(Command::Finish(Finish { service, key, token, recorded }));
+            return Some(Command::Finish(Finish { service, key, token, recorded, wrote: None }));
         }
         None
     }

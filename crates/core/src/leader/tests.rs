@@ -138,7 +138,7 @@ fn a_claim_of_a_tenant_that_was_full_goes_on_as_soon_as_its_standing_comes() {
 fn a_claim_that_waits_does_not_follow_its_withdrawal_into_the_log() {
     let (mut lone, Begin { service, key, token, .. }) = waiting_claim();
     let recorded = torpor_model::call::never_started().into();
-    lone.ask(Command::Finish(state::Finish { service, key, token, recorded }), TICK);
+    lone.ask(Command::Finish(state::Finish { service, key, token, recorded, wrote: None }), TICK);
     assert_eq!(lone.commit(Duration::ZERO, 0), 1);
     tell_full(&mut lone.io);
     assert_eq!(lone.commit(Duration::ZERO, 0), 0);

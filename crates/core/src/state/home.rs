@@ -35,6 +35,8 @@ impl Command {
             Command::Mark
             | Command::AnonymousChange(_)
             | Command::Change0_3(_)
+            | Command::Finish0_4(..)
+            | Command::KeyValue0_4(..)
             | Command::Change0_4(_)
             | Command::Prune0_4(_)
             | Command::Tenant0_4(_)
@@ -54,6 +56,7 @@ impl Query {
         Some(match self {
             Query::Generations { service, .. }
             | Query::Code { service, .. }
+            | Query::Writes { service, .. }
             | Query::Schedules { service } => Hash::of_service(service),
             Query::Call { service, key } | Query::LargeCall { service, key, .. } => {
                 Hash::of_call(service, key)

@@ -18,7 +18,7 @@ use super::once::once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::storage::ROW_OVERHEAD_BYTES;
-use super::{Found, Token, catalog};
+use super::{Found, Token, WriteClaim, catalog};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -41,6 +41,8 @@ pub struct KeyValueCommand {
     pub token: Token,
     /// The service's data may not grow beyond it. It may always shrink.
     pub quota_bytes: u64,
+    /// If the activation's call has a key.
+    pub claim: Option<WriteClaim>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,11 +170,17 @@ impl KeyValueCommand {
         clock: &mut GroupClock,
         planted: Planted,
     ) -> Result<Found, DiskError> {
-        let write = |rows: &mut _| Stop::settle(self.write(rows));
-        match planted.has(Bug::WriteWithoutReceipt) {
-            false => once(rows, clock, (self.access.hash(), self.token), write).map(found),
-            true => write(rows).map(found),
+        let mut has_written = false;
+        let mut write =
+            |rows: &mut _| Stop::settle(self.write(rows)).inspect(|it| has_written = it.is_ok());
+        let result = match planted.has(Bug::WriteWithoutReceipt) {
+            false => once(rows, clock, (self.access.hash(), self.token), write)?,
+            true => write(rows)?,
+        };
+        if let Some(claim) = self.claim.as_ref().filter(|_| has_written) {
+            claim.count(rows, clock, &self.access.service)?;
         }
+        Ok(found(result))
     }
 
     /// Decides everything before it changes a row, so a rejected batch leaves nothing.

@@ -14,9 +14,9 @@ use torpor_model::call::{Reply, Standing, Timing};
 use torpor_model::fingerprint::Fingerprint;
 use torpor_model::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId};
 
-use super::Found;
 use super::expiry::{self, GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::{Found, Wrote};
 use crate::config::{Boot, LEASE};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
@@ -90,6 +90,8 @@ pub struct Finish {
     pub key: CallKey,
     pub token: Token,
     pub recorded: Recorded,
+    /// If its guest was told of writes that took effect.
+    pub wrote: Option<Wrote>,
 }
 
 pub(super) fn call_key(service: &ServiceId, key: &CallKey) -> Key {
@@ -114,7 +116,14 @@ pub(super) fn find(
 fn within(stored: &[u8], bytes_max: usize) -> Result<Found, DiskError> {
     match stored.len() {
         bytes if bytes > bytes_max => Ok(Found::Larger { bytes }),
-        _ => rows::decode(stored).map(Found::Call),
+        _ => rows::decode_extended(stored).map(|(record, wrote)| found(record, wrote)),
+    }
+}
+
+fn found(record: CallRecord, wrote: Option<Wrote>) -> Found {
+    match wrote {
+        None => Found::Call(record),
+        Some(wrote) => Found::CallThatWrote(record, wrote),
     }
 }
 
@@ -169,9 +178,17 @@ impl Finish {
             return expiry::forget_now(rows, &key, record.kept_until).map(|()| Found::Nothing);
         }
         let (before, account) = ((record.kept_until, &claim[..]), account(&self.service));
+        // The runtime's own failures promise nothing about writes.
+        let wrote = self.wrote.filter(|_| !matches!(self.recorded.outcome, Outcome::Problem(_)));
         record.recorded = Some(self.recorded);
         record.kept_until = clock.now + record.retention + RETENTION_EXTRA;
-        clock.keep_instead(rows, key, before, &record, record.kept_until, account)?;
-        Ok(Found::Call(record))
+        let until = record.kept_until;
+        match wrote {
+            None => clock.keep_instead(rows, key, before, &record, until, account)?,
+            Some(wrote) => {
+                clock.keep_instead(rows, key, before, &(&record, wrote), until, account)?
+            }
+        }
+        Ok(found(record, wrote))
     }
 }

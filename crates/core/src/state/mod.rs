@@ -30,6 +30,7 @@ mod tenants;
 mod tests;
 mod unsettled;
 mod work;
+mod writes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -72,11 +73,12 @@ pub use self::tenants::{
 pub use self::unsettled::Unsettled;
 pub(crate) use self::unsettled::without_outcome;
 use self::work::Measured;
+pub use self::writes::{WriteClaim, Writes, Wrote};
 use crate::accounts::Standing;
 use crate::backup::{Cursor, Page};
 use crate::disk::LogEntry;
-use crate::map::Hash;
 use crate::map::{ClusterMap, FoundingMap};
+use crate::map::{Era, Hash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -94,7 +96,7 @@ pub enum Command {
     /// This, `PutTenant` and `AddToken` are only in logs that version 0.1.0 wrote.
     AnonymousChange(AnonymousChange),
     Begin(Begin),
-    Finish(Finish),
+    Finish0_4(ServiceId, CallKey, Token, Recorded),
     PutTenant {
         tenant: Name,
     },
@@ -106,7 +108,7 @@ pub enum Command {
     Placement(PlacementCommand),
     /// Only in logs of versions 0.2 and 0.3.
     Change0_3(ChangeCommand),
-    KeyValue(KeyValueCommand),
+    KeyValue0_4(Access, Token, u64),
     Tenant0_4(TenantCommand),
     Code(CodeCommand),
     Rescue(RescueCommand),
@@ -117,6 +119,23 @@ pub enum Command {
     Sweep,
     Prune(PruneCommand),
     Tenant(TenantCommand),
+    Finish(Finish),
+    KeyValue(KeyValueCommand),
+}
+
+impl Command {
+    /// The present form of a command that has only gained a field since it was logged.
+    fn updated(self) -> Command {
+        match self {
+            Command::Finish0_4(service, key, token, recorded) => {
+                Command::Finish(Finish { service, key, token, recorded, wrote: None })
+            }
+            Command::KeyValue0_4(access, token, quota_bytes) => {
+                Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim: None })
+            }
+            other => other,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +200,11 @@ pub enum Query {
         key: CallKey,
         bytes_max: usize,
     },
+    Writes {
+        service: ServiceId,
+        key: CallKey,
+        era: Era,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -232,6 +256,9 @@ pub enum Found {
     Page(Page),
     Time(GroupTime),
     Unsettled(Unsettled),
+    /// Its asker gets it as `Call`, once it is vouched for.
+    CallThatWrote(CallRecord, Wrote),
+    Writes(Writes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -266,10 +293,11 @@ pub fn apply(
     planted: crate::planted::Planted,
 ) -> Result<Applied, DiskError> {
     // Raft itself writes an empty entry for each new leader.
-    let ((time, mut command), limit): (_, Option<Limit>) = match entry.data.is_empty() {
+    let ((time, command), limit): (_, Option<Limit>) = match entry.data.is_empty() {
         true => ((GroupTime::default(), Command::Mark), None),
         false => rows::decode_extended(&entry.data)?,
     };
+    let mut command = command.updated();
     let mut measured = Measured::new(rows);
     let rows = &mut measured;
     let record_bytes_max = entry.data.len() + ledger::RECORD_BYTES_USUAL;
@@ -315,6 +343,7 @@ pub fn apply(
         Command::Change0_3(command) => change(command, Rules::V0_3)?,
         Command::Change0_4(command) => change(command, Rules::V0_4)?,
         Command::Change(command) => change(command, Rules::Current)?,
+        Command::Finish0_4(..) | Command::KeyValue0_4(..) => unreachable!("it was updated"),
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4)?,
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current)?,
@@ -369,6 +398,9 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         }
         Query::LargeCall { service, key, bytes_max } => {
             ledger::find(rows, service, key, *bytes_max)?
+        }
+        Query::Writes { service, key, era } => {
+            Found::Writes(Writes::find(rows, service, key, *era)?)
         }
         Query::Token { tenant, token } => match tenants::is_valid(rows, tenant, *token)? {
             true => Found::Stored { created: false },

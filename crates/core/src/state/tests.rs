@@ -5,6 +5,7 @@ mod storage;
 mod tenancy;
 mod ways_back;
 mod work;
+mod writes;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -146,8 +147,13 @@ impl Group {
     /// Returns the code that the key's record then holds.
     fn finish(&mut self, key: &str, number: u64, code: Code) -> Option<Code> {
         let (key, token) = (key.parse().unwrap(), Token { boot: Boot(1), number });
-        let finish =
-            Finish { service: service("s"), key, token, recorded: code.because("").into() };
+        let finish = Finish {
+            service: service("s"),
+            key,
+            token,
+            recorded: code.because("").into(),
+            wrote: None,
+        };
         let Found::Call(record) = self.run(Command::Finish(finish)) else { return None };
         match record.recorded?.outcome {
             torpor_model::Outcome::Problem(problem) => Some(problem.code),

@@ -97,7 +97,8 @@ pub(super) fn restore(rows: &mut impl RowsMut, key: &[u8], value: &[u8]) -> Resu
 pub(crate) fn without_outcome(entry: &Bytes) -> Bytes {
     let lost =
         || Code::LeaseLost.because("its shard was recovered, and cannot vouch for its outcome");
-    let Ok((time, mut command)) = rows::decode(entry) else { return entry.clone() };
+    let Ok((time, command)) = rows::decode(entry) else { return entry.clone() };
+    let mut command = Command::updated(command);
     match &mut command {
         Command::Begin(begin) if begin.refusal.is_some() => begin.refusal = Some(lost()),
         Command::Finish(finish) => finish.recorded = lost().into(),

@@ -196,6 +196,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
     match query {
         Query::Generations { service, .. }
         | Query::Call { service, .. }
+        | Query::Writes { service, .. }
         | Query::LargeCall { service, .. }
         | Query::Schedules { service }
         | Query::Code { service, .. } => Some(&service.tenant),

@@ -46,7 +46,7 @@ pub fn any_command(random: &mut ChaCha8Rng) -> Command {
     let recorded = Code::GuestTrapped.because("x".repeat(random.random_range(..300))).into();
     match random.random_range(..20_u8) {
         0 => Command::Sweep,
-        1..10 => Command::Finish(Finish { service, key, token, recorded }),
+        1..10 => Command::Finish(Finish { service, key, token, recorded, wrote: None }),
         _ => begin(number, Duration::from_secs(random.random_range(1..15))),
     }
 }
@@ -130,7 +130,8 @@ fn a_brief_read_gives_up_over_many_deletions_and_never_answers_with_less() {
     };
     let write = |number, op| {
         let token = Token { boot: Boot(0), number };
-        let command = KeyValueCommand { access: access(op), token, quota_bytes: u64::MAX };
+        let command =
+            KeyValueCommand { access: access(op), token, quota_bytes: u64::MAX, claim: None };
         store.write(&to(SHARD, batch(number, [Command::KeyValue(command)].into_iter()))).unwrap();
     };
     let keys = |range: std::ops::Range<u32>| range.map(|number| format!("{number:05}"));

@@ -318,7 +318,9 @@ impl Pending {
             Work::Read | Work::Abandoned => unreachable!("it needs no fence"),
             Work::Write(access) => {
                 match access.take() {
-                    Some(access) => key_value::write(id, *access, fence, job.stops_by(io.now), io),
+                    Some(access) => {
+                        key_value::write(id, *access, None, fence, job.stops_by(io.now), io)
+                    }
                     None => key_value::refence(id, fence, io),
                 }
                 return fence;

@@ -23,6 +23,7 @@ impl Group {
             access: Access { service: service(name), generation: Generation(1), call },
             token: Token { boot: Boot(1), number: self.index },
             quota_bytes: 1 << 20,
+            claim: None,
         })
     }
 

@@ -24,7 +24,8 @@ fn reply(found: Found) -> Result<KeyValueReply, Code> {
 
 impl Group {
     fn write(&mut self, number: u64, access: Access) -> Result<KeyValueReply, Code> {
-        let command = KeyValueCommand { access, token: token(number), quota_bytes: u64::MAX };
+        let command =
+            KeyValueCommand { access, token: token(number), quota_bytes: u64::MAX, claim: None };
         reply(self.run(Command::KeyValue(command)))
     }
 

@@ -11,7 +11,12 @@ impl Group {
         let call = KeyValueCall { store: "default".into(), op: KeyValueOp::Set(pairs) };
         let access = Access { service: service("s"), generation: Generation(generation), call };
         let token = Token { boot: Boot(1), number: self.index };
-        self.run(Command::KeyValue(KeyValueCommand { access, token, quota_bytes: u64::MAX }));
+        self.run(Command::KeyValue(KeyValueCommand {
+            access,
+            token,
+            quota_bytes: u64::MAX,
+            claim: None,
+        }));
     }
 
     /// Gives the service about 1 MB of history.
@@ -89,7 +94,13 @@ fn a_small_ask_about_a_large_outcome_gets_only_its_size() {
     let (mut group, key) = (Group::default(), "k".parse::<CallKey>().unwrap());
     let finish = |number, recorded| {
         let token = Token { boot: Boot(1), number };
-        Command::Finish(Finish { service: service("s"), key: key.clone(), token, recorded })
+        Command::Finish(Finish {
+            service: service("s"),
+            key: key.clone(),
+            token,
+            recorded,
+            wrote: None,
+        })
     };
     let large = Problem { detail: "x".repeat(1 << 20), ..Code::GuestTrapped.because("") };
     group.begin("k", 1, u64::MAX);
