@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply};
-use torpor_model::{Code, Instant, Name, OutcomeKind};
+use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind};
 
 use super::dispatched::{Client, Dispatched, Questions};
 use super::gate::{Gate, Transit, Verdict};
@@ -257,6 +257,11 @@ impl Entry {
         let Some(dispatched) = self.take(id) else { return };
         assert_eq!(from, dispatched.holder, "only the holder knows of a call");
         let client = dispatched.capped();
+        let is_missing =
+            matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::ServiceNotFound);
+        if is_missing || reply.generation.is_some() {
+            self.gate.learn(&dispatched.service.tenant, !is_missing);
+        }
         self.count_heat(dispatched, &reply, io);
         if goes_on {
             io.send(from, Message::Succeeded { id });

@@ -9,7 +9,7 @@
 //! outlasts that, the gate closes. It admits about as many calls as holders serve, a few fewer while a
 //! queue is left, and cuts the tenants with the most calls first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::{Instant, Name};
@@ -42,6 +42,9 @@ const DRAIN_TIME: Duration = Duration::from_millis(250);
 const GROWTH: f64 = 0.25;
 /// Calls a second that always go, as their results show when a queue is gone.
 const RATE_MIN: f64 = 20.0;
+/// Names are being invented once one result in this many finds no service.
+const MISSING_PARTS: u32 = 4;
+const FOUND_TENANTS_MAX: usize = 4096;
 /// The gate opens once it has refused nothing for this long.
 const OPENS_AFTER: Duration = Duration::from_millis(300);
 
@@ -106,10 +109,27 @@ struct Limit {
     /// The calls of one tenant in a tick that make up that rate. It may be below one.
     share: f64,
     /// Each tenant's calls in the last tick and in this one, so a tick's calls bound it.
-    offered: BTreeMap<Name, [u32; 2]>,
+    offered: BTreeMap<Option<Name>, [u32; 2]>,
+    names: Names,
     shared_at: Instant,
     refused_at: Instant,
     trial: Option<Trial>,
+}
+
+/// Anybody can call any name. While many are invented, those that no holder has found count as one tenant.
+#[derive(Default)]
+struct Names {
+    found: BTreeSet<Name>,
+    /// In this tick.
+    results: u32,
+    missing: u32,
+    are_invented: bool,
+}
+
+impl Names {
+    fn account(&self, tenant: &Name) -> Option<Name> {
+        (!self.are_invented || self.found.contains(tenant)).then(|| tenant.clone())
+    }
 }
 
 struct Trial {
@@ -160,6 +180,15 @@ impl Gate {
         }
         if now - self.round.opened >= ROUND_MIN && self.round.results >= ROUND_RESULTS_MIN {
             self.end_round(now);
+        }
+    }
+
+    /// Takes a holder's word on whether a call's service exists.
+    pub fn learn(&mut self, tenant: &Name, exists: bool) {
+        let Some(Limit { names, .. }) = &mut self.limit else { return };
+        (names.results, names.missing) = (names.results + 1, names.missing + u32::from(!exists));
+        if exists && names.found.len() < FOUND_TENANTS_MAX {
+            names.found.insert(tenant.clone());
         }
     }
 
@@ -280,7 +309,8 @@ impl Climb {
 impl Limit {
     fn new(rate: f64, cause: Cause, transit: Duration, now: Instant) -> Limit {
         let trial = Some(Trial { places: 0, results: 0, served: 0, cause, transit });
-        Limit { rate, share: 0.0, offered: BTreeMap::new(), shared_at: now, refused_at: now, trial }
+        let (offered, names) = Default::default();
+        Limit { rate, share: 0.0, offered, names, shared_at: now, refused_at: now, trial }
     }
 
     fn judge(
@@ -290,7 +320,7 @@ impl Limit {
         waits_since: Option<Instant>,
         now: Instant,
     ) -> Verdict {
-        let [earlier, lately] = self.offered.entry(tenant.clone()).or_default();
+        let [earlier, lately] = self.offered.entry(self.names.account(tenant)).or_default();
         *lately += u32::from(waits_since.is_none());
         let offered = f64::from(*earlier.max(lately));
         let admits = match (&mut self.trial, waits_since) {
@@ -315,10 +345,14 @@ impl Limit {
     /// Finds the share at which the tenants' calls of the last tick would have come to the rate.
     fn share_out(&mut self, now: Instant) {
         let span = (now - std::mem::replace(&mut self.shared_at, now)).min(2 * TICK);
-        self.offered.retain(|_, counts| {
-            *counts = [counts[1], 0];
-            counts[0] > 0
-        });
+        let Names { results, missing, are_invented, .. } = &mut self.names;
+        *are_invented = std::mem::take(missing) * MISSING_PARTS > std::mem::take(results);
+        for (tenant, [_, lately]) in std::mem::take(&mut self.offered) {
+            if lately > 0 {
+                let account = tenant.and_then(|it| self.names.account(&it));
+                self.offered.entry(account).or_default()[0] += lately;
+            }
+        }
         let mut counts: Vec<u32> = self.offered.values().map(|counts| counts[0]).collect();
         counts.sort_unstable();
         let mut left = self.rate * span.as_secs_f64();
@@ -347,13 +381,23 @@ mod tests {
     /// Offers each tenant's calls, one every so many milliseconds, to a way that carries one every 2 ms.
     /// Returns the percentage of each that was admitted from `judged_ms` on, and the last queue.
     fn admitted(gaps_ms: &[u64], far: impl Fn(u64) -> u64, judged_ms: u64) -> (Vec<u64>, usize) {
+        admitted_as(|tenant, _| format!("t{tenant}"), gaps_ms, far, judged_ms)
+    }
+
+    /// `name` gives a call's tenant from its index and its time. Only those that begin with `t` exist.
+    fn admitted_as(
+        name: fn(usize, u64) -> String,
+        gaps_ms: &[u64],
+        far: impl Fn(u64) -> u64,
+        judged_ms: u64,
+    ) -> (Vec<u64>, usize) {
         let (mut gate, mut queue, mut flying) = (Gate::default(), VecDeque::new(), Vec::new());
         let (mut counts, mut waiting) = (vec![[0; 2]; gaps_ms.len()], Vec::new());
         for at in 0..8000 {
             let now = Instant(0) + ms(at);
             let new = (0..gaps_ms.len()).filter(|it| at % gaps_ms[*it] == 0).map(|it| (it, None));
             for (tenant, since) in std::mem::take(&mut waiting).into_iter().chain(new) {
-                let name = format!("t{tenant}").parse().unwrap();
+                let name: Name = name(tenant, at).parse().unwrap();
                 let verdict = gate.judge(&name, Hash(at).mix(tenant as u64), since, now);
                 if verdict == Verdict::Wait {
                     assert!(now - since.unwrap_or(now) < TICK);
@@ -361,14 +405,15 @@ mod tests {
                     continue;
                 }
                 let admits = verdict == Verdict::Admit;
-                queue.extend(admits.then_some(at));
+                queue.extend(admits.then_some((at, name)));
                 counts[tenant][usize::from(admits)] += u64::from(at >= judged_ms);
             }
             if at % 2 == 0 {
                 flying.extend(queue.pop_front().map(|sent| (sent, at + far(at))));
             }
-            for (sent, _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
+            for ((sent, name), _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
                 gate.observe(Transit::Exact(ms(at - sent)), true, now);
+                gate.learn(&name, name.as_str().starts_with('t'));
             }
             if at % 100 == 99 {
                 gate.tick(now);
@@ -392,6 +437,12 @@ mod tests {
     #[test]
     fn a_gate_that_closes_refuses_no_call_of_a_modest_tenant() {
         assert_eq!(admitted(&[1, 20], |_| 1, 0).0[1], 100);
+    }
+
+    #[test]
+    fn a_flood_of_invented_names_counts_as_one_tenant() {
+        let name = |tenant, at| if tenant == 0 { format!("invented{at}") } else { "t".into() };
+        assert_eq!(admitted_as(name, &[1, 20], |_| 1, 2000).0[1], 100);
     }
 
     #[test]
