@@ -19,6 +19,7 @@ use torpor_model::call::Call;
 use torpor_model::{Instant, Problem};
 
 use super::desk::{Desk, control_id};
+use super::reads::Reads;
 use super::turns::Turns;
 use super::warmth::Warmth;
 use crate::budget::{Budget, Claim, tie};
@@ -75,6 +76,7 @@ pub(crate) struct Inputs {
     pub(super) control_seats: Shares,
     /// For the operator, once those are taken. Any number of tenants can take them all.
     pub(super) reserved_seats: Shares,
+    pub reads: Reads,
     pub(super) turns: Arc<Turns>,
     next_id: Arc<AtomicU64>,
 }
@@ -122,6 +124,7 @@ pub(crate) fn inputs(
         inspections: queue(1),
         control_seats: Shares::new(bounds.control_requests - reserved_seats),
         reserved_seats: Shares::new(reserved_seats),
+        reads: Reads::default(),
         turns,
         next_id: Arc::default(),
     };
@@ -227,12 +230,13 @@ impl Inputs {
         answer.await.expect("the core outlives the edge")
     }
 
-    pub fn levels(&self) -> [Level; 10] {
+    pub fn levels(&self) -> [Level; 11] {
         let desks = || self.turns.desks.iter();
         [
             Level::sum(desks().map(|desk| desk.seats.level("open_calls"))),
             self.control_seats.level("open_control_requests"),
             Level::sum(desks().map(|desk| desk.level("core_calls"))),
+            self.reads.level(),
             self.turns.level(),
             level("core_control_requests", &self.controls),
             level("core_completions", &self.completions),

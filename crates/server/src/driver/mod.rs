@@ -7,6 +7,7 @@ mod desk;
 pub(crate) mod disk;
 mod inputs;
 mod lines;
+mod reads;
 mod seat;
 mod turns;
 mod warmth;

@@ -119,7 +119,13 @@ impl ControlEdge {
                 occupant.serve(head, route.owner())?;
                 let seat =
                     self.inputs.bearers_seat(Some(bearer.clone()), route.owner().cloned())?;
-                self.ask(route, seat, head, body).await
+                let takes_turns = head.method.is_safe() && route.reads_records();
+                let (tenant, ask) = (seat.tenant(), self.ask(route, seat, head, body));
+                if takes_turns {
+                    self.inputs.reads.in_turn(tenant, Box::pin(ask)).await
+                } else {
+                    ask.await
+                }
             }
         };
         // A revocation is not acknowledged until a lease after the last check.

@@ -84,6 +84,11 @@ impl Route {
         }
     }
 
+    /// Whether a `GET` of it has the core read what a tenant can make large.
+    pub fn reads_records(&self) -> bool {
+        self.owner().is_some() && !matches!(self, Route::Download(..))
+    }
+
     /// Whether a token of `tenant` is enough.
     pub fn admit(&self, tenant: &Name) -> Result<(), Problem> {
         let detail = match self.owner() {

@@ -1,0 +1,83 @@
+//! Turns for control requests that read a tenant's records.
+//!
+//! A request is small, and its answer can be a megabyte that takes the same threads and the same lane
+//! as calls with keys. So only a few are under way at once, and the tenant with the fewest goes next.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use torpor_model::Problem;
+
+use crate::metrics::Level;
+use crate::shares::{Shares, Tenant, no_room_for};
+
+/// One tenant gets all but one.
+const READS_MAX: usize = 9;
+/// A read that takes longer most likely waits for a shard that is down, and must not hold up the others.
+const TURN_MAX: Duration = Duration::from_millis(250);
+const WAIT_MAX: Duration = Duration::from_secs(5);
+
+/// Each waiter has a seat, which bounds them.
+#[derive(Clone)]
+pub(crate) struct Reads(Shares);
+
+impl Default for Reads {
+    fn default() -> Reads {
+        Reads(Shares::new(READS_MAX))
+    }
+}
+
+impl Reads {
+    pub async fn in_turn<T>(
+        &self,
+        tenant: Tenant,
+        read: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let turn =
+            timeout(WAIT_MAX, self.0.claim(tenant, 1)).await.map_err(|_| no_room_for("reads"))?;
+        let mut read = pin!(read);
+        if let Ok(done) = timeout(TURN_MAX, &mut read).await {
+            return done;
+        }
+        drop(turn);
+        read.await
+    }
+
+    pub(super) fn level(&self) -> Level {
+        self.0.level_with_wait("control_reads")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// When each read began, in milliseconds. They all come at once, and take `takes_ms`.
+    async fn starts(tenants: &[&str], takes_ms: u64) -> Vec<Option<u128>> {
+        let (reads, began) = (Reads::default(), Instant::now());
+        let read = async || {
+            let start = began.elapsed().as_millis();
+            sleep(Duration::from_millis(takes_ms)).await;
+            Ok(start)
+        };
+        let all = tenants.iter().map(|tenant| reads.in_turn(tenant.parse().ok(), read()));
+        join_all(all).await.into_iter().map(Result::ok).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_reads_goes_eight_at_a_time_and_another_tenants_goes_at_once() {
+        let starts = starts(&[["flood"; 24].as_slice(), &["other"]].concat(), 100).await;
+        assert_eq!(starts.iter().filter(|it| **it == Some(0)).count(), 9);
+        assert!(starts[23] >= Some(200) && starts[24] == Some(0), "{starts:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_hang_give_up_their_turns_and_no_wait_is_endless() {
+        let starts = starts(&["t"; 200], 10_000).await;
+        assert!(starts[..150].iter().all(Option::is_some) && starts.contains(&None));
+    }
+}
