@@ -162,6 +162,11 @@ impl Line {
         self.answer.is_open() || self.requests_unanswered.load(Ordering::Relaxed) > 0
     }
 
+    /// Whether the guest gets no turn until it is known what becomes of its growth.
+    pub fn must_pause(&self) -> bool {
+        self.holding.may_wait() && !self.answer.is_held()
+    }
+
     /// For a guest that has returned, which calls its requests off.
     pub fn remark_on_unanswered(&self) {
         let count = self.requests_unanswered.load(Ordering::Relaxed);

@@ -167,7 +167,7 @@ impl Holding {
 
     /// Ready when the guest may have a turn.
     pub fn poll_turn(&self, context: &Context) -> Poll<Result<(), Problem>> {
-        if self.may_wait() && ready!(self.poll_growth(context)) == Growth::Overdrawn {
+        if ready!(self.poll_growth(context)) == Growth::Overdrawn {
             return Poll::Ready(Err(host_is_short()));
         }
         self.may_wait.store(false, Relaxed);

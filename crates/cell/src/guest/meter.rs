@@ -10,20 +10,22 @@ use std::time::Duration;
 
 use torpor_model::{Code, Problem, Span};
 
-use super::{Holding, Machine};
+use super::{Line, Machine};
 
 pub(super) async fn run<T>(
     machine: &dyn Machine,
-    holding: &Holding,
+    line: &Line,
     guest: impl Future<Output = T>,
     cpu_max: Span,
     time_up: impl Future<Output = Problem>,
 ) -> Result<T, Problem> {
     // Tokio's budget would make ready host calls look pending to the guest.
     let mut guest = pin!(tokio::task::unconstrained(guest));
-    let mut used = Duration::ZERO;
+    let (holding, mut used) = (&line.holding, Duration::ZERO);
     let metered = poll_fn(|context| {
-        ready!(holding.poll_turn(context))?;
+        if line.must_pause() {
+            ready!(holding.poll_turn(context))?;
+        }
         let mut progress = Poll::Pending;
         let mut step = || match guest.as_mut().poll(context) {
             Poll::Pending if let Err(problem) = holding.check() => Poll::Ready(Err(problem)),

@@ -113,7 +113,7 @@ pub(crate) async fn run(
     };
     let deadline = lease.host_deadline(now, &limits);
     let time_up = sequel::time_up(&*machine, answer, deadline, (now, limits.timeout));
-    let mut metered = pin!(meter::run(&*machine, &holding, guest, limits.cpu, time_up));
+    let mut metered = pin!(meter::run(&*machine, &line.0, guest, limits.cpu, time_up));
     let mut has_responded = false;
     let turns = poll_fn(|context| {
         let progress = metered.as_mut().poll(context);

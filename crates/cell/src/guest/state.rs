@@ -87,7 +87,7 @@ fn check_memory(mut store: StoreContextMut<State>, crossing: CallHook) -> Result
         CallHook::CallingHost => store.set_hostcall_fuel(holding.copy_bytes_max()),
         CallHook::ReturningFromHost | CallHook::CallingWasm => {
             holding.check()?;
-            if holding.may_wait() {
+            if store.data().line.must_pause() {
                 store.engine().increment_epoch();
             }
         }

@@ -10,7 +10,7 @@ use torpor_model::{Code, Size};
 use crate::direct::{TOUR, both_ways};
 use crate::fixture::*;
 
-const TOUR_P3: &[u8] = include_bytes!("../../../../guests/tour_p3.wasm");
+pub const TOUR_P3: &[u8] = include_bytes!("../../../../guests/tour_p3.wasm");
 const MIB: u64 = 1 << 20;
 
 fn within(mebibytes: u64, guest: &[u8], target: &str) -> Activation {

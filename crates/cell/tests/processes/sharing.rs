@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
-use torpor_cell::now;
+use torpor_cell::{HostEvent, now};
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::{Code, Instant, Size};
 
 use crate::direct::TOUR;
 use crate::fixture::*;
+use crate::memory::TOUR_P3;
 
 const MIB: u64 = 1 << 20;
 
@@ -179,5 +180,25 @@ async fn a_body_whose_wait_ended_behind_its_tenants_others_is_refused_unsent() {
             id if id == second => assert_failed(finished.ending, Code::Overloaded, "bodies"),
             id => panic!("{id:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn a_response_does_not_wait_for_the_memory_of_the_work_after_it() {
+    let large = holder(61);
+    let guests = [TOUR, TOUR_P3, &large];
+    let mut node = Node::start_with(&guests, |it| it.memory_bytes_max = 64 * MIB).await;
+    let mut loads = get_as("hog", &large, "/");
+    loads.limits.cpu.0 = Duration::from_millis(1);
+    assert_failed(node.call(loads).await, Code::CpuExceeded, "1ms");
+    node.run(get_as("hog", &large, "/"));
+    assert_failed(node.call(get_as("hog", &large, "/")).await, Code::Overloaded, "memory");
+    for (index, guest) in [TOUR, TOUR_P3].repeat(4).into_iter().enumerate() {
+        let mut call = get(guest, "/then/hog");
+        call.service.service = format!("s{index}").parse().unwrap();
+        let (id, event) = (node.run(call), node.event().await);
+        assert!(matches!(event, HostEvent::Responded(..)), "{event:?}");
+        node.hosts.cancel(HOST, id);
+        node.event().await;
     }
 }

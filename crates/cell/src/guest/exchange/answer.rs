@@ -71,15 +71,17 @@ impl Answer {
         self.slot().is_preempted = true;
     }
 
+    /// Whether a complete response stays for the guest's next slices, which nothing may then delay.
+    pub fn is_held(&self) -> bool {
+        self.slot().is_held()
+    }
+
     /// The response, if it is to leave now. A guest that `waits_for_memory` is in the middle of its code.
     pub fn end_turn(&self, waits_for_memory: bool) -> Option<Response> {
         let mut slot = self.slot();
-        let is_preempted = mem::take(&mut slot.is_preempted);
-        if waits_for_memory {
-            return None;
-        } else if !is_preempted {
-            slot.has_stopped = false;
-        } else if slot.is_open && slot.unsent.is_some() && slot.slices_held < SLICES_HELD {
+        if !mem::take(&mut slot.is_preempted) {
+            slot.has_stopped &= waits_for_memory;
+        } else if slot.is_held() && slot.slices_held < SLICES_HELD {
             slot.slices_held += 1;
             return None;
         }
@@ -96,6 +98,10 @@ impl Answer {
 }
 
 impl Slot {
+    fn is_held(&self) -> bool {
+        self.is_open && self.unsent.is_some()
+    }
+
     fn take(&mut self) -> Option<Response> {
         self.unsent.take().inspect(|_| self.is_open = false)
     }
@@ -117,13 +123,12 @@ mod tests {
     }
 
     #[test]
-    fn a_wait_for_memory_is_no_reason_for_a_response_to_leave() {
-        let (answer, response) =
-            (Answer::default(), Response { status: 200, headers: Vec::new(), body: "all".into() });
+    fn a_guest_that_has_stopped_still_has_after_a_wait_for_memory() {
+        let answer = Answer::default();
         answer.open();
-        answer.give(response.clone()).unwrap();
-        answer.preempt();
-        assert!((0..10).all(|_| answer.end_turn(true).is_none()));
-        assert_eq!(answer.end_turn(false), Some(response));
+        answer.set_stopped(true);
+        assert_eq!(answer.end_turn(true), None);
+        let half = Response { status: 200, headers: Vec::new(), body: "half".into() };
+        assert_eq!(answer.give(half), Err(GaveUp::Stopped));
     }
 }
