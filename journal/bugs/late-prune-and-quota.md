@@ -20,6 +20,7 @@ over 10 s. A fresh one can get that refusal just after a long freeze, and is sen
 
 **Left.** A proxy that holds a request for over 24 hours makes it act again. By then it is the same bytes as a new request, which may use an
 old key. Telling them apart takes receipts that never end, or a date in each request, which a client with a wrong clock could not give.
+`an_order_that_comes_again_after_a_day_does_nothing` is an expected failure.
 
 **Tests.** `late_orders::a_request_that_comes_again_after_its_command_does_nothing`,
 `late_orders::an_order_that_lay_in_a_frozen_node_is_refused`, and

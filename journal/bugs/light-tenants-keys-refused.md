@@ -5,11 +5,14 @@ Of eight at once, two to five got `quota_exceeded`.
 
 **Cause.** A running call is promised 1 MiB of the disks. That is more than a light tenant's part of small disks that another has filled.
 
-**Fix.** A claim that lacks room only for its tenant's running calls waits for them at the leader. It waits only while one of them began or
-ended within the last second, as they may be long, or be its own callers. The scenario has its first workload back, and allows no refusal.
+**Fix.** If eight running calls or fewer take all of a tenant's room, its next claim waits at the leader for up to 200 ms. The scenario has
+its first workload back, and allows no refusal.
 
-**Left.** Beside a call that runs for longer, such a claim is still refused.
+Our first version waited for as long as any promise had begun or ended within a second. A later tester showed that replays made and ended
+promises too. So the line passed one a second, and replays beside long calls timed out.
 
-**Cost.** A claim of a tenant with running calls works out its allowance twice. A refusal can take a second longer.
+**Left.** Beside calls that run for longer, such a claim is still refused.
 
-**Test.** The simulator's scenario `full-disks`.
+**Cost.** A claim of a tenant with a few running calls works out its allowance twice. In that state a replay or a refusal takes up to 300 ms longer.
+
+**Tests.** The simulator's scenario `full-disks`, and `replays_go_through_while_long_calls_take_all_the_room`.

@@ -16,4 +16,5 @@ We first meant to release before the client's answer and to refuse at once. A re
 **Cost.** One more read for each upload. For a tenant with such a quota, one more commit for each deploy, after its answer, and two for each upload.
 At the quota, a deploy waits up to 20 s for one whose node has died, and 80 s for an upload.
 
-**Tests.** `a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services` and `uploads_that_are_under_way_together_stop_at_the_quota` in the simulator.
+**Tests.** `a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services` and 
+`an_upload_that_stalls_after_its_charge_still_counts_toward_the_storage` in the simulator.

@@ -314,3 +314,16 @@ fn a_member_that_is_lost_during_a_rotation_of_the_token_can_be_removed() {
     cluster.cli(&["cluster", "rotate", "token"]).ok();
     assert_eq!(first_status(&cluster, 1, &cluster.file.token), 401);
 }
+
+#[test]
+fn a_rotation_that_cannot_go_on_leaves_a_later_token_in_the_cluster_file() {
+    let cluster = Cluster::start(2);
+    take_step(&cluster, 0, Rotated::Token, Step::TakeToken);
+    cluster.kill(1);
+    // As if the secrets and n1 were put back from the middle of an earlier rotation.
+    let path = cluster.path(".torpor/cluster.json");
+    let later = fs::read_to_string(&path).unwrap().replace(&cluster.file.token, "later");
+    fs::write(&path, &later).unwrap();
+    cluster.cli(&["cluster", "rotate", "token"]).fails(3, "start n2 or remove it");
+    assert_eq!(fs::read_to_string(&path).unwrap(), later);
+}

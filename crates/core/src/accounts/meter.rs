@@ -16,7 +16,7 @@ use torpor_model::tenant::Usage;
 use torpor_model::{Executed, Instant, Name, ServiceId};
 
 use super::{Purpose, Silence, standing};
-use crate::config::{CONTROL_TIMEOUT, shrink};
+use crate::config::CONTROL_TIMEOUT;
 use crate::io::Io;
 use crate::map::Hash;
 use crate::state::{Command, Found, Growth, TenantAction, TenantCommand, Token};
@@ -263,8 +263,7 @@ fn has_leader(tenant: &Name, io: &mut Io) -> bool {
 fn send(tenant: Name, io: &mut Io) {
     let (token, tab) = io.accounts.meter.open[&tenant].clone();
     let (node, usage) = (io.config.node, tab.services.into_iter().collect());
-    // The leader takes what is left of the ask's time off it. Drift must not make it seem older.
-    let age = io.now - tab.freed_since.unwrap_or(io.now) + shrink(shrink(CONTROL_TIMEOUT));
+    let age = io.now - tab.freed_since.unwrap_or(io.now);
     let growth = Growth { bytes: tab.grown_bytes, bytes_max: tab.regrown_bytes, age };
     let action = TenantAction::Report { node, usage, growth };
     let command = TenantCommand { tenant: tenant.clone(), token, action };

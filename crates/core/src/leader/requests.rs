@@ -1,7 +1,6 @@
 //! How a leader takes asks from other nodes, and when it may answer them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
 
@@ -19,8 +18,8 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::Undated;
 use crate::shares::{OfTenant, Shared, Tally, may_take};
+use crate::state::RescueCommand;
 use crate::state::{CallRecord, CodeCommand, Command, Finish, Found, Query, TenantQuery, Token};
-use crate::state::{RescueCommand, TenantAction, TenantCommand};
 use crate::wire::{Ask, AskId, Guard, Message, Op};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -169,17 +168,6 @@ fn write_fence(ask: &Ask) -> Instant {
     }
 }
 
-/// Its sender gives this as of when the ask expires.
-fn age_in(command: &mut Command) -> Option<&mut Duration> {
-    match command {
-        Command::Code(CodeCommand::Record { age, .. }) => Some(age),
-        Command::Tenant(TenantCommand { action: TenantAction::Report { growth, .. }, .. }) => {
-            Some(&mut growth.age)
-        }
-        _ => None,
-    }
-}
-
 /// Only ever with a planted bug.
 fn skips_barrier(found: &Found, io: &Io) -> bool {
     match found {
@@ -193,7 +181,7 @@ impl Leader {
     /// Takes the asks whose wait is over.
     pub(super) fn take_waiting(&mut self, io: &mut Io) {
         while let Some((requester, ask)) =
-            self.awaiting_standing.pop(io.now, |ask| self.storage.holds_back(&ask.op, io).is_none())
+            self.awaiting_standing.pop(io.now, |ask| self.storage.holds_back(ask, io).is_none())
         {
             self.take(requester, ask, io);
         }
@@ -221,7 +209,7 @@ impl Leader {
         if let Some(standing) = self.demands.foresee(&ask.op) {
             return self.send_answer(requester, Found::Standing(standing), io);
         }
-        if let Some(tenant) = self.storage.holds_back(&ask.op, io) {
+        if let Some(tenant) = self.storage.holds_back(&ask, io) {
             return self.awaiting_standing.join(tenant.clone(), requester, ask);
         }
         let turn = turns::weigh(&ask.op).map(|(tenant, weight)| (tenant.clone(), weight));
@@ -247,9 +235,7 @@ impl Leader {
             return;
         }
         self.requests.remember(requester, &ask);
-        if let Op::Command(command, _) = &mut ask.op
-            && let Some(age) = age_in(command)
-        {
+        if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut ask.op {
             *age = age.saturating_sub(ask.expires - io.now);
         }
         if let Op::Query(Query::Upload(upload)) = &mut ask.op {
@@ -357,7 +343,7 @@ impl Leader {
     /// Takes a result that shows no entry after `index`.
     pub(super) fn found_at(&mut self, index: u64, requester: Requester, found: Found, io: &mut Io) {
         let (subject, scope, promise) = &self.requests.open[&requester];
-        promise.iter().for_each(|promise| self.storage.answered(*promise, &found, io.now));
+        promise.iter().for_each(|promise| self.storage.answered(*promise, &found));
         let scope = scope.filter(|_| !skips_barrier(&found, io));
         match (subject, &found) {
             (Subject::Change { tenant }, Found::Rejected(problem)) => {

@@ -5,7 +5,6 @@
 //! each has a *promise* of room, which counts as if it were stored already.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use torpor_model::api::Change;
@@ -18,15 +17,16 @@ use crate::io::Io;
 use crate::map::{GroupId, Hash};
 use crate::planted::Bug;
 use crate::room;
-use crate::state::{Applied, CodeCommand, Command, Found, Limit, Query, Token, UploadQuery};
+use crate::state::{Applied, Begin, CodeCommand, Command, Found, Limit, Query, Token, UploadQuery};
 use crate::timed::Timed;
-use crate::wire::Op;
+use crate::wire::{Ask, Op};
 
 /// With its native code, a component takes about this many times its size.
 const CODE_FACTOR: u64 = 4;
-/// A claim waits for the room of its tenant's running calls only while one began or ended this lately.
-/// They may be long, or be waiting for that very claim.
-const TURNOVER: Duration = Duration::from_secs(1);
+/// If so few running calls of a tenant take all its room, its next claim waits for one to end. It waits
+/// only briefly: it may be a replay, and they may be long.
+const FEW_CALLS: u64 = 8;
+const ROOM_WAIT: Duration = Duration::from_millis(200);
 
 /// Names a promise by what it is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,20 +68,22 @@ fn is_unchecked_change(command: &Command) -> bool {
 pub(super) struct Storage {
     group: GroupId,
     promises: Timed<Promise, (Name, u64)>,
-    /// Each sum with when it last changed.
-    promised: BTreeMap<Name, (u64, Instant)>,
+    promised: BTreeMap<Name, u64>,
     promised_bytes: u64,
+    /// Until when each claim that has lately waited for room may do so.
+    waits: Timed<Promise, Instant>,
 }
 
 impl Storage {
     pub fn new(group: GroupId) -> Storage {
-        Storage { group, promises: Timed::default(), promised: BTreeMap::new(), promised_bytes: 0 }
+        let (promises, promised, promised_bytes, waits) = Default::default();
+        Storage { group, promises, promised, promised_bytes, waits }
     }
 
     /// The tenant in whose line this ask must wait: for a fresh standing, which has then been asked
     /// for, or for room that is only promised.
-    pub fn holds_back<'a>(&self, op: &'a Op, io: &mut Io) -> Option<&'a Name> {
-        let Op::Command(command, _) = op else { return None };
+    pub fn holds_back<'a>(&mut self, ask: &'a Ask, io: &mut Io) -> Option<&'a Name> {
+        let Op::Command(command, _) = &ask.op else { return None };
         let tenant = command.growing_tenant()?;
         let waits = match command {
             Command::Begin(_) | Command::KeyValue(_) => {
@@ -89,13 +91,22 @@ impl Storage {
             }
             _ => is_unchecked_change(command) && standing::awaits_fresh(tenant, io),
         };
-        let lacks_room = || matches!(command, Command::Begin(_)) && self.is_crowded(tenant, io);
-        (waits || lacks_room()).then_some(tenant)
+        let waits = waits
+            || matches!(command, Command::Begin(begin) if self.awaits_room(begin, ask.expires, io));
+        waits.then_some(tenant)
     }
 
-    fn is_crowded(&self, tenant: &Name, io: &Io) -> bool {
-        self.promised.get(tenant).is_some_and(|(_, changed)| io.now - *changed < TURNOVER)
-            && self.allowance(tenant, io).bytes() < KEYED_BODY_BYTES_MAX as u64
+    fn awaits_room(&mut self, begin: &Begin, expires: Instant, io: &Io) -> bool {
+        let (tenant, call_bytes) = (&begin.service.tenant, KEYED_BODY_BYTES_MAX as u64);
+        // A wait ends at the next tick, and the claim must have time left then.
+        let is_worth_it = expires - io.now > 4 * ROOM_WAIT
+            && self.promised.get(tenant).is_some_and(|bytes| *bytes <= FEW_CALLS * call_bytes)
+            && self.allowance(tenant, io).bytes() < call_bytes;
+        let claim = Promise::of_claim(begin.token);
+        if is_worth_it && self.waits.get(claim).is_none() {
+            self.waits.insert(claim, io.now + LEASE, io.now + ROOM_WAIT);
+        }
+        is_worth_it && self.waits.get(claim).is_some_and(|until| io.now < *until)
     }
 
     /// Tells the tenants' books what an entry changed, and learns the quotas of those that grow.
@@ -128,7 +139,7 @@ impl Storage {
         let disks = self.allowance(tenant, io);
         if let Command::Begin(begin) = command {
             let (promise, until) = (Promise::of_claim(begin.token), io.now + begin.timeout + LEASE);
-            self.promise(promise, tenant, KEYED_BODY_BYTES_MAX as u64, io.now..until);
+            self.promise(promise, tenant, KEYED_BODY_BYTES_MAX as u64, until);
         }
         Some(quota.filter(|quota| quota.bytes() <= disks.bytes()).unwrap_or(disks))
     }
@@ -139,7 +150,7 @@ impl Storage {
             return;
         };
         let (promise, until) = (Promise::of_upload(service, *component), io.now + UPLOAD_TIMEOUT);
-        self.promise(promise, &service.tenant, CODE_FACTOR * *size_bytes, io.now..until);
+        self.promise(promise, &service.tenant, CODE_FACTOR * *size_bytes, until);
         *limit = self.allowance(&service.tenant, io);
     }
 
@@ -149,21 +160,18 @@ impl Storage {
         }
         let (rooms, quorum) = (room::rooms(self.group, io), io.config.map.quorum(self.group));
         let allowed = room::allowance(rooms, quorum, self.promised_bytes);
-        Limit::Disks(
-            allowed.saturating_sub(self.promised.get(tenant).map_or(0, |(bytes, _)| *bytes)),
-        )
+        Limit::Disks(allowed.saturating_sub(self.promised.get(tenant).map_or(0, |it| *it)))
     }
 
-    fn promise(&mut self, promise: Promise, tenant: &Name, bytes: u64, lasts: Range<Instant>) {
-        self.end(promise, lasts.start);
-        self.promises.insert(promise, lasts.end, (tenant.clone(), bytes));
-        let promised = self.promised.entry(tenant.clone()).or_default();
-        *promised = (promised.0 + bytes, lasts.start);
+    fn promise(&mut self, promise: Promise, tenant: &Name, bytes: u64, until: Instant) {
+        self.end(promise);
+        self.promises.insert(promise, until, (tenant.clone(), bytes));
+        *self.promised.entry(tenant.clone()).or_default() += bytes;
         self.promised_bytes += bytes;
     }
 
     /// Ends a promise, unless the answer lets its call run or its upload go on.
-    pub fn answered(&mut self, promise: Promise, found: &Found, now: Instant) {
+    pub fn answered(&mut self, promise: Promise, found: &Found) {
         let lasts = match found {
             Found::Call(record) => {
                 record.recorded.is_none() && Promise::of_claim(record.token) == promise
@@ -172,29 +180,30 @@ impl Storage {
             _ => false,
         };
         if !lasts {
-            self.end(promise, now);
+            self.end(promise);
         }
     }
 
-    fn end(&mut self, promise: Promise, now: Instant) {
+    fn end(&mut self, promise: Promise) {
         if let Some(held) = self.promises.remove(promise) {
-            self.refund(held, now);
+            self.refund(held);
         }
     }
 
-    fn refund(&mut self, (tenant, bytes): (Name, u64), now: Instant) {
+    fn refund(&mut self, (tenant, bytes): (Name, u64)) {
         self.promised_bytes -= bytes;
         if let Some(promised) = self.promised.get_mut(&tenant) {
-            *promised = (promised.0 - bytes, now);
-            if promised.0 == 0 {
+            *promised -= bytes;
+            if *promised == 0 {
                 self.promised.remove(&tenant);
             }
         }
     }
 
     pub fn tick(&mut self, now: Instant) {
+        while self.waits.pop_due(now).is_some() {}
         while let Some((_, held)) = self.promises.pop_due(now) {
-            self.refund(held, now);
+            self.refund(held);
         }
     }
 }

@@ -67,7 +67,9 @@ pub async fn run(
     let nodes = Nodes { path: &path, file, next_token, old_token, is_taken: false.into() };
     let roll_call = nodes.roll_call(&rotation).await;
     // Members pass it on, and the operator needs it to remove one that holds the rotation up.
-    if let Some(token) = next_token.filter(|_| nodes.is_taken.get()) {
+    // If the file has another token than the secrets, they may be a copy whose next token is void.
+    let is_due = nodes.is_taken.get() && nodes.old_token.as_ref() == Some(&nodes.file.token);
+    if let Some(token) = next_token.filter(|_| is_due) {
         settings.edit_cluster_file_at(&path, |file| file.token = token.into())?;
     }
     let mut members = roll_call?;

@@ -1,4 +1,5 @@
 use torpor_check::expect_failure;
+use torpor_check::history::Call;
 use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
 use torpor_core::disk::{Read, ReadResult};
 use torpor_core::map::Hash;
@@ -40,38 +41,75 @@ fn a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services() {
         world.ask(None, &upload).unwrap().unwrap();
         world.keyed_change(services[place].clone(), change)
     });
-    let group = world.map.shard_of(Hash::of_tenant(&tenant));
+    race(&mut world, &tenant, [first, second], secs(4));
+    assert_eq!(world.clients.acknowledged.len(), 1);
+}
+
+/// Only one of them fits. The first one's node stalls after its charge.
+fn race(world: &mut World, tenant: &Name, [first, second]: [ControlRequest; 2], stall: Duration) {
+    let group = world.map.shard_of(Hash::of_tenant(tenant));
     let leader = world.leader_of(group).unwrap();
     let slow = world.nodes().find(|node| *node != leader).unwrap();
 
     world.control(slow, first, Box::new(|_, _| {}));
-    let book = Read::Query { group, query: Query::Tenant { tenant, query: TenantQuery::Book } };
+    let query = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Book };
+    let book = Read::Query { group, query };
     let is_charged = (0..1_000_000).any(|_| {
         world.run_for(us(5));
         let found = world.process(leader).store.read(&book).unwrap();
-        matches!(found, ReadResult::Query(Found::Book(book)) if book.charged.services == 1)
+        matches!(found, ReadResult::Query(Found::Book(book)) if book.charged != Default::default())
     });
     assert!(is_charged);
-    world.freeze(slow, secs(4), true);
+    world.freeze(slow, stall, true);
     let answer = world.wait_on(secs(10), |world, then| world.control(leader, second, then));
     assert_eq!(answer.unwrap().unwrap_err().code, Code::QuotaExceeded);
     world.wait_for_answers().unwrap();
-    assert_eq!(world.clients.acknowledged.len(), 1);
 }
 
 #[test]
-fn uploads_that_are_under_way_together_stop_at_the_quota() {
+fn an_upload_that_stalls_after_its_charge_still_counts_toward_the_storage() {
     let mut world = started(Setup::calm(3));
-    let services = world.name_services_of("frugal", 12);
+    let services = world.name_services_of("frugal", 2);
     let tenant = services[0].tenant.clone();
-    let uploads = Vec::from_iter(services.iter().map(|it| world.draft_deploy(it, 100).0));
-    let ControlRequest::Upload { facts, .. } = uploads[0] else { unreachable!() };
-    limit_storage(&mut world, &tenant, 4 * facts.size_bytes);
-    for (upload, entry) in uploads.into_iter().zip(Vec::from_iter(world.nodes()).repeat(4)) {
-        world.control(entry, upload, Box::new(|_, _| {}));
+    let [first, second] = [0, 1].map(|place| world.draft_deploy(&services[place], 100).0);
+    let ControlRequest::Upload { facts, .. } = first else { unreachable!() };
+    limit_storage(&mut world, &tenant, facts.size_bytes);
+    race(&mut world, &tenant, [first, second], ms(200));
+    assert_eq!(status(&mut world, &tenant).holdings.storage_bytes, facts.size_bytes);
+}
+
+#[test]
+fn replays_go_through_while_long_calls_take_all_the_room() {
+    for disk_bytes in [16 << 20, 48 << 20] {
+        let mut setup = Setup::calm(1);
+        (setup.workload.timeout, setup.workload.key_retention) = (secs(20), secs(60));
+        let mut world = started(setup);
+        let node = world.nodes().next().unwrap();
+        let service = add_tenant(&mut world, "patient", 1).unwrap().remove(0);
+        let send = |world: &mut World, key, target: &str| {
+            let draft =
+                CallDraft { key: Some(key), target: target.into(), ..CallDraft::plain(&service) };
+            world.call(node, draft, Box::new(|_, _| {}));
+        };
+        let keys = [(); 20].map(|()| world.new_key());
+        keys.iter().for_each(|key| send(&mut world, key.clone(), "/echo"));
+        world.wait_for_answers().unwrap();
+        world.machines[node].disk.contents().small_bytes = Some(disk_bytes);
+        world.run_for(secs(3));
+        for _ in 0..40 {
+            let key = world.new_key();
+            send(&mut world, key, "/sleep/10000");
+            world.run_for(ms(10));
+        }
+        world.run_for(secs(2));
+        let start = world.now;
+        keys.iter().for_each(|key| send(&mut world, key.clone(), "/echo"));
+        world.run_for(ms(500));
+        let is_refused =
+            |it: &&Call| it.answer().and_then(|it| it.code) == Some(Code::QuotaExceeded);
+        assert_eq!(calls(&world).filter(|it| it.start >= start && succeeded(it)).count(), 20);
+        assert!(calls(&world).filter(is_refused).count() > 1);
     }
-    world.wait_for_answers().unwrap();
-    assert_eq!(status(&mut world, &tenant).holdings.storage_bytes, 4 * facts.size_bytes);
 }
 
 #[test]
