@@ -140,6 +140,7 @@ fn serve(
         disk,
         hosts,
         outbound: Outbound::start(&config.outbound, sizing, inputs.clone())?,
+        room: room.clone(),
         code: code.clone(),
         read_ahead,
         metrics: metrics.clone(),

@@ -1,4 +1,4 @@
-//! Room for a guest's response, from when the core lets go of it until its client has taken it.
+//! Room for a guest's response, from when the core lets go of it until its client, or its caller's host, has taken it.
 //!
 //! Its size is known only once its guest has run, and then a refusal would come too late. So there is a
 //! reserve that no request can take, and a call is refused if its response is likely to find no room.
@@ -10,15 +10,18 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use torpor_model::call::Call;
+use torpor_model::call::{Call, Response};
+use torpor_model::host_call::{HostReply, HostResult};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
-use torpor_model::{Name, Problem, ServiceId};
+use torpor_model::{Executed, Name, Outcome, Problem, ServiceId};
 
+use crate::budget::tie;
 use crate::metrics::Level;
 use crate::shares::{Claim, Limit, Shares, Tenant, no_room_for};
 
-/// A transfer that has not moved for this long gives way to its own tenant's calls.
-const STALL: Duration = Duration::from_secs(2);
+/// A transfer that has not moved for this long gives way to its own tenant's responses, and to its calls.
+const STALL_FOR_RESPONSE: Duration = Duration::from_millis(250);
+const STALL_FOR_CALL: Duration = Duration::from_secs(2);
 /// Unsent responses are few while they hold less than this part of the room.
 const FEW_PARTS: usize = 32;
 /// A body up to this size needs no room. Its call's seat covers it, or its connection.
@@ -53,6 +56,16 @@ pub(crate) enum Place {
 pub(crate) struct Lodging {
     _claim: Claim,
     _counted: Counted,
+    is_within_share: bool,
+}
+
+impl Place {
+    /// If a response of `bytes` found its tenant's share full, the next should not.
+    pub fn wanted(&self, tenant: Name, bytes: usize) -> Option<Wanted> {
+        let is_short =
+            matches!(self, Place::Nowhere | Place::Held(Lodging { is_within_share: false, .. }));
+        is_short.then_some(Wanted { tenant: Some(tenant), bytes, stalled_for: STALL_FOR_RESPONSE })
+    }
 }
 
 /// Room that a tenant's transfers are to give up, if they have stalled for so long.
@@ -71,16 +84,43 @@ impl Room {
 
     /// Never waits.
     pub fn place(&self, service: ServiceId, bytes: usize) -> Place {
+        self.place_for(service.tenant.clone(), Some(service), bytes)
+    }
+
+    /// Holds a callee's answer to its room. One that finds none is lost, as an outbound one would be.
+    pub fn carry(&self, tenant: &Name, mut result: HostResult) -> HostResult {
+        if let Ok(HostReply::Service { reply, .. }) = &mut result
+            && let Outcome::Success(Response { body, .. }) = &mut reply.outcome
+        {
+            match self.place_for(tenant.clone(), None, body.len()) {
+                Place::Anywhere => {}
+                Place::Held(lodging) => *body = tie(std::mem::take(body), lodging),
+                Place::Nowhere => {
+                    return Err(
+                        Problem { executed: Executed::Yes, ..no_room_for("responses") }.into()
+                    );
+                }
+            }
+        }
+        result
+    }
+
+    fn place_for(&self, tenant: Name, service: Option<ServiceId>, bytes: usize) -> Place {
         if bytes <= UNCOUNTED_BYTES_MAX {
             return Place::Anywhere;
         }
-        let tenant = Some(service.tenant.clone());
-        let (_counted, unsent_bytes) = Counted::new(&self.unsent, service, bytes);
-        let claim = self.ways(bytes, unsent_bytes).find_map(|(shares, bytes, limit)| {
-            let mut claim = shares.open(tenant.clone());
-            claim.try_raise_within(bytes, limit).then_some(claim)
-        });
-        claim.map_or(Place::Nowhere, |_claim| Place::Held(Lodging { _claim, _counted }))
+        let (_counted, unsent_bytes) = Counted::new(&self.unsent, tenant.clone(), service, bytes);
+        for (index, (shares, bytes, limit)) in self.ways(bytes, unsent_bytes).enumerate() {
+            let mut claim = shares.open(Some(tenant.clone()));
+            if claim.try_raise_within(bytes, limit) {
+                return Place::Held(Lodging {
+                    _claim: claim,
+                    _counted,
+                    is_within_share: index == 0,
+                });
+            }
+        }
+        Place::Nowhere
     }
 
     /// Where a response may go, and at what cost, if its tenant has `unsent_bytes` of others.
@@ -118,7 +158,7 @@ impl Room {
         if !piles_up && (bytes == 0 || self.ways(bytes, unsent_bytes).any(has_room)) {
             return Ok(());
         }
-        reclaim(Wanted { tenant, bytes: unsent_bytes / 4, stalled_for: STALL });
+        reclaim(Wanted { tenant, bytes: unsent_bytes / 4, stalled_for: STALL_FOR_CALL });
         Err(no_room_for("responses"))
     }
 
@@ -143,6 +183,17 @@ struct Owners {
     largest: HashMap<ServiceId, usize>,
 }
 
+impl Owners {
+    fn remember(&mut self, service: &ServiceId, bytes: usize) {
+        if bytes > self.largest.get(service).copied().unwrap_or(LARGE_BYTES) {
+            if self.largest.len() >= LARGE_SERVICES_MAX {
+                self.largest.clear();
+            }
+            self.largest.insert(service.clone(), bytes);
+        }
+    }
+}
+
 impl Unsent {
     fn owners(&self) -> MutexGuard<'_, Owners> {
         self.owners.lock().expect("a panic ends the process")
@@ -151,33 +202,39 @@ impl Unsent {
 
 struct Counted {
     unsent: Arc<Unsent>,
-    service: ServiceId,
+    tenant: Name,
+    /// None for a callee's answer.
+    service: Option<ServiceId>,
     bytes: usize,
 }
 
 impl Counted {
     /// Also says how much its tenant had before.
-    fn new(unsent: &Arc<Unsent>, service: ServiceId, bytes: usize) -> (Counted, usize) {
+    fn new(
+        unsent: &Arc<Unsent>,
+        tenant: Name,
+        service: Option<ServiceId>,
+        bytes: usize,
+    ) -> (Counted, usize) {
         let mut owners = unsent.owners();
-        if bytes > owners.largest.get(&service).copied().unwrap_or(LARGE_BYTES) {
-            if owners.largest.len() >= LARGE_SERVICES_MAX {
-                owners.largest.clear();
-            }
-            owners.largest.insert(service.clone(), bytes);
+        if let Some(service) = &service {
+            *owners.services.entry(service.clone()).or_default() += bytes;
+            owners.remember(service, bytes);
         }
-        let of_tenant = owners.tenants.entry(service.tenant.clone()).or_default();
+        let of_tenant = owners.tenants.entry(tenant.clone()).or_default();
         let before = std::mem::replace(of_tenant, *of_tenant + bytes);
-        *owners.services.entry(service.clone()).or_default() += bytes;
         unsent.bytes.fetch_add(bytes, Relaxed);
-        (Counted { unsent: unsent.clone(), service, bytes }, before)
+        (Counted { unsent: unsent.clone(), tenant, service, bytes }, before)
     }
 }
 
 impl Drop for Counted {
     fn drop(&mut self) {
         let mut owners = self.unsent.owners();
-        subtract(&mut owners.tenants, &self.service.tenant, self.bytes);
-        subtract(&mut owners.services, &self.service, self.bytes);
+        subtract(&mut owners.tenants, &self.tenant, self.bytes);
+        if let Some(service) = &self.service {
+            subtract(&mut owners.services, service, self.bytes);
+        }
         self.unsent.bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
@@ -192,6 +249,10 @@ fn subtract<K: Eq + Hash>(held: &mut HashMap<K, usize>, owner: &K, bytes: usize)
 
 #[cfg(test)]
 mod tests {
+    use torpor_model::Instant;
+    use torpor_model::call::{Reply, Standing, Timing};
+    use torpor_model::host_call::HostFailure;
+
     use super::*;
     use crate::shares::tests::take_all;
 
@@ -260,6 +321,23 @@ mod tests {
         assert!(!admits(&room, "files.acme") && admits(&room, "orders.acme"));
         drop(unread);
         assert!(admits(&room, "files.acme"));
+    }
+
+    #[test]
+    fn callees_answers_that_a_host_has_not_taken_have_a_bound() {
+        let (room, tenant) = (Room::new(48 * MIB, 1), service("a.acme").tenant);
+        let response = Response { status: 200, headers: Vec::new(), body: vec![0; MIB].into() };
+        let (generation, standing, timing) = (None, Standing::Replayed, Timing::default());
+        let reply = Reply { outcome: Outcome::Success(response), generation, standing, timing };
+        let answer = Ok(HostReply::Service { reply, valid_until: Instant::NEVER });
+        let carried: Vec<_> = (0..100).map(|_| room.carry(&tenant, answer.clone())).collect();
+        assert!(carried[..32].iter().all(|it| *it == answer));
+        assert!(
+            matches!(&carried[48], Err(HostFailure::Problem(it)) if it.executed == Executed::Yes)
+        );
+        assert!(!admits(&room, "a.acme") && admits(&room, "a.other"));
+        drop(carried);
+        assert!(room.levels().iter().all(|level| level.depth == 0));
     }
 
     #[test]

@@ -4,9 +4,11 @@ use std::io::{ErrorKind, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
 use crate::harness::{Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_for, wait_until};
+use crate::key_value::CAPABLE;
+use crate::overload::level;
 
 const MEMORY_MIB: u64 = 512;
 const FLOODED: &str = "probe.flood.localhost";
@@ -137,6 +139,21 @@ fn a_call_that_ran_keeps_its_response_when_running_calls_hold_the_room() {
 }
 
 #[test]
+fn stalled_uploads_give_way_once_their_tenants_responses_need_the_reserve() {
+    const BYTES: usize = 15 << 20;
+    let cluster = small_node();
+    let head = "POST /echo HTTP/1.1\r\nhost: probe.default.localhost\r\ntorpor-timeout-ms: 120000";
+    let request = format!("{head}\r\ncontent-length: {BYTES}\r\n\r\n{}", "x".repeat(BYTES - 1));
+    let uploads = flood(&cluster.file.nodes[0].calls, 2, request.as_bytes());
+    let mut start = [0; 12];
+    wait_until("an upload to be answered", || {
+        cluster.call(0, "probe", "/bytes/15000000").once().unwrap();
+        uploads.iter().any(|upload| upload.peek(&mut start).is_ok())
+    });
+    assert_eq!(&start, b"HTTP/1.1 503");
+}
+
+#[test]
 fn slow_readers_cost_a_prompt_client_no_response() {
     let cluster = small_node();
     cluster.deploy("files", PROBE, "");
@@ -169,6 +186,32 @@ fn a_lost_response_is_no_failure_while_its_guest_goes_on() {
             assert_ne!(&start, b"HTTP/1.1 502");
             is_broken
         })
+    });
+}
+
+#[test]
+fn callees_answers_count_until_their_callers_host_takes_them() {
+    const PAUSE: Duration = Duration::from_millis(100);
+    let (cluster, mut attempt) = (small_node(), 0);
+    cluster.deploy("caller", CAPABLE, "capabilities.allowed_services = ['probe']");
+    wait_until("answers to wait for a frozen host", || {
+        attempt += 1;
+        // The ledger gives repeats of a key their answers with no help from a host.
+        let fetch =
+            format!("fetch http://probe.torpor.internal/bytes/1000000 idempotency-key={attempt}");
+        let body = format!("times 1000\n{fetch}");
+        let head = "POST / HTTP/1.1\r\nhost: caller.default.localhost";
+        let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let mut callers = [(); 8].map(|()| raw::connect(&cluster.file.nodes[0].calls));
+        callers.iter_mut().for_each(|it| raw::send(it, request.as_bytes()));
+        std::thread::sleep(PAUSE * attempt);
+
+        let hosts = process::children(cluster.pid(0), "cell-host");
+        hosts.iter().for_each(|host| process::signal(*host, Signal::STOP));
+        std::thread::sleep(PAUSE * attempt.min(10));
+        let bytes = level(&cluster, "body_bytes", "depth");
+        hosts.iter().for_each(|host| process::signal(*host, Signal::CONT));
+        bytes >= 1e6
     });
 }
 

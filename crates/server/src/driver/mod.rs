@@ -40,6 +40,7 @@ use crate::code::{CodeService, ReadAhead};
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::outbound::Outbound;
+use crate::responses::Room;
 use crate::workers::Workers;
 
 /// Leaves the front three quarters of a contested core, for heartbeats and refusals.
@@ -51,6 +52,7 @@ pub(crate) struct Outputs {
     pub disk: DiskThreads,
     pub hosts: Hosts,
     pub outbound: Outbound,
+    pub room: Room,
     pub code: Arc<CodeService>,
     pub read_ahead: ReadAhead,
     pub metrics: Arc<Metrics>,
@@ -231,7 +233,10 @@ impl Driver {
             }
             Effect::Cancel { host, id } => hosts.cancel(host, id),
             Effect::KillHost(host) => hosts.kill(host),
-            Effect::Answer { host, id, tenant, result } => hosts.answer(host, id, tenant, result),
+            Effect::Answer { host, id, tenant, result } => {
+                let result = self.outputs.room.carry(&tenant, result);
+                hosts.answer(host, id, tenant, result);
+            }
             Effect::SendOutbound { id, tenant, outbound, valid_until } => {
                 self.outputs.outbound.send(id, tenant, *outbound, valid_until);
             }

@@ -127,7 +127,9 @@ impl CallEdge {
             self.room.admit(&call, reclaim)?;
         }
         call.request = request(head, bytes, &occupant.client)?;
+        let tenant = call.service.tenant.clone();
         let (fenced, place) = seat.call(call, arrived).await?;
+        place.wanted(tenant, fenced.body_bytes()).into_iter().for_each(reclaim);
         let is_lost = fenced.is_confirmed && matches!(place, Place::Nowhere);
         let (redirects, reply) = (fenced.redirects, keep(fenced.release(now()), place));
         Ok(Ended { is_withheld: is_lost && reply.kind() == OutcomeKind::Failure, reply, redirects })
