@@ -13,11 +13,13 @@
 A trial lasts one tick. It admits a call for each result, so the queue stops growing whatever the verdict. After a surge the gate closes only if the transit
 went on rising and calls piled up. So clients that wait for their answers do not close it that way, however slow the machine is.
 
-**What failed.** With the trial alone, the p99 was 210 to 235 ms, no better than in the middle of the flood. Draining a queue in 250 ms in place of 500 brought
+**What failed.** The first version still closed in one seed of twelve, where the step came as a long burst ended. So without a surge, the transit must now rise four times
+after the queue has begun to stand. With the trial alone, the p99 was 210 to 235 ms, no better than in the middle of the flood. Draining a queue in 250 ms in place of 500 brought
 both to between 145 and 205 ms, for 1% fewer successes. All figures are simulated, on 20 nodes. Nothing here ran on real machines, where the gate
 has [behaved differently](../gate.md#real-machines-disagreed) before.
 
 **Cost.** A forwarded call can wait up to 120 ms at its entry when a queue appears, and is refused there if its deadline is nearer.
 
 **Tests.** `traffic` holds the p99 of both phases of its flood to 220 ms, and has its step after the floods again, where the old gate failed one seed in six. In `gate.rs`:
-`a_gate_that_closes_refuses_no_call_of_a_modest_tenant`, `a_way_that_becomes_longer_during_a_burst_refuses_nothing` and `calls_that_were_long_at_their_holders_show_a_queue_too`.
+`a_gate_that_closes_refuses_no_call_of_a_modest_tenant`, `a_way_that_becomes_longer_during_a_burst_refuses_nothing`,
+`a_way_that_becomes_longer_as_a_burst_ends_refuses_nothing` and `calls_that_were_long_at_their_holders_show_a_queue_too`.

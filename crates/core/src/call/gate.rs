@@ -32,6 +32,8 @@ const QUEUE_TARGET: Duration = Duration::from_millis(20);
 /// A queue that is this short and ends this soon is a burst, which every busy machine has now and then.
 const BURST_QUEUE_MAX: Duration = Duration::from_millis(120);
 const BURST_SPAN_MAX: Duration = Duration::from_millis(250);
+/// A step in delay that follows a burst looks like a standing queue, but rises less often than this.
+const STANDING_RISES: u32 = 4;
 /// A surge is this many calls beyond this multiple of the usual rate, which is that of about this long.
 const SURGE_CALLS: f64 = 32.0;
 const SURGE_FACTOR: f64 = 1.5;
@@ -79,6 +81,8 @@ pub(super) struct Gate {
     climb: Climb,
     /// Since when each round has shown a queue.
     queued_since: Option<Instant>,
+    /// How often the transit has risen since that queue has stood.
+    rises: u32,
     limit: Option<Limit>,
 }
 
@@ -223,7 +227,9 @@ impl Gate {
             let offered: u32 = limit.offered.values().map(|[_, lately]| lately).sum();
             let closes = match trial.cause {
                 // The transit of a burst falls by now.
-                Cause::Queue => self.latest + RISE_MIN >= trial.transit,
+                Cause::Queue => {
+                    self.rises >= STANDING_RISES && self.latest + RISE_MIN >= trial.transit
+                }
                 // That of a jittery way does not go on rising. Clients that wait for answers leave no excess.
                 Cause::Surge => {
                     self.latest >= trial.transit + QUEUE_TARGET
@@ -267,6 +273,7 @@ impl Gate {
             (beyond_distance >= QUEUE_TARGET).then(|| self.queued_since.unwrap_or(now));
         let stands = self.queued_since.is_some_and(|since| now - since > BURST_SPAN_MAX)
             || beyond_distance > BURST_QUEUE_MAX;
+        self.rises = if stands { self.rises.saturating_add(has_risen.into()) } else { 0 };
         let limit = match &mut self.limit {
             Some(Limit { trial: Some(_), .. }) if queue < QUEUE_TARGET => return self.open(),
             Some(limit) => limit,
@@ -499,6 +506,23 @@ mod tests {
         let further = |at: u64| 75 * (u64::from(at > 3000) + u64::from(at > 3200));
         assert_eq!(admitted(&[3], further, 0).0, [100]);
         assert_eq!(admitted(&[3], |at| further(at) + burst(at), 0).0, [100]);
+    }
+
+    #[test]
+    fn a_way_that_becomes_longer_as_a_burst_ends_refuses_nothing() {
+        for step in (3200..3450).step_by(10) {
+            let burst = |at: u64| (at.saturating_sub(3000) * 2 / 3).min(100);
+            let further = |at: u64| if at > step + 75 { 150 } else { 125 };
+            let far = |at: u64| if at > step { further(at) } else { 1 + burst(at) };
+            assert_eq!(admitted(&[3], far, 0).0, [100], "{step}");
+        }
+    }
+
+    #[test]
+    fn a_mild_overload_that_comes_without_a_surge_closes_the_gate_too() {
+        // A tenth more than the way carries.
+        let (shares, queue) = admitted(&[2, 20], |_| 1, 4000);
+        assert!(shares[0] < 95 && shares[1] == 100 && queue < 50, "{shares:?} {queue}");
     }
 
     #[test]
