@@ -123,3 +123,40 @@ fn key_led_elsewhere(world: &mut World, service: &ServiceId, node: NodeId) -> Ca
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+    use crate::clients::Stream;
+    use crate::dice::Dice;
+    use crate::scenarios::calls;
+    use crate::scenarios::load::{add_tenant, offer};
+
+    /// Beside a tenant that records twice as many bytes a second as the links carry.
+    fn modest_keys_failed() -> Script<usize> {
+        let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready()?;
+        let (big, modest) =
+            (add_tenant(&mut world, "big", 1)?, add_tenant(&mut world, "modest", 1)?);
+        for node in world.nodes() {
+            world.network.outlets.insert(node, Narrows::new(4 << 20));
+        }
+        let large = Stream { keyed: true, ..world.stream(&big, "/bytes/500000", 20) };
+        world.start_stream(large, secs(4));
+        let small =
+            Stream { keyed: true, timeout: secs(1), ..world.stream(&modest, "/work/200", 50) };
+        offer(&mut world, small, secs(4));
+        world.wait_for_answers()?;
+        Ok(calls(&world).filter(|call| call.service == modest[0] && !succeeded(call)).count())
+    }
+
+    #[test]
+    fn calls_with_keys_succeed_beside_another_tenants_large_outcomes() {
+        let failed = modest_keys_failed().unwrap();
+        torpor_check::expect_failure("they wait behind those on the way to the log", || {
+            assert_eq!(failed, 0);
+        });
+    }
+}
