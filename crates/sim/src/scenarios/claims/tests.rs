@@ -9,6 +9,7 @@ use torpor_model::Executed;
 use super::*;
 use crate::dice::Dice;
 use crate::faults::Fault;
+use crate::network::Narrows;
 use crate::setup::Setup;
 use crate::{Plan, Scenario};
 
@@ -122,5 +123,38 @@ fn a_claim_is_withdrawn_if_a_new_leader_refuses_its_repeat() {
         restart(world, &replicas, room)?;
         assert_eq!(answer(world, holder, &draft)?.outcome, OutcomeKind::Success);
         Ok(())
+    });
+}
+
+#[test]
+fn outcomes_that_queue_on_their_way_to_the_ledger_are_recorded() {
+    torpor_check::expect_failure("a result's fence passes while it queues", queue_outcomes);
+}
+
+fn queue_outcomes() {
+    const BYTES: u64 = 32 << 10;
+    run(10, |world| {
+        let (service, holder, ledger) = far_ledger(world)?;
+        let since = world.now;
+        world.network.outlets.insert(holder, Narrows::new(8 * BYTES));
+        let mut drafts = Vec::new();
+        for _ in 0..64 {
+            let body: Vec<u8> =
+                (0..BYTES / 8).flat_map(|_| world.dice.any().to_le_bytes()).collect();
+            let key = Some(key_in(world, &service, ledger));
+            drafts.push(CallDraft { key, body: body.into(), ..CallDraft::plain(&service) });
+        }
+        drafts.iter().for_each(|it| _ = world.call(holder, it.clone(), Box::new(|_, _| {})));
+        world.run_for(secs(15));
+        let sent = world.network.outlets.remove(&holder).expect("it was narrow").bytes;
+        for draft in &drafts {
+            let again = answer(world, holder, draft)?;
+            assert_eq!((again.outcome, again.replayed), (OutcomeKind::Success, true), "{again:?}");
+        }
+        measure(world, "bytes sent for 100 of outcomes", sent * 100 / (64 * BYTES), 110)?;
+        let has_failed = |it: &Answer| it.outcome == OutcomeKind::Failure;
+        forbid(world, "a call failed", |it| {
+            it.start >= since && it.answer().is_some_and(has_failed)
+        })
     });
 }
