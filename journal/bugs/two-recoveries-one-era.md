@@ -14,13 +14,12 @@ the later wins by the usual merge. The other's nodes copy their disks first. Thr
 - Terms and epochs of an era start from its time, so the later recovery's decisions about members win too.
 - A node asks of each shard, and no longer of the whole map, whether it has missed a recovery. The earlier recovery can still win a shard
   that the later one did not touch.
-- Both gave the same number to their next member. The numbers that a recovery skips now depend on the member that leads it.
+- Both gave the same number to their next member. The numbers that a recovery skips now depend on the member that [leads it](rival-number-given-twice.md).
 
 **What we did not do.** An ID had 32 bits, with no room for a time. To keep it so, links would have had to compare histories, and a node
 to end and restart a group under one ID. IDs are stored as variable-length numbers, so widening them changed no stored byte.
 
 **What remains.** If the operator's clock is wrong, the earlier recovery can win. The two are still never mixed, and the loser is copied.
-The two can still give one number twice if one of them admits over 32 members, or if their leaders lie 16 places apart.
 
 **Cost.** After a recovery a group's ID takes 16 bytes in place of 3 to 5, in each message and record of its log. A heartbeat has a few
 more bytes. A joined member's charter can hold such IDs, so it has version 3.

@@ -16,7 +16,7 @@ use super::{ClusterMap, Member, NodeId, Seat};
 
 /// More members than a root admits while one node is away.
 const NUMBERS_SKIPPED: u16 = 256;
-/// Recoveries that know nothing of each other have different leaders, and each leader skips a little more.
+/// Recoveries that know nothing of each other have different leaders, and each leader has its own blocks of numbers.
 const NUMBERS_PER_LEADER: u16 = 32;
 const LEADERS_APART: u16 = 16;
 
@@ -57,9 +57,11 @@ impl ClusterMap {
 
     /// The skipped numbers end with a member that never was, and counts as removed.
     pub(crate) fn skip_numbers(&mut self, leader: NodeId) {
-        let place = self.members.partition_point(|member| member.id < leader) as u16;
-        let skipped = NUMBERS_SKIPPED + place % LEADERS_APART * NUMBERS_PER_LEADER;
-        let Some(id) = self.last_node().0.checked_add(skipped) else { return };
+        let place = self.ever_members().filter(|member| member.id < leader).count() as u16;
+        let starts = (place % LEADERS_APART * NUMBERS_PER_LEADER..=u16::MAX)
+            .step_by(usize::from(LEADERS_APART * NUMBERS_PER_LEADER));
+        let least = self.last_node().0.saturating_add(NUMBERS_SKIPPED);
+        let Some(id) = starts.filter(|start| *start >= least).min() else { return };
         let name = format!("skipped-to-{id}").parse().expect("it is a name");
         self.removed.push(Member {
             id: NodeId(id),
@@ -178,12 +180,18 @@ mod tests {
 
     #[test]
     fn two_recoveries_that_know_nothing_of_each_other_give_different_numbers() {
-        let [one, other] = [2, 3].map(|leader| {
-            let mut map = map_of(3);
-            map.skip_numbers(NodeId(leader));
-            admit(&mut map, "n4")
-        });
-        assert_ne!(one, other);
+        // One leader has missed a removal, and some joinings.
+        for missed in 0..100 {
+            let (mut informed, mut stale) = (map_of(4), map_of(4));
+            informed.remove(|node| node == NodeId(1));
+            (0..missed).for_each(|number| _ = admit(&mut informed, &format!("m{number}")));
+            let mut given = BTreeSet::new();
+            for (map, leader) in [(&mut informed, 4), (&mut stale, 3)] {
+                map.skip_numbers(NodeId(leader));
+                assert!(given.insert(map.last_node()));
+                assert!((0..30).all(|number| given.insert(admit(map, &format!("j{number}")))));
+            }
+        }
     }
 
     #[test]
