@@ -8,7 +8,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use crate::backup::{assert_none_fired_again, deploy_ticking, deploy_with_secret, wait_ticking};
-use crate::harness::{Cluster, Link, Network, PROBE, wait_for, wait_until};
+use crate::harness::{Cluster, Link, Network, PROBE, process, wait_for, wait_until};
 use crate::key_value::guest;
 use crate::members::{groups_of, invite, join, wrong_clock};
 
@@ -190,6 +190,25 @@ fn a_member_that_the_survivor_never_knew_stops_a_recovery_or_returns_after_it() 
     cluster.wait_ready(late);
     assert_eq!(cluster.control(late, "/v1/node").send().json(200)["name"], "n4");
     cluster.assert_hello(2..4, 1, "kept");
+}
+
+#[test]
+fn old_replicas_that_were_removed_after_a_recovery_stop_when_they_come_back() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("kept");
+    leave_last_behind(&cluster, || {});
+    start_again(&mut cluster, 2);
+    recover(&cluster, &[]);
+    for name in ["n1", "n2"] {
+        cluster.cli(&["node", "remove", name]).ok();
+    }
+    (0..2).for_each(|old| cluster.restart(old));
+    for old in 0..2 {
+        wait_until("an old replica to stop", || !process::is_alive(cluster.pid(old)));
+        let log = fs::read_to_string(cluster.path(&format!("restarted-{old}.log"))).unwrap();
+        assert!(log.contains("Superseded"), "{log}");
+    }
+    cluster.assert_hello(2..3, 1, "kept");
 }
 
 /// The last node misses what `meanwhile` does, and is then the only one left. It is not started.

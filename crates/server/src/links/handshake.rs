@@ -44,6 +44,9 @@ pub(super) const CHANNELS: [Channel; 6] = [
     Channel::CodeToDialer,
 ];
 
+/// Sent in the place of a channel (`inquiry.rs`).
+const INQUIRY: u8 = 0x80;
+
 /// The dialer's side. Fails unless the other end proves to be `peer`.
 pub(super) async fn offer(
     credentials: &Credentials,
@@ -52,6 +55,24 @@ pub(super) async fn offer(
     channel: Channel,
 ) -> io::Result<Stream> {
     let place = CHANNELS.binary_search(&channel).expect("every channel is listed") as u8;
+    greet(credentials, socket, peer, place).await
+}
+
+/// The same for an inquiry, whose answer follows.
+pub(super) async fn inquire(
+    credentials: &Credentials,
+    socket: TcpStream,
+    peer: &Name,
+) -> io::Result<Stream> {
+    greet(credentials, socket, peer, INQUIRY).await
+}
+
+async fn greet(
+    credentials: &Credentials,
+    socket: TcpStream,
+    peer: &Name,
+    place: u8,
+) -> io::Result<Stream> {
     within(HANDSHAKE_TIME_MAX, async {
         let name = credentials.charter.tls_name(peer);
         let mut stream = credentials.keyring.keys().connector.connect(name, socket).await?;
@@ -83,8 +104,13 @@ pub(super) async fn receive(
             welcome(&mut stream).await?;
             return Err(mismatch);
         }
-        let channel = CHANNELS.get(usize::from(stream.read_u8().await?));
-        let peer = NodeId(stream.read_u16().await?);
+        let (place, peer) = (stream.read_u8().await?, NodeId(stream.read_u16().await?));
+        if place == INQUIRY && map.is_removed(peer) {
+            let era = postcard::to_stdvec(&map.era()).expect("our types encode");
+            stream.write_all(&[&[VERSION, era.len() as u8], &era[..]].concat()).await?;
+            stream.shutdown().await?;
+        }
+        let channel = CHANNELS.get(usize::from(place));
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         if peer <= credentials.node
             || !certificate.is_some_and(|it| credentials.charter.proves(it, peer, map))

@@ -8,6 +8,7 @@
 //! for the encryption of calls, log entries or code. Lanes of calls are spread over the call threads.
 
 mod handshake;
+mod inquiry;
 mod lane;
 mod lines;
 mod proof;
@@ -31,7 +32,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
-use torpor_core::map::{ClusterMap, NodeId};
+use torpor_core::map::{ClusterMap, Member, NodeId};
 use torpor_core::wire::{Envelope, Lane};
 use torpor_model::Name;
 use torpor_model::limits::MEMBERS_MAX;
@@ -129,6 +130,7 @@ impl Links {
         });
         links.follow(links.map());
         tokio::spawn(links.clone().listen(listener));
+        tokio::spawn(links.clone().keep_inquiring(links.map.subscribe()));
         Ok(links)
     }
 
@@ -154,7 +156,7 @@ impl Links {
             }
             peers.entry(member.id).or_insert_with(|| {
                 let peer = Arc::new(Peer { id: member.id, outboxes: Default::default() });
-                let address = self.addresses.get(&member.name).unwrap_or(&member.peer).clone();
+                let address = self.address_of(member).to_owned();
                 let dial = self.clone().keep_dialling(peer.clone(), member.name.clone(), address);
                 Linked { peer, task: self.runtime.spawn(dial).abort_handle(), accepted: None }
             });
@@ -178,6 +180,10 @@ impl Links {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.map.borrow().clone()
+    }
+
+    fn address_of<'a>(&'a self, member: &'a Member) -> &'a str {
+        self.addresses.get(&member.name).unwrap_or(&member.peer)
     }
 
     fn name_of(&self, id: NodeId) -> String {

@@ -146,6 +146,22 @@ fn a_recovery_at_a_cut_off_node_leaves_a_quorum_of_later_members_alone() {
 }
 
 #[test]
+fn a_recovery_from_a_removed_node_stops_the_side_that_removed_it() {
+    let both_serve = run(0, 3, |world| {
+        prepare(world)?;
+        recover_from(world, N3)?;
+        [N1, N2].into_iter().try_for_each(|node| change_members(world, churn::remove(node)))?;
+        world.wait_until_placed()?;
+        recover_from(world, N2)?;
+        world.observer.stranded.insert(N3);
+        world.start(N3);
+        world.run_for(secs(20));
+        Ok(world.is_ready(N2) && world.is_ready(N3))
+    });
+    expect_failure("both sides serve", || assert!(!both_serve));
+}
+
+#[test]
 fn a_removal_that_no_survivor_knew_of_holds() {
     let is_member = run(0, 5, |world| {
         let removed = NodeId(5);

@@ -1,0 +1,65 @@
+//! How a node learns that a recovery has gone on without it, if it has been removed since.
+//!
+//! No member links to a removed node, so no map reaches it, and old replicas would serve among themselves
+//! for ever. So a node asks the members that it has no link to. One that has removed it answers with its era,
+//! and with nothing else. A node never asks or believes one that it has removed itself.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::io::AsyncReadExt;
+use tokio::sync::watch;
+use torpor_core::map::{ClusterMap, Era, Member};
+
+use super::handshake::{self, HANDSHAKE_TIME_MAX};
+use super::{Links, UNPOISONED};
+use crate::net;
+
+const PAUSE: Duration = Duration::from_secs(2);
+/// Members are asked in turns, so that a large cluster that starts owes few more handshakes.
+const ASKED_AT_ONCE: usize = 2;
+
+impl Links {
+    /// Begins once `maps` has the core's own, as the charter's is older.
+    pub(super) async fn keep_inquiring(
+        self: Arc<Self>,
+        mut maps: watch::Receiver<Arc<ClusterMap>>,
+    ) {
+        maps.changed().await.expect("the links have its sender");
+        for turn in (0..).step_by(ASKED_AT_ONCE) {
+            let map = self.map();
+            let unlinked: Vec<_> = map.members.iter().filter(|it| self.lacks_link(it)).collect();
+            let asked = unlinked.iter().cycle().skip(turn % unlinked.len().max(1));
+            let asked = asked.take(ASKED_AT_ONCE.min(unlinked.len()));
+            let eras = join_all(asked.map(|member| self.inquire(member))).await;
+            if eras.into_iter().flatten().any(|era| era > self.map().era()) {
+                tracing::error!(
+                    event = "Superseded",
+                    "the node stops: the cluster was recovered without it, and has removed it"
+                );
+                crate::log::exit_failed();
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+
+    fn lacks_link(&self, member: &Member) -> bool {
+        let peers = self.peers.read().expect(UNPOISONED);
+        member.id != self.credentials.node
+            && !peers.get(&member.id).is_some_and(|it| it.peer.outboxes[0].is_open())
+    }
+
+    /// Fails unless the member has removed this node.
+    async fn inquire(&self, member: &Member) -> io::Result<Era> {
+        net::within(HANDSHAKE_TIME_MAX, async {
+            let socket = net::dial(self.address_of(member), &self.resolver).await?;
+            let mut stream = handshake::inquire(&self.credentials, socket, &member.name).await?;
+            let mut era = vec![0; stream.read_u8().await?.into()];
+            stream.read_exact(&mut era).await?;
+            postcard::from_bytes(&era).map_err(io::Error::other)
+        })
+        .await
+    }
+}

@@ -1,0 +1,20 @@
+# Removed old replicas never learned of a recovery
+
+**Found by** an independent tester of the fixes of recovery.
+
+**How it showed.** The cluster was recovered from n3, and n1 and n2 were removed, as the guide says. Those two came back, in full reach of n3. They
+were ready, served the old state and acknowledged writes, for good.
+
+**Cause.** A node learns of a recovery from a member's map, and no member links to a removed node.
+
+**Fix.** A node asks the members that it has no link to, two every two seconds. One that has removed it answers with its era. If that is later
+than the node's own, the node logs `Superseded` and exits. Its disk stays as it is.
+
+**What cannot be fixed.** If the cluster is recovered again from a node that the first recovery removed, the first side does not stop when it comes back. It
+would have to believe a removed certificate, and then any stolen one could stop a cluster. Nor can a node be told once the certificates have been rotated
+without it. That is as if it reached no member.
+
+**Cost.** A handshake a second at most, from each node that lacks a link.
+
+**Tests.** `recover::old_replicas_that_were_removed_after_a_recovery_stop_when_they_come_back`. `a_recovery_from_a_removed_node_stops_the_side_that_removed_it`
+is an expected failure.
