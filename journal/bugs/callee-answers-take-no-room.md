@@ -8,8 +8,10 @@
 
 **Fix.** On its way there, it takes the room that a client's response would, and counts toward refusing its tenant's new calls. If there is none, the caller gets the error that it would for an outbound answer, and a line in its log.
 
-**Not chosen.** Waiting for the host: a peer's answers could be held back only by leaving its link unread, for all tenants.
+**What failed.** With only that, a ledger's replays outran a healthy host, and 7 of about 400 were lost. So a tenant's large outcomes are not fetched while its answers pile up, and replays wait.
 
-**Cost.** While a host lags, answers beyond the tenant's room are lost, where they took any amount of memory. One with a key can be asked for again. An answer of over 2 KiB takes two more locks, twice.
+**Not chosen.** The same wait for calls without a key: a peer's answers could be held back only by leaving its link unread, for all tenants.
 
-**Tests.** `floods::callees_answers_count_until_their_callers_host_takes_them`, and `responses::tests::callees_answers_that_a_host_has_not_taken_have_a_bound`.
+**Cost.** While a host lags, answers beyond the tenant's room are lost, where they took any amount of memory. An answer of over 2 KiB takes two more locks, twice.
+
+**Tests.** `floods::callees_answers_count_until_their_callers_host_takes_them`, `a_paused_tenant_waits_and_no_other`, and `responses::tests::callees_answers_that_a_host_has_not_taken_have_a_bound`.

@@ -162,6 +162,16 @@ impl Room {
         Err(no_room_for("responses"))
     }
 
+    /// The tenants whose callees' answers pile up on their way to cell hosts.
+    pub fn lagging_tenants(&self) -> Vec<Name> {
+        if self.unsent.bytes.load(Relaxed) < self.few_bytes {
+            return Vec::new();
+        }
+        let owners = self.unsent.owners();
+        let lagging = owners.callers.iter().filter(|(_, bytes)| **bytes >= self.few_bytes);
+        lagging.map(|(tenant, _)| tenant.clone()).collect()
+    }
+
     pub fn levels(&self) -> [Level; 2] {
         [self.bodies.level("body_bytes"), self.reserve.level("waiting_response_bytes")]
     }
@@ -179,6 +189,8 @@ struct Unsent {
 struct Owners {
     tenants: HashMap<Name, usize>,
     services: HashMap<ServiceId, usize>,
+    /// The part of a tenant's that is callees' answers.
+    callers: HashMap<Name, usize>,
     /// Of any one response so far. All are forgotten once there are too many.
     largest: HashMap<ServiceId, usize>,
 }
@@ -220,6 +232,8 @@ impl Counted {
         if let Some(service) = &service {
             *owners.services.entry(service.clone()).or_default() += bytes;
             owners.remember(service, bytes);
+        } else {
+            *owners.callers.entry(tenant.clone()).or_default() += bytes;
         }
         let of_tenant = owners.tenants.entry(tenant.clone()).or_default();
         let before = std::mem::replace(of_tenant, *of_tenant + bytes);
@@ -232,8 +246,9 @@ impl Drop for Counted {
     fn drop(&mut self) {
         let mut owners = self.unsent.owners();
         subtract(&mut owners.tenants, &self.tenant, self.bytes);
-        if let Some(service) = &self.service {
-            subtract(&mut owners.services, service, self.bytes);
+        match &self.service {
+            Some(service) => subtract(&mut owners.services, service, self.bytes),
+            None => subtract(&mut owners.callers, &self.tenant, self.bytes),
         }
         self.unsent.bytes.fetch_sub(self.bytes, Relaxed);
     }
@@ -336,7 +351,9 @@ mod tests {
             matches!(&carried[48], Err(HostFailure::Problem(it)) if it.executed == Executed::Yes)
         );
         assert!(!admits(&room, "a.acme") && admits(&room, "a.other"));
+        assert_eq!(room.lagging_tenants(), [tenant]);
         drop(carried);
+        assert!(room.lagging_tenants().is_empty());
         assert!(room.levels().iter().all(|level| level.depth == 0));
     }
 

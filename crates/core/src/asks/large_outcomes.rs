@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use torpor_model::Name;
 
+use super::Asks;
 use crate::shares::may_take;
 use crate::wire::AskId;
 
@@ -20,6 +21,15 @@ pub(super) struct LargeOutcomes {
     /// No line is idle.
     lines: BTreeMap<Name, Line>,
     held_bytes: usize,
+    /// Tenants whose asks get no room just now.
+    paused: Vec<Name>,
+}
+
+impl Asks {
+    /// Says whether that is a change.
+    pub fn pause_large_outcomes(&mut self, tenants: Vec<Name>) -> bool {
+        std::mem::replace(&mut self.large_outcomes.paused, tenants) != self.large_outcomes.paused
+    }
 }
 
 struct Wanted {
@@ -58,7 +68,8 @@ impl LargeOutcomes {
             })
         };
         let turn = |line: &&mut Line| (line.held_bytes, line.waiting.keys().next().copied());
-        let line = self.lines.values_mut().filter(fits).min_by_key(turn)?;
+        let lines = self.lines.iter_mut().filter(|(tenant, _)| !self.paused.contains(tenant));
+        let line = lines.map(|(_, line)| line).filter(fits).min_by_key(turn)?;
         let (id, bytes) = line.waiting.pop_first().expect("it has one that fits");
         line.held_bytes += bytes;
         self.held_bytes += bytes;
@@ -81,6 +92,18 @@ impl LargeOutcomes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_paused_tenant_waits_and_no_other() {
+        let [paused, other]: [Name; 2] = ["paused", "other"].map(|name| name.parse().unwrap());
+        let mut asks = Asks::default();
+        assert!(asks.pause_large_outcomes(vec![paused.clone()]));
+        asks.large_outcomes.want(AskId(0), &paused, 1 << 20);
+        asks.large_outcomes.want(AskId(1), &other, 1 << 20);
+        assert_eq!([(); 2].map(|()| asks.admit_large_outcome()), [Some(AskId(1)), None]);
+        assert!(asks.pause_large_outcomes(Vec::new()) && !asks.pause_large_outcomes(Vec::new()));
+        assert_eq!(asks.admit_large_outcome(), Some(AskId(0)));
+    }
 
     #[test]
     fn a_flood_waits_its_turn_and_leaves_room_for_another_tenant() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use torpor_model::Instant;
+use torpor_model::{Instant, Name};
 
 use super::Node;
 use crate::accounts;
@@ -21,6 +21,14 @@ use crate::state::Found;
 use crate::wire::{AskId, Envelope, Message};
 
 impl Node {
+    /// These tenants' large recorded outcomes are not fetched until the next call of this, as the
+    /// driver has yet to pass on earlier ones.
+    pub fn pause_large_outcomes(&mut self, tenants: Vec<Name>) {
+        if self.io.asks.pause_large_outcomes(tenants) {
+            self.io.send_large_asks();
+        }
+    }
+
     /// Hands each signal to its protocol, until none is left.
     pub(super) fn settle(&mut self) {
         while let Some(signal) = self.io.signals.pop_front() {

@@ -145,6 +145,7 @@ impl Driver {
         while let Some(peer) = self.dropped.pop_first() {
             self.node.handle(now(), Event::LinkBroke { peer });
         }
+        self.node.pause_large_outcomes(self.outputs.room.lagging_tenants());
         let mut batch = std::mem::take(&mut self.batch);
         let mut effects = std::mem::take(&mut self.effects);
         for input in batch.drain(..) {
