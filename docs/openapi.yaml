@@ -656,6 +656,7 @@ components:
         boot: {type: [string, "null"], description: Differs after each start of its process. Null if it has not been heard.}
         groups: {type: integer, minimum: 0}
         finishing: {type: boolean, description: "It is being drained or removed, and its calls have yet to end. A drain is done once this is false and `groups` is 0."}
+        disk: {enum: [short, hangs, null], description: "Why it is given no replica just now, if that is for its disk"}
     Group:
       type: object
       required: [group, root, leader, replicas]
@@ -665,6 +666,13 @@ components:
         leader: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         replicas: {type: array, items: {$ref: "#/components/schemas/Name"}}
         waits_for: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Silent replicas without which no disk is proven current"}
+        lost_code:
+          type: [object, "null"]
+          description: A component of which no whole copy can be had, and a service that names it. Moves that take the shard off a node may wait for it.
+          required: [component, service]
+          properties:
+            component: {type: string}
+            service: {type: string}
     Join:
       type: object
       additionalProperties: false

@@ -9,9 +9,11 @@ A sibling: one flipped bit in a record's header lost it, although a walk of the 
 **Fix.** A damaged record still counts as absent, but cell hosts may read it, since they check what they run. A node that is denied some code, and has nothing of it,
 takes the peer's damaged copy if that can run. It goes on wanting a whole one, so no move counts on it. A header's flipped bit is corrected when a record is salvaged.
 
+**A sibling,** found by an independent tester of that fix. `recover` gave such code up as lost, and the next collection deleted it. It now keeps what can run.
+
 **Passed over.** Sealing the record again without its source. It would then look whole, and could take the place of a copy that is.
 
 **Cost.** One more request after each denial. A slot has one more flag, which older programs ignore. The uploaded bytes of such a service are still lost: it cannot be
 read back, backed up or compiled for another engine until it is uploaded again.
 
-**Tests.** `an_engine_whose_source_is_damaged_...` and `a_flipped_bit_in_the_header_of_a_shared_record_loses_nothing`, with real processes.
+**Tests.** `an_engine_whose_source_is_damaged_...`, `a_recovery_gives_up_no_damaged_code_that_still_runs` and `a_flipped_bit_in_the_header_of_a_shared_record_loses_nothing`, with real processes.

@@ -15,8 +15,20 @@ not compiling. Only one that is dead or leaving may be silent.
 
 **Why it was undone.** An independent tester of that fix flipped one bit in a lone node's index. The node said that it lacked code which was sound in its packs, `node remove` went through,
 and the last copy was gone. A node now searches its packs before it answers so. But by reading, its answer can still be wrong: where only an engine's slot is lost, and where
-another shard's replicas have the component. A wait is better than a loss, so moves and rebuilds wait again.
+another shard's replicas have the component. A wait is better than a loss.
 
-**Open.** The way on is to keep a leaving node's packs until an operator gives the code up.
+**Fix.** The verdict now frees only what can drop no copy: rebuilds, splits, moves that only add replicas, and all moves of shards that do not name the code.
+A move that takes the code's own shard off a node still needs a quorum of the heir to have it. Meanwhile it pauses no writes and does not count toward the
+throttle. `cluster status`, `node drain` and `node remove` name the service and the component, and the two ways on: upload it again, or prune what names it.
 
-**Test.** `neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost`, an expected failure in the simulator.
+**Passed over too.** Letting that move go on while the node keeps its packs. The node would have to remember for good what to keep, also if it was dead during the move,
+and the shard would have to go on asking its former replicas.
+
+**Still open.** Until the operator acts, such a shard may keep a dead or leaving replica, and a move that would even it out stays open. The last part of the first test below is
+expected to fail for that.
+
+**Cost.** A component that several services name counts for every shard between theirs.
+The verdict comes only once the replicas are ready, which is up to a minute after one has found the damage.
+
+**Tests.** `neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost` and `lost_code_keeps_its_shard_on_its_nodes_and_holds_up_no_other` in the simulator, and
+`an_engine_whose_source_is_damaged_runs_on_a_new_member_and_the_old_one_keeps_it` with real processes.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_model::Digest;
+use torpor_model::{Digest, ServiceId};
 
 use crate::map::{ClusterMap, Era, GroupId, Hash, NodeId};
 use crate::state::{self, Applied, Command, Found, Query, Row};
@@ -247,7 +247,7 @@ pub enum Read {
         after: Option<Bytes>,
         bytes_max: usize,
     },
-    /// Wanted components in the order of their digests, each with a group that names it.
+    /// Wanted components in the order of their digests.
     Wanted { after: Option<Digest>, limit: usize },
 }
 
@@ -258,7 +258,31 @@ pub enum ReadResult {
     Snapshot(Option<Chunk>),
     /// None unless both states are pinned for the reader.
     Changes(Option<Changes>),
-    Wanted(Vec<(Digest, GroupId)>),
+    Wanted(Vec<Wanted>),
+}
+
+/// A component that rows name and the disk lacks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    pub component: Digest,
+    /// That of the first row, when it was written.
+    pub group: GroupId,
+    /// Each counts toward [`Written::wanted_count`].
+    pub rows: u64,
+    /// The first row and the last, without their values.
+    pub ends: [Row; 2],
+}
+
+impl Wanted {
+    /// One that names it.
+    pub(crate) fn service(&self) -> Option<ServiceId> {
+        self.ends[0].service_of_code()
+    }
+
+    pub(crate) fn may_lie_in(&self, range: &RangeInclusive<Hash>) -> bool {
+        let [first, last] = self.ends.each_ref().map(|row| row.code().map(|(hash, _)| hash));
+        first <= Some(*range.end()) && last >= Some(*range.start())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use crate::leader::Leader;
 use crate::lease::RouteLeases;
 use crate::map::{GroupId, NodeId, Verdict};
 use crate::note::Note;
+use crate::repair::Repair;
 use crate::wire::{GroupMessage, HeirReport, LeaderMessage};
 
 pub(crate) struct Group {
@@ -124,27 +125,27 @@ impl Group {
         others.filter(is_fit).copied().collect()
     }
 
-    /// `wanted` counts the components that this node has yet to fetch, and `copied` has the heirs of
-    /// splits whose rows its store has.
-    pub fn poll(&mut self, wanted: u64, copied: &BTreeSet<GroupId>, io: &mut Io) {
+    /// `copied` has the heirs of splits whose rows this node's store has.
+    pub fn poll(&mut self, repair: &Repair, copied: &BTreeSet<GroupId>, io: &mut Io) {
         if let Some(leader) = &mut self.leader {
             leader.flush(&mut self.replica, io);
         }
-        let confirmed = self.replica.poll(wanted, io);
+        let confirmed = self.replica.poll(repair.awaited(), io);
         if let (Some(round), Some(leader)) = (confirmed, &mut self.leader) {
             leader.confirmed(round, io);
         }
-        self.report_as_heir(wanted, copied, io);
+        self.report_as_heir(repair, copied, io);
     }
 
-    fn report_as_heir(&mut self, wanted: u64, copied: &BTreeSet<GroupId>, io: &mut Io) {
+    fn report_as_heir(&mut self, repair: &Repair, copied: &BTreeSet<GroupId>, io: &mut Io) {
         let Some(planned) = io.config.map.move_of(self.id) else { return };
         let mut own = planned.heirs.iter().filter(|heir| heir.replicas.contains(&io.config.node));
         let copying = planned.heirs.len() > 1 && own.any(|heir| !copied.contains(&heir.group));
         let report = HeirReport {
             attempt: planned.attempt(),
             applied: self.replica.applied(),
-            wanted,
+            wanted: repair.awaited(),
+            has_lost_code: repair.has_lost(self.id),
             copying,
         };
         if planned.nodes().any(|node| node == io.config.node)

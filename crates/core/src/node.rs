@@ -208,7 +208,7 @@ impl Node {
             self.stirred = true;
             self.groups
                 .values_mut()
-                .for_each(|group| group.poll(self.repair.wanted_count, &self.reshape.copied, io));
+                .for_each(|group| group.poll(&self.repair, &self.reshape.copied, io));
             let closed_some = self.follow_map();
             self.cells.stands_aside = self.should_stand_aside();
             if self.io.peers.advertise(self.advert(), now) {
@@ -263,6 +263,7 @@ impl Node {
         let io = &mut self.io;
         self.entry.tick(io);
         self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));
+        Replica::share_stretch(self.groups.values_mut().map(|group| &mut group.replica), io);
         self.leases.sublessor.tick(io);
         self.leases.outposts.tick(io);
         self.cells.tick(io);

@@ -7,13 +7,14 @@ mod lost;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use torpor_model::api::LostCode;
 use torpor_model::{Digest, Instant};
 
 use self::lost::Lost;
 use crate::arrears::{self, Arrears};
 use crate::census::Census;
 use crate::collector::Collector;
-use crate::disk::Read;
+use crate::disk::{Read, Wanted};
 use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
 use crate::map::{GroupId, Hash, NodeId};
@@ -52,6 +53,8 @@ pub enum CodeEvent {
         obtained: Vec<Digest>,
         /// The source has said that it lacks all the others.
         lacks_rest: bool,
+        /// Of those others, if the source is this node: the ones of which it has a damaged copy that can run.
+        runnable: Vec<Digest>,
     },
     CollectionBegun,
     /// `missing` is named by rows, and is not here. `freed` says whether the disk got room back.
@@ -77,6 +80,8 @@ pub(crate) struct Repair {
     pub wanted_count: u64,
     /// Fetched or given up. The store stops wanting those that are here, or that no row names any more.
     pub obtained: Vec<Digest>,
+    /// A write that has some of those is under way, so the table may be about to shrink.
+    pub is_reviewing: bool,
     pub collector: Collector,
     pub census: Census,
     /// How many passes over that table have begun. Each begins once the last has ended.
@@ -107,6 +112,8 @@ pub(crate) struct Failures {
     /// Rises until each component is hopeless.
     pub count: u64,
     pub hopeless: BTreeSet<Digest>,
+    /// Never hopeless, since calls can still be served with what is left.
+    runnable: BTreeSet<Digest>,
     /// Then a source may have had any of it.
     pub had_no_room: bool,
 }
@@ -117,7 +124,8 @@ impl Failures {
             let passes = self.passes.entry(*component).or_default();
             if *passes < HOPELESS_PASSES {
                 (*passes, self.count) = (*passes + 1, self.count + 1);
-                self.hopeless.extend((*passes == HOPELESS_PASSES).then_some(*component));
+                let is_hopeless = *passes == HOPELESS_PASSES && !self.runnable.contains(component);
+                self.hopeless.extend(is_hopeless.then_some(*component));
             }
         }
     }
@@ -137,6 +145,7 @@ impl Repair {
         Repair {
             wanted_count,
             obtained: Vec::new(),
+            is_reviewing: false,
             collector: Collector::new(io),
             census: Census::default(),
             passes: 0,
@@ -156,7 +165,16 @@ impl Repair {
 
     /// What is wanted, and may yet be had.
     pub fn awaited(&self) -> u64 {
-        self.wanted_count.saturating_sub(self.lost.len())
+        self.wanted_count.saturating_sub(self.lost.rows())
+    }
+
+    /// Whether the group may name code of which no whole copy can be had.
+    pub fn has_lost(&self, group: GroupId) -> bool {
+        self.lost.may_be_in(group)
+    }
+
+    pub fn lost_code(&self) -> Vec<(GroupId, LostCode)> {
+        self.lost.examples()
     }
 
     /// Whether there are calls that this node could only refuse, until its disk has room.
@@ -193,7 +211,8 @@ impl Repair {
         if self.wanted_count == 0 {
             (self.met, self.lost) = ((false, false), Lost::default());
         }
-        let is_idle = self.batches.is_empty() && self.obtained.is_empty() && !self.reading;
+        let is_reviewed = self.obtained.is_empty() && !self.is_reviewing;
+        let is_idle = self.batches.is_empty() && is_reviewed && !self.reading;
         if self.wanted_count > 0 && is_idle && self.arrears.may_fetch(io) {
             if self.cursor.is_none() {
                 self.passes += 1;
@@ -205,7 +224,10 @@ impl Repair {
 
     pub fn handle(&mut self, event: CodeEvent, io: &mut Io) {
         match event {
-            CodeEvent::Fetched { batch, obtained, lacks_rest } => {
+            CodeEvent::Fetched { batch, obtained, lacks_rest, runnable } => {
+                if let Some(failures) = &mut self.failures {
+                    failures.runnable.extend(runnable);
+                }
                 self.batch_fetched(batch, obtained, lacks_rest, io);
             }
             CodeEvent::CollectionBegun => self.collector.begun(io.now),
@@ -245,30 +267,38 @@ impl Repair {
         }
     }
 
-    pub fn page(&mut self, wanted: Vec<(Digest, GroupId)>, io: &mut Io) {
+    pub fn page(&mut self, wanted: Vec<Wanted>, io: &mut Io) {
         self.reading = false;
         let (map, node) = (io.config.map.clone(), io.config.node);
-        let next = wanted.get(PAGE_COMPONENTS - 1).map(|(component, _)| *component);
+        let next = wanted.get(PAGE_COMPONENTS - 1).map(|it| it.component);
         let is_first = std::mem::replace(&mut self.cursor, next).is_none();
         // A group that is gone was handed over, perhaps to this node.
-        let votes = |group| map.group(group).is_none_or(|it| it.replicas.contains(&node));
-        let (mut wanted, others): (Vec<_>, Vec<_>) = wanted.into_iter().partition(|it| votes(it.1));
+        let own: Vec<_> =
+            map.groups_of(node).filter(|it| !it.is_root()).map(|it| map.range(it)).collect();
+        let votes = |wanted: &Wanted| match map.group(wanted.group) {
+            Some(shard) => shard.replicas.contains(&node),
+            None => own.iter().any(|range| wanted.may_lie_in(range)),
+        };
+        let (mut wanted, others): (Vec<_>, Vec<_>) = wanted.into_iter().partition(votes);
         // What the last pass met holds until this one has seen all.
         let earlier = if is_first && next.is_none() { (false, false) } else { self.met };
         self.met = (earlier.0 || !wanted.is_empty(), earlier.1 || !others.is_empty());
         // A learner leaves the reserve to the groups that count on its node.
         let may_learn = !io.disk.is_short();
-        let followed: BTreeSet<_> = map.followed_by(node).collect();
-        for (component, group) in others {
-            match followed.contains(&group) {
-                true => wanted.extend(may_learn.then_some((component, group))),
-                false => self.give_back([component], false),
+        let followed: Vec<_> =
+            map.followed_by(node).filter(|it| !it.is_root()).map(|it| map.range(it)).collect();
+        for other in others {
+            match followed.iter().any(|range| other.may_lie_in(range)) {
+                true => wanted.extend(may_learn.then_some(other)),
+                false => self.give_back([other.component], false),
             }
         }
         // A recovery counts its failures to fetch it, and then has the rows forget it.
         if self.failures.is_none() {
-            wanted.retain(|(component, _)| !self.lost.set_aside(*component, io.now));
+            self.lost.set_aside(&mut wanted, io.now);
+            self.lost.place(next.is_none(), io);
         }
+        let mut wanted: Vec<_> = wanted.into_iter().map(|it| (it.component, it.group)).collect();
         // A disk that is full is only tried, once a tick, so that the node does not pull all its code in vain.
         if self.full && !wanted.is_empty() {
             wanted = vec![wanted[(Hash(io.number()).mix(0) % wanted.len() as u64) as usize]];

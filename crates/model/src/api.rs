@@ -258,6 +258,24 @@ pub struct MemberStatus {
     pub finishing: bool,
     /// Differs after each start of its process. None if it has not been heard.
     pub boot: Option<String>,
+    /// Why it is given no replica just now, if that is for its disk.
+    #[serde(default)]
+    pub disk: Option<DiskTrouble>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskTrouble {
+    Short,
+    Hangs,
+}
+
+/// A component of which no whole copy can be had.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostCode {
+    pub component: Digest,
+    /// One that names it, as `tenant/service`.
+    pub service: String,
 }
 
 impl MemberStatus {
@@ -317,6 +335,9 @@ pub struct GroupStatus {
     /// The silent replicas without which the others cannot prove their disks current.
     #[serde(default)]
     pub waits_for: Vec<Name>,
+    /// While it may name such code, it is taken off no node that may have the last of that.
+    #[serde(default)]
+    pub lost_code: Option<LostCode>,
 }
 
 /// The body of `POST /v1/cluster/trust-disks`.

@@ -44,7 +44,12 @@ impl World {
                 let answers = self.machines[from].is_awake();
                 let fetched = move |obtained: Vec<Digest>| {
                     let lacks_rest = answers && obtained.len() >= given;
-                    Event::Code(CodeEvent::Fetched { batch, obtained, lacks_rest })
+                    Event::Code(CodeEvent::Fetched {
+                        batch,
+                        obtained,
+                        lacks_rest,
+                        runnable: Vec::new(),
+                    })
                 };
                 self.obtain(node, components, from, fetched);
             }

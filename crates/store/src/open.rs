@@ -9,7 +9,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use torpor_core::disk::{Recovered, Trust, Write};
+use torpor_core::disk::{Recovered, Trust, Wanted, Write};
 use torpor_core::map::{ClusterMap, NodeId};
 use torpor_core::planted::Planted;
 use torpor_core::state::DiskError;
@@ -211,7 +211,7 @@ impl Store {
     /// Code may have arrived without a durable note of it, or been deleted since its row was written.
     fn check_code(&self) -> Result<(), DiskError> {
         let view = self.database.view();
-        for (component, _) in wanted::list(&view.tables, None, WANTED_CHECKS_MAX)? {
+        for Wanted { component, .. } in wanted::list(&view.tables, None, WANTED_CHECKS_MAX)? {
             self.change(false, |state| state.review_wanted(component, &*self.disk))?;
         }
         if !self.disk.code_needs_check() {

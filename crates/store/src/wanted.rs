@@ -4,6 +4,7 @@
 //! ends when the code is here, or when no group has the row any more.
 
 use bytes::Bytes;
+use torpor_core::disk::Wanted;
 use torpor_core::map::GroupId;
 use torpor_core::state::{self, DiskError, Row};
 use torpor_model::Digest;
@@ -75,15 +76,21 @@ pub(crate) fn list(
     tables: &Tables,
     after: Option<Digest>,
     limit: usize,
-) -> Result<Vec<(Digest, GroupId)>, DiskError> {
+) -> Result<Vec<Wanted>, DiskError> {
     let start = after.map(|after| key(after, AFTER_ROWS)).unwrap_or_default();
-    let (mut rows, mut listed) = (tables.rows(Name::Wanted, Keys { start, end: None }), Vec::new());
-    while listed.len() < limit
-        && let Some(Row { key, value }) = rows.next().transpose()?
-    {
+    let (mut rows, mut listed) =
+        (tables.rows(Name::Wanted, Keys { start, end: None }), Vec::<Wanted>::new());
+    while let Some(Row { key, value }) = rows.next().transpose()? {
         let component = Digest(*key.first_chunk().ok_or_else(|| unreadable("its key is short"))?);
-        if listed.last().is_none_or(|(last, _)| *last != component) {
-            listed.push((component, decode(&value)?));
+        let row =
+            Row { key: Bytes::copy_from_slice(&key[component.0.len()..]), value: Bytes::new() };
+        if let Some(last) = listed.last_mut().filter(|last| last.component == component) {
+            (last.rows, last.ends[1]) = (last.rows + 1, row);
+        } else if listed.len() < limit {
+            let (group, ends) = (decode(&value)?, [row.clone(), row]);
+            listed.push(Wanted { component, group, rows: 1, ends });
+        } else {
+            break;
         }
     }
     Ok(listed)

@@ -46,6 +46,10 @@ impl Log {
         log
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     fn last(&self) -> u64 {
         self.compacted.index + self.entries.len() as u64
     }

@@ -66,6 +66,8 @@ pub(crate) struct Replica {
     offers: Offers,
     /// The last entry that all live followers have, as the leader last said.
     held_by_live: u64,
+    /// Whether its node has room for it to keep a longer log as a follower.
+    may_stretch: bool,
     /// The followers that have had an empty probe in this tick.
     probed: BTreeSet<u64>,
     reserves: Reserves,
@@ -132,6 +134,7 @@ impl Replica {
             pull: None,
             offers: Offers::default(),
             held_by_live: 0,
+            may_stretch: true,
             probed: BTreeSet::new(),
             reserves: Reserves::new(group, io.config.node, voters),
             stalled: false,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::api::{Acknowledgment, ClusterStatus, GroupStatus, MemberStatus, Membership};
+use torpor_model::api::{
+    Acknowledgment, ClusterStatus, DiskTrouble, GroupStatus, MemberStatus, Membership,
+};
 use torpor_model::call::Standing;
 use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
@@ -199,6 +201,8 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
     let replicas = map.all().flat_map(|shard| shard.replicas.iter().copied());
     let learners = map.open_moves().flat_map(|it| map.learners(it.from));
     replicas.chain(learners).for_each(|node| *groups.entry(node).or_default() += 1);
+    let planner = io.leader(map.root.group).and_then(|(node, _)| io.peers.advert(node, io.now));
+    let resting = planner.map_or(&[][..], |advert| &advert.resting);
     let member = |member: &Member| {
         let Member { id, name, zone, peer } = member.clone();
         let alive = io.peers.is_linked(id, io.now);
@@ -209,7 +213,11 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
         let is_at_work =
             io.peers.advert(id, io.now).is_some_and(|it| it.carried_out < Some(membership));
         let finishing = membership >= Membership::Draining && is_at_work;
-        MemberStatus { name, zone, peer, alive, ready, membership, groups, finishing, boot }
+        let disk = match (io.disk_hangs(id), io.is_crowded(id) || resting.contains(&id)) {
+            (true, _) => Some(DiskTrouble::Hangs),
+            (_, is_crowded) => is_crowded.then_some(DiskTrouble::Short),
+        };
+        MemberStatus { name, zone, peer, alive, ready, membership, groups, finishing, boot, disk }
     };
     let group = |group: GroupId| GroupStatus {
         group: group.number(),
@@ -217,6 +225,7 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
         leader: io.leader(group).and_then(|(leader, _)| name(leader)),
         replicas: map.replicas(group).iter().copied().filter_map(name).collect(),
         waits_for: io.awaited(&[group]),
+        lost_code: io.lost_code(group).cloned(),
     };
     ClusterStatus {
         map_epoch: map.epoch,

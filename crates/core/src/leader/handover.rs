@@ -4,6 +4,8 @@
 //! the whole log and all code, and then proposes the *release*. The pause is only this leader's own
 //! restraint: a successor that lacks the release carries on as if nothing had happened.
 //!
+//! Code of which no whole copy can be had holds up only a move that takes its shard off a node.
+//!
 //! A move that is given up is given up in the log, where every later leader finds it. Only then may
 //! its learners drop what they have copied.
 
@@ -66,6 +68,10 @@ impl Handover {
         })
     }
 
+    fn has_lost_code(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|(report, _)| report.has_lost_code)
+    }
+
     /// A replica that copied after the release would refuse the shard's calls meanwhile.
     fn any_is_copying(&self, now: Instant) -> bool {
         self.reports.values().any(|(report, at)| report.copying && now - *at < REPORT_LASTS)
@@ -83,6 +89,10 @@ impl Leader {
     /// A released group may have heirs already, which makes all that its leader knows stale.
     pub(super) fn has_released(&self) -> bool {
         self.handover.as_ref().is_some_and(|handover| handover.phase == Phase::Released)
+    }
+
+    pub fn resting(&self) -> &[NodeId] {
+        self.planner.as_ref().map_or(&[], |planner| planner.resting())
     }
 
     pub(super) fn hear_heir(&mut self, from: NodeId, report: HeirReport, now: Instant) {
@@ -135,13 +145,17 @@ impl Leader {
             return handover.phase == Phase::Released;
         };
         let close = |node| handover.has(node, handover.marks[1], CLOSE_COMPONENTS, now);
+        let stays = |node| planned.heirs.iter().all(|heir| heir.replicas.contains(node));
+        let drops_none = map.replicas(self.group).iter().all(stays);
+        let loses_nothing = |node| drops_none || !handover.has_lost_code(node);
         let caught_up = map.learners(self.group).all(close)
-            && has_quorums(planned, close)
+            && has_quorums(planned, |node| close(node) && loses_nothing(node))
             && !handover.any_is_copying(now);
         let code_max = if io.planted(Bug::ReleaseWithoutCode) { u64::MAX } else { 0 };
         let level = |node| handover.has(node, replica.last().index, code_max, now);
         let all_level = planned.nodes().all(|node| level(node) || !close(node));
-        let done = has_quorums(planned, level) && self.proposed.is_empty();
+        let done = has_quorums(planned, |node| level(node) && loses_nothing(node))
+            && self.proposed.is_empty();
         handover.phase = match handover.phase {
             Phase::Copying { until } if now >= until && caught_up => Phase::Paused { since: now },
             Phase::Paused { since }

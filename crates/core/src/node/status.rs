@@ -61,6 +61,14 @@ impl Node {
             stopping: self.io.stopping.has_begun(),
             engine: Some(self.io.config.engine),
             lacks_code: self.repair.is_behind(&self.io),
+            lost_code: self.repair.lost_code(),
+            resting: self
+                .groups
+                .values()
+                .flat_map(|it| &it.leader)
+                .flat_map(|it| it.resting())
+                .copied()
+                .collect(),
             awaits: self.awaits(),
             sync_time: self.writes.syncs.advertised,
             load: self.cells.load(),

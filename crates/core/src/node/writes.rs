@@ -61,6 +61,7 @@ impl Node {
             Track::Map => self.write_of_map(),
             Track::Log => Write::default(),
             Track::Apply => {
+                self.repair.is_reviewing = !self.repair.obtained.is_empty();
                 Write { obtained: std::mem::take(&mut self.repair.obtained), ..Write::default() }
             }
         };
@@ -84,6 +85,7 @@ impl Node {
         if written.track == Track::Log {
             self.writes.syncs.end(self.io.now);
         }
+        self.repair.is_reviewing &= written.track != Track::Apply;
         if written.order >= self.writes.latest {
             (self.writes.latest, self.repair.wanted_count) = (written.order, written.wanted_count);
             self.reshape.copied = std::mem::take(&mut written.copied);

@@ -22,7 +22,7 @@ pub(super) struct Crowding {
     /// As of the last tick.
     crowded: BTreeSet<NodeId>,
     fills: BTreeMap<NodeId, Fills>,
-    resting: Vec<NodeId>,
+    pub resting: Vec<NodeId>,
 }
 
 /// How often a node has run out of room during a copy, and in which move and when it last did.

@@ -27,7 +27,7 @@ use self::health::Health;
 use self::muster::Muster;
 use self::spread::Spread;
 use crate::io::Io;
-use crate::map::{ClusterMap, MapVersion, NodeId, Shard};
+use crate::map::{ClusterMap, GroupId, MapVersion, NodeId, Shard};
 use crate::planted::Planted;
 
 /// The root leader's part. Like all of a leader's state, it lasts one term.
@@ -47,6 +47,8 @@ struct Unfit {
     /// Those of them that a drain waits for no longer.
     absent: BTreeSet<NodeId>,
     crowded: BTreeSet<NodeId>,
+    /// And the groups whose moves may wait for lost code, which must hold up no others.
+    waiting: BTreeSet<GroupId>,
 }
 
 impl Planner {
@@ -54,6 +56,11 @@ impl Planner {
         self.health.tick(io);
         self.crowding.tick(io);
         self.muster = Muster::tick(self.muster.take(), io);
+    }
+
+    /// The members that get no copy for a while, as moves keep filling their disks.
+    pub fn resting(&self) -> &[NodeId] {
+        &self.crowding.resting
     }
 
     /// The map of the next epoch, if there is anything to decide. It comes right after a tick.
@@ -68,7 +75,9 @@ impl Planner {
         let known = io.gossip.known().clone();
         let judged = self.health.judge(&known, io);
         let (silent, absent) = (self.health.silent(), self.health.absent());
-        let unfit = Unfit { silent, absent, crowded: self.crowding.nodes(io) };
+        let moving = known.open_moves().map(|planned| planned.from);
+        let waiting = moving.filter(|group| io.lost_code(*group).is_some()).collect();
+        let unfit = Unfit { silent, absent, crowded: self.crowding.nodes(io), waiting };
         let inputs = (io.gossip.version(), unfit);
         let left = self.health.done_leaving(&known, io);
         let is_quiet = judged.is_empty() && left.is_empty() && self.muster.is_none();

@@ -12,7 +12,7 @@ use torpor_model::api::Membership;
 use super::Unfit;
 use super::pools::Pools;
 use super::spread::Spread;
-use crate::map::{ClusterMap, Hash, Move, NodeId, Shard};
+use crate::map::{ClusterMap, GroupId, Hash, Move, NodeId, Shard};
 use crate::planted::Planted;
 
 /// The throttle: moves that one node takes part in at a time.
@@ -54,6 +54,7 @@ struct Board<'a> {
     silent: &'a BTreeSet<NodeId>,
     absent: &'a BTreeSet<NodeId>,
     crowded: &'a BTreeSet<NodeId>,
+    waiting: &'a BTreeSet<GroupId>,
     capacities: BTreeMap<u16, i64>,
     shards: usize,
     widest: i64,
@@ -68,7 +69,7 @@ pub(super) fn plan(
     map: &mut ClusterMap,
     spread: &Spread,
     pools: &Pools,
-    Unfit { silent, absent, crowded }: &Unfit,
+    Unfit { silent, absent, crowded, waiting }: &Unfit,
 ) {
     let part = |shard: &Shard| Part { shard: shard.clone(), last: *map.range(shard.group).end() };
     let mut parts: Vec<_> = map.all().map(part).collect();
@@ -84,6 +85,7 @@ pub(super) fn plan(
         silent,
         absent,
         crowded,
+        waiting,
         pool_loads: Counts::default(),
         loads: Counts(BTreeMap::new()),
         leads: Counts(BTreeMap::new()),
@@ -134,6 +136,9 @@ impl Board<'_> {
             self.count(&Part { shard: heir.clone(), last }, 1);
         }
         self.shards += heirs.len() - 1;
+        if self.waiting.contains(&part.shard.group) {
+            return;
+        }
         let nodes = heirs.iter().chain([&part.shard]).flat_map(|shard| &shard.replicas);
         nodes.collect::<BTreeSet<_>>().into_iter().for_each(|node| self.moves.add(*node, 1));
     }

@@ -192,6 +192,13 @@ pub fn code_named_by(key: &[u8]) -> Option<Digest> {
     key.last_chunk().filter(|_| is_code).map(|digest| Digest(*digest))
 }
 
+impl Row {
+    /// Whose it is, if it is a row of code.
+    pub(crate) fn service_of_code(&self) -> Option<ServiceId> {
+        self.code().and_then(|_| super::home::service_named(&self.key[1 + size_of::<Hash>()..]))
+    }
+}
+
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_io(value, Vec::with_capacity(VALUE_BYTES_USUAL)).expect("our types encode")
 }

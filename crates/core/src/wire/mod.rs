@@ -287,6 +287,8 @@ pub struct HeirReport {
     pub applied: u64,
     /// Components that its node has yet to fetch.
     pub wanted: u64,
+    /// Beside those, the group may name code of which it can get no whole copy.
+    pub has_lost_code: bool,
     /// Its store is still copying rows to the heirs of a split.
     pub copying: bool,
 }
@@ -306,6 +308,10 @@ pub struct Advert {
     pub engine: Option<u64>,
     /// It is behind with its code, whether or not others can take its calls.
     pub lacks_code: bool,
+    /// An example for each shard that may name code of which it can get no whole copy.
+    pub lost_code: Vec<(GroupId, torpor_model::api::LostCode)>,
+    /// Of the root's leader: the members that get no copy for a while, as moves keep filling their disks.
+    pub resting: Vec<NodeId>,
     /// The replicas that it must hear from before it votes in a group.
     pub awaits: Vec<(GroupId, NodeId)>,
     /// What its last few syncs took together, or lately did.

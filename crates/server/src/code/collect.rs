@@ -22,7 +22,10 @@ impl CodeService {
         Event::Code(match effect {
             CodeEffect::Fetch { batch, components, from } => {
                 let (obtained, lacks_rest) = self.fetch_many(from, &components).await;
-                CodeEvent::Fetched { batch, obtained, lacks_rest }
+                let others =
+                    components.into_iter().filter(|it| from == code.node && !obtained.contains(it));
+                let runnable = code.runnable(others.collect()).await;
+                CodeEvent::Fetched { batch, obtained, lacks_rest, runnable }
             }
             CodeEffect::BeginCollection => {
                 self.pool

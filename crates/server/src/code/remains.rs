@@ -1,6 +1,6 @@
 //! The last resorts, for code of which no whole copy can be had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::Digest;
 use torpor_packs::Record;
@@ -36,6 +36,21 @@ impl CodeService {
         let Some(bytes) = self.own_original(name).await else { return Ok(false) };
         self.store(vec![self.build(None, name, bytes).await?]).await?;
         Ok(true)
+    }
+
+    /// Those of `names` that a cell host could run from what is here.
+    pub(super) async fn runnable(&self, mut names: Vec<Digest>) -> Vec<Digest> {
+        if names.is_empty() {
+            return names;
+        }
+        let (files, mut shared) = (self.files.clone(), BTreeMap::new());
+        let runs = move |name: &mut Digest| {
+            let need_runs = |need: &Digest| {
+                *shared.entry(*need).or_insert_with(|| files.remains(*need).is_some())
+            };
+            files.remains(*name).is_some_and(|record| record.header().needs.iter().all(need_runs))
+        };
+        self.pool.run(move || names.extract_if(.., runs).collect()).await
     }
 
     async fn absent(&self, mut names: Vec<Digest>) -> Vec<Digest> {

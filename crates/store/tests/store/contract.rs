@@ -13,7 +13,7 @@ use crate::model::*;
 
 fn wanted(store: &Store, after: Option<Digest>, limit: usize) -> Vec<(Digest, GroupId)> {
     match store.read(&Read::Wanted { after, limit }).unwrap() {
-        ReadResult::Wanted(wanted) => wanted,
+        ReadResult::Wanted(wanted) => wanted.iter().map(|it| (it.component, it.group)).collect(),
         other => panic!("wanted code was answered with {other:?}"),
     }
 }

@@ -6,7 +6,7 @@ mod member;
 mod recover;
 mod restore;
 mod rotate;
-mod status;
+pub mod status;
 mod trust_disks;
 
 use std::path::PathBuf;

@@ -1,6 +1,8 @@
 //! `torpor cluster status`.
 
-use torpor_model::api::{ClusterStatus, GroupStatus, MemberStatus};
+use std::collections::BTreeSet;
+
+use torpor_model::api::{ClusterStatus, DiskTrouble, GroupStatus, LostCode, MemberStatus};
 
 use crate::local::readiness::WAITING_ADVICE;
 use crate::output;
@@ -17,7 +19,28 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     };
     let waits = status.groups.iter().any(|group| !group.waits_for.is_empty());
     let advice = if waits { format!("\n{WAITING_ADVICE}") } else { String::new() };
-    output::result(settings, &status, format_args!("{members}\n{groups}{moves}{advice}"))
+    let obstacles: String = obstacles(&status).iter().flat_map(|it| ["\n", it]).collect();
+    output::result(settings, &status, format_args!("{members}\n{groups}{moves}{obstacles}{advice}"))
+}
+
+/// What can hold up a move, a sentence each.
+pub fn obstacles(status: &ClusterStatus) -> BTreeSet<String> {
+    let disks = status.members.iter().filter_map(|MemberStatus { name, disk, .. }| {
+        Some(match (*disk)? {
+            DiskTrouble::Short => {
+                format!("{name} is given no replica until its disk has more room.")
+            }
+            DiskTrouble::Hangs => format!("{name} is given no replica while its disk hangs."),
+        })
+    });
+    let lost = status.groups.iter().filter_map(|group| group.lost_code.as_ref());
+    let lost = lost.map(|LostCode { component, service }| {
+        format!(
+            "{service} has no whole copy of {component}, so its shard may have to stay on its nodes. \
+             Upload that again, or prune the generations that name it."
+        )
+    });
+    disks.chain(lost).collect()
 }
 
 fn member(member: &MemberStatus) -> [String; 6] {
@@ -31,7 +54,9 @@ fn member(member: &MemberStatus) -> [String; 6] {
     [name.to_string(), zone.clone(), peer.clone(), membership, groups.to_string(), state.into()]
 }
 
-fn group(GroupStatus { group, root, leader, replicas, waits_for }: &GroupStatus) -> [String; 3] {
+fn group(
+    GroupStatus { group, root, leader, replicas, waits_for, .. }: &GroupStatus,
+) -> [String; 3] {
     [
         crate::local::readiness::group_name(if *root { 0 } else { *group }),
         match leader {

@@ -1,6 +1,7 @@
 //! `torpor node drain` and `torpor node remove`. The cluster carries on with either by itself, so
 //! the waiting here can be interrupted and taken up again.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use torpor_model::api::{ClusterStatus, MemberStatus};
@@ -8,6 +9,7 @@ use torpor_model::{Code, Name};
 
 use crate::client::Client;
 use crate::settings::Settings;
+use crate::verbs::cluster::status::obstacles;
 use crate::{exit, output};
 
 const LOOK_AFTER: Duration = Duration::from_millis(250);
@@ -52,7 +54,7 @@ pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result
 
 /// Waits until the member is `done`, or is no member any more.
 async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> anyhow::Result<()> {
-    let (mut shown, mut in_company) = (None, Instant::now());
+    let (mut shown, mut told, mut in_company) = (None, BTreeSet::new(), Instant::now());
     loop {
         let status: ClusterStatus = match client.get("/v1/cluster".into()).await {
             Err(error) if exit::is(&error, Code::Forbidden) => {
@@ -76,6 +78,11 @@ async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> 
             match member.groups {
                 0 => output::progress(format_args!("{node} has no groups, and finishes its calls")),
                 groups => output::progress(format_args!("{node} still has {groups} groups")),
+            }
+        }
+        for obstacle in obstacles(&status).into_iter().filter(|_| member.groups > 0) {
+            if told.insert(obstacle.clone()) {
+                output::progress(format_args!("{obstacle}"));
             }
         }
         tokio::time::sleep(LOOK_AFTER).await;

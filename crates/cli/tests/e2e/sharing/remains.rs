@@ -3,7 +3,7 @@
 use torpor_packs::HEADER_BYTES;
 
 use super::*;
-use crate::members::{invite, join};
+use crate::members::{groups_of, invite, join};
 
 /// Stops the only node, and changes the pack that has the record, from that record's start on.
 fn spoil(cluster: &Cluster, name: Digest, change: impl FnOnce(&mut [u8], usize)) {
@@ -44,8 +44,8 @@ fn code_behind_a_destroyed_header_outlives_its_index() {
     assert_serves(&cluster, 0, &TENANTS[1..]);
 }
 
-#[test]
-fn an_engine_whose_source_is_damaged_runs_on_a_new_member() {
+/// A bit of the engine's source is flipped on the only node, and then another joins.
+fn grown_after_damage() -> (Cluster, usize) {
     let mut cluster = deployed_on(1);
     let engine = stored(&cluster, 0, TENANTS[3]).0.unwrap().engine;
     // It is then covered by a checkpoint, as most code is.
@@ -61,8 +61,47 @@ fn an_engine_whose_source_is_damaged_runs_on_a_new_member() {
         Reader::new(cluster.data(heir).join("code")).find(name, Wait::Yes).is_ok()
     };
     wait_until("the new member to get what is left", || TENANTS.into_iter().all(has));
+    (cluster, heir)
+}
+
+#[test]
+fn a_recovery_gives_up_no_damaged_code_that_still_runs() {
+    let (cluster, heir) = grown_after_damage();
+    wait_until("the new member to vote in every group", || {
+        let status = cluster.control(heir, "/v1/cluster").send().json(200);
+        let has_both = |group: &serde_json::Value| group["replicas"][1].is_string();
+        status["moves"] == 0 && status["groups"].as_array().unwrap().iter().all(has_both)
+    });
+    cluster.kill(0);
+    let recover = |rest: &[&str]| {
+        let server = &cluster.file.nodes[heir].control;
+        cluster.cli(&[&["cluster", "recover", "--json", "--server", server], rest].concat())
+    };
+    let plan = wait_for("a plan", || {
+        Some(recover(&[])).filter(|shown| shown.code == Some(3) && !shown.stdout.is_empty())
+    });
+    let plan: serde_json::Value = serde_json::from_str(&plan.stdout).unwrap();
+    let done = recover(&["--confirm", plan["code"].as_str().unwrap()]).json();
+    assert_eq!(done["components_lost"], 0);
+    wait_served(&cluster, heir, &TENANTS);
+}
+
+#[test]
+fn an_engine_whose_source_is_damaged_runs_on_a_new_member_and_the_old_one_keeps_it() {
+    let (mut cluster, heir) = grown_after_damage();
     // Its cell hosts have the engine loaded.
     cluster.kill(0);
     cluster.restart(0);
     cluster.nodes().for_each(|node| wait_served(&cluster, node, &TENANTS));
+
+    cluster.cli(&["node", "drain", "n1", "--no-wait"]).ok();
+    wait_until("the reason to show", || {
+        cluster.cli(&["cluster", "status"]).ok().contains("has no whole copy of")
+    });
+    assert!(groups_of(&cluster, "n1") > Some(0));
+    for tenant in &TENANTS[1..] {
+        assert!(put(&cluster, 0, tenant, upload_of(tenant)).status < 300);
+    }
+    wait_until("the drain to end", || groups_of(&cluster, "n1") == Some(0));
+    assert_serves(&cluster, heir, &TENANTS);
 }

@@ -256,3 +256,21 @@ fn a_late_pre_vote_does_not_count_toward_the_next_term() {
     };
     assert_eq!([term, term + 1].map(&mut term_after_grants), [term, term + 1]);
 }
+
+#[test]
+fn the_logs_that_a_node_follows_share_the_room_that_it_keeps_for_lagging_peers() {
+    const USUAL: usize = 100 << 10;
+    let mut five = Five::new();
+    five.replicas.iter_mut().for_each(|(_, io)| io.config.bounds.log_bytes = USUAL);
+    assert!((0..30).all(|_| five.propose_quietly(USUAL / 10)));
+    five.tick();
+    // The followers stand for four groups of the leader's node.
+    let ((_, io), followers) = five.replicas.split_first_mut().unwrap();
+    Replica::share_stretch(followers.iter_mut().map(|(replica, _)| replica), io);
+    let kept = followers.iter_mut().map(|(replica, _)| {
+        (replica.applied, replica.held_by_live) = (replica.last(), 0);
+        replica.start_write(Track::Apply, io);
+        replica.raft.store().bytes() / USUAL
+    });
+    assert_eq!(Vec::from_iter(kept), [3, 3, 0, 0]);
+}

@@ -28,11 +28,24 @@ pub(super) fn usual_bounds(io: &Io) -> Length {
 }
 
 impl Replica {
+    /// A node follows many groups, so those logs together get only as much more as one that it leads.
+    pub fn share_stretch<'a>(replicas: impl Iterator<Item = &'a mut Replica>, io: &Io) {
+        let (usual, mut left) = (usual_bounds(io).bytes, bounds(ABSENCE_STRETCH, io).bytes);
+        for replica in replicas.filter(|replica| !replica.leads()) {
+            let rest = left.checked_sub(replica.raft.store().bytes().saturating_sub(usual));
+            (replica.may_stretch, left) = (rest.is_some(), rest.unwrap_or(left));
+        }
+    }
+
     pub(super) fn start_applying(&mut self, io: &Io) -> Option<GroupWrite> {
         let stretch = if self.offers.is_empty() { ABSENCE_STRETCH } else { SNAPSHOT_STRETCH };
         let first = self.raft.raft.raft_log.first_index();
         let pulled = self.offers.covered().filter(|covered| covered + 1 >= first);
-        let followed = if self.leads() { self.held_by_all(|_| true) } else { self.held_by_live };
+        let followed = match self.leads() {
+            true => self.held_by_all(|_| true),
+            false if self.may_stretch => self.held_by_live,
+            false => u64::MAX,
+        };
         let applied = self.applied.index;
         let unneeded = pulled.fold(applied.min(followed), u64::min);
         let unsent =

@@ -1,7 +1,5 @@
 //! What is left after a loss: code that is gone or slow.
 
-use torpor_check::expect_failure;
-
 use super::*;
 use crate::churn;
 use crate::scenarios::placement::change_members;
@@ -18,11 +16,14 @@ pub(super) fn run<T>(seed: u64, nodes: u16, script: fn(&mut World) -> Script<T>)
     result
 }
 
-/// Every copy of the superseded generations' code is destroyed. A disk is wiped, and the cluster grows.
-fn lost(world: &mut World) -> Script {
+/// Every copy of the superseded generations' code is destroyed. Then a disk is wiped, unless it is the only one.
+fn rebuilt(world: &mut World) -> Script<Vec<torpor_model::ServiceId>> {
     let services = prepare(world)?;
-    let superseded = std::mem::take(&mut world.observer.uploads);
+    let mut superseded = std::mem::take(&mut world.observer.uploads);
     services.iter().try_for_each(|service| world.deploy(service, None))?;
+    // Some components are deployed again.
+    superseded.retain(|(_, old)| world.observer.uploads.iter().all(|(_, new)| new != old));
+    assert!(!superseded.is_empty());
     for node in world.nodes() {
         let code = &mut world.machines[node].disk.contents().code;
         superseded.iter().for_each(|(_, component)| _ = code.present.remove(component));
@@ -32,6 +33,12 @@ fn lost(world: &mut World) -> Script {
         world.strike(Fault::Wipe, NodeId(1), ms(10));
         world.wait_until_ready()?;
     }
+    Ok(services)
+}
+
+/// The cluster then grows.
+fn lost(world: &mut World) -> Script {
+    let (services, founders) = (rebuilt(world)?, world.nodes().count());
     (1..=2).try_for_each(|count| change_members(world, churn::join(founders + count)))?;
     world.wait_until_placed()?;
     world.wait_until_ready()?;
@@ -66,9 +73,12 @@ fn slow_salvage(world: &mut World) -> Script {
 
 #[test]
 fn neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost() {
-    expect_failure("one lost component holds up all moves and rebuilds", || {
-        [1, 3].into_iter().for_each(|nodes| run(0, nodes, lost));
-    });
+    run(0, 1, lost);
+    run(0, 3, rebuilt);
+    torpor_check::expect_failure(
+        "a move that takes its shard off a node waits for the operator",
+        || run(0, 3, lost),
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod crowded;
 mod hung;
 mod lagging;
+mod lost_code;
 mod readiness;
 
 use crate::dice::Dice;
@@ -59,4 +60,9 @@ fn a_disk_that_had_no_room_for_a_while_soon_gets_copies() {
 #[test]
 fn a_removal_does_not_wait_for_a_silent_member_to_take_its_place() {
     holds(hung::with_silent_successor);
+}
+
+#[test]
+fn lost_code_keeps_its_shard_on_its_nodes_and_holds_up_no_other() {
+    holds(lost_code::play);
 }

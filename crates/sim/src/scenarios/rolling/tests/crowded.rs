@@ -1,6 +1,7 @@
 //! Moves beside disks that have no room for them.
 
 use torpor_core::map::NodeId;
+use torpor_model::api::DiskTrouble;
 
 use crate::churn;
 use crate::dice::{ms, secs};
@@ -38,6 +39,8 @@ pub fn play(world: &mut World) -> Script {
 
 /// A new member has no room for several moves in a row, and is then given some.
 pub fn then_freed(world: &mut World) -> Script {
+    // So that every shard has code.
+    world.setup.workload.services = 40;
     prepare(world)?;
     let count = world.map.members.len();
     let small = NodeId(count as u16 + 1);
@@ -46,6 +49,8 @@ pub fn then_freed(world: &mut World) -> Script {
     world.machines[small].disk.contents().code.no_room = true;
     world.wait_for("it to be ready", secs(10), |it| it.is_ready(small).then_some(()))?;
     come_to_rest(world, &[])?;
+    let status = world.process(NodeId(1)).node.cluster_status();
+    assert_eq!(status.members[count].disk, Some(DiskTrouble::Short));
     world.machines[small].disk.contents().code.no_room = false;
     let has_shard = |it: &mut World| it.map.groups_of(small).find(|it| !it.is_root()).map(drop);
     world.wait_for("a copy", secs(30), has_shard)

@@ -1,0 +1,50 @@
+//! A node that wrongly says that it lacks some code is not made to drop it.
+
+use std::collections::BTreeSet;
+
+use torpor_core::map::{Hash, NodeId};
+
+use crate::churn;
+use crate::dice::secs;
+use crate::scenarios::placement::change_members;
+use crate::scenarios::prepare;
+use crate::world::{Script, World};
+
+/// No founder can find one service's code. The cluster grows, and then the founders are removed.
+pub fn play(world: &mut World) -> Script {
+    let mut services = prepare(world)?.into_iter();
+    let uploads = world.observer.uploads.clone();
+    let is_unshared = |service: &_| {
+        let (own, others): (Vec<&(Hash, _)>, Vec<_>) =
+            uploads.iter().partition(|it| it.0 == Hash::of_service(service));
+        own.iter().all(|(_, own)| others.iter().all(|(_, other)| own != other))
+    };
+    let service = services.find(is_unshared).expect("most have code of their own");
+    let founders: Vec<_> = world.nodes().collect();
+    let hash = Hash::of_service(&service);
+    let hidden: BTreeSet<_> = uploads.iter().filter(|it| it.0 == hash).map(|it| it.1).collect();
+    world.observer.uploads.retain(|(_, component)| !hidden.contains(component));
+    for node in &founders {
+        world.machines[*node].disk.contents().code.present.retain(|it| !hidden.contains(it));
+    }
+    (1..=5).try_for_each(|more| change_members(world, churn::join(founders.len() + more)))?;
+    world.run_for(secs(20));
+    founders.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
+
+    let has_founder = |replicas: &[NodeId]| founders.iter().any(|it| replicas.contains(it));
+    world.wait_for("all other shards to move", secs(120), |world| {
+        let (map, shard) = (&world.map, world.shard_of(&service));
+        map.all().all(|it| it.group == shard || !has_founder(&it.replicas)).then_some(())
+    })?;
+    world.run_for(secs(30));
+    let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
+    assert!(founders.iter().all(|founder| replicas.contains(founder)), "{replicas:?}");
+    let status = world.process(founders[0]).node.cluster_status();
+    let lost = status.groups.into_iter().find_map(|group| group.lost_code).expect("it says why");
+    assert!(lost.service == service.to_string() && hidden.contains(&lost.component));
+
+    hidden.iter().for_each(|it| world.machines[founders[0]].disk.contents().code.store(*it));
+    world.wait_for("the removals", secs(60), |world| {
+        founders.iter().all(|founder| world.map.member(*founder).is_none()).then_some(())
+    })
+}
