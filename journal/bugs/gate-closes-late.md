@@ -15,7 +15,8 @@ went on rising and calls piled up. So clients that wait for their answers do not
 
 **What failed.** The first version still closed in one seed of twelve, where the step came as a long burst ended. So without a surge, the transit must now rise four times
 after the queue has begun to stand. With the trial alone, the p99 was 210 to 235 ms, no better than in the middle of the flood. Draining a queue in 250 ms in place of 500 brought
-both to between 145 and 205 ms, for 1% fewer successes. All figures are simulated, on 20 nodes. Nothing here ran on real machines, where the gate
+both to between 145 and 205 ms, for 1% fewer successes. It also cut the busiest machines so far down that two seeds in 36 still refused calls
+a second after the flood. So the rate now grows four times as fast once no queue has shown for 200 ms. All figures are simulated, on 20 nodes. Nothing here ran on real machines, where the gate
 has [behaved differently](../gate.md#real-machines-disagreed) before.
 
 **Cost.** A forwarded call can wait up to 120 ms at its entry when a queue appears, and is refused there if its deadline is nearer.

@@ -42,6 +42,8 @@ const USUAL_SPAN: Duration = Duration::from_secs(1);
 const DRAIN_TIME: Duration = Duration::from_millis(250);
 /// With no queue at all, the rate grows by this part in each `RATE_SPAN`.
 const GROWTH: f64 = 0.25;
+/// The same once none has shown for that long, as after the end of a flood.
+const CALM_GROWTH: f64 = 1.0;
 /// Calls a second that always go, as their results show when a queue is gone.
 const RATE_MIN: f64 = 20.0;
 /// Names are being invented once one result in this many finds no service.
@@ -115,6 +117,8 @@ struct Limit {
     /// Each tenant's calls in the last tick and in this one, so a tick's calls bound it.
     offered: BTreeMap<Option<Name>, [u32; 2]>,
     names: Names,
+    /// When a round last showed a queue beyond the target.
+    queued_at: Instant,
     shared_at: Instant,
     refused_at: Instant,
     trial: Option<Trial>,
@@ -287,12 +291,16 @@ impl Gate {
             None => return,
         };
         let spare = 1.0 - queue.div_duration_f64(QUEUE_TARGET);
+        if spare < 0.0 {
+            limit.queued_at = now;
+        }
+        let growth = if now - limit.queued_at > RATE_SPAN { CALM_GROWTH } else { GROWTH };
         // While a queue stands, results come as fast as they can. Without one, they say nothing of that.
         let rate = match spare < 0.0 {
             true => {
                 self.delivered * (1.0 + spare * QUEUE_TARGET.div_duration_f64(DRAIN_TIME)).max(0.5)
             }
-            false => limit.rate.max(self.delivered) * (1.0 + spare * weight * GROWTH),
+            false => limit.rate.max(self.delivered) * (1.0 + spare * weight * growth),
         };
         limit.rate = rate.max(RATE_MIN);
     }
@@ -317,7 +325,16 @@ impl Limit {
     fn new(rate: f64, cause: Cause, transit: Duration, now: Instant) -> Limit {
         let trial = Some(Trial { places: 0, results: 0, served: 0, cause, transit });
         let (offered, names) = Default::default();
-        Limit { rate, share: 0.0, offered, names, shared_at: now, refused_at: now, trial }
+        Limit {
+            rate,
+            share: 0.0,
+            offered,
+            names,
+            queued_at: now,
+            shared_at: now,
+            refused_at: now,
+            trial,
+        }
     }
 
     fn judge(
@@ -516,6 +533,12 @@ mod tests {
             let far = |at: u64| if at > step { further(at) } else { 1 + burst(at) };
             assert_eq!(admitted(&[3], far, 0).0, [100], "{step}");
         }
+    }
+
+    #[test]
+    fn a_gate_that_was_cut_far_down_refuses_nothing_soon_after_the_queue_is_gone() {
+        let others_flood = |at: u64| if (2000..3000).contains(&at) { (at - 2000) / 4 } else { 1 };
+        assert_eq!(admitted(&[3], others_flood, 4500).0, [100]);
     }
 
     #[test]
