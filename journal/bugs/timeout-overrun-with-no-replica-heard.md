@@ -11,7 +11,8 @@ the call up 500 ms after that timeout. It says `lease_lost`, because a deploy ma
 would have brought back [another generation's timeout](new-timeout-ends-older-call.md).
 
 For 4 s after a deploy had lowered the timeout, replicas answered only with the longer one, and a frozen holder overran the new one as far. They now also say
-which timeout they had since the call came, and the entry gives a silent holder up 500 ms after that.
+which timeout they had since the call came, and the entry gives a silent holder up 500 ms after that. Clocks differ in rate, so a call of the first few milliseconds
+after the deploy still waits as an older one does. Rounding the other way, as at first, could have failed an older one.
 
 An entry that has never had a result of the service, and hears no replica, still takes 2 s. It cannot know the timeout without a copy of the catalog, and giving
 every such call up sooner would fail those of services with long timeouts in each short pause.

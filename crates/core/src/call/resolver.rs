@@ -12,7 +12,7 @@ use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
 use super::timeouts::Changes;
 use super::{BEHIND_CALLS, CallId, Held, Job, ROUTE_WAIT};
-use crate::config::{LEASE, shrink};
+use crate::config::{LEASE, shrink, stretch};
 use crate::disk::ReadId;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -117,7 +117,7 @@ impl Resolver {
         let (record, _) = self.current(service, leases, io)?;
         let (shard, current) = (io.shard_of(service), record.longest_timeout()?);
         let longest_since = |time| self.changes.longest(service, shard, current, time);
-        longest_since(Instant(0)).zip(longest_since(io.now - shrink(age)))
+        longest_since(Instant(0)).zip(longest_since(io.now - stretch(age)))
     }
 
     pub fn forget_old_changes(&mut self, now: Instant) {

@@ -80,6 +80,8 @@ pub fn changed_timeout(world: &mut World) -> Script {
     let lowered = world.draft_deploy(&service, 100);
     world.setup.workload.timeout = usual;
     world.deploy_draft(&service, Some(entry), lowered)?;
+    // Clocks differ in rate, so a call of the first moments counts as an older one.
+    world.run_for(ms(20));
     world.strike(Fault::Freeze, holder, secs(3));
     let (start, draft) = (world.now, CallDraft::plain(&service));
     world.wait_on(RECOVERY, |world, then| _ = world.call(entry, draft, then))?;
