@@ -5,9 +5,11 @@ succeeded. Beside reads of the audit trail none did, a third of its plain calls 
 
 **Cause.** Only seats bounded these requests, at about 900 on each node. Each asks for up to a megabyte, which the shard's leader reads, and sends on the same lane as claims and log entries.
 
-**Fix.** A node has nine such reads under way, shared between tenants. The others wait, and get `overloaded` after 5 s. A read gives up its place after 250 ms, so
-those that wait for a shard which is down hold up the rest only briefly.
+**Fix.** A node has nine such reads under way to each shard, and nine that ask all shards, shared between tenants. The others wait, and get `overloaded` after 5 s.
+A read gives up its place after 250 ms.
 
-**Cost.** One tenant has at most eight reads under way on a node. While they all hang, it starts 32 a second.
+**What failed.** At first there were nine for the whole node. An independent tester showed that 400 readers of a shard that was down then held up their tenant's reads of healthy shards for 2.5 s.
+
+**Cost.** While a shard's reads all hang, a tenant starts 32 of them a second. Lists, logs and a tenant's own records share one line, so they can hold each other up in an outage.
 
 **Tests.** Those in `server/src/driver/reads.rs`.

@@ -2,11 +2,15 @@
 //!
 //! A request is small, and its answer can be a megabyte that takes the same threads and the same lane
 //! as calls with keys. So only a few are under way at once, and the tenant with the fewest goes next.
+//! Each shard has its own turns, so reads that wait for one which is down hold up no other's.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::timeout;
+use torpor_core::map::GroupId;
 use torpor_model::Problem;
 
 use crate::metrics::Level;
@@ -19,23 +23,20 @@ const TURN_MAX: Duration = Duration::from_millis(250);
 const WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Each waiter has a seat, which bounds them.
-#[derive(Clone)]
-pub(crate) struct Reads(Shares);
-
-impl Default for Reads {
-    fn default() -> Reads {
-        Reads(Shares::new(READS_MAX))
-    }
-}
+#[derive(Clone, Default)]
+pub(crate) struct Reads(Arc<Mutex<BTreeMap<Option<GroupId>, Arc<Shares>>>>);
 
 impl Reads {
+    /// With no `shard`, it is a read that asks all of them, or all nodes.
     pub async fn in_turn<T>(
         &self,
         tenant: Tenant,
+        shard: Option<GroupId>,
         read: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
+        let turns = self.turns_at(shard);
         let turn =
-            timeout(WAIT_MAX, self.0.claim(tenant, 1)).await.map_err(|_| no_room_for("reads"))?;
+            timeout(WAIT_MAX, turns.claim(tenant, 1)).await.map_err(|_| no_room_for("reads"))?;
         let mut read = pin!(read);
         if let Ok(done) = timeout(TURN_MAX, &mut read).await {
             return done;
@@ -44,8 +45,17 @@ impl Reads {
         read.await
     }
 
+    fn turns_at(&self, shard: Option<GroupId>) -> Arc<Shares> {
+        let mut shards = self.0.lock().expect("a panic ends the process");
+        shards.retain(|_, turns| Arc::strong_count(turns) > 1);
+        shards.entry(shard).or_insert_with(|| Shares::new(READS_MAX).into()).clone()
+    }
+
+    /// Summed over the shards that have reads.
     pub(super) fn level(&self) -> Level {
-        self.0.level_with_wait("control_reads")
+        let _so_there_is_one = self.turns_at(None);
+        let shards = self.0.lock().expect("a panic ends the process");
+        Level::sum(shards.values().map(|turns| turns.level_with_wait("control_reads")))
     }
 }
 
@@ -64,7 +74,7 @@ mod tests {
             sleep(Duration::from_millis(takes_ms)).await;
             Ok(start)
         };
-        let all = tenants.iter().map(|tenant| reads.in_turn(tenant.parse().ok(), read()));
+        let all = tenants.iter().map(|tenant| reads.in_turn(tenant.parse().ok(), None, read()));
         join_all(all).await.into_iter().map(Result::ok).collect()
     }
 
@@ -73,6 +83,19 @@ mod tests {
         let starts = starts(&[["flood"; 24].as_slice(), &["other"]].concat(), 100).await;
         assert_eq!(starts.iter().filter(|it| **it == Some(0)).count(), 9);
         assert!(starts[23] >= Some(200) && starts[24] == Some(0), "{starts:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_of_a_shard_that_is_down_hold_up_none_of_another() {
+        let (reads, began) = (Reads::default(), Instant::now());
+        let read = async |shard| {
+            let start = began.elapsed();
+            sleep(Duration::from_secs(if shard == 1 { 10 } else { 0 })).await;
+            Ok(start)
+        };
+        let shards = [1; 100].into_iter().chain([2]);
+        let all = shards.map(|it| reads.in_turn("t".parse().ok(), Some(GroupId(it)), read(it)));
+        assert_eq!(join_all(all).await[100], Ok(Duration::ZERO));
     }
 
     #[tokio::test(start_paused = true)]

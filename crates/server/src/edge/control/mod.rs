@@ -120,9 +120,10 @@ impl ControlEdge {
                 let seat =
                     self.inputs.bearers_seat(Some(bearer.clone()), route.owner().cloned())?;
                 let takes_turns = head.method.is_safe() && route.reads_records();
+                let shard = route.home().map(|hash| self.watched.links.map().shard_of(hash));
                 let (tenant, ask) = (seat.tenant(), self.ask(route, seat, head, body));
                 if takes_turns {
-                    self.inputs.reads.in_turn(tenant, Box::pin(ask)).await
+                    self.inputs.reads.in_turn(tenant, shard, Box::pin(ask)).await
                 } else {
                     ask.await
                 }

@@ -2,6 +2,7 @@
 
 use http::Method;
 use percent_encoding::percent_decode_str;
+use torpor_core::map::Hash;
 use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
 
 use super::console::ConsoleRoute;
@@ -87,6 +88,15 @@ impl Route {
     /// Whether a `GET` of it has the core read what a tenant can make large.
     pub fn reads_records(&self) -> bool {
         self.owner().is_some() && !matches!(self, Route::Download(..))
+    }
+
+    /// Where its records lie, if that is in one shard.
+    pub fn home(&self) -> Option<Hash> {
+        match self {
+            Route::Outcome(service, key) => Some(Hash::of_call(service, key)),
+            Route::Logs(_) => None,
+            _ => self.service().map(Hash::of_service),
+        }
     }
 
     /// Whether a token of `tenant` is enough.
