@@ -1,20 +1,30 @@
-# After a recovery, a key can write twice or get another outcome
-
-**This is still open.**
+# After a recovery, a key wrote twice, or replayed a success without its write
 
 **Found by** an independent tester of the operator's tools. The guide had admitted it.
 
-**How it shows.** Two of three nodes are lost under keyed writes, and the cluster is recovered from the third. Of the last keys that
-were told `success`, some answer `lease_lost`, and some run and write again.
+**How it showed.** Two of three nodes were lost under keyed writes, and the cluster was recovered from the third. Of the last keys that
+were told `success`, some ran and wrote again, some replayed a success whose write was gone, and some answered `lease_lost`.
 
 **Cause.** A key's record and its guest's writes lie in different shards, and the survivor is behind by a different amount in each.
 
-**What cannot be fixed.** The changed outcome. The lost majority may have committed an entry that never reached the survivor, or
-replaced one that did, and the survivor's disk looks the same either way.
+**Fix.** Each half names the other. A keyed write leaves its key's claim in the service's shard, with its run, its era and a count. The
+key's record says how many writes came before its response. After a recovery, a node shows the ledger's answer to the service's shard first:
 
-**What can.** The second write. In the design that was drafted, a keyed write stores its key, its activation and the era in its
-service's shard, for as long as the key is kept. A write of the same key from a later era is refused, and its call ends as
-`lease_lost`. That takes a new command in the log and two more rows for each keyed call that writes, and the guest still runs up to
-its first write. The draft was neither compiled nor tested.
+- A new claim whose key has written in another era ends as `lease_lost`, before its guest runs.
+- A response from another era whose writes are not all there is answered as `lease_lost`, to a repeat and to a lookup alike.
 
-**Test.** `a_key_keeps_its_outcome_and_writes_once_across_a_recovery` expects both failures.
+**What we got wrong.** The first design refused the second run at its first write. The guest would have run again up to there, and
+a success without its write would have stayed.
+
+**What cannot be fixed.** A client that was told `success` can get another answer. The lost majority may have committed an entry that never reached
+the survivor, or replaced one that did, and the survivor's disk looks the same either way. Where the write itself is lost, no answer is both the
+same and true. Only waiting for every replica before each reply would avoid it, and then one dead node would stop all keys.
+
+**What remains.** Writes by a callee that has no key of its own leave no claim. Nor did those of version 0.4.
+
+**Cost.** Two new commands in the log. A keyed call that writes keeps two more small rows until its outcome expires, which its tenant is not charged for, and each
+of its writes reads and writes one more row. After a recovery, each new key costs one more read at its service's leader until the earlier claims have
+expired, and so does each replay of an earlier response with writes.
+
+**Tests.** `a_key_neither_writes_twice_nor_replays_a_success_without_its_write_after_a_recovery`. `a_key_keeps_its_outcome_across_a_recovery` is an
+expected failure for what cannot be fixed.

@@ -7,18 +7,21 @@
 //! follows the ask on its lane, and the leader's word follows any answer. So a slow link carries neither twice.
 
 mod large_outcomes;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::Instant;
+use torpor_model::{CallKey, Instant, ServiceId};
 
 use self::large_outcomes::LargeOutcomes;
+use self::vouching::{Settled, Unvouched};
 use crate::call::CallId;
 use crate::control::Warrants;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::peers::Peers;
+use crate::planted::Planted;
 use crate::state::schedules::ScheduleCommand;
 use crate::state::{Begin, CodeCommand, Command, Finish, Query, Token};
 use crate::wire::{Ask, AskId, Attempt, Guard, LeaderMessage, Op};
@@ -39,6 +42,23 @@ pub(crate) fn withdrawn(op: &Op) -> Option<Token> {
     }
 }
 
+impl Op {
+    /// The key whose record it asks a ledger for.
+    fn call(&self) -> Option<(&ServiceId, &CallKey)> {
+        match self {
+            Op::Command(
+                Command::Begin(Begin { service, key, .. })
+                | Command::Finish(Finish { service, key, .. }),
+                _,
+            )
+            | Op::Query(Query::Call { service, key } | Query::LargeCall { service, key, .. }) => {
+                Some((service, key))
+            }
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
     Control(RequestId),
@@ -54,6 +74,8 @@ pub(crate) enum Asker {
 pub(crate) struct Asks {
     pending: BTreeMap<AskId, Pending>,
     large_outcomes: LargeOutcomes,
+    settled: Settled,
+    planted: Planted,
     pub warrants: Warrants,
 }
 
@@ -63,6 +85,7 @@ struct Pending {
     asker: Asker,
     expires: Instant,
     attempts: Option<Attempts>,
+    unvouched: Option<Box<Unvouched>>,
 }
 
 /// Those in the latest term.
@@ -76,8 +99,13 @@ struct Attempts {
 }
 
 impl Asks {
+    pub fn new(planted: Planted) -> Asks {
+        Asks { planted, ..Asks::default() }
+    }
+
     pub fn insert(&mut self, id: AskId, group: GroupId, op: Op, asker: Asker, expires: Instant) {
-        self.pending.insert(id, Pending { group, op, asker, expires, attempts: None });
+        self.pending
+            .insert(id, Pending { group, op, asker, expires, attempts: None, unvouched: None });
     }
 
     pub fn len(&self) -> usize {
@@ -199,22 +227,14 @@ impl Asks {
     /// term's leader was first asked.
     pub fn answer(&mut self, id: AskId, term: u64) -> Option<(Asker, Instant)> {
         let attempts = self.pending.get(&id)?.attempts.filter(|it| it.term == term)?;
-        self.remove(id).map(|pending| (pending.asker, attempts.first))
+        let pending = self.remove(id)?;
+        Some((pending.asker, pending.unvouched.map_or(attempts.first, |it| it.asked)))
     }
 
     /// Takes a leader's word that the record of a key has `bytes`. Returns false for any other ask.
     pub fn ask_for_large_outcome(&mut self, id: AskId, term: u64, bytes: usize) -> bool {
         let Some(pending) = self.pending.get_mut(&id) else { return false };
-        let (Op::Command(
-            Command::Begin(Begin { service, key, .. })
-            | Command::Finish(Finish { service, key, .. }),
-            _,
-        )
-        | Op::Query(Query::Call { service, key } | Query::LargeCall { service, key, .. })) =
-            &pending.op
-        else {
-            return false;
-        };
+        let Some((service, key)) = pending.op.call() else { return false };
         if let Some(attempts) = pending.attempts.as_mut().filter(|it| it.term == term)
             && self.large_outcomes.want(id, &service.tenant, bytes)
         {
@@ -237,6 +257,7 @@ impl Asks {
 
     /// Returns whether the ask was ever sent, and so may still take effect.
     pub fn cancel(&mut self, id: AskId) -> bool {
-        self.remove(id).is_some_and(|pending| pending.attempts.is_some())
+        self.remove(id)
+            .is_some_and(|pending| pending.attempts.is_some() || pending.unvouched.is_some())
     }
 }

@@ -29,7 +29,7 @@ use crate::placement::Gossip;
 use crate::planted::Bug;
 use crate::room::DiskSpace;
 use crate::schedule::{FormerFirings, WallClocks};
-use crate::state::Token;
+use crate::state::{Token, Wrote};
 use crate::wire::{AskId, GroupMessage, LeaderMessage, Message, Op, PieceRequest};
 
 pub(crate) enum Signal {
@@ -44,7 +44,7 @@ pub(crate) enum Signal {
     /// A call may run.
     Admit(Job),
     /// A keyed call has ended, and its outcome is to be recorded.
-    Record(CallId, Conclusion),
+    Record(CallId, Conclusion, Option<Wrote>),
     /// Its success is recorded, and its guest goes on.
     Succeeded(CallId),
     /// A guest's host has been told to stop it.
@@ -125,10 +125,10 @@ impl Io {
             era: config.map.era(),
             peers: Peers::new(&config),
             gossip: Gossip::new(config.map.clone()),
+            asks: Asks::new(config.planted),
             config,
             wall_clocks: WallClocks::default(),
             disk: DiskSpace::AMPLE,
-            asks: Asks::default(),
             claims: HeldClaims::default(),
             former_firings: FormerFirings::default(),
             accounts: Accounts::default(),

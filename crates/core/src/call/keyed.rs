@@ -21,7 +21,9 @@ use crate::map::{Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
-use crate::state::{Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token};
+use crate::state::{
+    Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token, WriteClaim, Wrote,
+};
 use crate::wire::{AskId, Guard, Op};
 
 /// The guest stops this long before the deadline, so that even a timeout is recorded in time.
@@ -62,6 +64,7 @@ struct KeyedCall {
     ask: Option<AskId>,
     /// While it is claiming.
     place: Option<Place>,
+    wrote: Option<Wrote>,
     leaderless_ticks: u8,
     unanswered_ticks: u8,
 }
@@ -135,6 +138,7 @@ impl Keyed {
             stage: Stage::Watching,
             ask: None,
             place: None,
+            wrote: None,
             leaderless_ticks: 0,
             unanswered_ticks: 0,
         })
@@ -167,6 +171,9 @@ impl Keyed {
             quota_bytes: io.config.bounds.ledger_bytes,
             refusal,
         };
+        let retention = job.revision().limits.timeout.0 + RECORD_FOR + begin.retention + LEASE;
+        let (key, run, era) = (begin.key.clone(), call.token, io.era);
+        job.write_claim = Some(Box::new(WriteClaim { key, run, era, retention }));
         let until = job.held.earliest_arrival + job.held.deadline.timeout;
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
         (job.held.lease, job.stops_at) =
@@ -191,8 +198,15 @@ impl Keyed {
         self.calls.insert(call.id, call.deadline.refuse_by().min(io.now + RECALL_WAIT), call);
     }
 
-    pub fn record(&mut self, id: CallId, conclusion: Conclusion, io: &mut Io) {
+    pub fn record(
+        &mut self,
+        id: CallId,
+        conclusion: Conclusion,
+        wrote: Option<Wrote>,
+        io: &mut Io,
+    ) {
         let mut call = self.calls.remove(id).expect("a running call is kept until it ends");
+        call.wrote = wrote;
         let Conclusion { reply, valid_until, goes_on } = conclusion;
         if io.planted(Bug::ReplyBeforeFinish) {
             call.reply(Reply { standing: Standing::Recorded, ..reply.clone() }, io);
@@ -246,7 +260,7 @@ impl Keyed {
         call.stage = Stage::Recording { until, goes_on, is_unrun };
         call.ask(
             Op::Command(
-                Command::Finish(Finish { service, key, token, recorded, wrote: None }),
+                Command::Finish(Finish { service, key, token, recorded, wrote: call.wrote }),
                 guard,
             ),
             if is_unrun { io.now + PARKED_FOR } else { until },
@@ -287,6 +301,11 @@ impl Keyed {
             (Found::Call(record), stage) => self.follow(call, record, stage, claim_ends, io),
             // Its result was late, and its claim must now run out.
             (Found::Rejected(_), Stage::Recording { .. }) => self.watch(call, io),
+            // Its key has written before a recovery that lost its record.
+            (Found::Rejected(problem), Stage::Claiming(_)) if problem.code == Code::LeaseLost => {
+                io.claims.hold(call.claim(), call.ledger, claim_ends);
+                self.finish(call, problem.into(), Guard::None, io);
+            }
             // An earlier attempt may have claimed the key.
             (Found::Rejected(problem), Stage::Claiming(claimant))
                 if claimant.is_repeat || may_be_repeat(claimant.since, asked, io.now) =>

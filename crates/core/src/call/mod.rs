@@ -50,6 +50,7 @@ use crate::lease::LeaseRun;
 use crate::map::Hash;
 use crate::map::NodeId;
 use crate::shares::OfTenant;
+use crate::state::{WriteClaim, Wrote};
 use crate::wire::{Message, Terms};
 
 /// The longest that a call waits for a holder, or for its route to be read.
@@ -150,6 +151,10 @@ pub(crate) struct Job {
     stops_at: Instant,
     /// Until then, a write or a callee that has not been answered may still take effect.
     acts_until: Instant,
+    /// Once its key is being claimed.
+    write_claim: Option<Box<WriteClaim>>,
+    /// Those that its guest was told have taken effect.
+    writes: u32,
 }
 
 impl Job {
@@ -159,6 +164,11 @@ impl Job {
 
     fn is_keyed(&self) -> bool {
         self.held.call.key.is_some()
+    }
+
+    fn wrote(&self) -> Option<Wrote> {
+        let claim = self.write_claim.as_ref().filter(|_| self.writes > 0)?;
+        Some(Wrote { era: claim.era, count: self.writes })
     }
 
     fn response_bytes_max(&self) -> usize {

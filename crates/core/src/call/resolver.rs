@@ -256,7 +256,18 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mu
     let is_firing = held.call.request.schedule().is_some();
     let start_by = if is_firing { io.now + shrink(LEASE) } else { Instant::NEVER };
     let (record, stops_at, acts_until) = (record.clone(), held.deadline.at(), Instant(0));
-    let job = Job { held, lease, record, lot, component, start_by, stops_at, acts_until };
+    let job = Job {
+        held,
+        lease,
+        record,
+        lot,
+        component,
+        start_by,
+        stops_at,
+        acts_until,
+        write_claim: None,
+        writes: 0,
+    };
     io.signal(if job.is_keyed() { Signal::Claim(job) } else { Signal::Admit(job) });
 }
 

@@ -43,7 +43,9 @@ impl Node {
                 Signal::Recall(held, problem) => self.keyed.recall(held, problem, io),
                 Signal::ShortTimeout(id) => self.resolver.short_timeouts.push(id),
                 Signal::Admit(job) => self.cells.admit(job, leases, io),
-                Signal::Record(id, conclusion) => self.keyed.record(id, conclusion, io),
+                Signal::Record(id, conclusion, wrote) => {
+                    self.keyed.record(id, conclusion, wrote, io)
+                }
                 Signal::Succeeded(id) => self.succeeded(id),
                 Signal::Cancelled(activation) => self.host_calls.activation_ended(activation, io),
                 Signal::Remark(output) => self.logs.add(*output, io),
@@ -131,6 +133,12 @@ impl Node {
                 io.send_large_asks();
             }
             Message::Answer { ask, term, found } => {
+                let Some(found) = io.asks.vouch((ask, term), found, io.era, &io.config.map) else {
+                    if io.asks.is_unsent(ask) {
+                        io.send_ask(ask);
+                    }
+                    return;
+                };
                 if let Some((asker, asked)) = io.asks.answer(ask, term) {
                     io.send_large_asks();
                     self.answered(asker, ask, found, asked);

@@ -1,7 +1,7 @@
 //! Guests that use key-value data. Each makes one operation after another for as long as it lives,
 //! and the history records what it was told, key by key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use torpor_model::{CallKey, Code, Executed, Instant, ServiceId};
 use super::CallDraft;
 use crate::dice::{ms, secs, us};
 use crate::guests::{goes_on, sleep_of};
-use crate::observer::{Actor, node_index};
+use crate::observer::{Actor, Purpose, node_index};
 use crate::rare::Rare;
 use crate::world::{Script, World};
 
@@ -41,6 +41,8 @@ pub struct Data {
     last_read: BTreeMap<(ServiceId, String), Option<Bytes>>,
     /// The history up to a loss, and what guests did among old replicas that had not heard of the recovery.
     stranded: Vec<Record>,
+    /// The keys whose guests were told that a write was done.
+    writers: BTreeSet<(ServiceId, CallKey)>,
 }
 
 #[derive(Clone)]
@@ -196,6 +198,10 @@ impl World {
         self.clients.data.stranded = self.history.iter().filter(bears_on_data).cloned().collect();
     }
 
+    pub fn has_written(&self, service: &ServiceId, key: &CallKey) -> bool {
+        self.clients.data.writers.contains(&(service.clone(), key.clone()))
+    }
+
     pub fn check_stranded_data(&mut self) {
         let accesses = std::mem::take(&mut self.clients.data.stranded);
         for violation in torpor_check::check(&accesses, &self.rules()).examples {
@@ -279,6 +285,11 @@ impl World {
     fn record_operation(&mut self, operation: Operation, reply: Option<KeyValueReply>) {
         let Operation { guest, op, start, is_late, is_unaware } = operation;
         let Guest { node, service, deadline, actor, is_stranded, .. } = guest;
+        let is_read =
+            matches!(op, KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. });
+        if let (Purpose::Call(call), Some(_), false) = (&actor.purpose, &reply, is_read) {
+            self.clients.data.writers.extend(self.observer.effects.keys.get(call).cloned());
+        }
         let (holder, end) = (node_index(node), reply.is_some().then_some(self.now));
         let deadline = deadline.min(self.observer.effects.failed_at(&actor).unwrap_or(deadline));
         for (key, effect) in effects(op, reply) {

@@ -11,7 +11,7 @@ use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::map::Hash;
 use torpor_model::api::Change;
 use torpor_model::recovery::RecoveryPlan;
-use torpor_model::{CallKey, Generation, Instant, ServiceId};
+use torpor_model::{CallKey, Code, Generation, Instant, ServiceId};
 
 use super::recovery::tally;
 use crate::Scenario;
@@ -111,6 +111,19 @@ impl Break {
         key.is_some_and(|key| self.spared_keys.contains(&(service.clone(), key.clone())))
     }
 
+    /// A spared key ends as `lease_lost` after all, if its guest wrote to a shard that has lost that.
+    fn tells_of_lost_writes(&self, record: &Record, world: &World) -> bool {
+        let (service, key, start, answer) = match record {
+            Record::Call(it) => (&it.service, it.key.as_ref(), it.start, it.answer()),
+            Record::Lookup(it) => (&it.service, Some(&it.key), it.start, Some(&it.answer)),
+            _ => return false,
+        };
+        start >= self.at
+            && answer.is_some_and(|it| it.code == Some(Code::LeaseLost))
+            && !self.spared.contains(service)
+            && key.is_some_and(|key| world.has_written(service, key))
+    }
+
     /// Judges the spared keys, and leaves the rest of what is not excused for the end of the run.
     pub fn cut_out(self, world: &mut World) {
         world.close_data_use();
@@ -127,8 +140,9 @@ impl Break {
             _ => false,
         };
         // Their generations may be lost, so only the rules about keys apply here.
+        let keyed = world.history.iter().filter(|it| is_of_spared_key(it));
         let keyed: Vec<_> =
-            world.history.iter().filter(|it| is_of_spared_key(it)).cloned().collect();
+            keyed.filter(|it| !self.tells_of_lost_writes(it, world)).cloned().collect();
         for violation in torpor_check::check(&keyed, &world.rules()).examples {
             if [Rule::TwoOutcomes, Rule::RanTwice, Rule::KeyConfused].contains(&violation.rule) {
                 world.add_failure(failure(&format!("{:?}", violation.rule), violation));

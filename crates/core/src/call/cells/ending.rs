@@ -129,7 +129,7 @@ pub(super) fn reply(job: &Job, outcome: Outcome, timing: Timing) -> Reply {
 pub(super) fn conclude(job: &Job, reply: Reply, valid_until: Instant, goes_on: bool, io: &mut Io) {
     let conclusion = Conclusion { reply, valid_until, goes_on };
     match job.is_keyed() {
-        true => io.signal(Signal::Record(job.held.id, conclusion)),
+        true => io.signal(Signal::Record(job.held.id, conclusion, job.wrote())),
         false => job.held.id.conclude(conclusion, job.held.arrival, io),
     }
 }

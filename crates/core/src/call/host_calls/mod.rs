@@ -246,10 +246,12 @@ impl HostCalls {
     }
 
     pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
-        let Some(Pending { host, tenant, .. }) = self.pending.remove(id) else { return };
+        let Some(Pending { host, tenant, work, .. }) = self.pending.remove(id) else { return };
         self.ids.remove(&id);
+        let has_written = matches!(work, Work::Write(_)) && result.is_ok();
         io.effects.push(Effect::Answer { host, id, tenant, result });
         if let Some((_, job)) = cells.running(id.activation) {
+            job.writes += u32::from(has_written);
             let others = self.of(id.activation).filter_map(|id| self.pending.get(id));
             job.acts_until = others.map(Pending::acts_until).max().unwrap_or_default();
         }
@@ -319,7 +321,8 @@ impl Pending {
             Work::Write(access) => {
                 match access.take() {
                     Some(access) => {
-                        key_value::write(id, *access, None, fence, job.stops_by(io.now), io)
+                        let claim = job.write_claim.as_deref().cloned();
+                        key_value::write(id, *access, claim, fence, job.stops_by(io.now), io);
                     }
                     None => key_value::refence(id, fence, io),
                 }
