@@ -22,7 +22,7 @@ pub(crate) struct Group {
     /// The term that the replica leads, and when it won.
     elected: Option<(u64, Instant)>,
     pub leader: Option<Leader>,
-    /// When this node's replica started.
+    /// When this node's replica started, or else when it first applied an entry after its parent's.
     started: Instant,
     /// What the leader was last told of this replica's progress toward a heir, within this tick.
     reported: Option<HeirReport>,
@@ -170,6 +170,10 @@ impl Group {
         let before = self.replica.applied();
         let Progress { installed, applied } = self.replica.written(written, io);
         self.follow_role(io);
+        let base = io.config.map.group(self.id).and_then(|it| it.origin).map(|it| it.base.index);
+        if base.is_some_and(|base| before <= base && base < self.replica.applied()) {
+            self.started = io.now;
+        }
         if installed {
             resolver.state_replaced(self.id, io);
             leases.sublessor.state_replaced(self.id, before);
@@ -197,7 +201,6 @@ impl Group {
         }
         leases.applied(self.id, self.replica.applied(), io);
         // A heir's replicas that had no lease from its parent serve as soon as they can.
-        let base = io.config.map.group(self.id).and_then(|it| it.origin).map(|it| it.base.index);
         if base == Some(before) && self.replica.applied() > before {
             leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
         }

@@ -115,7 +115,7 @@ enum Confirmable {
 
 impl Leader {
     /// `position` is the first entry of its term, and `elected` is no earlier than its election.
-    /// `known` is no earlier than when the group's parent was released.
+    /// `known` is no earlier than the first commit after the parent's release, until which holders prolong its leases.
     pub fn establish(
         group: GroupId,
         position: LogPosition,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::Instant;
 
 use super::RENEW_AFTER;
+use super::interim::runs_short;
 use crate::config::LEASE;
 use crate::io::Io;
 use crate::map::{GroupId, Hash};
@@ -52,6 +53,13 @@ impl HeldClaims {
     pub fn revoke(&mut self, is_recovered: impl Fn(Hash) -> bool) {
         let revoked = self.ends.values_mut().filter(|(home, _)| is_recovered(*home));
         revoked.for_each(|(_, ends)| *ends = Instant(0));
+    }
+
+    /// Gives each claim that runs short the end that `later` has for its home.
+    pub(super) fn prolong(&mut self, now: Instant, mut later: impl FnMut(Hash) -> Option<Instant>) {
+        for (home, ends) in self.ends.values_mut().filter(|(_, ends)| runs_short(*ends, now)) {
+            *ends = later(*home).unwrap_or_default().max(*ends);
+        }
     }
 
     pub fn renewed(&mut self, claims: &[Claim], asked: Instant, now: Instant) {

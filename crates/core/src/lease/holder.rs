@@ -7,6 +7,7 @@ use torpor_model::Instant;
 use torpor_model::limits::TIMEOUT_MAX;
 
 use super::RENEW_AFTER;
+use super::interim::{Interim, runs_short};
 use super::outposts::Outposts;
 use super::sublessor::Sublessor;
 use crate::config::LEASE;
@@ -41,6 +42,7 @@ pub(crate) struct RouteLeases {
     /// call can start under their leases, because the map leads to none of them.
     lingering: BTreeMap<GroupId, (Hash, Instant)>,
     given_back: bool,
+    pub interim: Interim,
     pub sublessor: Sublessor,
     pub outposts: Outposts,
 }
@@ -64,6 +66,7 @@ impl RouteLeases {
             leases: BTreeMap::new(),
             lingering: BTreeMap::new(),
             given_back: false,
+            interim: Interim::default(),
             sublessor: Sublessor::new(now),
             outposts: Outposts::default(),
         }
@@ -110,6 +113,33 @@ impl RouteLeases {
                 io.send_to_leader(leader, heir, renew);
             }
         }
+    }
+
+    /// Prolongs the leases and the claims in shards whose heirs have yet to begin.
+    pub fn tick_interim(&mut self, io: &mut Io) {
+        let (known, in_force) = (io.gossip.known(), &io.config.map);
+        for (group, lease) in &mut self.leases {
+            let Some(ends) = lease.ends.as_mut().filter(|it| runs_short(**it, io.now)) else {
+                continue;
+            };
+            let later = match self.lingering.get(group) {
+                Some((start, _)) => self.interim.ends(known.shard_at(*start), in_force),
+                // Calls start under it, so it must have each route that the parent has changed.
+                None => {
+                    let range = in_force.range(*group);
+                    let heirs = known.shards.iter().filter(|it| range.contains(&it.start));
+                    let ends = heirs.map(|heir| {
+                        let origin = heir.origin.filter(|it| lease.applied >= it.base.index)?;
+                        [heir.group, origin.parent].contains(group).then_some(())?;
+                        self.interim.ends(heir, in_force)
+                    });
+                    ends.min().flatten()
+                }
+            };
+            *ends = later.unwrap_or_default().max(*ends);
+        }
+        io.claims.prolong(io.now, |home| self.interim.ends(known.shard_at(home), in_force));
+        self.interim.ask(io);
     }
 
     pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {

@@ -11,6 +11,7 @@
 mod claims;
 mod grantor;
 mod holder;
+mod interim;
 mod outposts;
 mod sublessor;
 

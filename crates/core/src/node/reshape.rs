@@ -87,6 +87,21 @@ impl Node {
             io.want(io.config.map.root.group);
         }
         self.leases.linger(self.cells.len() + self.keyed.len() > 0, io);
+        self.leases.tick_interim(io);
+    }
+
+    /// Whether this node's log of `heir` has had no entry yet. Only a replica that can have forgotten
+    /// nothing says so. Until the handover is on its disk, that is its replica of the parent.
+    pub(super) fn has_yet_to_begin(&self, heir: GroupId) -> bool {
+        let known = self.io.gossip.known();
+        let Some(origin) = known.group(heir).and_then(|it| it.origin) else { return false };
+        let sound = |id| {
+            let replica = self.groups.get(&id).map(|group| &group.replica);
+            replica.filter(|it| it.is_ready() && !it.is_self_cleared())
+        };
+        !known.is_sealed(heir)
+            && (sound(origin.parent).is_some()
+                || sound(heir).is_some_and(|it| it.last().index <= origin.base.index))
     }
 
     /// The part of the next write that stores the map, and does to the groups what that takes.

@@ -126,6 +126,12 @@ impl Node {
             Message::DisksTrusted(groups) => self.hear_trusted(from, groups),
             Message::Order(round, order) => self.obey(from, round, order),
             Message::Report(round, report) => self.hear_report(from, round, report),
+            Message::AskBegun { heir, asked } => {
+                if self.has_yet_to_begin(heir) {
+                    self.io.send(from, Message::NotBegun { heir, asked });
+                }
+            }
+            Message::NotBegun { heir, asked } => self.leases.interim.not_begun(from, heir, asked),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
             Message::Answer { ask, term, found: Found::Larger { bytes } }
                 if io.asks.ask_for_large_outcome(ask, term, bytes) =>

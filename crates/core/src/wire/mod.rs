@@ -195,6 +195,16 @@ pub enum Message {
     TrustDisks,
     /// The groups in which that ended a wait.
     DisksTrusted(Vec<GroupId>),
+    /// Gets `NotBegun`, if the receiver's log of `heir` has had no entry yet.
+    AskBegun {
+        heir: GroupId,
+        asked: Instant,
+    },
+    /// `asked` is the receiver's own stamp, returned.
+    NotBegun {
+        heir: GroupId,
+        asked: Instant,
+    },
 }
 
 /// What an entry says of a call's time. Only `sent` is on its own clock.

@@ -1,5 +1,8 @@
 //! A cluster that changes its members, where more is promised than right answers.
 
+#[cfg(test)]
+mod tests;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,0 +1,69 @@
+//! Shards move while all disks are so slow that a handover takes longer than a lease.
+
+use std::time::Duration;
+
+use torpor_check::history::Record;
+use torpor_core::map::{NodeId, Shard};
+use torpor_model::{Code, Instant};
+
+use super::change_members;
+use crate::clients::Stream;
+use crate::dice::{Dice, ms, secs};
+use crate::machine::Lag;
+use crate::scenarios::{calls, forbid, measure, prepare, succeeded};
+use crate::setup::Setup;
+use crate::world::{Script, World};
+use crate::{Plan, Scenario, churn};
+
+fn holds(play: impl Fn(&mut World) -> Script) {
+    for seed in 0..4 {
+        let plan = Plan { seed, scenario: Scenario::Resize, ..Plan::default() };
+        let mut world = World::new(plan, Setup::calm(3), Dice::new(seed), None);
+        world.nodes().for_each(|node| world.start(node));
+        let played = play(&mut world).and_then(|()| world.audit());
+        let failures: Vec<_> = played.err().into_iter().chain(world.report.failures).collect();
+        assert!(failures.is_empty(), "seed {seed}: {failures:?}");
+    }
+}
+
+/// A node joins, which splits the shards, and another is drained, which moves them.
+fn resize(world: &mut World, sync: Duration, keyed: bool, target: &str) -> Script {
+    (world.setup.workload.services, world.setup.workload.timeout) = (4, secs(20));
+    let services = prepare(world)?;
+    let lag = Lag { by: sync, until: Instant::NEVER };
+    let stream = Stream { keyed, timeout: secs(20), ..world.stream(&services, target, 3) };
+    let drained = world.dice.pick(&stream.entries);
+    world.start_stream(stream, secs(3600));
+    let changes = [(churn::join(4), NodeId(4), true), (churn::drain(drained), drained, false)];
+    for (change, node, is_wanted) in changes {
+        change_members(world, change)?;
+        world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+        world.wait_for("the moves", secs(120), |world| {
+            let is_held = |shard: &Shard| shard.replicas.contains(&node);
+            (world.map.all().any(is_held) == is_wanted).then_some(())
+        })?;
+    }
+    world.run_for(secs(15));
+    // A key's outcome can still come too late for its ledger, so only its guest's run is judged.
+    let is_whole = |id| {
+        world.history.iter().any(|record| {
+            matches!(record, Record::Run(run) if run.call == id && run.end - run.start > ms(4400))
+        })
+    };
+    forbid(world, "a call lost its lease", |call| {
+        call.answer().is_some_and(|it| it.code == Some(Code::LeaseLost))
+            && !(keyed && is_whole(call.id))
+    })?;
+    let successes = calls(world).filter(|call| succeeded(call)).count() as u64;
+    measure(world, "successes short of 20", 20u64.saturating_sub(successes), 0)
+}
+
+#[test]
+fn running_calls_outlast_a_handover_on_slow_disks() {
+    holds(|world| resize(world, ms(300), false, "/sleep/1500"));
+}
+
+#[test]
+fn calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks() {
+    holds(|world| resize(world, ms(300), true, "/sleep/4500/data"));
+}
