@@ -72,6 +72,8 @@ pub(super) fn choose<T>(
         (&[Pace::Moving], half, most),
         (&[Pace::Stalled], half, most),
         (&[Pace::Moving], any, most),
+        // A flood's newest connections are idle and nameless too, and can fill the reserve.
+        (&[Pace::Idle], bound.bytes / 8, most),
         (&[Pace::Stalled], any, most),
         (&[Pace::Idle], any, most),
     ] {
@@ -129,6 +131,13 @@ mod tests {
     fn a_flood_that_trickles_costs_no_other_its_downloads() {
         let downloads = (0..16).map(|_| one("other", 120, Stalled, 600)).collect();
         assert_spared(downloads, |_| one("flood", 24, Moving, 40));
+    }
+
+    #[test]
+    fn a_stalled_flood_and_its_newest_connections_cost_no_other_an_idle_one() {
+        let newest = (0..20).map(|_| Candidate { is_young: true, ..one("", 64, Idle, 1) });
+        let others = newest.chain([one("", 24, Idle, 50_000)]).collect();
+        assert_spared(others, |_| one("flood", 80, Stalled, 200));
     }
 
     #[test]
