@@ -86,7 +86,8 @@ fn a_removed_member_is_not_shown_a_token() {
 
     let with_only_the_authority = wait_for("n2 to stop answering from its last view", || {
         let ran = cli(&["cluster", "status", "--server", &removed, "--ca", ".torpor/ca.pem"]);
-        (ran.code != Some(0)).then_some(ran)
+        // A refusal in words, from the member or about its certificate, and no passing error.
+        ["ask a member", "n2 was removed"].iter().any(|it| ran.stderr.contains(it)).then_some(ran)
     });
     torpor_check::expect_failure("a client with only ca.pem sends it the token", || {
         assert!(!with_only_the_authority.stderr.contains("ask a member"));

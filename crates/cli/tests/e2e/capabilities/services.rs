@@ -146,12 +146,15 @@ fn a_callee_ends_by_its_callers_deadline() {
 fn the_log_says_once_that_a_guest_was_stopped_at_its_deadline() {
     let cluster = Cluster::start(1);
     deploy_both(&cluster, GRANT);
-    let count = |text| cluster.cli(&["logs", "p3"]).ok().matches(text).count();
+    let mut log = String::new();
     wait_until("three callees to run out of time", || {
         let ask = order(&cluster, "p2", &fetch("p3", "torpor-timeout-ms=500\nsleep 800000"));
         ask.send();
-        count("stopped before its response: the guest ran out of time (deadline_exceeded)") >= 3
+        log = cluster.cli(&["logs", "p3"]).ok().to_owned();
+        let line = "stopped before its response: the guest ran out of time (deadline_exceeded)";
+        log.matches(line).count() >= 3
     });
+    let count = |text| log.matches(text).count();
     assert_eq!(count("deadline_exceeded"), count("stopped before its response"));
 }
 
