@@ -7,7 +7,7 @@
 **Cause.** We had chosen that, so that a new service never starts with a stranger's data, and had only documented it.
 
 **Fix.** Only `--purge` and the end of the 30 days erase. Both requests get `conflict` while the stores hold a key, and the error names `rollback` and
-`delete --purge`. A service with no keys is deployed again as before. The rule is `key_value::protect`. Entries of version 0.4 apply as they did.
+`delete --purge`. A service with no keys is deployed again as before. The rule is `key_value::protect`. Entries of build 5cd6a74 apply as they did.
 
 **Cost.** A script that deletes and deploys a service with data needs `--purge`.
 

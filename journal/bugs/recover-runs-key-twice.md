@@ -20,7 +20,10 @@ a success without its write would have stayed.
 the survivor, or replaced one that did, and the survivor's disk looks the same either way. Where the write itself is lost, no answer is both the
 same and true. Only waiting for every replica before each reply would avoid it, and then one dead node would stop all keys.
 
-**What remains.** Writes by a callee that has no key of its own leave no claim. Nor did those of version 0.4.
+**What remains.** Writes by a callee that has no key of its own leave no claim. Nor did those of build 5cd6a74.
+
+**Checks that this loosened.** The simulator now lets a key of an unharmed shard turn into `lease_lost` if its guest wrote to a shard that may have lost data.
+It does not check that the write is really gone, so it would miss a needless `lease_lost`. And the planted bug `NoEraFence` switches this comparison off too, which hid it.
 
 **Cost.** Two new commands in the log. A keyed call that writes keeps two more small rows until its outcome expires, which its tenant is not charged for, and each
 of its writes reads and writes one more row. After a recovery, each new key costs one more read at its service's leader until the earlier claims have

@@ -7,7 +7,7 @@
 
 **Cause.** So that the history names a generation in which A had every call, a bare rollback swapped A's last generation for its last one without a canary. The secrets were read from that.
 
-**Fix.** It swaps only if both have the same secrets. Entries of version 0.4 apply as they did.
+**Fix.** It swaps only if both have the same secrets. Entries of build 5cd6a74 apply as they did.
 
 **Cost.** In that case the history names a generation that had a canary, though only its stable revision comes back.
 

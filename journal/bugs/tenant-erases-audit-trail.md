@@ -7,7 +7,7 @@
 **Cause.** An entry was deleted with its generation, which was the trail's only bound.
 
 **Fix.** An entry outlives its generation by 90 days. In that time it counts as the tenant's storage, and toward what a full tenant may still change, so a
-flood is refused and pushes nothing out. A prune that drops anything has an entry with its token. Entries of version 0.4 apply as they did.
+flood is refused and pushes nothing out. A prune that drops anything has an entry with its token. Entries of build 5cd6a74 apply as they did.
 
 **Cost.** About 100 bytes of storage for each such entry. A shard that has any writes one small entry a minute, as it does for receipts.
 

@@ -30,7 +30,7 @@ const BEGAN_MS_MAX: u64 = 1 << 43;
 const APART_MS_MIN: u64 = 1000;
 const NUMBERS_PER_MS: u64 = 1000;
 
-/// The default is that of a cluster which was never recovered. Up to version 0.4, eras had only a count.
+/// The default is that of a cluster which was never recovered. Up to build 5cd6a74, eras had only a count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era {
     began_ms: u64,

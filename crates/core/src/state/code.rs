@@ -31,7 +31,7 @@ const REVIEWS_MAX: usize = 32;
 pub enum CodeCommand {
     /// The pushes began at most `age` before the entry was made.
     Record { service: ServiceId, component: Digest, facts: ComponentFacts, age: Duration },
-    /// Only in logs of version 0.4 and before.
+    /// Only in logs of build 5cd6a74 and before.
     Collect0_4 { from: Bytes, waited: Duration, retention: Retention },
     /// Reviews unused code from the key `from` on. Its sender has kept all code that was pushed to
     /// it for at least `waited`.

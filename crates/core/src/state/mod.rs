@@ -84,7 +84,7 @@ use crate::map::{Era, Hash};
 pub enum Command {
     /// Changes nothing. That it commits is what matters.
     Mark,
-    /// Like all that end so, only in logs of version 0.4 and before.
+    /// Like all that end so, only in logs of build 5cd6a74 and before.
     Sweep0_4,
     PublishMap(FoundingMap),
     /// Only in logs of version 0.1.

@@ -27,7 +27,7 @@ pub struct PruneCommand {
     pub unix_ms: u64,
 }
 
-/// A prune as version 0.4 logged it.
+/// A prune as build 5cd6a74 logged it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AnonymousPrune(pub ServiceId, pub u32, pub Token);
 

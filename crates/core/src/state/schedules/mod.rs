@@ -38,7 +38,7 @@ const PUT_OFF_MIN_MS: u64 = 250;
 pub enum ScheduleCommand {
     /// As `Expire`, of all claims. Only in logs of version 0.3 and before.
     Recover,
-    /// As `ClaimExcept`, with no tenant sated. Both are only in logs of version 0.4 and before.
+    /// As `ClaimExcept`, with no tenant sated. Both are only in logs of build 5cd6a74 and before.
     Claim {
         now_ms: u64,
         until_ms: u64,

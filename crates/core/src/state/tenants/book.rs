@@ -32,7 +32,7 @@ pub struct Book {
     pub charged: Holdings,
     /// On the group's clock: when the deploys so far will have been paid for at the quota's rate.
     paid_at_us: u64,
-    /// Stored only if it is not the default, as version 0.4 had none.
+    /// Stored only if it is not the default, as build 5cd6a74 had none.
     since: SinceCensus,
 }
 

@@ -48,7 +48,7 @@ pub enum TenantAction {
         unix_ms: u64,
     },
     Charge(Charge),
-    /// Only in logs of version 0.4 and before, which never sent one again after its receipt had gone.
+    /// Only in logs of build 5cd6a74 and before, which never sent one again after its receipt had gone.
     Report0_4 {
         usage: Vec<(Name, Usage)>,
         grown_bytes: i64,

@@ -230,7 +230,7 @@ fn a_claim_is_given_back_whole_and_once_and_takes_no_other_leaders_tick_with_it(
 
 /// They claimed ahead of time, and of more than 16 spent stretches they joined the two closest.
 #[test]
-fn stored_claims_of_version_0_4_apply_as_they_did() {
+fn stored_claims_of_build_5cd6a74_apply_as_they_did() {
     const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
     let ticks: Vec<u64> = (1..=20).map(|n| n * (n + 3) / 2 * DAY_MS).collect();
     // The positions of `Claim` and of `ClaimExcept`, which ends in an empty set of tenants.
