@@ -68,7 +68,7 @@ pub struct Node {
 impl Node {
     pub fn new(mut config: Config, mut recovered: Recovered, now: Instant) -> Node {
         let mut map = recovered.map.unwrap_or_else(|| config.map.clone());
-        // Version 0.4 could store a recovery's map that lacks this very node.
+        // Build 5cd6a74 could store a recovery's map that lacks this very node.
         if !map.ever_members().any(|member| member.id == config.node) {
             Arc::make_mut(&mut map).add_roster(&config.map);
         }

@@ -37,7 +37,7 @@ impl From<AnonymousPrune> for PruneCommand {
     }
 }
 
-/// The result, as its receipt keeps it. Version 0.4 kept the first two as a `bool`.
+/// The result, as its receipt keeps it. Build 5cd6a74 kept the first two as a `bool`.
 #[derive(PartialEq, Serialize, Deserialize)]
 enum Verdict {
     /// The service has no generation and no upload.

@@ -135,9 +135,12 @@ mod tests {
 
     #[test]
     fn a_stalled_flood_and_its_newest_connections_cost_no_other_an_idle_one() {
-        let newest = (0..20).map(|_| Candidate { is_young: true, ..one("", 64, Idle, 1) });
-        let others = newest.chain([one("", 24, Idle, 50_000)]).collect();
-        assert_spared(others, |_| one("flood", 80, Stalled, 200));
+        // Some sizes leave enough room over by chance.
+        for kib in 64..90 {
+            let newest = (0..20).map(|_| Candidate { is_young: true, ..one("", 64, Idle, 1) });
+            let others = newest.chain([one("", 24, Idle, 50_000)]).collect();
+            assert_spared(others, |_| one("flood", kib, Stalled, 200));
+        }
     }
 
     #[test]
