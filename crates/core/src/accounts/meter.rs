@@ -233,7 +233,7 @@ pub(super) fn report(io: &mut Io) {
 /// frees must cancel what another adds, or the sum would pass the quota while the tenant holds little.
 pub(super) fn hurry(tenant: &Name, io: &mut Io) {
     let meter = &io.accounts.meter;
-    if standing::unreported_max(tenant, io)
+    if standing::portion(tenant, io)
         .is_some_and(|it| meter.unreported_change(tenant).unsigned_abs() > it)
         && meter.may_send()
     {

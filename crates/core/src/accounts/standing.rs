@@ -36,12 +36,6 @@ const ASK_FOR: Duration = Duration::from_millis(500);
 const ASK_FOR_MAX: Duration = Duration::from_secs(2);
 /// Lasts until the next standing comes, so the calls of a flood are refused without a wait.
 pub(crate) const FRESH_FOR: Duration = SHARE_REFRESH.saturating_add(ASK_FOR);
-/// While a portion holds only so few of a tenant's large items, other shards may have filled the quota
-/// since it was given. So each item waits for a standing that has only just come.
-const FEW_ITEMS: u64 = 4;
-const JUST_NOW: Duration = Duration::from_millis(1);
-/// The step in which shards tell growth, so it may stand for many small items.
-const SMALL_ITEM_BYTES: u64 = 64 << 10;
 const KEPT_FOR: Duration = Duration::from_secs(60);
 /// Or a tenant whose storage is full could add a burst of outcomes every minute.
 const FULL_KEPT_FOR: Duration = Duration::from_secs(3600);
@@ -104,8 +98,6 @@ struct Known {
     grown_bytes: u64,
     /// The part of that which the open ask's answer will show.
     shown_bytes: u64,
-    /// What it last added there at once, if that was large.
-    item_bytes: u64,
     /// While an ask is open: the writes that wait for it.
     asking: Option<Vec<Write>>,
 }
@@ -120,10 +112,6 @@ impl Known {
 
     fn is_younger(&self, age: Duration, now: Instant) -> bool {
         self.learned.is_some_and(|learned| now - learned < age)
-    }
-
-    fn is_tight(&self, portion: u64) -> bool {
-        FEW_ITEMS * self.item_bytes > portion
     }
 
     fn basis(&self, now: Instant) -> Basis {
@@ -164,7 +152,6 @@ impl Standings {
                 peak: Peak::default(),
                 grown_bytes: 0,
                 shown_bytes: 0,
-                item_bytes: 0,
                 asking: None,
             }
         })
@@ -355,22 +342,11 @@ pub(super) fn portion(tenant: &Name, io: &Io) -> Option<u64> {
     Some(standing.storage_left_bytes / (2 * io.config.map.shards.len() as u64))
 }
 
-/// How much of a change this node may keep from the tenant's shard until its next usual report.
-pub(super) fn unreported_max(tenant: &Name, io: &Io) -> Option<u64> {
-    let portion = portion(tenant, io)?;
-    Some(if io.accounts.standings.known[tenant].is_tight(portion) { 0 } else { portion })
-}
-
-/// Whether the tenant has used up its portion, or soon would, so that it may add more
-/// only under a newer standing.
+/// Whether the tenant has used up its portion, so that it may add more only under a newer standing.
 pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
     let Some(portion) = portion(tenant, io) else { return false };
-    let known = &io.accounts.standings.known[tenant];
-    let may_overrun = known.is_tight(portion) && !known.is_younger(JUST_NOW, io.now);
-    if (known.grown_bytes <= portion && !may_overrun)
-        || !known.answered
-        || !is_leader_heard(tenant, io)
-    {
+    let Known { grown_bytes, answered, .. } = io.accounts.standings.known[tenant];
+    if grown_bytes <= portion || !answered || !is_leader_heard(tenant, io) {
         return false;
     }
     match io.accounts.meter.unreported_growth(tenant) > portion {
@@ -386,7 +362,6 @@ pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
 pub(crate) fn use_portion(tenant: &Name, bytes: u64, io: &mut Io) {
     if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
         known.grown_bytes += bytes;
-        known.item_bytes = if bytes > SMALL_ITEM_BYTES { bytes } else { 0 };
     }
 }
 

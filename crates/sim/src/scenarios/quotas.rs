@@ -125,7 +125,9 @@ fn fill_storage(world: &mut World, nodes: &[NodeId]) -> Script {
     }
     let stored = calls(world).filter(|call| call.start >= start && succeeded(call)).count() as u64;
     measure(world, "outcomes short of the quota", FITTING.saturating_sub(stored), 2)?;
-    measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), 2)?;
+    // The last that each shard takes may be larger than its portion.
+    let shards = world.map.shards.len() as u64;
+    measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), shards)?;
     world.set_quotas(service.tenant, [(Quota::StorageBytes, None)].into())
 }
 
