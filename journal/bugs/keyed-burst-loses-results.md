@@ -1,12 +1,21 @@
 # A burst of large outcomes recorded finished calls as `lease_lost`
 
 **Found by** an independent tester of the core. Three nodes on 100 Mbit/s got 60 calls with keys, each with an answer of 1 MB. Every guest ran to its end and no
-node failed, yet about half of the keys were `lease_lost` for good. The pause of a move did the same on slow disks.
+node failed, yet about half of the keys were `lease_lost` for good. [The pause of a move](slow-syncs-move-cuts-calls.md) did the same on slow disks.
 
 **Cause.** A result was fenced once, by the end of its route lease as the guest finished. It then queued for more than those 2 s, although the lease was being
-renewed all the while. And it was offered for only 4 s.
+renewed all the while. And after 4 s the holder gave up the result and its claim, so that the ledger said "the call's holder fell silent" of a node that never had.
 
-**Open.** The fix to try: while the lease lasts without a break, the holder moves the fence on, by a small message on the control lane that overtakes the result, and
-it offers the result for longer. The simulator's check of leases must then follow a keyed result's lease until that result reaches the ledger.
+**Fix.** While the lease lasts without a break, the holder moves the fence on. It tells the ledger's leader in a small message on the control lane, which overtakes the
+result, and any later leader gets the newest fence with the result. That is offered for up to 30 s, and an outpost keeps its sublease meanwhile. The client is still told
+`undecided` after 4 s, and gets the outcome when it asks again.
 
-**Test.** `outcomes_that_queue_on_their_way_to_the_ledger_are_recorded`, in the simulator's `scenarios/claims/tests.rs`, is expected to fail.
+The simulator's check of leases took a result's lease as it stood when the guest ended. It now follows a keyed result's lease until that result reaches the ledger,
+as the promise says, and stops at the first gap.
+
+**What is left.** An outcome that takes over 30 s to reach its ledger is still lost. New claims wait in the same lane and are given up after 3.5 s, which limits such a queue to
+the calls that were running.
+
+**Cost.** A few small messages a second for each result that is late. A stop waits for such results too. What a key's writes leave in their shard is kept 26 s longer.
+
+**Tests.** `outcomes_that_queue_on_their_way_to_the_ledger_are_recorded` and `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` in the simulator.

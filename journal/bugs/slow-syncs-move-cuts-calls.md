@@ -12,8 +12,7 @@ Only the first entry's own sync is left without renewals, as in any election.
 
 Letting the released leader renew was rejected: its group closes, and it cannot know that the heir has not begun.
 
-**Left open.** The outcome of a call with a key has one fence. If it waits over 2 s for a moving ledger, it is still recorded as `lease_lost`.
-That is the cause by which a burst of large outcomes is lost too.
+That left the outcomes of calls with keys which waited over 2 s for a moving ledger. [Their fence is now renewed](keyed-burst-loses-results.md) too.
 
 **Cost.** After a move, changes are acknowledged later by the time of the heir's election. A lease that runs short in a group that has ever
 moved costs a small message to each replica on each tick.

@@ -43,6 +43,13 @@ pub(crate) fn withdrawn(op: &Op) -> Option<Token> {
 }
 
 impl Op {
+    pub(crate) fn fence(&mut self) -> Option<&mut Instant> {
+        match self {
+            Op::Command(_, Guard::Fence(fence) | Guard::FenceWhileActing(fence)) => Some(fence),
+            _ => None,
+        }
+    }
+
     /// The key whose record it asks a ledger for.
     fn call(&self) -> Option<(&ServiceId, &CallKey)> {
         match self {
@@ -179,9 +186,7 @@ impl Asks {
         }
         attempts.count += 1;
         let mut op = pending.op.clone();
-        if let Op::Command(_, Guard::Fence(valid_until) | Guard::FenceWhileActing(valid_until)) =
-            &mut op
-        {
+        if let Some(valid_until) = op.fence() {
             *valid_until = peers.translate(leader, *valid_until, now);
         }
         // Its age is as of when it expires.
@@ -199,11 +204,15 @@ impl Asks {
         latest.map(|attempts| attempts.inquire_at = None).is_some()
     }
 
+    /// The fence of a command that is still being sent. One that was recorded can have become a query.
+    pub fn fence(&mut self, id: AskId, now: Instant) -> Option<Instant> {
+        self.pending.get_mut(&id).filter(|it| now < it.expires)?.op.fence().copied()
+    }
+
     /// Gives a command a later fence, and makes an inquiry due: the earlier fence may have stopped it.
     pub fn refence(&mut self, id: AskId, valid_until: Instant) {
         let pending = self.pending.get_mut(&id).expect("it is pending");
-        let Op::Command(_, guard) = &mut pending.op else { unreachable!("a query has no fence") };
-        *guard = Guard::Fence(valid_until);
+        *pending.op.fence().expect("it has a fence") = valid_until;
         pending
             .attempts
             .iter_mut()

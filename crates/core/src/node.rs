@@ -196,7 +196,7 @@ impl Node {
             self.cells.poll(leases, io);
             self.host_calls.poll(&mut self.cells, leases, io);
             schedule::poll_former(io);
-            self.keyed.poll(io);
+            self.keyed.poll(leases, io);
             self.resolver.poll(io);
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);

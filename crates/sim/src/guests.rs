@@ -137,7 +137,7 @@ impl World {
         let actor = Actor { purpose, started: self.now, responds: self.now + silence * 9 / 10 };
         self.start_data_use(node, activation, &actor);
         if let Some(run) = firing {
-            return (self.observe_run_start(node, service, nonce, run), ending, took);
+            return (self.observe_run_start(node, activation, nonce, run), ending, took);
         }
         let call = call_of(request);
         self.run_errand(node, activation, actor);
@@ -154,7 +154,7 @@ impl World {
             start: self.now,
             end: self.now,
         };
-        (self.observe_run_start(node, service, nonce, run.into()), ending, took)
+        (self.observe_run_start(node, activation, nonce, run.into()), ending, took)
     }
 }
 

@@ -2,11 +2,12 @@
 //!
 //! Every final reply is a copy of what the ledger holds. Whatever else happens is `undecided`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
 use torpor_model::fingerprint::KeyedRequest;
-use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, GenerationRecord, Instant, Name, Outcome, OutcomeKind, Problem};
 
 use super::backlog::{Backlog, Place};
 use super::parked::{PARKED_FOR, Parked};
@@ -16,7 +17,7 @@ use super::{
 use crate::asks::{Asker, may_be_repeat};
 use crate::config::{LEASE, TICK};
 use crate::io::{Io, Signal};
-use crate::lease::Claim;
+use crate::lease::{Claim, LeaseRun, RouteLeases};
 use crate::map::{Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
@@ -24,14 +25,18 @@ use crate::shares::{OfTenant, Shared};
 use crate::state::{
     Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token, WriteClaim, Wrote,
 };
-use crate::wire::{AskId, Guard, Op};
+use crate::wire::{AskId, Guard, LeaderMessage, Op};
 
 /// The guest stops this long before the deadline, so that even a timeout is recorded in time.
 pub(super) const RECORD_MARGIN: Duration = Duration::from_millis(50);
 /// A call that had less than this to start in has run out of time, whatever the load.
 const START_TIME_MIN: Duration = Duration::from_millis(10);
-/// How long an outcome is offered to a ledger that does not answer.
+/// How long a client waits for its outcome to be recorded.
 const RECORD_FOR: Duration = LEASE.saturating_mul(2);
+/// How long the outcome is offered all the same, behind others or through a move, while its lease lasts.
+const OFFER_FOR: Duration = Duration::from_secs(30);
+/// A result's fence is moved on once that gains this much, or it has less than this left.
+const REFENCE_BY: Duration = Duration::from_millis(300);
 /// A call waits so many ticks, which outlast an election, for a ledger of which it hears no leader.
 const LEADERLESS_TICKS_MAX: u8 = 20;
 /// And so many for a leader that it hears. They outlast the handover from a leader with a slow disk.
@@ -65,6 +70,8 @@ struct KeyedCall {
     /// While it is claiming.
     place: Option<Place>,
     wrote: Option<Wrote>,
+    /// What its guest was admitted under. An outpost keeps a sublease while a call holds the record.
+    lease: Option<(LeaseRun, Arc<GenerationRecord>)>,
     leaderless_ticks: u8,
     unanswered_ticks: u8,
 }
@@ -76,7 +83,7 @@ enum Stage {
         is_pressed: bool,
     },
     Recording {
-        until: Instant,
+        since: Instant,
         /// The activation waits to hear that its success is recorded.
         goes_on: bool,
         is_unrun: bool,
@@ -139,6 +146,7 @@ impl Keyed {
             ask: None,
             place: None,
             wrote: None,
+            lease: None,
             leaderless_ticks: 0,
             unanswered_ticks: 0,
         })
@@ -171,7 +179,7 @@ impl Keyed {
             quota_bytes: io.config.bounds.ledger_bytes,
             refusal,
         };
-        let retention = job.revision().limits.timeout.0 + RECORD_FOR + begin.retention + LEASE;
+        let retention = job.revision().limits.timeout.0 + OFFER_FOR + begin.retention + LEASE;
         let (key, run, era) = (begin.key.clone(), call.token, io.era);
         job.write_claim = Some(Box::new(WriteClaim { key, run, era, retention }));
         let until = job.held.earliest_arrival + job.held.deadline.timeout;
@@ -254,16 +262,15 @@ impl Keyed {
     fn finish(&mut self, mut call: KeyedCall, recorded: Recorded, guard: Guard, io: &mut Io) {
         let (service, key, token) =
             (call.request.service.clone(), call.request.key.clone(), call.token);
-        let until = io.now + RECORD_FOR;
         let goes_on = matches!(guard, Guard::FenceWhileActing(_));
         let is_unrun = matches!(guard, Guard::None);
-        call.stage = Stage::Recording { until, goes_on, is_unrun };
+        call.stage = Stage::Recording { since: io.now, goes_on, is_unrun };
         call.ask(
             Op::Command(
                 Command::Finish(Finish { service, key, token, recorded, wrote: call.wrote }),
                 guard,
             ),
-            if is_unrun { io.now + PARKED_FOR } else { until },
+            io.now + if is_unrun { PARKED_FOR } else { OFFER_FOR },
             io,
         );
         self.wait(call, io);
@@ -273,8 +280,7 @@ impl Keyed {
     fn wait(&mut self, call: KeyedCall, io: &Io) {
         let due = match (&call.stage, call.awaited) {
             (Stage::Running { .. }, _) => Instant::NEVER,
-            (Stage::Recording { until, .. }, true) => call.deadline.at().min(*until),
-            (Stage::Recording { until, .. }, false) => *until,
+            (Stage::Recording { .. }, false) => io.now + TICK,
             _ => call.deadline.at().min(io.now + TICK),
         };
         self.calls.insert(call.id, due, call);
@@ -363,6 +369,7 @@ impl Keyed {
                 let job = claimant.job;
                 io.claims.hold(call.claim(), call.ledger, claim_ends);
                 let is_pressed = job.held.deadline.refuse_by() - io.now < START_TIME_MIN;
+                call.lease = Some((job.lease, job.record.clone()));
                 io.signal(Signal::Admit(job));
                 call.stage = Stage::Running { is_pressed };
                 self.wait(call, io);
@@ -394,7 +401,7 @@ impl Keyed {
         self.wait(call, io);
     }
 
-    pub fn poll(&mut self, io: &mut Io) {
+    pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
         self.parked.poll(io);
         while let Some((_, mut call)) = self.calls.pop_due(io.now) {
             let (has_time, is_stranded) = (io.now < call.deadline.at(), call.is_stranded(io));
@@ -410,25 +417,25 @@ impl Keyed {
                     }
                     self.wait(call, io);
                 }
-                Stage::Recording { until, .. } if has_time && io.now < *until => {
-                    self.wait(call, io)
-                }
-                // The client can wait no longer, but its next request can still get this outcome.
-                Stage::Recording { until, .. } if io.now < *until => {
-                    call.reply(Reply::unrecorded(unavailable(), true), io);
-                    self.wait(call, io);
+                &Stage::Recording { since, is_unrun, .. } => {
+                    let is_overdue = io.now - since >= RECORD_FOR;
+                    // The client can wait no longer, but its next request can still get this outcome.
+                    if is_overdue || !has_time {
+                        call.reply(Reply::unrecorded(unavailable(), true), io);
+                    }
+                    let ask = call.ask.expect("it is being recorded");
+                    if call.refence(ask, leases, io) || !is_overdue {
+                        self.wait(call, io);
+                    } else if is_unrun {
+                        self.parked.insert(call.id, ask, call.claim(), io);
+                    } else {
+                        io.claims.release(call.claim());
+                        call.cancel_ask(io);
+                    }
                 }
                 Stage::Watching => call.give_up(in_progress(), io),
                 Stage::Claiming(_) => self.withdraw(call, never_started(), io),
-                Stage::Recording { is_unrun: true, .. } => {
-                    let ask = call.ask.take().expect("it is being recorded");
-                    self.parked.insert(call.id, ask, call.claim(), io);
-                    call.give_up(unavailable(), io);
-                }
-                Stage::Recalling(_) | Stage::Recording { .. } => {
-                    io.claims.release(call.claim());
-                    call.give_up(unavailable(), io);
-                }
+                Stage::Recalling(_) => call.give_up(unavailable(), io),
                 Stage::Running { .. } => unreachable!("the cells time a running call"),
             }
         }
@@ -455,6 +462,22 @@ impl KeyedCall {
         self.unanswered_ticks = count(self.unanswered_ticks, self.ask.is_some());
         self.leaderless_ticks >= LEADERLESS_TICKS_MAX
             || self.unanswered_ticks >= UNANSWERED_TICKS_MAX
+    }
+
+    /// Moves its result's fence on, as far as its route lease has lasted without a break. Returns
+    /// whether the result is still worth offering.
+    fn refence(&self, ask: AskId, leases: &RouteLeases, io: &mut Io) -> bool {
+        let ends = self.lease.as_ref().and_then(|(lease, _)| leases.ends(*lease, io.now));
+        let Some((fence, ends)) = io.asks.fence(ask, io.now).zip(ends) else { return false };
+        if ends - fence >= REFENCE_BY || fence - io.now < REFENCE_BY {
+            io.asks.refence(ask, ends);
+            let ledger = io.asks.group(ask);
+            if let Some((leader, _)) = io.leader(ledger) {
+                let (token, valid_until) = (self.token, io.peers.translate(leader, ends, io.now));
+                io.send_to_leader(leader, ledger, LeaderMessage::Refence { token, valid_until });
+            }
+        }
+        true
     }
 
     fn ask(&mut self, op: Op, expires: Instant, io: &mut Io) {

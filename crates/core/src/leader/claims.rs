@@ -10,17 +10,22 @@ use torpor_model::Instant;
 use crate::config::{LEASE, stretch};
 use crate::lease::Claim;
 use crate::state::schedules::Place;
+use crate::state::{Command, Token};
+use crate::wire::Op;
 
 /// Holds only claims renewed within one lease, so the holders' own bounds bound it.
 pub(super) struct Claims {
     /// Claims from earlier terms get one lease to find their new leader.
     inherited_until: Instant,
     ends: BTreeMap<Claim, Instant>,
+    /// Of the results that take long to get here.
+    fences: BTreeMap<Token, Instant>,
 }
 
 impl Claims {
     pub fn new(now: Instant) -> Claims {
-        Claims { inherited_until: now + stretch(LEASE), ends: BTreeMap::new() }
+        let (ends, fences) = Default::default();
+        Claims { inherited_until: now + stretch(LEASE), ends, fences }
     }
 
     pub fn is_alive(&self, claim: Claim, now: Instant) -> bool {
@@ -53,11 +58,26 @@ impl Claims {
         is_alive
     }
 
+    pub fn refence(&mut self, token: Token, valid_until: Instant) {
+        self.fences.insert(token, valid_until);
+    }
+
+    /// Gives a result the latest fence that has overtaken it.
+    pub fn update_fence(&self, op: &mut Op) {
+        if let Op::Command(Command::Finish(finish), _) = op
+            && let Some(later) = self.fences.get(&finish.token)
+            && let Some(own) = op.fence()
+        {
+            *own = (*own).max(*later);
+        }
+    }
+
     pub fn close(&mut self, claim: Claim) {
         self.ends.remove(&claim);
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.ends.retain(|_, ends| now < *ends);
+        self.fences.retain(|_, ends| now < *ends);
     }
 }

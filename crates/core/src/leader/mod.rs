@@ -160,7 +160,11 @@ impl Leader {
     pub fn receive(&mut self, from: NodeId, message: LeaderMessage, io: &mut Io) {
         let boot = io.peers.boot(from).expect("it was just heard");
         match message {
-            LeaderMessage::Ask(ask) => {
+            LeaderMessage::Refence { token, valid_until } => {
+                self.claims.refence(token, valid_until)
+            }
+            LeaderMessage::Ask(mut ask) => {
+                self.claims.update_fence(&mut ask.op);
                 if let Some(token) = crate::asks::withdrawn(&ask.op) {
                     self.awaiting_standing.withdraw(token);
                 }

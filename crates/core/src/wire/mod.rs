@@ -24,7 +24,7 @@ use crate::logs::LogMessage;
 use crate::map::{ClusterMap, Era, GroupId, Hash, MapVersion, NodeId};
 use crate::recovery::{Order, Report, Round};
 use crate::room::Room;
-use crate::state::{Command, Found, Query};
+use crate::state::{Command, Found, Query, Token};
 
 /// The first byte of every encoded envelope. Nodes speak only their own version, so an upgrade that raises
 /// it stops all nodes (`docs/upgrading.md`).
@@ -287,6 +287,11 @@ pub enum LeaderMessage {
     /// lease from an earlier leader.
     GiveBack {
         term: u64,
+    },
+    /// A later fence for the result of a key's guest, which may still be on its way on a slower lane.
+    Refence {
+        token: Token,
+        valid_until: Instant,
     },
 }
 

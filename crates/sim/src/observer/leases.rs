@@ -7,14 +7,15 @@
 use std::rc::Rc;
 
 use torpor_check::history::Record;
-use torpor_core::config::LEASE;
+use torpor_core::config::{Boot, LEASE};
 use torpor_core::disk::{Read, ReadResult};
 use torpor_core::event::Event;
 use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::state::{Command, Found, Query};
 use torpor_core::wire::{Ask, GroupMessage, Guard, LeaderMessage, Message, Op};
-use torpor_model::activation::{Ending, Finished, Responded};
+use torpor_model::activation::{Activation, Ending, Finished, Responded};
 use torpor_model::host_call::FromGuest;
+use torpor_model::limits::KEYED_BODY_BYTES_MAX;
 use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
 
 use super::node_index;
@@ -32,8 +33,17 @@ pub(super) struct Fenced {
     /// The latest that its lease can end, as of when its holder took the result.
     good_until: Instant,
     taken_in_time: bool,
+    /// Its holder may give the ledger later fences, while its lease lasts without a break.
+    is_keyed: bool,
     /// Whether the result reached another node's ledger by then, or an entry that must confirm it.
     offered_in_time: bool,
+}
+
+/// The result of a call with a key, which has yet to reach its ledger.
+pub(super) struct Offer {
+    nonce: u64,
+    service: ServiceId,
+    boot: Boot,
 }
 
 impl Heard {
@@ -75,6 +85,17 @@ impl World {
             *own = (*own).max(*told);
         }
         heard[node_index(node) as usize] = now;
+
+        let mut offers = self.observer.offers.remove(&node).unwrap_or_default();
+        offers.retain(|Offer { nonce, service, boot }| {
+            let (bound, is_same_boot) =
+                (self.lease_bound(node, service), *boot == self.process(node).node.boot());
+            let run = self.fenced(*nonce);
+            let lasts = is_same_boot && now <= run.good_until && !run.offered_in_time;
+            run.good_until = if lasts { bound } else { run.good_until };
+            lasts
+        });
+        self.observer.offers.extend((!offers.is_empty()).then_some((node, offers)));
     }
 
     /// The latest end of any lease on the service's shard that `holder` can know of.
@@ -94,10 +115,12 @@ impl World {
     pub fn observe_run_start(
         &mut self,
         holder: NodeId,
-        service: &ServiceId,
+        activation: &Activation,
         nonce: u64,
         mut run: Record,
     ) -> usize {
+        let service = &activation.service;
+        let is_keyed = activation.response_bytes_max == KEYED_BODY_BYTES_MAX;
         if self.now > self.lease_bound(holder, service) {
             self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
         }
@@ -107,8 +130,13 @@ impl World {
         {
             run.unwarned = true;
         }
-        let fenced =
-            Fenced { holder, good_until: Instant(0), taken_in_time: false, offered_in_time: false };
+        let fenced = Fenced {
+            holder,
+            good_until: Instant(0),
+            taken_in_time: false,
+            is_keyed,
+            offered_in_time: false,
+        };
         self.observer.runs.insert(nonce, fenced);
         self.history.push(run);
         self.history.len() - 1
@@ -128,6 +156,11 @@ impl World {
                 let (now, bound) = (self.now, self.lease_bound(node, &guest.service));
                 let run = self.fenced(guest.nonce);
                 (run.good_until, run.taken_in_time) = (bound, now <= bound);
+                if run.is_keyed {
+                    let (nonce, boot) = (guest.nonce, self.process(node).node.boot());
+                    let offer = Offer { nonce, service: guest.service, boot };
+                    self.observer.offers.entry(node).or_default().push(offer);
+                }
             }
             Event::Guest(_, FromGuest::Call(id, _)) => {
                 self.observe_host_call(node, *id, |world, it| world.lease_bound(node, it));
@@ -208,6 +241,9 @@ impl World {
         confirmed: Option<NodeId>,
     ) {
         let run = &self.observer.runs[&nonce];
+        if let Some(offers) = self.observer.offers.get_mut(&run.holder) {
+            offers.retain(|offer| offer.nonce != nonce);
+        }
         let without_key = confirmed.map_or(self.now <= run.good_until, |entry| {
             if entry == run.holder { run.taken_in_time } else { run.offered_in_time }
         });

@@ -91,6 +91,7 @@ pub struct Observer {
     stored: BTreeMap<Digest, BTreeSet<NodeId>>,
     /// By nonce.
     runs: BTreeMap<u64, leases::Fenced>,
+    offers: BTreeMap<NodeId, Vec<leases::Offer>>,
 }
 
 /// The checkers count nodes from zero.

@@ -128,10 +128,6 @@ fn a_claim_is_withdrawn_if_a_new_leader_refuses_its_repeat() {
 
 #[test]
 fn outcomes_that_queue_on_their_way_to_the_ledger_are_recorded() {
-    torpor_check::expect_failure("a result's fence passes while it queues", queue_outcomes);
-}
-
-fn queue_outcomes() {
     const BYTES: u64 = 32 << 10;
     run(10, |world| {
         let (service, holder, ledger) = far_ledger(world)?;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use torpor_check::history::Record;
 use torpor_core::map::{NodeId, Shard};
 use torpor_model::{Code, Instant};
 
@@ -44,15 +43,8 @@ fn resize(world: &mut World, sync: Duration, keyed: bool, target: &str) -> Scrip
         })?;
     }
     world.run_for(secs(15));
-    // A key's outcome can still come too late for its ledger, so only its guest's run is judged.
-    let is_whole = |id| {
-        world.history.iter().any(|record| {
-            matches!(record, Record::Run(run) if run.call == id && run.end - run.start > ms(4400))
-        })
-    };
     forbid(world, "a call lost its lease", |call| {
         call.answer().is_some_and(|it| it.code == Some(Code::LeaseLost))
-            && !(keyed && is_whole(call.id))
     })?;
     let successes = calls(world).filter(|call| succeeded(call)).count() as u64;
     measure(world, "successes short of 20", 20u64.saturating_sub(successes), 0)
