@@ -92,6 +92,10 @@ impl World {
 
     /// A request is written once it has a connection, unless its fence has passed by then.
     pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, it: Outbound, fence: Instant) {
+        // An abort that follows may come too late, so it excuses nothing.
+        if self.clients.host_calls.0.get(&(node, id)).is_some_and(|it| it.leased != Some(true)) {
+            self.fail("ActedWithoutLease", format_args!("n{} let {it:?} go", node.0));
+        }
         self.set_connecting(node, id, true);
         let longest = self.dice.weighted(&[(6, ms(1)), (3, ms(100)), (1, secs(4))]);
         let connecting = self.dice.scale(us(100), longest);
@@ -115,12 +119,10 @@ impl World {
     /// The server echoes the body, sooner or later, or it is down.
     fn write_outbound(&mut self, node: NodeId, id: HostCallId, outbound: Outbound) {
         if let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) {
-            let (leased, again) = (open.leased, std::mem::replace(&mut open.sent, true));
-            let actor = open.actor.clone();
+            let (actor, again) = (open.actor.clone(), std::mem::replace(&mut open.sent, true));
             self.observe_act(&actor, &outbound);
-            if again || leased != Some(true) {
-                let rule = if again { "SentTwice" } else { "ActedWithoutLease" };
-                self.fail(rule, format_args!("n{} sent {outbound:?}", node.0));
+            if again {
+                self.fail("SentTwice", format_args!("n{} sent {outbound:?}", node.0));
             }
         }
         let echo = Response { status: 200, headers: Vec::new(), body: outbound.request.body };

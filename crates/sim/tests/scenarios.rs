@@ -51,13 +51,13 @@ fn no_single_wrong_clock_spoils_a_restore_or_a_recovery() {
 
 #[test]
 fn one_snapshot_is_enough_however_much_is_written_meanwhile() {
-    let summary = sweep_of(Plan { scenario: Scenario::OutrunSnapshot, ..Plan::default() }, 30, 0);
+    let summary = sweep_of(Plan { scenario: Scenario::OutrunSnapshot, ..Plan::default() }, 200, 0);
     assert!(summary.held(), "{summary}");
 }
 
 #[test]
 fn a_node_with_a_slow_disk_refuses_no_call() {
-    let summary = sweep_of(Plan { scenario: Scenario::SlowLeader, ..Plan::default() }, 40, 0);
+    let summary = sweep_of(Plan { scenario: Scenario::SlowLeader, ..Plan::default() }, 100, 0);
     assert!(summary.held(), "{summary}");
 }
 

@@ -15,7 +15,6 @@ use crate::io::{Io, Reader, Signal};
 use crate::lease::{Stay, receive_sublease};
 use crate::map::NodeId;
 use crate::note::Note;
-use crate::planted::Bug;
 use crate::schedule::{self, Firings, is_firing};
 use crate::state::Found;
 use crate::wire::{AskId, Envelope, Message};
@@ -75,7 +74,6 @@ impl Node {
                     }
                     other => unreachable!("{other:?} does not ask every node"),
                 },
-                Signal::LeaseLapsed(_) if io.planted(Bug::HostCallWithoutLease) => {}
                 Signal::LeaseLapsed(group) => self.cells.lease_lapsed(group, leases, io),
                 Signal::Warm { .. } if io.stopping.has_begun() => {}
                 Signal::Warm { service, hot } => self.leases.outposts.warm(service, hot, io),
