@@ -18,4 +18,5 @@ the calls that were running.
 
 **Cost.** A few small messages a second for each result that is late. A stop waits for such results too. What a key's writes leave in their shard is kept 26 s longer.
 
-**Tests.** `outcomes_that_queue_on_their_way_to_the_ledger_are_recorded` and `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` in the simulator.
+**Tests.** `outcomes_that_queue_on_their_way_to_the_ledger_are_recorded` and `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` in the simulator, and its
+scenario `held-outcome`.

@@ -10,4 +10,5 @@ The 10 s double each time, since all links may just be slow.
 
 **Cost.** Where one append takes over 10 s on every link, there are a few needless elections.
 
-**Tests.** `a_leader_whose_appends_are_all_lost_gives_way` and `a_leader_that_commits_nothing_stays_if_the_others_could_not_either`.
+**Tests.** `a_leader_whose_appends_are_all_lost_gives_way` and `a_leader_that_commits_nothing_stays_if_the_others_could_not_either`, and in the simulator
+`a_leader_that_is_heard_and_whose_appends_cannot_pass_gives_way`.

@@ -9,4 +9,4 @@ the asker send it again. This needs no word of a broken link, and covers each pl
 
 **Cost.** An ask that was lost or dropped is repeated one round trip later.
 
-**Test.** The scenario `narrow-asks`.
+**Test.** The scenario `narrow-asks`. Without the fix, each outcome crosses its link twice.

@@ -19,4 +19,5 @@ every such call up sooner would fail those of services with long timeouts in eac
 
 **Cost.** A few bytes in each result, and a lookup for each forwarded call.
 
-**Test.** The second and third parts of the scenario `changed-timeout`.
+**Test.** The second and third parts of the scenario `changed-timeout`. What is left is shown by
+`a_short_timeout_holds_at_an_entry_that_has_had_no_result_and_hears_no_replica`, which is expected to fail.

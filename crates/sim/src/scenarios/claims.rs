@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use torpor_core::config::LEASE;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::map::{GroupId, NodeId};
+use torpor_core::wire::Lane;
 use torpor_model::call::Reply;
 use torpor_model::{Code, Outcome, OutcomeKind, ServiceId};
 
@@ -17,7 +18,7 @@ use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
 use crate::machine::Lag;
 use crate::network::Barrier;
-use crate::world::{Script, World};
+use crate::world::{Script, World, failure};
 
 /// A service, one of its replicas that has its route at hand, and a ledger that lies on other nodes.
 fn far_ledger(world: &mut World) -> Script<(ServiceId, NodeId, GroupId)> {
@@ -80,6 +81,34 @@ pub fn slow(world: &mut World) -> Script {
         lost += u64::from(problem.code == Code::LeaseLost);
     }
     measure(world, "keys that never ran and were lost", lost, 0)
+}
+
+/// A guest ends, and its outcome takes 12 s to reach the ledger. A repeat of its key gets that outcome,
+/// unless the holder's route lease has had a gap meanwhile.
+pub fn held_outcome(world: &mut World) -> Script {
+    let (service, holder, ledger) = far_ledger(world)?;
+    let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
+    for has_gap in [false, true] {
+        let draft = writer(world, &service, ledger);
+        world.call(holder, draft.clone(), Box::new(|_, _| {}));
+        world.run_for(ms(500));
+        let (from, to) = ([holder].into(), world.map.replicas(ledger).iter().copied().collect());
+        let lane = Some(Lane::Log);
+        world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, secs(12));
+        world.run_for(secs(1));
+        if has_gap {
+            // No word of the shard's quorum reaches the holder, whose claim is still renewed.
+            let (from, to) = world.nodes().partition(|node| replicas[1..].contains(node));
+            world.raise(Barrier { from, to, both_ways: true, lane: None, holds: true }, secs(3));
+        }
+        world.run_for(secs(9));
+        let again = world.wait_on(secs(30), |it, then| _ = it.call(replicas[1], draft, then))?;
+        if again.as_ref().map(|it| it.code) != Some(has_gap.then_some(Code::LeaseLost)) {
+            return Err(failure("Scenario", format_args!("the repeat got {again:?}")));
+        }
+        world.run_for(secs(3));
+    }
+    Ok(())
 }
 
 /// A holder is cut off from a ledger. It says so in time for the client to try another node.

@@ -105,3 +105,40 @@ fn send_sleepers(
         Some(world.observer.dispatches.get(dispatched)?.holder)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+    use crate::dice::Dice;
+    use crate::setup::Setup;
+
+    const TIMEOUT: Duration = ms(200);
+
+    fn first_answer_with_no_replica_heard() -> Script<Duration> {
+        let mut world = World::new(Plan::default(), Setup::calm(10), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        (world.setup.workload.services, world.setup.workload.timeout) = (1, TIMEOUT);
+        let known = prepare(&mut world)?.remove(0);
+        let shard = world.shard_of(&known);
+        let mut others = world.name_services_of("other", 30).into_iter();
+        let service = others.find(|it| world.shard_of(it) == shard).expect("there are few shards");
+        world.deploy(&service, None)?;
+        let replicas = world.map.replicas(shard).to_vec();
+        let entry = world.nodes().find(|node| !replicas.contains(node)).expect("there are ten");
+        world.call_until_success(entry, &known)?;
+        replicas.iter().for_each(|replica| world.strike(Fault::Freeze, *replica, secs(3)));
+        let (start, draft) = (world.now, CallDraft::plain(&service));
+        world.wait_on(RECOVERY, |world, then| _ = world.call(entry, draft, then))?;
+        Ok(world.now - start)
+    }
+
+    #[test]
+    fn a_short_timeout_holds_at_an_entry_that_has_had_no_result_and_hears_no_replica() {
+        let took = first_answer_with_no_replica_heard().unwrap();
+        assert!(took < ms(2500), "it took {took:?}");
+        torpor_check::expect_failure("nobody can tell it the timeout", || {
+            assert!(took <= TIMEOUT + ms(700));
+        });
+    }
+}

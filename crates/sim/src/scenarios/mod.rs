@@ -9,6 +9,8 @@ mod clocks;
 pub mod code;
 mod damage;
 mod deadlines;
+#[cfg(test)]
+mod elections;
 mod far_faults;
 mod fleet;
 mod forgotten;
@@ -88,6 +90,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
         Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
         Scenario::Resize | Scenario::LeftBehind => placement::setup(calm(&[3, 5])),
+        Scenario::CutOffHeir => calm(&[3, 5]),
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown | Scenario::CutAfterRecovery => placement::setup(calm(&[15, 20])),
         Scenario::StalePeer | Scenario::UnawareReplica => code::slow_setup(calm(&[5])),
@@ -98,7 +101,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::FarLeader => hot::without(calm(&[25, 30])),
         Scenario::FarFromOutposts => calm(&[10, 12]),
         Scenario::DrainAndRemove => placement::setup(calm(&[4, 5, 20])),
-        Scenario::SlowClaims | Scenario::UnheardLedger => calm(&[10]),
+        Scenario::SlowClaims | Scenario::HeldOutcome | Scenario::UnheardLedger => calm(&[10]),
         Scenario::LateCallees => calm(&[1, 10, 10]),
         Scenario::ChangedTimeout => hot::without(calm(&[10])),
         Scenario::StopAll => calm(&[3, 10, 25]),
@@ -149,6 +152,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::FarFromOutposts => far_faults::outposts(world)?,
         Scenario::DrainAndRemove => leaving::drain_and_remove(world)?,
         Scenario::SlowClaims => claims::slow(world)?,
+        Scenario::HeldOutcome => claims::held_outcome(world)?,
         Scenario::UnheardLedger => claims::unheard(world)?,
         Scenario::LateCallees => deadlines::callees(world)?,
         Scenario::ChangedTimeout => deadlines::changed_timeout(world)?,
@@ -156,6 +160,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::DrainFirings => given_up::drain(world)?,
         Scenario::Resize => placement::resize(world)?,
         Scenario::LeftBehind => placement::left_behind(world)?,
+        Scenario::CutOffHeir => placement::cut_off_heir(world)?,
         Scenario::StalePeer => unaware::stale_peer(world)?,
         Scenario::UnawareReplica => unaware::upload(world)?,
         Scenario::Replace => placement::replace(world)?,

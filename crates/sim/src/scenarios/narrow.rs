@@ -131,6 +131,7 @@ mod tests {
     use crate::clients::Stream;
     use crate::dice::Dice;
     use crate::scenarios::calls;
+    use crate::scenarios::far_faults::key_in;
     use crate::scenarios::load::{add_tenant, offer};
 
     /// Beside a tenant that records twice as many bytes a second as the links carry.
@@ -150,6 +151,35 @@ mod tests {
         offer(&mut world, small, secs(4));
         world.wait_for_answers()?;
         Ok(calls(&world).filter(|call| call.service == modest[0] && !succeeded(call)).count())
+    }
+
+    /// At a follower that gets a burst of entries over a link that takes seconds for them.
+    fn keys_failed_behind_a_burst() -> Script<usize> {
+        let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        let (service, leader, follower) = start(&mut world)?;
+        world.call_until_success(follower, &service)?;
+        let (shard, since) = (world.shard_of(&service), world.now);
+        let small: Vec<_> = (0..10).map(|_| key_in(&mut world, &service, shard)).collect();
+        world.network.inlets.insert(follower, Narrows::new(1 << 20));
+        for _ in 0..32 {
+            let key = key_in(&mut world, &service, shard);
+            record(&mut world, leader, &service, key, 256 * KIB);
+        }
+        for key in small {
+            world.run_for(ms(100));
+            record(&mut world, follower, &service, key, 8);
+        }
+        world.wait_for_answers()?;
+        Ok(calls(&world).filter(|call| call.start > since && !succeeded(call)).count())
+    }
+
+    #[test]
+    fn calls_succeed_at_a_follower_that_gets_a_burst_of_entries() {
+        let failed = keys_failed_behind_a_burst().unwrap();
+        torpor_check::expect_failure("its leader's answers wait behind those", || {
+            assert_eq!(failed, 0);
+        });
     }
 
     #[test]

@@ -10,13 +10,14 @@ use std::time::Duration;
 use torpor_check::history::Call;
 use torpor_core::config::LEASE;
 use torpor_core::control::{ControlReply, ControlRequest};
-use torpor_core::map::{GroupId, NodeId, Shard};
+use torpor_core::map::{GroupId, Hash, NodeId, Shard};
 use torpor_model::api::Membership;
 use torpor_model::recovery::{RecoverBody, Refill};
 use torpor_model::{Code, ServiceId};
 
 use super::{calls, forbid, measure, measure_ms, prepare, recovery, succeeded};
 use crate::churn::{self, Churn};
+use crate::clients::Stream;
 use crate::dice::{Dice, ms, secs};
 use crate::machine::Lag;
 use crate::network::Barrier;
@@ -183,6 +184,52 @@ pub fn left_behind(world: &mut World) -> Script {
         world.clients.services.iter().find(moved).cloned()
     })?;
     world.deploy(&service, Some(entry))
+}
+
+/// The word of too few replicas that a heir has not begun prolongs no lease, and none gives it once the
+/// heir has. The checkers judge both.
+pub fn cut_off_heir(world: &mut World) -> Script {
+    let (mut services, earlier) = (prepare(world)?, world.map.clone());
+    for shard in earlier.shards.iter() {
+        while !services.iter().any(|it| world.shard_of(it) == shard.group) {
+            let service = world.name_services(1).remove(0);
+            world.deploy(&service, None)?;
+            services.push(service);
+        }
+    }
+    change_members(world, churn::join(world.nodes().count() + 1))?;
+    let slow = Lag { by: ms(200), until: world.now + FOR_GOOD };
+    world.nodes().for_each(|node| world.machines[node].disk_lag = slow);
+    let (service, victim) = world.wait_for("a handover", secs(60), |world| {
+        services.iter().find_map(|service| {
+            let (parent, heir) =
+                (earlier.shard_of(Hash::of_service(service)), world.shard_of(service));
+            let has_handed_over = |node: &&NodeId| {
+                let replicas = world.status(**node).map(|it| it.replicas).unwrap_or_default();
+                let has = |group: GroupId| replicas.iter().any(|it| it.group == group.number());
+                has(heir) && !has(parent)
+            };
+            let stayers = if heir == parent { &[] } else { earlier.replicas(parent) };
+            Some((service.clone(), *stayers.iter().find(has_handed_over)?))
+        })
+    })?;
+    let (from, to) = world.nodes().partition(|node| *node == victim);
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, LEASE * 3);
+    world.nodes().for_each(|node| world.machines[node].disk_lag = Lag::default());
+    let stream = world.stream(std::slice::from_ref(&service), "/echo", 5);
+    world.start_stream(Stream { entries: vec![victim], ..stream }, LEASE * 3);
+    world.run_for(LEASE * 3);
+    world.wait_until_placed()?;
+    world.wait_until_ready()?;
+
+    let heir = world.shard_of(&service);
+    let leader = world.wait_for("a leader", LEASE * 4, |world| world.leader_of(heir))?;
+    let victim =
+        *world.map.replicas(heir).iter().find(|it| **it != leader).expect("it has several");
+    world.call_until_success(victim, &service)?;
+    let (from, to) = ([victim].into(), [leader].into());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, LEASE * 4);
+    world.deploy(&service, Some(leader))
 }
 
 /// The root loses its quorum while moves are under way. They end, and calls and deploys go on.
