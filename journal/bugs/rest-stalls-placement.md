@@ -1,6 +1,6 @@
 # A disk that had been full for moments got no copy for ten minutes
 
-**Found by** a sweep of the scenario `churn`, in which removals stood still although every disk had room.
+**Found by** a sweep of the scenario `churn`, in which removals stood still although every disk had room. Seed 132 of `backup` showed the same: a disk was full three times during one move, for 300 ms at most.
 
 **Cause.** The root rests a node for which moves keep running out of room. It counted each time that the disk was reported full during any move, also several
 times in one, and three made a rest of ten minutes.

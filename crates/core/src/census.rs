@@ -15,7 +15,7 @@ use crate::repair::CodeEffect;
 const UNREADY_MAX: Duration = Duration::from_secs(60);
 /// The pause between two counts doubles up to this.
 const PAUSE_MAX: Duration = Duration::from_secs(600);
-/// While the node is not ready: only a count can end that, and only a count starts the next fetch.
+/// While the node is not ready: only a count can end that.
 const UNREADY_PAUSE_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -25,6 +25,8 @@ pub(crate) struct Census {
     counting: bool,
     pause: Duration,
     unready_until: Option<Instant>,
+    /// From when damage is found until a count that began later has ended.
+    pub has_uncounted_damage: bool,
     /// The components that the last count did not find.
     pub missing: u64,
 }
@@ -36,7 +38,7 @@ impl Census {
 
     pub fn damaged(&mut self, now: Instant) {
         self.count_soon(now);
-        self.unready_until = Some(now + UNREADY_MAX);
+        (self.unready_until, self.has_uncounted_damage) = (Some(now + UNREADY_MAX), true);
     }
 
     pub fn is_unready(&self, now: Instant) -> bool {
@@ -53,6 +55,7 @@ impl Census {
     /// Damage that was found during the count has made the next one due already.
     pub fn counted(&mut self, missing: u64, now: Instant) {
         (self.counting, self.missing) = (false, missing);
+        self.has_uncounted_damage &= self.due.is_some();
         if self.due.is_none() && missing == 0 {
             self.unready_until = None;
         } else if self.due.is_none() {

@@ -70,6 +70,8 @@ pub struct Write {
     pub groups: BTreeMap<GroupId, GroupWrite>,
     /// Components that are no longer wanted, because their code is here now.
     pub obtained: Vec<Digest>,
+    /// Rows whose code was here, and is wanted again unless it is back.
+    pub missing: Vec<Naming>,
     /// Of groups that are not in `groups`.
     pub handovers: Vec<Handover>,
     /// The handovers may drop changes that the recovery of this era lost. The driver first copies the disk.
@@ -259,6 +261,20 @@ pub enum ReadResult {
     /// None unless both states are pinned for the reader.
     Changes(Option<Changes>),
     Wanted(Vec<Wanted>),
+}
+
+/// A row that names code.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Naming {
+    pub group: GroupId,
+    pub component: Digest,
+    pub row: Bytes,
+}
+
+impl Naming {
+    pub fn of(group: GroupId, row: &[u8]) -> Option<Naming> {
+        Some(Naming { group, component: state::code_named_by(row)?, row: row.to_vec().into() })
+    }
 }
 
 /// A component that rows name and the disk lacks.

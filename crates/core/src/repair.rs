@@ -2,6 +2,8 @@
 //!
 //! Code is lacking after a missed upload, a lost disk, damage or an upgrade, and on a learner. What a
 //! call waits for is fetched alone and at once. The rest comes in batches, which the driver paces.
+//!
+//! All of it is in the store's table of wanted code, by which moves and recoveries tell what a node has.
 
 mod lost;
 
@@ -14,7 +16,7 @@ use self::lost::Lost;
 use crate::arrears::{self, Arrears};
 use crate::census::Census;
 use crate::collector::Collector;
-use crate::disk::{Read, Wanted};
+use crate::disk::{Naming, Read, Wanted, Write};
 use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
 use crate::map::{GroupId, Hash, NodeId};
@@ -59,11 +61,11 @@ pub enum CodeEvent {
     CollectionBegun,
     /// `missing` is named by rows, and is not here. `freed` says whether the disk got room back.
     Collected {
-        missing: Vec<(Digest, GroupId)>,
+        missing: Vec<Naming>,
         freed: bool,
     },
     Counted {
-        missing: Vec<(Digest, GroupId)>,
+        missing: Vec<Naming>,
     },
     /// A scrub or a read found that some code is not usable.
     Damaged,
@@ -79,9 +81,13 @@ pub(crate) struct Repair {
     /// The size of the store's table of wanted components, as of the last write.
     pub wanted_count: u64,
     /// Fetched or given up. The store stops wanting those that are here, or that no row names any more.
-    pub obtained: Vec<Digest>,
-    /// A write that has some of those is under way, so the table may be about to shrink.
-    pub is_reviewing: bool,
+    obtained: Vec<Digest>,
+    /// What the last count found, until the store is told to want it.
+    missing: Vec<Naming>,
+    /// A write that has some of `obtained` is under way, so the table may be about to shrink.
+    is_reviewing: bool,
+    /// The same for `missing`, so it may be about to grow.
+    is_adding: bool,
     pub collector: Collector,
     pub census: Census,
     /// How many passes over that table have begun. Each begins once the last has ended.
@@ -96,7 +102,7 @@ pub(crate) struct Repair {
     /// Where the pass over that table goes on, while one is under way.
     cursor: Option<Digest>,
     reading: bool,
-    /// One page of the table, and what one count found missing.
+    /// One page of the table.
     queue: VecDeque<(GroupId, Vec<Digest>)>,
     batches: BTreeMap<u64, Batch>,
     /// What calls wait for, the latest first.
@@ -145,7 +151,9 @@ impl Repair {
         Repair {
             wanted_count,
             obtained: Vec::new(),
+            missing: Vec::new(),
             is_reviewing: false,
+            is_adding: false,
             collector: Collector::new(io),
             census: Census::default(),
             passes: 0,
@@ -163,9 +171,26 @@ impl Repair {
         }
     }
 
+    /// Its part of the next write that applies entries.
+    pub fn start_write(&mut self) -> Write {
+        (self.is_reviewing, self.is_adding) = (!self.obtained.is_empty(), !self.missing.is_empty());
+        let (obtained, missing) =
+            (std::mem::take(&mut self.obtained), std::mem::take(&mut self.missing));
+        Write { obtained, missing, ..Write::default() }
+    }
+
+    pub fn written(&mut self) {
+        (self.is_reviewing, self.is_adding) = (false, false);
+    }
+
+    /// Whether damage has been found that `wanted_count` does not show yet.
+    pub fn has_uncounted_damage(&self) -> bool {
+        self.census.has_uncounted_damage || self.is_adding || !self.missing.is_empty()
+    }
+
     /// What is wanted, and may yet be had.
     pub fn awaited(&self) -> u64 {
-        self.wanted_count.saturating_sub(self.lost.rows())
+        self.wanted_count.saturating_sub(self.lost.rows()) + u64::from(self.has_uncounted_damage())
     }
 
     /// Whether the group may name code of which no whole copy can be had.
@@ -212,6 +237,7 @@ impl Repair {
             (self.met, self.lost) = ((false, false), Lost::default());
         }
         let is_reviewed = self.obtained.is_empty() && !self.is_reviewing;
+        let is_reviewed = is_reviewed && self.missing.is_empty() && !self.is_adding;
         let is_idle = self.batches.is_empty() && is_reviewed && !self.reading;
         if self.wanted_count > 0 && is_idle && self.arrears.may_fetch(io) {
             if self.cursor.is_none() {
@@ -237,16 +263,10 @@ impl Repair {
                     self.census.count_soon(io.now);
                 }
             }
-            CodeEvent::Counted { mut missing } => {
-                let components: BTreeSet<_> = missing.iter().map(|(it, _)| it).collect();
+            CodeEvent::Counted { missing } => {
+                let components: BTreeSet<_> = missing.iter().map(|it| it.component).collect();
                 self.census.counted(components.len() as u64, io.now);
-                if self.full {
-                    // Only a try shows that the disk has room again.
-                    missing.truncate(1);
-                }
-                if self.queue.is_empty() {
-                    self.enqueue(missing, io);
-                }
+                self.missing = missing;
             }
             CodeEvent::Damaged => self.census.damaged(io.now),
             CodeEvent::Refused => self.failures.iter_mut().for_each(|it| it.had_no_room = true),

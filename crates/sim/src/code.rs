@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use torpor_core::disk::Naming;
 use torpor_core::event::{Event, RequestId};
-use torpor_core::map::{GroupId, NodeId};
+use torpor_core::map::NodeId;
 use torpor_core::repair::{CodeEffect, CodeEvent};
 use torpor_core::wire::Lane;
 use torpor_model::Digest;
@@ -59,8 +60,8 @@ impl World {
             }),
             CodeEffect::Count => self.after_in(node, before, move |world| {
                 let Some(mut missing) = world.named_code(node) else { return };
-                missing.retain(|(it, _)| {
-                    !world.machines[node].disk.contents().code.present.contains(it)
+                missing.retain(|it| {
+                    !world.machines[node].disk.contents().code.present.contains(&it.component)
                 });
                 world.tell_after(node, after, Event::Code(CodeEvent::Counted { missing }));
             }),
@@ -69,9 +70,9 @@ impl World {
     }
 
     /// None if the node has stopped, because it could not read them.
-    fn named_code(&mut self, node: NodeId) -> Option<Vec<(Digest, GroupId)>> {
+    fn named_code(&mut self, node: NodeId) -> Option<Vec<Naming>> {
         let mut named = Vec::new();
-        let read = self.process(node).store.each_code(|group, it| named.push((it, group)));
+        let read = self.process(node).store.each_code(|it| named.push(it));
         read.inspect_err(|error| self.disk_failed(node, error)).ok().map(|()| named)
     }
 
@@ -79,7 +80,7 @@ impl World {
         let Some(mut named) = self.named_code(node) else { return };
         let delay = self.dice.scale(us(100), ms(500));
         self.after_in(node, delay, move |world| {
-            let marked: BTreeSet<_> = named.iter().map(|(component, _)| *component).collect();
+            let marked: BTreeSet<_> = named.iter().map(|it| it.component).collect();
             let dropped = world.machines[node].disk.contents().code.sweep(&marked);
             let freed = !dropped.is_empty();
             for component in dropped {
@@ -87,7 +88,9 @@ impl World {
                 world.reach(Rare::CodeCollected);
                 world.observe_collection(node, component);
             }
-            named.retain(|(it, _)| !world.machines[node].disk.contents().code.present.contains(it));
+            named.retain(|it| {
+                !world.machines[node].disk.contents().code.present.contains(&it.component)
+            });
             world.tell(node, Event::Code(CodeEvent::Collected { missing: named, freed }));
         });
     }

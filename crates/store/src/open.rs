@@ -217,9 +217,11 @@ impl Store {
         if !self.disk.code_needs_check() {
             return Ok(());
         }
-        wanted::namings(&view.tables).try_for_each(|naming| match naming?.want(&*self.disk) {
-            Some(step) => self.change(false, |state| state.take(step)),
-            None => Ok(()),
+        wanted::namings(&view.tables).try_for_each(|naming| {
+            match wanted::want(&naming?, &*self.disk) {
+                Some(step) => self.change(false, |state| state.take(step)),
+                None => Ok(()),
+            }
         })?;
         // The next start may be told that nothing needs a check.
         self.change(true, |_| Ok(()))

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use redb::{BackendError, ReadTransaction, ReadableDatabase, ReadableTable, TableError};
+use torpor_core::disk::Naming;
 use torpor_core::map::GroupId;
 use torpor_core::state::{DiskError, Row};
 
@@ -19,7 +20,7 @@ use crate::group::{Group, Record};
 use crate::open::Options;
 use crate::state::State;
 use crate::table::Name;
-use crate::wanted::Naming;
+use crate::wanted::want;
 
 pub(crate) const FORMAT: u32 = 1;
 
@@ -61,8 +62,8 @@ fn copy(old: &ReadTransaction, new: &Database, disk: &dyn Disk) -> Result<(), Di
         each_row(old, &format!("rows/{}", id.0), &[], |Row { key, value }| {
             change(&mut |state| {
                 state.live.set(Name::Rows(id), &key, Some(&value));
-                let want = Naming::of(id, &key).and_then(|naming| naming.want(disk));
-                want.map_or(Ok(()), |step| state.carry_out(&step))
+                let step = Naming::of(id, &key).and_then(|naming| want(&naming, disk));
+                step.map_or(Ok(()), |step| state.carry_out(&step))
             })
         })
     })

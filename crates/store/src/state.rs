@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_core::disk::{GroupWrite, LogEntry, LogPosition, Trust, Vote, Write, Written};
+use torpor_core::disk::{GroupWrite, LogEntry, LogPosition, Naming, Trust, Vote, Write, Written};
 use torpor_core::map::{ClusterMap, GroupId};
 use torpor_core::planted::Planted;
 use torpor_core::state::{self, Applied, DiskError, Row, Rows, RowsMut};
@@ -19,7 +19,7 @@ use crate::group::Group;
 use crate::handover::Succession;
 use crate::split::Splitting;
 use crate::table::{LiveTables, Name, Writer};
-use crate::wanted::Naming;
+use crate::wanted::want;
 
 /// Stored by position, as is [`GroupStep`]: add variants at the end.
 #[derive(Serialize, Deserialize)]
@@ -98,11 +98,12 @@ impl State {
             let is_done = applied.len() == write.apply.len();
             assert!(is_done || outcome.work_bytes_left == Some(0), "entries apply in order");
             written.applied.insert(group, applied);
-            let mut wants = outcome.namings.iter().filter_map(|naming| naming.want(disk));
+            let mut wants = outcome.namings.iter().filter_map(|naming| want(naming, disk));
             wants.try_for_each(|step| self.take(step))?;
         }
         let successions = write.handovers.iter().map(Succession::of).map(Step::Succeed);
         successions.chain(write.map.clone().map(Step::Map)).try_for_each(|step| self.take(step))?;
+        write.missing.iter().try_for_each(|naming| self.want_again(naming, disk))?;
         write.obtained.iter().try_for_each(|component| self.review_wanted(*component, disk))?;
         (written.wanted_count, written.copied) = (self.facts.wanted_count, self.copied());
         Ok(written)

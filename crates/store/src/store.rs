@@ -5,10 +5,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use torpor_core::disk::{Read, ReadResult, Write, Written};
+use torpor_core::disk::{Naming, Read, ReadResult, Write, Written};
 use torpor_core::map::{GroupId, NodeId};
 use torpor_core::state::{self, DiskError};
-use torpor_model::Digest;
 
 use crate::database::Database;
 use crate::disk::{Disk, if_room, lock};
@@ -121,12 +120,11 @@ impl Store {
         self.pins.release(group, reader);
     }
 
-    /// Visits the code that each row names as of now, staged rows included.
-    pub fn each_code(&self, mut visit: impl FnMut(GroupId, Digest)) -> Result<(), DiskError> {
+    /// Visits each row that names code as of now, staged rows included.
+    pub fn each_code(&self, mut visit: impl FnMut(Naming)) -> Result<(), DiskError> {
         self.guarded(|| {
             let view = self.database.view();
-            wanted::namings(&view.tables)
-                .try_for_each(|it| it.map(|it| visit(it.group, it.component)))
+            wanted::namings(&view.tables).try_for_each(|it| it.map(&mut visit))
         })
     }
 

@@ -4,9 +4,9 @@
 //! ends when the code is here, or when no group has the row any more.
 
 use bytes::Bytes;
-use torpor_core::disk::Wanted;
+use torpor_core::disk::{Naming, Wanted};
 use torpor_core::map::GroupId;
-use torpor_core::state::{self, DiskError, Row};
+use torpor_core::state::{DiskError, Row};
 use torpor_model::Digest;
 
 use crate::codec::{decode, encode, unreadable};
@@ -18,23 +18,10 @@ use crate::tree::Keys;
 /// Sorts after every entry of the component before it, because no space has this number.
 const AFTER_ROWS: &[u8] = &[u8::MAX];
 
-/// A row that names code.
-pub(crate) struct Naming {
-    pub group: GroupId,
-    pub component: Digest,
-    row: Bytes,
-}
-
-impl Naming {
-    pub fn of(group: GroupId, row: &[u8]) -> Option<Naming> {
-        Some(Naming { group, component: state::code_named_by(row)?, row: row.to_vec().into() })
-    }
-
-    /// None if the code is here.
-    pub fn want(&self, disk: &dyn Disk) -> Option<Step> {
-        let want = || Step::Want(key(self.component, &self.row), Some(self.group));
-        (!disk.has_code(self.component)).then(want)
-    }
+/// None if the code is here.
+pub(crate) fn want(naming: &Naming, disk: &dyn Disk) -> Option<Step> {
+    let want = || Step::Want(key(naming.component, &naming.row), Some(naming.group));
+    (!disk.has_code(naming.component)).then(want)
 }
 
 fn key(component: Digest, row: &[u8]) -> Bytes {
@@ -48,6 +35,15 @@ impl State {
         self.facts.wanted_count -= u64::from(was_wanted);
         self.live.set(Name::Wanted, key, group.as_ref().map(encode).as_deref());
         Ok(())
+    }
+
+    /// For code that was here when its row was written.
+    pub fn want_again(&mut self, naming: &Naming, disk: &dyn Disk) -> Result<(), DiskError> {
+        let entry = self.live.tables.get(Name::Wanted, &key(naming.component, &naming.row))?;
+        match want(naming, disk) {
+            Some(step) if entry.is_none() && self.has_row(&naming.row)? => self.take(step),
+            _ => Ok(()),
+        }
     }
 
     /// Ends those of the component's entries that have lost their reason.

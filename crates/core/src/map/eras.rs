@@ -98,13 +98,32 @@ impl ClusterMap {
     }
 
     /// Whether a recovery that this map lacks may have led to `later`, which is a shard of a later map.
-    /// The root's own heirs have IDs of the latest era too, also those of shards that lost nothing.
     pub(crate) fn missed_recovery_of(&self, later: &Shard) -> bool {
+        self.lacks_era_of(later) || self.rival_behind(later).is_some()
+    }
+
+    /// The root's own heirs have IDs of the latest era too, also those of shards that lost nothing.
+    pub(crate) fn lacks_era_of(&self, later: &Shard) -> bool {
         let own = self.shard_at(later.start);
         let comes_from_own =
             later.group == own.group || later.origin.is_some_and(|it| it.parent == own.group);
         let is_plain = comes_from_own && !later.group.max(later.given_up).is_recovered();
         later.era() > own.era() && later.era() != self.opened_era() && !is_plain
+    }
+
+    /// Once the root has moved a shard, its ID no longer shows that a rival recovered it. Its terms do, as
+    /// a heir goes on with its parent's, and only a recovery makes them jump.
+    pub(crate) fn rival_behind(&self, later: &Shard) -> Option<Era> {
+        let (own, origin) = (self.shard_at(later.start), later.origin?);
+        if later.group == own.group || origin.parent == own.group || self.is_sealed(own.group) {
+            return None;
+        }
+        match origin.base.term.checked_sub(own.origin.map_or(0, |it| it.base.term)) {
+            Some(terms) if terms < APART_MS_MIN * NUMBERS_PER_MS => None,
+            Some(_) => Some(Era { began_ms: origin.base.term / NUMBERS_PER_MS, ..Era::default() }),
+            // It is this map that has the rival's shard, and a move of the one before has outranked it.
+            None => Some(later.era()),
+        }
     }
 
     /// For a recovery at `unix_ms`, with a random `lot`. None once all are used.
@@ -182,9 +201,38 @@ mod tests {
         for (group, place) in [(map.root.group, 0), (map.shards[0].group, 1)] {
             map.seal(group, era);
             let stand_in = map.replace(group, (era, place), NodeId(node), None);
-            map.replace(stand_in, (era, place), NodeId(node), Some(LogPosition::default()));
+            map.replace(stand_in, (era, place), NodeId(node), Some(salvaged(era)));
         }
         map
+    }
+
+    fn salvaged(era: Era) -> LogPosition {
+        LogPosition { term: era.first_number(), index: 9 }
+    }
+
+    /// The root moves a shard, after a few elections.
+    fn moved(mut map: ClusterMap, place: usize) -> ClusterMap {
+        let Shard { group, start, origin, .. } = map.shards[place];
+        let base = LogPosition { term: origin.map_or(0, |it| it.base.term) + 3, index: 9 };
+        let heir = Shard::new(map.name_heir(group), start, vec![NodeId(2)]);
+        let origin = Some(Origin { parent: group, base });
+        map.decide(group, Verdict::Released(vec![Shard { origin, ..heir }]));
+        map
+    }
+
+    #[test]
+    fn a_rival_recovery_of_another_shard_is_noticed_after_that_shard_has_moved() {
+        let mut rival = map_of(3);
+        let (era, group) = (rival.next_era(NOW_MS, 7).unwrap(), rival.shards[1].group);
+        rival.replace(group, (era, 0), NodeId(1), Some(salvaged(era)));
+        let mut own = recovered(map_of(3), 3, NOW_MS + 9000, 1);
+        own.open_era();
+        let both = own.merged(&rival);
+        assert!(own.missed_recovery_of(&moved(both.clone(), 1).shards[1]));
+        assert!(!both.missed_recovery_of(&moved(moved(both.clone(), 1), 1).shards[1]));
+        // The rival's shard loses to a move of the one that it replaced.
+        assert!(both.missed_recovery_of(&moved(own.clone(), 1).shards[1]));
+        assert!(!own.missed_recovery_of(&moved(moved(own.clone(), 1), 1).shards[1]));
     }
 
     #[test]
@@ -236,9 +284,7 @@ mod tests {
         map.open_era();
         let mut later = map.clone();
         for place in [0, 1, 0, 1] {
-            let Shard { group, start, .. } = later.shards[place];
-            let heir = Shard::new(later.name_heir(group), start, vec![NodeId(2)]);
-            later.decide(group, Verdict::Released(vec![heir]));
+            later = moved(later, place);
         }
         assert!(!later.shards.iter().any(|shard| map.missed_recovery_of(shard)));
         assert!(map_of(3).missed_recovery_of(&later.shards[0]));

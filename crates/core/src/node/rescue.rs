@@ -147,7 +147,10 @@ impl Node {
         }
         // Other groups may want code for ever. But once a whole pass has ended with no new failure, all
         // that these groups wanted is here or forgotten.
-        if self.repair.wanted_count > 0 && self.repair.passes < passes + 2 {
+        salvage.settled.take_if(|_| self.repair.census.has_uncounted_damage);
+        if self.repair.has_uncounted_damage()
+            || (self.repair.wanted_count > 0 && self.repair.passes < passes + 2)
+        {
             return Report::Working;
         }
         let bases = replicas.iter().map(|(id, group)| (**id, group.replica.last())).collect();
@@ -166,9 +169,14 @@ impl Node {
             && heirs.iter().all(|heir| heir.base.is_none());
         let range = in_force.range(*parent);
         let successors = map.shards.iter().filter(|it| drops_rows && range.contains(&it.start));
-        let recovered =
-            successors.filter(|it| in_force.is_sealed(*parent) || in_force.missed_recovery_of(it));
-        recovered.map(Shard::era).filter(|era| self.rescue.era_served != Some(*era)).max()
+        let missed = |later: &Shard| {
+            let is_known = in_force.is_sealed(*parent) || in_force.lacks_era_of(later);
+            match is_known {
+                true => Some(later.era()).filter(|era| self.rescue.era_served != Some(*era)),
+                false => in_force.rival_behind(later),
+            }
+        };
+        successors.filter_map(missed).max()
     }
 
     /// The map in force has just replaced `earlier`. If a recovery took place, this node may have gone on

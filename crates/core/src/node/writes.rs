@@ -60,10 +60,7 @@ impl Node {
         let mut write = match track {
             Track::Map => self.write_of_map(),
             Track::Log => Write::default(),
-            Track::Apply => {
-                self.repair.is_reviewing = !self.repair.obtained.is_empty();
-                Write { obtained: std::mem::take(&mut self.repair.obtained), ..Write::default() }
-            }
+            Track::Apply => self.repair.start_write(),
         };
         self.writes.ending.extend(write.handovers.iter().map(|handover| handover.parent));
         let open = self.groups.iter_mut().filter(|(id, _)| !self.writes.ending.contains(id));
@@ -85,7 +82,9 @@ impl Node {
         if written.track == Track::Log {
             self.writes.syncs.end(self.io.now);
         }
-        self.repair.is_reviewing &= written.track != Track::Apply;
+        if written.track == Track::Apply {
+            self.repair.written();
+        }
         if written.order >= self.writes.latest {
             (self.writes.latest, self.repair.wanted_count) = (written.order, written.wanted_count);
             self.reshape.copied = std::mem::take(&mut written.copied);

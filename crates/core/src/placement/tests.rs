@@ -262,3 +262,20 @@ fn a_cluster_with_every_group_on_every_node_of_uneven_zones_is_mended() {
         assert_outlives(&map, |it| &it.zone);
     }
 }
+
+#[test]
+fn two_shards_that_rival_recoveries_gave_one_number_do_not_keep_it() {
+    let recovered = |place: usize, lot| {
+        let mut map = map_of(3);
+        let era = map.next_era(0, lot).unwrap();
+        let (group, replicas) = (map.shards[place].group, map.shards[place].replicas.clone());
+        let group = map.replace(group, (era, 0), replicas[0], Some(Default::default()));
+        let heir = Shard::new(map.name_heir(group), map.shards[place].start, replicas);
+        map.with_verdict(group, Verdict::Released(vec![heir])).unwrap()
+    };
+    let numbers =
+        |map: &ClusterMap| map.groups().map(GroupId::number).collect::<BTreeSet<_>>().len();
+    let mut map = recovered(0, 1).merged(&recovered(1, 2));
+    assert_eq!(numbers(&map), 3);
+    assert_eq!((run(&mut map), numbers(&map)), (0, 4));
+}

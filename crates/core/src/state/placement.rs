@@ -132,12 +132,18 @@ fn join(map: &mut ClusterMap, name: Name, zone: String, peer: String) -> Result<
 }
 
 fn dismiss(map: &mut ClusterMap, name: &Name, membership: Membership) -> Result<(), Problem> {
-    let Some(node) = map.members.iter().find(|it| it.name == *name).map(|it| it.id) else {
+    let mut named = map.members.iter().filter(|it| it.name == *name).map(|it| it.id);
+    let Some(node) = named.next() else {
         return match map.removed.iter().any(|member| member.name == *name) {
             true => Ok(()),
             false => Err(Code::NotFound.because(format_args!("there is no member {name}"))),
         };
     };
+    if named.next().is_some() {
+        return Err(Code::Conflict.because(format_args!(
+            "two members are called {name} until the one that a recovery forgot has handed its shards over"
+        )));
+    }
     if !map
         .seats
         .iter()
@@ -149,4 +155,27 @@ fn dismiss(map: &mut ClusterMap, name: &Name, membership: Membership) -> Result<
     let seat = map.seats.get_mut(&node).expect("each member has a seat");
     seat.membership = seat.membership.max(membership);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::map_of;
+
+    #[test]
+    fn an_order_for_a_name_that_two_members_have_is_refused() {
+        let joined = |mut map: ClusterMap| {
+            join(&mut map, "n4".parse().unwrap(), String::new(), "m4:4".into()).unwrap();
+            map
+        };
+        let (mut forgotten, mut recovered) = (joined(map_of(3)), map_of(3));
+        let era = forgotten.next_era(0, 0).unwrap();
+        forgotten.replace(GroupId(1), (era, 0), NodeId(4), Some(Default::default()));
+        recovered.skip_numbers(NodeId(1));
+        let mut both = joined(recovered).merged(&forgotten);
+        let name = "n4".parse().unwrap();
+        assert_eq!(both.members.iter().filter(|it| it.name == name).count(), 2);
+        let refusal = dismiss(&mut both, &name, Membership::Draining).unwrap_err();
+        assert_eq!(refusal.code, Code::Conflict);
+    }
 }

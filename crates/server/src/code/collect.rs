@@ -5,10 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
+use torpor_core::disk::Naming;
 use torpor_core::event::Event;
-use torpor_core::map::GroupId;
 use torpor_core::repair::{CodeEffect, CodeEvent, MISSING_MAX};
-use torpor_model::Digest;
 use torpor_store::Store;
 
 use super::{CodeService, lock};
@@ -56,23 +55,23 @@ impl CodeService {
         })
     }
 
-    fn count(&self, store: &Store) -> anyhow::Result<Vec<(Digest, GroupId)>> {
+    fn count(&self, store: &Store) -> anyhow::Result<Vec<Naming>> {
         let (mut lacks, mut missing) = (self.files.lacking()?, Vec::new());
-        store.each_code(|group, component| {
-            if missing.len() < MISSING_MAX && lacks(component) {
-                missing.push((component, group));
+        store.each_code(|naming| {
+            if missing.len() < MISSING_MAX && lacks(naming.component) {
+                missing.push(naming);
             }
         })?;
         Ok(missing)
     }
 
     /// Says whether the disk got room back.
-    fn collect(&self, store: &Store, missing: &mut Vec<(Digest, GroupId)>) -> anyhow::Result<bool> {
+    fn collect(&self, store: &Store, missing: &mut Vec<Naming>) -> anyhow::Result<bool> {
         let mut marks = lock(&self.marks).take().context("none was begun")??;
-        store.each_code(|group, component| {
-            marks.add(component);
-            if missing.len() < MISSING_MAX && !self.files.has(component) {
-                missing.push((component, group));
+        store.each_code(|naming| {
+            marks.add(naming.component);
+            if missing.len() < MISSING_MAX && !self.files.has(naming.component) {
+                missing.push(naming);
             }
         })?;
         let collected = self.files.collect_with(marks, &|bytes| store.lend_spare(bytes))?;

@@ -130,9 +130,12 @@ fn code_is_wanted_only_while_a_row_names_it() {
     disk.state().code.insert(component(10));
     store.write(&append_and_apply(UNKNOWN, 10..11)).unwrap();
     let mut named = Vec::new();
-    store.each_code(|group, component| named.push((group, component))).unwrap();
-    assert_eq!(named, [(UNKNOWN, component(10))]);
+    store.each_code(|naming| named.push(naming)).unwrap();
+    assert!(named.iter().map(|it| (it.group, it.component)).eq([(UNKNOWN, component(10))]));
+    let missing = Write { missing: named, ..Write::default() };
+    assert_eq!(store.write(&missing).unwrap().wanted_count, 0);
     disk.state().code.clear();
+    assert_eq!(disk.fork().reopen().store.write(&missing).unwrap().wanted_count, 1);
     assert_eq!(disk.fork().reopen().recovered.wanted_count, 0);
     disk.state().code_needs_check = true;
     assert_eq!(wanted(&disk.fork().reopen().store, None, 9), [(component(10), UNKNOWN)]);

@@ -1,5 +1,8 @@
 //! What is left after a loss: code that is gone or slow.
 
+use torpor_core::event::Event;
+use torpor_core::repair::CodeEvent;
+
 use super::*;
 use crate::churn;
 use crate::scenarios::placement::change_members;
@@ -69,6 +72,55 @@ fn slow_salvage(world: &mut World) -> Script {
     forbid(world, "code that was on its way was given up", |call| !succeeded(call))?;
     world.history.clear();
     Ok(())
+}
+
+/// A scrub finds all of a node's code damaged.
+fn damage(world: &mut World, node: NodeId) {
+    world.machines[node].disk.contents().code.present.clear();
+    world.tell(node, Event::Code(CodeEvent::Damaged));
+}
+
+fn has_all_code(world: &World, node: NodeId) -> bool {
+    let code = &world.machines[node].disk.contents().code;
+    world.observer.uploads.iter().all(|(_, component)| code.present.contains(component))
+}
+
+/// The one node whose code is whole is removed, and the others are slow to fetch it.
+fn last_copy_leaves(world: &mut World) -> Script {
+    let (damaged, whole) = ([NodeId(1), NodeId(2)], NodeId(3));
+    prepare(world)?;
+    world.setup.code_time = secs(20);
+    change_members(world, churn::remove(whole))?;
+    damaged.into_iter().for_each(|node| damage(world, node));
+    world.wait_for("the removal", secs(300), |it| it.map.is_removed(whole).then_some(()))?;
+    assert!(damaged.iter().all(|node| has_all_code(world, *node)), "the last copy is gone");
+    Ok(())
+}
+
+/// A recovery goes on from a survivor whose code is damaged, and another survivor has it whole.
+fn damaged_survivor(world: &mut World) -> Script {
+    prepare(world)?;
+    let nodes: Vec<_> = world.nodes().collect();
+    let (victims, &[_, chosen]) = nodes.split_last_chunk().expect("there are five");
+    victims.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
+    world.shunned.extend(victims);
+    world.run_for(secs(3));
+    world.setup.code_time = secs(30);
+    damage(world, chosen);
+    recover(world, Refill::Empty, None)?;
+    world.history.clear();
+    assert!(has_all_code(world, chosen), "the other survivor drops the last copy");
+    Ok(())
+}
+
+#[test]
+fn a_move_does_not_count_on_code_that_was_found_damaged() {
+    (0..4).for_each(|seed| run(seed, 3, last_copy_leaves));
+}
+
+#[test]
+fn a_recovery_does_not_count_on_code_that_was_found_damaged() {
+    run(0, 5, damaged_survivor);
 }
 
 #[test]
