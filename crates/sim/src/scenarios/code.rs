@@ -102,10 +102,16 @@ pub fn slow_setup(mut setup: Setup) -> Setup {
 pub fn slow_collector(world: &mut World) -> Script {
     let (services, full, slow) = (prepare(world)?, NodeId(1), NodeId(2));
     world.machines[full].disk.contents().code.no_room = true;
-    for service in &services {
-        let (upload, _) = world.draft_deploy(service, 100);
+    let stored = |world: &World| world.machines[slow].disk.contents().code.present.clone();
+    // The disk slows down while the code is on its way, or just as it has come.
+    for (service, awaits_code) in services.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let ((upload, _), before) = (world.draft_deploy(service, 100), stored(world));
         world.control(full, upload, Box::new(|_, _| {}));
         world.run_for(us(500));
+        let end = world.now + secs(1);
+        while awaits_code && stored(world).is_subset(&before) && world.now < end {
+            world.run_for(us(100));
+        }
         world.machines[slow].disk_lag = Lag { by: secs(4), until: world.now + secs(4) };
         world.run_for(secs(12));
     }

@@ -1,0 +1,13 @@
+# A planted bug was caught in one seed of hundreds, and the search had been made longer
+
+**Found by** an independent reader of the tests' history. The search for each planted bug had gone from 1,000 seeds to 2,000, and several bugs had moved from
+random faults to scenarios of their own. `CollectWhileBehind` was first caught at seed 646, so any change could have pushed it beyond the search.
+
+**Cause.** `slow-collector` slowed a disk 500 µs after an upload began. Since transfers of code take time, the code had seldom come by then.
+
+**Fix.** The scenario also slows the disk just as the code has come, which caught the bug in each of six seeds. The search has 1,000 seeds again.
+Five bugs that have their own scenarios must be caught by random faults too.
+
+**Left.** Three that moved are too rare for that. In 300 seeds, `random` caught `HastyVerdict` twice, `churn` caught `NoParentWait` three times, and `collection` never caught `CollectWhileBehind`.
+
+**Test.** `every_planted_bug_is_caught`.
