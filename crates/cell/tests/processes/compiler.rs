@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::process::Signal;
-use torpor_cell::{Allowance, Compiler, CompilerConfig, Source, artifact};
+use torpor_cell::{Allowance, Compiler, CompilerConfig, Source, artifact, now};
 use torpor_model::limits::COMPONENT_BYTES_MAX;
-use torpor_model::{Code, Digest};
+use torpor_model::{Code, Digest, Problem};
 
 use crate::fixture::*;
 
@@ -99,8 +99,20 @@ impl Marked {
         })
     }
 
+    /// Asks again while the machine is too busy to give the compiler its time.
+    async fn verdict(&self, component: Bytes, allowance: Allowance) -> Result<(), Problem> {
+        let deadline = now() + PATIENCE;
+        loop {
+            let source = Source::Component(component.clone());
+            match self.compiler.compile_source(source, allowance).await {
+                Err(problem) if problem.detail.contains("too busy") && now() < deadline => {}
+                verdict => return verdict.map(drop),
+            }
+        }
+    }
+
     async fn assert_works(&self) {
-        assert_eq!(self.compiler.compile(component_with("").into()).await.map(drop), Ok(()));
+        assert_eq!(self.verdict(component_with("").into(), Allowance::most()).await, Ok(()));
     }
 
     /// The process that will take the next job.
@@ -135,8 +147,7 @@ async fn a_job_past_the_time_cap_fails_alone() {
     let time_max = Duration::from_secs(3);
     let marked = Marked::start("time", CompilerConfig { time_max, ..compiler_config() });
     let one_thread = Allowance { threads: 1, ..Allowance::most() };
-    let verdict = marked.compiler.compile_source(Source::Component(slow()), one_thread).await;
-    let problem = verdict.map(drop).unwrap_err();
+    let problem = marked.verdict(slow(), one_thread).await.unwrap_err();
     assert_eq!(problem.code, Code::InvalidComponent, "{problem}");
     assert!(problem.detail.contains("longer than the limit of 3s"), "{problem}");
     marked.assert_works().await;
