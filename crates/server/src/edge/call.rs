@@ -109,7 +109,7 @@ impl CallEdge {
     ) -> Result<Ended, Problem> {
         // Most refusals happen here, before anything is copied or read.
         let (tenant, arrived, read) = (&call.service.tenant, body.date.earliest, now());
-        occupant.serve(head, Some(tenant))?;
+        occupant.serve(Some(tenant))?;
         let reclaim = |wanted| occupant.occupancy.reclaim(wanted);
         self.room.admit(&call, reclaim)?;
         let seat = self.inputs.seat(&call, read)?;

@@ -5,8 +5,8 @@
 //! unwelcome: it may check the node's health, and is refused anything else. At a bound itself, nothing
 //! is accepted and nothing grows.
 //!
-//! An HTTP/1 connection also counts for the tenant of its latest request, because it carries only one
-//! request at a time.
+//! A connection also counts for the tenant of its latest request, so that one tenant's running calls
+//! cannot make others unwelcome. One with HTTP/2 or TLS counts as several where memory is the tighter bound.
 
 use std::cmp::Reverse;
 use std::future::poll_fn;
@@ -17,8 +17,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use http::Version;
-use http::request::Parts;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use torpor_model::{Code, Name, Problem};
@@ -74,7 +72,9 @@ pub(crate) struct Occupancy {
     places: Arc<Semaphore>,
     bytes: AtomicUsize,
     register: Mutex<Register>,
+    /// The places below `crowded`, each of which stands for `place_bytes`.
     tenants: Shares,
+    place_bytes: usize,
     pub(super) closing: Closing,
 }
 
@@ -109,6 +109,7 @@ enum Charge {
 impl Occupancy {
     pub(super) fn new(backlog: Backlog, bound: Crowd) -> Occupancy {
         let crowded = bound.sixteenths(14);
+        let places = crowded.connections.min(crowded.bytes / stepped(CONNECTION_BYTES));
         Occupancy {
             backlog,
             bound,
@@ -116,9 +117,8 @@ impl Occupancy {
             places: Arc::new(Semaphore::new(bound.connections)),
             bytes: AtomicUsize::new(0),
             register: Mutex::default(),
-            tenants: Shares::new(
-                crowded.connections.min(crowded.bytes / stepped(CONNECTION_BYTES)),
-            ),
+            tenants: Shares::new(places),
+            place_bytes: crowded.bytes / places.max(1),
             closing: Closing::default(),
         }
     }
@@ -234,24 +234,23 @@ fn stepped(bytes: usize) -> usize {
 
 impl Occupant {
     /// Counts the connection for the tenant of this request.
-    pub(super) fn serve(&self, head: &Parts, tenant: Option<&Name>) -> Result<(), Problem> {
-        self.activity.lock().tenant = tenant.cloned();
+    pub(super) fn serve(&self, tenant: Option<&Name>) -> Result<(), Problem> {
+        let mut activity = self.activity.lock();
+        activity.tenant = tenant.cloned();
+        let places = stepped(activity.fixed_bytes).div_ceil(self.occupancy.place_bytes);
+        drop(activity);
         if self.unwelcome {
             return Err(Code::Overloaded.because("this node has too many connections"));
-        }
-        if head.version == Version::HTTP_2 {
-            return Ok(());
         }
         let mut charge = self.charge();
         if !matches!(&*charge, Charge::Tenant(claim) if claim.tenant().as_ref() == tenant) {
             *charge = Charge::OverShare;
-            let (Occupancy { tenants, crowded, .. }, tenant) = (&*self.occupancy, tenant.cloned());
-            *charge = match tenants.try_claim(tenant.clone(), 1) {
+            let Occupancy { tenants, crowded, place_bytes, .. } = &*self.occupancy;
+            let (tenant, few) = (tenant.cloned(), crowded.sixteenths(1).bytes / place_bytes);
+            *charge = match tenants.try_claim(tenant.clone(), places) {
                 Some(claim) => Charge::Tenant(claim),
                 // Others' idle connections fill the shares, and those make room.
-                None if tenants.held(&tenant) <= crowded.sixteenths(1).connections => {
-                    Charge::Nobody
-                }
+                None if tenants.held(&tenant) <= few => Charge::Nobody,
                 None => return Err(no_room_for("connections")),
             };
         }

@@ -34,7 +34,7 @@ impl Edge for Measuring {
     async fn answer(&self, head: &Parts, body: &mut Body, occupant: &Occupant) -> Answer {
         let tenant = tenant(head.uri.path().trim_start_matches('/'));
         let read = async {
-            occupant.serve(head, tenant.as_ref())?;
+            occupant.serve(tenant.as_ref())?;
             if head.uri.query() == Some("forever") {
                 std::future::pending::<()>().await;
             }

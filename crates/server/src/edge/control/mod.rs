@@ -116,7 +116,7 @@ impl ControlEdge {
         let answer = match route {
             Route::Metrics => Ok(self.metrics(head).await),
             route => {
-                occupant.serve(head, route.owner())?;
+                occupant.serve(route.owner())?;
                 let seat =
                     self.inputs.bearers_seat(Some(bearer.clone()), route.owner().cloned())?;
                 let takes_turns = head.method.is_safe() && route.reads_records();

@@ -58,3 +58,27 @@ async fn an_unwelcome_client_that_is_slow_gets_its_refusal() {
     slow.read_to_string(&mut answer).await.unwrap();
     assert!(answer.contains("too many connections"), "{answer}");
 }
+
+#[tokio::test]
+async fn one_tenants_running_calls_over_http2_leave_connections_to_others() {
+    let (listener, address) = bind_within(Crowd { connections: 4096, bytes: 4 * MIB }).await;
+    tokio::spawn(listener.serve(Measuring(Shares::new(MIB)), Workers::of([Handle::current()])));
+    let mut running = Vec::new();
+    loop {
+        let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
+        let (mut sender, connection) =
+            http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+        tokio::spawn(connection);
+        // Once the second is answered, the first has begun.
+        let [first, second] = ["/flood?forever", "/flood"].map(|path| {
+            let request = Request::get(format!("http://node{path}")).body(String::new());
+            sender.send_request(request.unwrap())
+        });
+        if second.await.unwrap().status() != StatusCode::OK {
+            break;
+        }
+        running.push((sender, first));
+    }
+    let answer = post(address, "", 1).await;
+    assert!(running.len() > 32 && answer.ends_with("got 1"), "{}: {answer}", running.len());
+}
