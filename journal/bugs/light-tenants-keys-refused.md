@@ -11,7 +11,8 @@ its first workload back, and allows no refusal.
 Our first version waited for as long as any promise had begun or ended within a second. A later tester showed that replays made and ended
 promises too. So the line passed one a second, and replays beside long calls timed out.
 
-**Left.** Beside calls that run for longer, such a claim is still refused.
+**Left.** Beside calls that run for longer, such a claim is still refused. A smaller promise would lose the outcome of a call that ran, and a longer wait
+holds up replays. `a_light_tenant_has_room_beside_long_calls_of_its_own` is an expected failure.
 
 **Cost.** A claim of a tenant with a few running calls works out its allowance twice. In that state a replay or a refusal takes up to 300 ms longer.
 

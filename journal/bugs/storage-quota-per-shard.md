@@ -11,18 +11,15 @@ reported, which now happens at once, and a newer standing has come.
 
 We also worked out handing the quota to the leaders in exact grants. Near the quota, or under a small one, only one leader at a time could then write, and the others' calls would miss their deadlines.
 
-The simulator then showed up to four items beyond the quota, as each shard took one under an old standing.
+The simulator then showed up to four items beyond the quota, as each shard took one under an old standing. So while a portion holds fewer than four of a
+tenant's large items, each is reported at once and waits for a new standing. We undid that once, because a test was then refused short of the quota now and then.
+The excess had hidden [another bug](census-counts-growth-twice.md).
 
-**Tried and undone.** Near the quota, each large item was reported at once and waited for a new standing. That held the simulator to two items. But
-`storage::outcomes_count_toward_the_quota_until_they_expire` then failed now and then: on a busy machine, 2 of 400 runs were refused at 7 and 8 MB of 10.
-We suspect that a census counts growth whose report is still to come, and that the excess had hidden this. That has to be mended first.
-The scenario's bound is one item for each shard again.
-
-**Left.** A shard that was idle may use a portion that is up to 1.5 s old. And calls that are running record their outcomes: 100 at once stored
+**Left.** [A shard that was idle](idle-shards-pass-the-quota.md) takes an item or two more. And calls that are running record their outcomes: 100 at once stored
 50 MB under 10 MB. An outcome's size is known only after its guest has acted. So a bound must either drop an outcome of a call that ran, or
 count each running call as the 1 MiB that it may answer. The first loses answers. The second would let a tenant with 10 MB left run ten calls
 with keys in the whole cluster, however small their answers, and a chain of eleven would never end. We chose neither. `concurrent_calls` bounds the excess.
 
-**Cost.** A tenant with a storage quota waits for one commit and one read each time that it has used a portion.
+**Cost.** A tenant with a storage quota waits for one commit and one read each time that it has used a portion, and near the quota for a read before each large item.
 
 **Tests.** The simulator's scenario `quotas` fills a quota through all shards. `calls_that_run_together_stop_at_the_quota` is an expected failure.

@@ -60,16 +60,18 @@ struct Tab {
     grown_bytes: i64,
     /// From the lowest point that `grown_bytes` has had.
     regrown_bytes: u64,
-    /// Nothing in it was freed before this.
+    /// Nothing in it was freed, or added, before these.
     freed_since: Option<Instant>,
+    added_since: Option<Instant>,
 }
 
 impl Tab {
     fn grow(&mut self, bytes: i64, since: Instant) {
         self.grown_bytes += bytes;
         self.regrown_bytes = self.regrown_bytes.saturating_add_signed(bytes);
-        if bytes < 0 {
-            self.freed_since = Some(self.freed_since.map_or(since, |it| it.min(since)));
+        if bytes != 0 {
+            let oldest = if bytes < 0 { &mut self.freed_since } else { &mut self.added_since };
+            *oldest = Some(oldest.map_or(since, |it| it.min(since)));
         }
     }
 }
@@ -229,11 +231,11 @@ pub(super) fn report(io: &mut Io) {
     }
 }
 
-/// Reports at once if the tenant has grown or shrunk by much of what its quota leaves. What one node
+/// Reports at once if a tenant with a quota on storage has grown or shrunk by much. What one node
 /// frees must cancel what another adds, or the sum would pass the quota while the tenant holds little.
 pub(super) fn hurry(tenant: &Name, io: &mut Io) {
     let meter = &io.accounts.meter;
-    if standing::portion(tenant, io)
+    if standing::unreported_max(tenant, io)
         .is_some_and(|it| meter.unreported_change(tenant).unsigned_abs() > it)
         && meter.may_send()
     {
@@ -263,8 +265,14 @@ fn has_leader(tenant: &Name, io: &mut Io) -> bool {
 fn send(tenant: Name, io: &mut Io) {
     let (token, tab) = io.accounts.meter.open[&tenant].clone();
     let (node, usage) = (io.config.node, tab.services.into_iter().collect());
-    let age = io.now - tab.freed_since.unwrap_or(io.now);
-    let growth = Growth { bytes: tab.grown_bytes, bytes_max: tab.regrown_bytes, age };
+    let added_since = tab.added_since.unwrap_or(io.now);
+    let growth = Growth {
+        bytes: tab.grown_bytes,
+        bytes_max: tab.regrown_bytes,
+        freed_age: io.now - tab.freed_since.unwrap_or(io.now),
+        added_age: io.now - added_since,
+        after_census: standing::census_before(&tenant, added_since, io),
+    };
     let action = TenantAction::Report { node, usage, growth };
     let command = TenantCommand { tenant: tenant.clone(), token, action };
     let (hash, op) = (command.hash(), Op::Command(Command::Tenant(command), Guard::None));

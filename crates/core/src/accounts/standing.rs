@@ -36,6 +36,12 @@ const ASK_FOR: Duration = Duration::from_millis(500);
 const ASK_FOR_MAX: Duration = Duration::from_secs(2);
 /// Lasts until the next standing comes, so the calls of a flood are refused without a wait.
 pub(crate) const FRESH_FOR: Duration = SHARE_REFRESH.saturating_add(ASK_FOR);
+/// While a portion holds only so few of a tenant's large items, other shards may have filled the quota
+/// since it was given. So each item waits for a standing that has only just come.
+const FEW_ITEMS: u64 = 4;
+const JUST_NOW: Duration = Duration::from_millis(1);
+/// The step in which shards tell growth, so it may stand for many small items.
+const SMALL_ITEM_BYTES: u64 = 64 << 10;
 const KEPT_FOR: Duration = Duration::from_secs(60);
 /// Or a tenant whose storage is full could add a burst of outcomes every minute.
 const FULL_KEPT_FOR: Duration = Duration::from_secs(3600);
@@ -54,6 +60,10 @@ pub struct Standing {
     pub storage_bytes: Option<u64>,
     pub storage_left_bytes: u64,
     pub is_full: bool,
+    /// The number of the last census of what it stores, or 0.
+    pub census: u64,
+    /// A census is about to show whether it is full, and its growth waits for that.
+    pub is_counting: bool,
     /// The node is to count what the tenant stores.
     pub recount: bool,
 }
@@ -66,6 +76,8 @@ impl Standing {
         storage_bytes: None,
         storage_left_bytes: 0,
         is_full: false,
+        census: 0,
+        is_counting: false,
         recount: false,
     };
 }
@@ -85,6 +97,8 @@ pub(super) struct Standings {
 struct Known {
     standing: Standing,
     fresh_until: Instant,
+    /// When the node first heard of that standing's census.
+    census_learned: Instant,
     /// When the latest ask began, and what it said.
     asked: Option<(Instant, Demand)>,
     /// None before the first ask has ended.
@@ -98,6 +112,8 @@ struct Known {
     grown_bytes: u64,
     /// The part of that which the open ask's answer will show.
     shown_bytes: u64,
+    /// What it last added there at once, if that was large.
+    item_bytes: u64,
     /// While an ask is open: the writes that wait for it.
     asking: Option<Vec<Write>>,
 }
@@ -112,6 +128,10 @@ impl Known {
 
     fn is_younger(&self, age: Duration, now: Instant) -> bool {
         self.learned.is_some_and(|learned| now - learned < age)
+    }
+
+    fn is_tight(&self, portion: u64) -> bool {
+        FEW_ITEMS * self.item_bytes > portion
     }
 
     fn basis(&self, now: Instant) -> Basis {
@@ -145,6 +165,7 @@ impl Standings {
             Known {
                 standing: Standing::USUAL,
                 fresh_until: now,
+                census_learned: now,
                 asked: None,
                 learned: None,
                 answered: false,
@@ -152,6 +173,7 @@ impl Standings {
                 peak: Peak::default(),
                 grown_bytes: 0,
                 shown_bytes: 0,
+                item_bytes: 0,
                 asking: None,
             }
         })
@@ -334,6 +356,12 @@ pub(crate) fn awaits_fresh(tenant: &Name, io: &mut Io) -> bool {
     expects_news(tenant, io)
 }
 
+/// The number of a census of the tenant that had ended by `time`, or 0.
+pub(super) fn census_before(tenant: &Name, time: Instant, io: &Io) -> u64 {
+    let known = io.accounts.standings.known.get(tenant);
+    known.filter(|it| it.census_learned <= time).map_or(0, |it| it.standing.census)
+}
+
 /// How much a tenant with a quota on storage may add here before its shard must hear of it. All shards
 /// together then add at most half of what was left.
 pub(super) fn portion(tenant: &Name, io: &Io) -> Option<u64> {
@@ -342,11 +370,28 @@ pub(super) fn portion(tenant: &Name, io: &Io) -> Option<u64> {
     Some(standing.storage_left_bytes / (2 * io.config.map.shards.len() as u64))
 }
 
-/// Whether the tenant has used up its portion, so that it may add more only under a newer standing.
+/// How much of a change this node may keep from the tenant's shard until its next usual report. Other
+/// shards may take that room a second time.
+pub(super) fn unreported_max(tenant: &Name, io: &Io) -> Option<u64> {
+    let portion = portion(tenant, io)?;
+    Some(if io.accounts.standings.known[tenant].is_tight(portion) {
+        0
+    } else {
+        portion.min(SMALL_ITEM_BYTES - 1)
+    })
+}
+
+/// Whether the tenant has used up its portion, or soon would, so that it may add more
+/// only under a newer standing.
 pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
     let Some(portion) = portion(tenant, io) else { return false };
-    let Known { grown_bytes, answered, .. } = io.accounts.standings.known[tenant];
-    if grown_bytes <= portion || !answered || !is_leader_heard(tenant, io) {
+    let known = &io.accounts.standings.known[tenant];
+    let may_overrun = known.standing.is_counting
+        || known.is_tight(portion) && !known.is_younger(JUST_NOW, io.now);
+    if (known.grown_bytes <= portion && !may_overrun)
+        || !known.answered
+        || !is_leader_heard(tenant, io)
+    {
         return false;
     }
     match io.accounts.meter.unreported_growth(tenant) > portion {
@@ -362,14 +407,15 @@ pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
 pub(crate) fn use_portion(tenant: &Name, bytes: u64, io: &mut Io) {
     if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
         known.grown_bytes += bytes;
+        known.item_bytes = if bytes > SMALL_ITEM_BYTES { bytes } else { 0 };
     }
 }
 
-/// The tenant stores much more than it did, so even a quota that was set just now must bind it.
+/// The tenant stores much more than it did. A quota that was set just now must bind it, and so must
+/// what other shards have taken since this one last grew.
 pub(crate) fn grew(tenant: &Name, io: &mut Io) {
     if io.accounts.standings.has_room_for(tenant) {
-        let is_urgent = portion(tenant, io).is_none();
-        refresh(tenant, demand(tenant, io), is_urgent, io);
+        refresh(tenant, demand(tenant, io), true, io);
     }
 }
 
@@ -380,6 +426,9 @@ pub(super) fn learn(tenant: &Name, found: Option<Found>, io: &mut Io) {
     let (waiting, (asked_at, _)) = known.asking.take().zip(known.asked).expect("it was asked for");
     (known.learned, known.answered) = (Some(io.now), matches!(found, Some(Found::Standing(_))));
     if let Some(Found::Standing(standing)) = found {
+        if standing.census != known.standing.census {
+            known.census_learned = io.now;
+        }
         (known.standing, known.fresh_until) = (standing, asked_at + shrink(FRESH_FOR));
         known.grown_bytes -= known.shown_bytes;
     }

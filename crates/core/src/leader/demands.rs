@@ -21,6 +21,10 @@ use crate::wire::Op;
 const DEMAND_LASTS: Duration = SHARE_REFRESH.saturating_mul(5).checked_div(2).unwrap();
 /// How often a tenant whose storage may be full is counted, while it has calls.
 const RECOUNT_EVERY: Duration = Duration::from_secs(10);
+/// While its book is in doubt, it is counted up to so many times in that span, one after another. Its
+/// growth waits so long for each count, which then leaves less doubt than the last.
+const RECOUNTS_MAX: u32 = 4;
+const RECOUNT_WAIT: Duration = Duration::from_millis(250);
 
 /// Holds only tenants with quotas that were asked about within seconds, so the asks bound it.
 #[derive(Default)]
@@ -28,8 +32,17 @@ pub(super) struct Demands {
     /// Every tenant that may have a quota, unless they are too many to list.
     limited: Option<BTreeSet<Hash>>,
     calls: BTreeMap<Name, BTreeMap<NodeId, Holding>>,
-    recounted: BTreeMap<Name, Instant>,
+    recounted: BTreeMap<Name, Recounts>,
     tidied: Instant,
+}
+
+/// When a tenant's latest counts began.
+struct Recounts {
+    first: Instant,
+    last: Instant,
+    begun: u32,
+    /// The number of the census before the last of them.
+    after_census: u64,
 }
 
 struct Holding {
@@ -100,14 +113,38 @@ impl Demands {
             share
         });
         let full = book.is_storage_full();
-        let recount = book.needs_census() && !self.recounted.contains_key(tenant);
-        self.recounted.extend(recount.then(|| (tenant.clone(), now)));
+        let (census, recount) = (book.last_census(), self.begin_recount(tenant, book, now));
+        let is_open = |it: &Recounts| it.after_census == census && now - it.last < RECOUNT_WAIT;
+        let is_counting = book.is_in_doubt() && self.recounted.get(tenant).is_some_and(is_open);
         let quota = book.quota(Quota::KeyValueBytes).unwrap_or(KEY_VALUE_BYTES_DEFAULT);
         let (storage_bytes, is_full) = (book.quota(Quota::StorageBytes), full == Some(true));
         let key_value_bytes = if is_full { 0 } else { quota };
         let held = book.held.map_or(0, |held| held.storage_bytes);
         let storage_left_bytes = storage_bytes.unwrap_or(0).saturating_sub(held);
-        Standing { share, key_value_bytes, storage_bytes, storage_left_bytes, is_full, recount }
+        Standing {
+            share,
+            key_value_bytes,
+            storage_bytes,
+            storage_left_bytes,
+            is_full,
+            census,
+            is_counting,
+            recount,
+        }
+    }
+
+    /// Whether the node that asks is to count what the tenant stores.
+    fn begin_recount(&mut self, tenant: &Name, book: &Book, now: Instant) -> bool {
+        let (earlier, after_census) = (self.recounted.get(tenant), book.last_census());
+        let allows_another = |it: &Recounts| {
+            book.is_in_doubt() && it.after_census != after_census && it.begun < RECOUNTS_MAX
+        };
+        if !book.needs_census() || !earlier.is_none_or(allows_another) {
+            return false;
+        }
+        let (first, begun) = earlier.map_or((now, 1), |it| (it.first, it.begun + 1));
+        self.recounted.insert(tenant.clone(), Recounts { first, last: now, begun, after_census });
+        true
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -115,7 +152,7 @@ impl Demands {
             return;
         }
         self.tidied = now;
-        self.recounted.retain(|_, at| now - *at < RECOUNT_EVERY);
+        self.recounted.retain(|_, it| now - it.first < RECOUNT_EVERY);
         self.calls.retain(|_, demands| {
             demands.retain(|_, holding| now - holding.at < DEMAND_LASTS);
             !demands.is_empty()

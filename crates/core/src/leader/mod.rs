@@ -419,7 +419,7 @@ impl Leader {
     pub fn applied(&mut self, position: LogPosition, applied: Applied, io: &mut Io) {
         assert_eq!(position.term, self.term, "an established leader applies only its own entries");
         self.clock.applied(applied.clock, io.now);
-        Storage::applied(&applied, io);
+        Storage::applied(&applied, self.proposed[&position.index].0, io);
         if applied.route.is_some() {
             self.route_index = position.index;
         }

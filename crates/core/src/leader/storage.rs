@@ -110,10 +110,11 @@ impl Storage {
     }
 
     /// Tells the tenants' books what an entry changed, and learns the quotas of those that grow.
-    pub fn applied(applied: &Applied, io: &mut Io) {
+    /// A census can see the entry before this, though not before it was proposed.
+    pub fn applied(applied: &Applied, proposed_at: Instant, io: &mut Io) {
         for (tenant, bytes) in &applied.growth {
             if !applied.is_booked {
-                meter::record_growth(tenant, *bytes, io.now, io);
+                meter::record_growth(tenant, *bytes, proposed_at, io);
             }
             if *bytes > 0 {
                 standing::grew(tenant, io);

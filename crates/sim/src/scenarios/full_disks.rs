@@ -121,3 +121,34 @@ fn fill_and_restart(world: &mut World, greedy: ServiceId) -> Script {
     world.run_for(secs(RETENTION_SECONDS + 10));
     world.deploy(&greedy, None)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::Dice;
+    use crate::scenarios::load::add_tenant;
+
+    #[test]
+    fn a_light_tenant_has_room_beside_long_calls_of_its_own() {
+        let mut world = World::new(Default::default(), setup(Setup::calm(1)), Dice::new(0), None);
+        let node = world.nodes().next().unwrap();
+        world.machines[node].disk.contents().small_bytes = Some(DISK_BYTES / 2);
+        world.start(node);
+        world.wait_until_ready().unwrap();
+        let [greedy, light] =
+            ["greedy", "light"].map(|it| add_tenant(&mut world, it, 1).unwrap().remove(0));
+        flood(&mut world, &greedy, &light).unwrap();
+        let since = world.now;
+        for _ in 0..BURST_CALLS {
+            let (key, target) = (Some(world.new_key()), "/sleep/1000".into());
+            let draft = CallDraft { key, target, ..CallDraft::plain(&light) };
+            world.call(node, draft, Box::new(|_, _| {}));
+        }
+        world.wait_for_answers().unwrap();
+        let served = calls(&world).filter(|call| call.start >= since && succeeded(call)).count();
+        assert!(served > 0);
+        torpor_check::expect_failure("each running call counts as the largest outcome", || {
+            assert_eq!(served, BURST_CALLS);
+        });
+    }
+}

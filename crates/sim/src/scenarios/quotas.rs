@@ -1,6 +1,8 @@
 //! A tenant whose calls move between nodes, flood them, and get a larger quota.
 
 #[cfg(test)]
+mod storage;
+#[cfg(test)]
 mod tests;
 
 use std::time::Duration;
@@ -125,9 +127,7 @@ fn fill_storage(world: &mut World, nodes: &[NodeId]) -> Script {
     }
     let stored = calls(world).filter(|call| call.start >= start && succeeded(call)).count() as u64;
     measure(world, "outcomes short of the quota", FITTING.saturating_sub(stored), 2)?;
-    // The last that each shard takes may be larger than its portion.
-    let shards = world.map.shards.len() as u64;
-    measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), shards)?;
+    measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), 2)?;
     world.set_quotas(service.tenant, [(Quota::StorageBytes, None)].into())
 }
 

@@ -4,6 +4,9 @@
 //! is made, and nodes report what else is added or freed. Reports are rounded and late, so a change is
 //! not admitted to room that only a report has freed. When no other room is left, somebody counts the
 //! shards, and that census replaces the estimate.
+//!
+//! A census may or may not have counted the growth that was under way while it ran. The estimate
+//! includes such growth, but as *doubted*: no call is refused for it, and the next census settles it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,6 +16,7 @@ use torpor_model::tenant::{Holdings, Quota, QuotaChanges, Quotas};
 use torpor_model::{Code, Name, Problem, Size};
 
 use super::Verdict;
+use crate::config::{CONTROL_TIMEOUT, stretch};
 use crate::map::Hash;
 use crate::state::GroupTime;
 use crate::state::limit::ROOM_ADVICE;
@@ -28,7 +32,7 @@ pub struct Book {
     pub quotas: Quotas,
     /// None until the first census under the present quotas.
     pub held: Option<Holdings>,
-    /// All growth that was ever charged. It shows what a census may have missed while it ran.
+    /// All growth that was ever charged or reported. It shows what a census may have missed while it ran.
     pub charged: Holdings,
     /// On the group's clock: when the deploys so far will have been paid for at the quota's rate.
     paid_at_us: u64,
@@ -38,9 +42,13 @@ pub struct Book {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct SinceCensus {
+    /// Counts the tenant's censuses, from 1.
+    number: u64,
     at: GroupTime,
     /// What reports have taken off the estimate.
     freed_bytes: u64,
+    /// What the estimate may include twice.
+    doubted_bytes: u64,
 }
 
 /// How much more a tenant stores after some changes that were not charged.
@@ -50,7 +58,11 @@ pub struct Growth {
     /// Counted from their lowest point. No census among them has missed more.
     pub bytes_max: u64,
     /// Of the oldest that freed anything, when the report was sent.
-    pub age: Duration,
+    pub freed_age: Duration,
+    /// The same, of the oldest that added anything.
+    pub added_age: Duration,
+    /// The number of a census that had ended before that one began, or 0.
+    pub after_census: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +123,19 @@ impl Book {
     /// None while that is not known.
     pub fn is_storage_full(&self) -> Option<bool> {
         let Some(quota) = self.quota(Quota::StorageBytes) else { return Some(false) };
-        Some(self.held?.storage_bytes >= quota)
+        Some(self.held?.storage_bytes.saturating_sub(self.since.doubted_bytes) >= quota)
+    }
+
+    /// Whether storage is full unless growth was counted twice.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_full = |(held, quota): (Holdings, u64)| held.storage_bytes >= quota;
+        self.is_storage_full() == Some(false)
+            && self.held.zip(self.quota(Quota::StorageBytes)).is_some_and(is_full)
+    }
+
+    /// The number of the last census, or 0.
+    pub fn last_census(&self) -> u64 {
+        self.since.number
     }
 
     /// Whether only a census can show that storage is not full.
@@ -149,9 +173,18 @@ impl Book {
     /// What was freed before the last census is not taken off again. A report that was long on its way
     /// seems newer, but what it frees counts toward the next census.
     pub(super) fn report(&mut self, growth: Growth, now: GroupTime) {
+        let added = Holdings { services: 0, storage_bytes: growth.bytes_max };
+        if self.quota(Quota::StorageBytes).is_some() {
+            self.charged = self.charged.plus(added);
+        }
         let Some(held) = self.held else { return };
-        let is_news = Duration::from_millis(now.0.saturating_sub(self.since.at.0)) > growth.age;
+        let census_age = Duration::from_millis(now.0.saturating_sub(self.since.at.0));
+        let is_news = census_age > growth.freed_age;
         let bytes = if is_news { growth.bytes } else { growth.bytes_max as i64 };
+        // A leader drops a report that has been on its way for longer.
+        let may_be_counted = growth.after_census != self.since.number
+            && census_age <= stretch(growth.added_age + CONTROL_TIMEOUT);
+        self.since.doubted_bytes += if may_be_counted { bytes.max(0) as u64 } else { 0 };
         self.since.freed_bytes += bytes.min(0).unsigned_abs().min(held.storage_bytes);
         self.grow(bytes);
     }
@@ -164,9 +197,11 @@ impl Book {
 
     fn take_census(&mut self, census: Option<Census>, at: GroupTime, rules: Rules) {
         let Some(Census { counted, charged }) = census else { return };
-        self.held = Some(counted.plus(self.charged.less(charged)));
+        let meanwhile = self.charged.less(charged);
+        self.held = Some(counted.plus(meanwhile));
         if rules == Rules::Current {
-            self.since = SinceCensus { at, freed_bytes: 0 };
+            let (number, doubted_bytes) = (self.since.number + 1, meanwhile.storage_bytes);
+            self.since = SinceCensus { number, at, freed_bytes: 0, doubted_bytes };
         }
     }
 

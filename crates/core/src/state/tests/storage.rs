@@ -94,6 +94,8 @@ fn only_its_last_generation_is_left_of_a_service_that_is_purged_and_pruned() {
     group.run(Command::Prune(AnonymousPrune(service("s"), 1, Token { number: 2, ..token }).into()));
     group.sweep_at(91 * DAY_MS);
     assert!(group.stored() < 100 && group.history().len() == 1);
+    let stored = group.stored();
+    torpor_check::expect_failure("that generation stays charged", || assert_eq!(stored, 0));
 }
 
 #[test]

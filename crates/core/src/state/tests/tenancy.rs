@@ -217,7 +217,8 @@ fn room_that_a_census_saw_freed_is_not_freed_again_and_only_a_census_frees_it_fo
     group.time = GroupTime(11_000);
     let reports = [(-40, 0, 2000), (-30, 10, 2000), (-50, 0, 500), (30, 30, 0)];
     let books = reports.map(|(bytes, bytes_max, age_ms)| {
-        let growth = Growth { bytes, bytes_max, age: Duration::from_millis(age_ms) };
+        let freed_age = Duration::from_millis(age_ms);
+        let growth = Growth { bytes, bytes_max, freed_age, ..Growth::default() };
         group.act(TenantAction::Report { node: crate::map::NodeId(1), usage: Vec::new(), growth });
         let book = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Book };
         let Ok(Found::Book(book)) = query(&group, &book) else { panic!() };
@@ -226,6 +227,33 @@ fn room_that_a_census_saw_freed_is_not_freed_again_and_only_a_census_frees_it_fo
     assert_eq!(books, [(60, false), (70, false), (20, false), (50, true)]);
     let deploy = Charge { growth: bytes(1), ..Charge::default() };
     assert_eq!(group.act(TenantAction::Charge(deploy)), Found::Nothing);
+}
+
+#[test]
+fn growth_that_a_census_may_have_counted_asks_for_another_and_fills_no_quota() {
+    let bytes = |storage_bytes| Holdings { services: 0, storage_bytes };
+    let report = |after_census| {
+        let growth = Growth { bytes: 40, bytes_max: 40, after_census, ..Growth::default() };
+        TenantAction::Report { node: crate::map::NodeId(1), usage: Vec::new(), growth }
+    };
+    let census = Some(Census { counted: bytes(60), charged: bytes(0) });
+    let census = || TenantAction::Charge(Charge { census, ..Charge::default() });
+    for (first, second, after_ms, is_full) in [
+        (report(0), census(), 0, false),
+        (census(), report(0), 9_000, false),
+        (census(), report(1), 0, true),
+        (census(), report(0), 20_000, true),
+    ] {
+        let (mut group, quotas) = (Group::default(), [(Quota::StorageBytes, Some(100))].into());
+        group.act(TenantAction::Put { quotas, unix_ms: 0 });
+        group.act(first);
+        group.time.0 += after_ms;
+        group.act(second);
+        let book = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Book };
+        let Ok(Found::Book(book)) = query(&group, &book) else { panic!() };
+        assert_eq!((book.is_storage_full(), book.is_in_doubt()), (Some(is_full), !is_full));
+        assert!(book.needs_census());
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ fn started(setup: Setup) -> World {
     world
 }
 
-fn status(world: &mut World, tenant: &Name) -> TenantStatus {
+pub(super) fn status(world: &mut World, tenant: &Name) -> TenantStatus {
     let request = ControlRequest::Tenant(TenantRequest::Status { tenant: tenant.clone() });
     match world.ask(None, &request).unwrap() {
         Ok(ControlReply::Tenant(TenantReply::Status(status))) => status,
@@ -26,7 +26,7 @@ fn status(world: &mut World, tenant: &Name) -> TenantStatus {
     }
 }
 
-fn limit_storage(world: &mut World, tenant: &Name, bytes: u64) {
+pub(super) fn limit_storage(world: &mut World, tenant: &Name, bytes: u64) {
     world.set_quotas(tenant.clone(), [(Quota::StorageBytes, Some(bytes))].into()).unwrap();
 }
 

@@ -1,0 +1,95 @@
+//! How close to its quota on storage a tenant is stopped.
+
+use torpor_check::expect_failure;
+use torpor_core::map::{GroupId, Hash};
+
+use super::tests::{limit_storage, status};
+use super::*;
+use crate::dice::Dice;
+use crate::setup::{Setup, Weather};
+
+const ITEM_BYTES: u64 = 1_000_000;
+
+fn started(seed: u64, setup: Setup) -> World {
+    let mut world = World::new(Default::default(), setup, Dice::new(seed), None);
+    world.nodes().for_each(|node| world.start(node));
+    world.wait_until_ready().unwrap();
+    world
+}
+
+/// Makes `count` calls with keys at once. Returns whether none was refused for its quota.
+fn store(world: &mut World, service: &ServiceId, count: usize) -> bool {
+    let (start, nodes) = (world.now, Vec::from_iter(world.nodes()));
+    for _ in 0..count {
+        let (key, target) = (Some(world.new_key()), format!("/bytes/{ITEM_BYTES}"));
+        let entry = world.dice.pick(&nodes);
+        world.call(
+            entry,
+            CallDraft { key, target, ..CallDraft::plain(service) },
+            Box::new(|_, _| {}),
+        );
+    }
+    while !world.clients.are_idle() {
+        world.run_for(ms(1));
+    }
+    forbid_refusals(world, start, "").is_ok()
+}
+
+#[test]
+fn a_burst_that_a_census_meets_is_not_counted_twice() {
+    for seed in 0..12 {
+        let weather = Weather { delay_max: ms(10), ..Weather::FAIR };
+        let mut world = started(seed, Setup { weather, ..Setup::calm(3) });
+        let service = add_tenant(&mut world, "hoarder", 1).unwrap().remove(0);
+        limit_storage(&mut world, &service.tenant, 10 * ITEM_BYTES);
+        assert!(store(&mut world, &service, 6));
+        let later = (0..20).take_while(|_| store(&mut world, &service, 1)).count();
+        let stored = status(&mut world, &service.tenant).holdings.storage_bytes;
+        assert!((4..=6).contains(&later), "seed {seed}: refused at {stored} bytes");
+    }
+}
+
+/// Makes one call with a key whose outcome lies in `shard`. Returns whether it succeeded.
+fn store_in(world: &mut World, service: &ServiceId, shard: GroupId, bytes: u64) -> bool {
+    let key = loop {
+        let key = world.new_key();
+        if world.map.shard_of(Hash::of_call(service, &key)) == shard {
+            break Some(key);
+        }
+    };
+    let draft = CallDraft { key, target: format!("/bytes/{bytes}"), ..CallDraft::plain(service) };
+    let entry = world.leader_of(shard).unwrap();
+    let answer = world.wait_on(secs(10), |world, then| _ = world.call(entry, draft, then));
+    answer.unwrap().unwrap().code.is_none()
+}
+
+/// Two shards take `early` items each and fall idle. The third fills the quota, and then they go on.
+/// Returns how many items were stored beyond the quota.
+fn items_beyond_with_idle_shards(early: usize) -> u64 {
+    const BYTES: u64 = 100_000;
+    const FITTING: u64 = 60;
+    let mut world = started(0, Setup::calm(3));
+    let service = add_tenant(&mut world, "hoarder", 1).unwrap().remove(0);
+    limit_storage(&mut world, &service.tenant, FITTING * BYTES);
+    let [first, second, third] = [0, 1, 2].map(|place| world.map.shards[place].group);
+    let mut stored = 0;
+    for (shard, most) in [(first, early), (second, early), (third, 99), (first, 99), (second, 99)] {
+        stored += (0..most).take_while(|_| store_in(&mut world, &service, shard, BYTES)).count();
+        world.run_for(ms(20));
+    }
+    (stored as u64).checked_sub(FITTING).expect("the quota was reached")
+}
+
+#[test]
+fn a_shard_that_was_idle_passes_the_quota_by_two_items_at_most() {
+    let beyond = [1, 2, 4, 6, 9].map(items_beyond_with_idle_shards);
+    assert!(beyond.iter().all(|items| *items <= 2 * 2), "{beyond:?}");
+}
+
+#[test]
+fn a_shard_that_was_idle_stops_at_the_quota() {
+    let beyond = items_beyond_with_idle_shards(2);
+    expect_failure("it goes by its last standing until the next has come", || {
+        assert_eq!(beyond, 0)
+    });
+}

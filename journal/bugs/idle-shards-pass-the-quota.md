@@ -1,0 +1,13 @@
+# Shards that had been idle passed a storage quota by up to half
+
+**Found by** the author of the [fix for storage quotas](storage-quota-per-shard.md). In the simulator, two shards of three took some outcomes, the third filled the quota, and the two went on. That stored 82 items where 60 fit.
+
+**Cause.** Each shard kept up to its portion unreported for seconds, and used the rest of that portion under a standing from before the others had grown.
+
+**Fix.** With a quota on storage, each 64 KiB of growth is reported at once, and makes the node ask for a new standing. Neither holds a call up.
+
+**Left.** An idle shard goes by its last standing until that answer has come, which in the simulator is one or two items. Asking first would add a round trip to nearly every call with a key of a quiet tenant.
+
+**Cost.** One small commit and one read at the tenant's shard for each 64 KiB that a tenant with a quota adds or frees. A node has at most one of each under way.
+
+**Tests.** `a_shard_that_was_idle_passes_the_quota_by_two_items_at_most`. `a_shard_that_was_idle_stops_at_the_quota` is an expected failure.
