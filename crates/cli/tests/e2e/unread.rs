@@ -187,6 +187,20 @@ fn fresh_calls_that_cannot_be_dated_do_not_expire_early() {
 }
 
 #[test]
+fn a_fresh_call_with_a_large_body_runs_on_a_node_that_was_behind() {
+    let cluster = start();
+    let mut client = Client::new(&cluster, false, false);
+    client.send("app", 30_000, READ);
+    client.answers();
+    freeze(&cluster);
+    sleep(Duration::from_millis(500));
+    client.send("app", 5000, &format!("{READ}\n{}", "x".repeat(10_000)));
+    process::signal(cluster.pid(0), Signal::CONT);
+    let answer = client.answers().concat();
+    torpor_check::expect_failure("nothing dates its head", || assert_eq!(answer, "false"));
+}
+
+#[test]
 fn a_call_whose_date_is_a_little_in_doubt_has_all_of_its_services_timeout() {
     const TIMEOUT: Duration = Duration::from_secs(8);
     let cluster = Cluster::start(1);

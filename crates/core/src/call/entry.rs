@@ -176,7 +176,9 @@ impl Entry {
         let arrived = io.peers.translate(holder, io.now + Duration::from_nanos(1), io.now) - waited;
         let terms = Terms { sent: io.now, waited, arrived, accept_by, patience, lacks_room: false };
         io.send(holder, Message::Dispatch { id, call, terms });
-        self.questions.earn();
+        if holder != io.config.node {
+            self.questions.earn();
+        }
         self.at_holders.entry(holder).or_default().calls += 1;
         self.wait(dispatched, io);
     }

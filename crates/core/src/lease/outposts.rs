@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::{Digest, Generation, GenerationRecord, Instant, ServiceId};
+use torpor_model::{Digest, Generation, GenerationRecord, Instant, Name, ServiceId};
 
 use super::{LeaseRun, SUBLEASE};
 use crate::call::home;
@@ -24,7 +24,8 @@ const RENEW_AFTER: Duration = Duration::from_millis(150);
 const OVERDUE_AFTER: Duration = RENEW_AFTER.saturating_add(TICK.saturating_mul(2));
 /// A service leaves this long after it was last warm, or else with its last call.
 const COOLING: Duration = Duration::from_secs(2);
-/// Outposts that cannot serve yet. Overload makes much look hot, and each one fetches code.
+/// Outposts that cannot serve yet. Overload makes much look hot, and each one fetches code. A tenant
+/// gets another only while it has fewer than are free.
 const OPENING_MAX: usize = 8;
 /// Code that no replica here needs is kept only for some minutes after it was last asked for.
 const KEEP_CODE_AFTER: Duration = Duration::from_secs(60);
@@ -84,13 +85,19 @@ impl Outposts {
             outpost.warm_until = io.now + COOLING;
         } else if hot
             && self.tenants.has_room(&service.tenant, io.config.bounds.hot_services)
-            && self.services.values().filter(|it| it.serving.is_none()).count() < OPENING_MAX
+            && self.may_open(&service.tenant)
         {
             let mut outpost = Outpost::new(io);
             outpost.renew(&service, io);
             self.tenants.add(&service.tenant);
             self.services.insert(service, outpost);
         }
+    }
+
+    fn may_open(&self, tenant: &Name) -> bool {
+        let opening = || self.services.iter().filter(|(_, it)| it.serving.is_none());
+        let own = opening().filter(|(service, _)| service.tenant == *tenant).count();
+        own + opening().count() < OPENING_MAX
     }
 
     pub fn granted(

@@ -158,6 +158,25 @@ mod tests {
     }
 
     #[test]
+    fn invented_tenants_leave_seats_and_room_for_bodies_to_others() {
+        let room = Room::new(64 << 20, 1024);
+        let (inputs, _inbox) = crate::driver::inputs(&Bounds::new(1, 1), 1, &room, 1 << 20);
+        let seat = |tenant: &str| {
+            let service = ServiceId::from_host(&format!("a.{tenant}.c"), "c").unwrap();
+            let (key, timeout, doubt, request) = Default::default();
+            inputs.seat(&Call { service, key, timeout, doubt, request }, now()).ok()
+        };
+        let body = |tenant: &str| room.bodies.try_claim(tenant.parse().ok(), 1 << 20);
+        assert!(seat("acme").is_some() && body("acme").is_some());
+        let names = || (0..).map(|number| format!("invented{number}"));
+        let _seats: Vec<_> = names().map_while(|name| seat(&name)).collect();
+        let _bodies: Vec<_> = names().map_while(|name| body(&name)).collect();
+        let (has_seat, has_room) = (seat("acme").is_some(), body("acme").is_some());
+        torpor_check::expect_failure("each name has a share of the seats", || assert!(has_seat));
+        torpor_check::expect_failure("each name has a share of the room", || assert!(has_room));
+    }
+
+    #[test]
     fn a_call_that_the_core_does_not_take_is_refused_in_time_and_never_runs() {
         let (inputs, _inbox) = inputs();
         for calls_max in [0, 1] {

@@ -2,6 +2,9 @@
 //!
 //! Every figure is reported before any is judged, so a run that collapses shows how.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use torpor_check::history::Call;

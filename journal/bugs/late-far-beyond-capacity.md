@@ -1,0 +1,20 @@
+# Far beyond a cluster's capacity, calls run out their deadlines (open)
+
+**Found by** runs on 39 and on 400 machines, and a review of what one tenant can do to another.
+
+**How it shows.** In the simulator, one tenant floods for 3 s, and another makes 20 calls a second at each node. All have a deadline of 1 s.
+
+| Nodes | What is short | The flood's calls a second and node | The other tenant, in those 3 s |
+|---|---|---|---|
+| 12 | Processors, for packets | 3,000, or 10,000 | No call late, and at most 0.5% refused |
+| 30 | The same | 6,000 | None late, 0.7% refused. 49 of the flood's were late. |
+| 12 | The same | 20,000 | 54% late, and as many for 2 s afterwards |
+| 12 | Links of 2 MB/s, for answers of 8 KB | 1,500 | None late, 0.6% refused |
+| 12 | The same, with 15 KB | 3,000 | 24% late, nearly all in the first 2 s |
+
+**Cause.** The gate learns of a queue from results, and those wait in that queue. All that is forwarded until then has to drain, and at such rates that takes longer than a deadline.
+
+**Not changed.** A bound on the calls that an entry has at its peers cannot tell a queue from guests that sleep, so it would refuse a burst of long calls in plain use. Telling them apart takes a receipt for each
+dispatch, which is half as many packets again on the way that is short. Nothing here ran on many machines, where [deadlines ran out](../gate.md#real-machines-disagreed) at three times capacity before the gate [closed sooner](gate-closes-late.md).
+
+**Tests.** `no_call_runs_out_its_deadline_beside_a_far_larger_flood` is an expected failure. `a_modest_tenant_is_served_beside_a_flood_that_fills_the_links` holds the milder case.
