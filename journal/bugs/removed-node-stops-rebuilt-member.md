@@ -1,7 +1,17 @@
-# A removed node stops a member whose disk was emptied
+# A removed node stopped a member whose disk was emptied
 
-**Found by** an independent tester of the fix that stops removed old replicas. That fix caused it. A removed node was recovered alone at its old address, and removed the others. A sound member with an empty disk then logged `Superseded` and exited, at each start.
+**Found by** an independent tester of the fix that stops removed old replicas. That fix caused it.
 
-**Cause, by reading.** That member has only its charter's map, in which the removed node is a member. It asks at once, before any peer's map has come (`links/inquiry.rs`).
+**How it showed.** A removed node was recovered alone at its old address, and removed the others. A sound member with an empty disk then logged `Superseded`
+and exited, at each start. A member that was down during the removal did the same.
 
-**Open.** Nothing has been tried, and it has no test yet. It could wait some seconds, and act only if the answerer is still a member. We kept the fix, since without it two sides acknowledge writes.
+**Cause.** In such a member's own map the removed node is still a member. It asked that node and believed it at once, before any peer's map had come.
+
+**Fix.** The core keeps the answer, and forgets it when it learns that the speaker was removed. It stops only when it would lead or hold a lease while no peer has a newer map,
+or 10 s after it has heard a peer.
+
+**Passed over.** Waiting a few seconds before stopping. Real old replicas would serve meanwhile, and a member that starts before its peers would still stop.
+
+**Cost.** A removed old replica that hears no other stays up and logs `Disowned`. It serves nothing.
+
+**Tests.** `a_removed_node_stops_no_member_that_has_yet_to_learn_of_its_removal` and `old_replicas_that_a_member_disowns_stop_before_they_serve` in the simulator.

@@ -14,7 +14,7 @@ use torpor_model::{Code, Digest, Instant, Name, Outcome, Problem};
 
 use crate::control::{ControlReply, ControlRequest};
 use crate::disk::{Read, ReadId, ReadResult, Write, Written};
-use crate::map::{ClusterMap, GroupId, NodeId};
+use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::note::Note;
 use crate::repair::{CodeEffect, CodeEvent};
 use crate::room::DiskSpace;
@@ -54,6 +54,11 @@ pub enum Event {
     /// envelope is lost waits for its deadline.
     LinkBroke {
         peer: NodeId,
+    },
+    /// A member says that it has removed this node, and that it is in this era.
+    Disowned {
+        by: NodeId,
+        era: Era,
     },
 
     /// The time since the Unix epoch, however wrong. Give it at the start and once per `TICK`.
@@ -188,6 +193,8 @@ pub enum Effect {
 
     /// The map that is now in force. It comes at the start too, and before any envelope that needs it.
     Map(Arc<ClusterMap>),
+    /// The cluster was recovered without this node, and has removed it. The process must end at once.
+    Superseded,
 
     Note {
         note: Note,

@@ -8,6 +8,7 @@ mod reshape;
 mod routing;
 mod status;
 mod stop;
+mod superseded;
 mod sync_times;
 mod writes;
 
@@ -22,6 +23,7 @@ use self::bearings::Bearings;
 use self::rescue::Rescue;
 use self::reshape::Reshape;
 pub(crate) use self::stop::Stopping;
+use self::superseded::Superseded;
 pub(crate) use self::sync_times::is_much_slower;
 use self::writes::Writes;
 use crate::accounts;
@@ -63,6 +65,7 @@ pub struct Node {
     rescue: Rescue,
     overruling: Option<Overruling>,
     bearings: Bearings,
+    superseded: Superseded,
 }
 
 impl Node {
@@ -93,6 +96,7 @@ impl Node {
             reshape: Reshape::default(),
             rescue: Rescue::default(),
             overruling: None,
+            superseded: Superseded::default(),
             bearings: Bearings::new(
                 recovered.groups.remove(&GroupId::MAP).unwrap_or_default().trust,
             ),
@@ -140,6 +144,7 @@ impl Node {
                 io.peers.link_broke(peer, io.now);
                 self.part_with(peer);
             }
+            Event::Disowned { by, era } => self.superseded.hear(by, era, now),
             Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
             Event::DiskSpace(disk) => io.disk = disk,
             Event::Traffic { start_seconds, traffic } => {
@@ -220,6 +225,7 @@ impl Node {
             self.settle();
         }
         if std::mem::take(&mut self.stirred) {
+            self.poll_superseded();
             self.start_writes();
         }
         effects.append(&mut self.io.effects);
@@ -256,6 +262,7 @@ impl Node {
         let stalled = self.writes.tick();
         self.tick_map();
         self.tick_rescue();
+        self.tick_superseded();
         self.tell_short_timeouts();
         self.tick_overruling();
         self.tick_sync_times();

@@ -219,6 +219,7 @@ impl World {
             }
             Effect::AbortOutbound(id) => _ = self.set_connecting(node, id, false),
             Effect::Map(_) => {}
+            Effect::Superseded => self.stop(node, Duration::from_secs(3600)),
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }
     }

@@ -243,6 +243,13 @@ impl Driver {
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
             Effect::Map(map) => self.outputs.links.follow(map),
+            Effect::Superseded => {
+                tracing::error!(
+                    event = "Superseded",
+                    "the node stops: the cluster was recovered without it, and has removed it"
+                );
+                crate::log::exit_failed();
+            }
             Effect::Note { note, group } => self.outputs.metrics.note(note, group),
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! No member links to a removed node, so no map reaches it, and old replicas would serve among themselves
 //! for ever. So a node asks the members that it has no link to. One that has removed it answers with its era,
-//! and with nothing else. A node never asks or believes one that it has removed itself.
+//! and with nothing else. A node never asks one that it has removed itself, and the core decides whom to believe.
 
 use std::io;
 use std::sync::Arc;
@@ -11,10 +11,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
+use torpor_core::event::Event;
 use torpor_core::map::{ClusterMap, Era, Member};
 
 use super::handshake::{self, HANDSHAKE_TIME_MAX};
 use super::{Links, UNPOISONED};
+use crate::log::Throttle;
 use crate::net;
 
 const PAUSE: Duration = Duration::from_secs(2);
@@ -33,15 +35,21 @@ impl Links {
             let unlinked: Vec<_> = map.members.iter().filter(|it| self.lacks_link(it)).collect();
             let asked = unlinked.iter().cycle().skip(turn % unlinked.len().max(1));
             let asked = asked.take(ASKED_AT_ONCE.min(unlinked.len()));
-            let eras = join_all(asked.map(|member| self.inquire(member))).await;
-            if eras.into_iter().flatten().any(|era| era > self.map().era()) {
-                tracing::error!(
-                    event = "Superseded",
-                    "the node stops: the cluster was recovered without it, and has removed it"
-                );
-                crate::log::exit_failed();
-            }
+            join_all(asked.map(|member| self.pass_on_answer(member))).await;
             tokio::time::sleep(PAUSE).await;
+        }
+    }
+
+    async fn pass_on_answer(&self, member: &Member) {
+        static WARNINGS: Throttle = Throttle::new();
+        let Ok(era) = self.inquire(member).await else { return };
+        if era > self.map().era() {
+            if WARNINGS.passes() {
+                let text =
+                    "a member says that it was recovered without this node, and has removed it";
+                tracing::warn!(event = "Disowned", peer = %member.name, "{text}");
+            }
+            self.inputs.complete(Event::Disowned { by: member.id, era }).await;
         }
     }
 

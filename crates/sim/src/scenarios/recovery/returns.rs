@@ -1,6 +1,8 @@
 //! Nodes return after a recovery, and know something that it did not.
 
 use torpor_check::expect_failure;
+use torpor_core::event::Event;
+use torpor_core::map::{GroupId, Shard};
 
 use super::tests::run;
 use super::*;
@@ -159,6 +161,57 @@ fn a_recovery_from_a_removed_node_stops_the_side_that_removed_it() {
         Ok(world.is_ready(N2) && world.is_ready(N3))
     });
     expect_failure("both sides serve", || assert!(!both_serve));
+}
+
+/// The answer that a node gets from one that was recovered without it, and has removed it.
+fn disown(world: &mut World, node: NodeId, by: NodeId) {
+    let era = Shard { group: GroupId(1 << 100), ..world.map.root.clone() }.era();
+    world.tell(node, Event::Disowned { by, era });
+}
+
+#[test]
+fn a_removed_node_stops_no_member_that_has_yet_to_learn_of_its_removal() {
+    for seed in 0..8 {
+        run(seed, 5, |world| {
+            let (is_wiped, is_first) = (world.plan.seed % 2 == 0, world.plan.seed % 4 < 2);
+            prepare(world)?;
+            [N1, N3].into_iter().for_each(|node| world.stop(node, FOR_GOOD));
+            world.ask(Some(N2), &churn::remove(N1))?.expect("the root has a quorum");
+            world.wait_for("the removal", secs(120), |it| it.map.is_removed(N1).then_some(()))?;
+            let others: Vec<_> = world.nodes().filter(|it| is_first && *it != N3).collect();
+            others.iter().for_each(|node| world.stop(*node, secs(30)));
+            world.start(N3);
+            if is_wiped {
+                world.strike(Fault::Wipe, N3, ms(1));
+                world.run_for(ms(2));
+            }
+            world.wait_for("its start", secs(1), |it| it.status(N3))?;
+            disown(world, N3, N1);
+            world.run_for(secs(45));
+            world.wait_until_ready()
+        });
+    }
+}
+
+#[test]
+fn old_replicas_that_a_member_disowns_stop_before_they_serve() {
+    for seed in 0..8 {
+        run(seed, 3, |world| {
+            prepare(world)?;
+            world.nodes().for_each(|node| world.stop(node, FOR_GOOD));
+            for old in [N1, N2] {
+                world.start(old);
+                world.wait_for("its start", secs(1), |it| it.status(old))?;
+                disown(world, old, N3);
+            }
+            world.wait_for("both to stop", secs(15), |world| {
+                let mut up = [N1, N2].into_iter().filter_map(|old| world.status(old)).peekable();
+                let have_stopped = up.peek().is_none();
+                assert!(!up.flat_map(|it| it.replicas).any(|it| it.holds_route_lease));
+                have_stopped.then_some(())
+            })
+        });
+    }
 }
 
 #[test]
