@@ -52,6 +52,8 @@ pub(crate) struct Scheduler {
     /// As of the last applied entry.
     outlook: Outlook,
     inherited: Inherited,
+    /// The last command of `Step::Advance` was about those.
+    has_just_expired: bool,
     /// For how many ticks the clocks have been far behind the schedules.
     behind_ticks: u32,
     /// For how many they have disagreed, among themselves or with the operator's at a resumption.
@@ -99,6 +101,7 @@ impl Scheduler {
             outlook: Outlook::default(),
             // The root has no services.
             inherited: if group.is_root() { Inherited::None } else { Inherited::Unknown },
+            has_just_expired: false,
             behind_ticks: 0,
             advance_at: Instant(0),
             disputed_ticks: 0,
@@ -169,7 +172,14 @@ impl Scheduler {
         }
         *at = Instant::NEVER;
         match step {
-            Step::Advance => self.expire(|| live(io.now)).or_else(|| self.advance(io)),
+            // Either can have work for as long as firings last, so the two take turns.
+            Step::Advance => {
+                let first = self.has_just_expired.then(|| self.advance(io)).flatten();
+                let next = first.or_else(|| self.expire(|| live(io.now)));
+                let command = next.or_else(|| self.advance(io))?;
+                self.has_just_expired = matches!(command, ScheduleCommand::Expire { .. });
+                Some(command)
+            }
             Step::Record => {
                 let ended = &self.firings.ended;
                 self.recording = ended.len().min(RECORD_FIRINGS_MAX);
