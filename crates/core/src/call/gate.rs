@@ -537,8 +537,8 @@ mod tests {
 
     #[test]
     fn a_gate_that_was_cut_far_down_refuses_nothing_soon_after_the_queue_is_gone() {
-        let others_flood = |at: u64| if (2000..3000).contains(&at) { (at - 2000) / 4 } else { 1 };
-        assert_eq!(admitted(&[3], others_flood, 4500).0, [100]);
+        let others_flood = |at: u64| if (2000..4000).contains(&at) { (at - 2000) / 4 } else { 1 };
+        assert_eq!(admitted(&[3], others_flood, 5000).0, [100]);
     }
 
     #[test]
