@@ -24,6 +24,9 @@ use crate::world::{Script, World};
 const STEADY: u64 = 600;
 /// About three times what it can do.
 const FLOOD: u64 = 3000;
+/// For 100 forwarded calls: a dispatch and a result for each, and a question and its answer for one in 25.
+/// Five more are for the 32 questions that an entry may have saved up before a phase.
+const CALL_ENVELOPES_MAX: u64 = 2 * (100 + 100 / 25) + 5;
 /// Beats, leases and reports of usage, for each node and second, however slow or full the network is.
 const OTHER_ENVELOPES_MAX: u64 = 600;
 /// Two waits of 100 ms, and the way there and back.
@@ -82,7 +85,7 @@ pub fn play(world: &mut World) -> Script {
     }
     for phase in [&before, &flood, &far] {
         let name = format!("{}: envelopes for 100 forwarded calls", phase.name);
-        measure(world, &name, phase.envelopes, 215)?;
+        measure(world, &name, phase.envelopes, CALL_ENVELOPES_MAX)?;
         let name = format!("{}: other envelopes/s a node", phase.name);
         measure(world, &name, phase.other_envelopes, OTHER_ENVELOPES_MAX)?;
     }
