@@ -6,8 +6,7 @@
 
 **Fix.** A call starts only if there is room for what it and the others are likely to grow to, by a moving mean for each service. Starts leave an eighth of the common part for growth.
 
-**Wrong guess.** We first set aside the service's recent peak, and counted that against real growth too. An independent tester of that fix showed that one large call then got
-its service's empty calls refused, and failed another tenant's call on an almost empty host.
+**Wrong guess.** We first set aside the service's recent peak, which [failed other calls](stale-peak-fails-others.md).
 
 **What it missed.** A guest that [grows far more than its service lately has](growth-fails-on-a-full-host.md).
 

@@ -8,7 +8,7 @@ succeeded. Beside reads of the audit trail none did, a third of its plain calls 
 **Fix.** A node has nine such reads under way to each shard, and nine that ask all shards, shared between tenants. The others wait, and get `overloaded` after 5 s.
 A read gives up its place after 250 ms.
 
-**What failed.** At first there were nine for the whole node. An independent tester showed that 400 readers of a shard that was down then held up their tenant's reads of healthy shards for 2.5 s.
+**What failed.** At first there were nine for the whole node, so [a shard that was down held up the others](down-shard-blocks-reads.md).
 
 **Cost.** While a shard's reads all hang, a tenant starts 32 of them a second. Lists, logs and a tenant's own records share one line, so they can hold each other up in an outage.
 

@@ -9,7 +9,7 @@ A sibling: one flipped bit in a record's header lost it, although a walk of the 
 **Fix.** A damaged record still counts as absent, but cell hosts may read it, since they check what they run. A node that is denied some code, and has nothing of it,
 takes the peer's damaged copy if that can run. It goes on wanting a whole one, so no move counts on it. A header's flipped bit is corrected when a record is salvaged.
 
-**A sibling,** found by an independent tester of that fix. `recover` gave such code up as lost, and the next collection deleted it. It now keeps what can run.
+**A sibling.** [`recover` gave such code up](recover-drops-runnable-code.md).
 
 **Passed over.** Sealing the record again without its source. It would then look whole, and could take the place of a copy that is.
 

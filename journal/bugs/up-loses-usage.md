@@ -7,8 +7,7 @@
 **Fix.** It moves the journals into the cluster's folder, and back at its next start. We first left them in memory, where nothing would
 have removed them for as long as the folder was there.
 
-Our first version wrote the file under its own name. A later tester cut it short with a full disk, and the part without the reports billed
-those calls twice. It is now renamed into place.
+Our first version could leave half a file, which [billed calls twice](cut-usage-journal-bills-twice.md).
 
 **Cost.** One small file for each node.
 
