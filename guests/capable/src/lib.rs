@@ -19,6 +19,7 @@
 //! | `after MS` | Sleeps, and then runs the payload as a command |
 //! | `times N` | Runs the payload as a command N times, and answers with the last result |
 //! | `each` | Runs each line of the payload as a command, and answers with the last result |
+//! | `together` | In 0.3, runs the lines of the payload at the same time, and answers with the first one's result. In a line, `;` parts commands that run in turn, and `\|` stands for a line break. |
 
 #[cfg_attr(feature = "drafts", path = "drafts.rs")]
 mod key_value;
@@ -90,6 +91,18 @@ async fn run(headers: &Headers, body: &str) -> Result<String> {
                 result = Box::pin(run(headers, line)).await?;
             }
             return Ok(result);
+        }
+        #[cfg(feature = "p3")]
+        ["together"] => {
+            let in_turn = async |line: &str| {
+                let mut result = String::new();
+                for command in line.split(';') {
+                    result = Box::pin(run(headers, &command.replace('|', "\n"))).await?;
+                }
+                Ok::<_, String>(result)
+            };
+            let results = futures::future::try_join_all(payload.lines().map(in_turn)).await?;
+            return results.into_iter().next().ok_or("no line".into());
         }
         ["fetch", url, ref settings @ ..] => return fetch(url, settings, payload).await,
         ["again", url] => return fetch(url, &[], body).await,

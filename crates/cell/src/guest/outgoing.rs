@@ -66,11 +66,15 @@ impl WasiHttpHooks for Outgoing {
     ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
         let (line, early) = (self.line.clone(), self.early.take());
         line.count_unanswered(1);
-        Box::new(Counted::new(line.holding.clone(), async move {
+        let (holding, is_p3) = (line.holding.clone(), early.is_some());
+        let attempt = Counted::new(holding, async move {
             let answer = send(&line, request, options.unwrap_or_default(), early).await;
             line.count_unanswered(-1);
             Ok((answer?.map(whole), Box::new(async { Ok(()) }) as Attempt<()>))
-        }))
+        });
+        // Wasmtime gives only a 0.2 request a task. One of 0.3 would stand still while its guest
+        // computes or blocks, with a permit that it does not use or a result whose fence passes.
+        if is_p3 { Box::new(wasmtime_wasi::runtime::spawn(attempt)) } else { Box::new(attempt) }
     }
 
     fn p2_outgoing_body_chunk_size(&mut self) -> usize {
