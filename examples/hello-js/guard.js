@@ -4,25 +4,30 @@
 // - It takes an upload's chunk that is no `Uint8Array` for the end of the body.
 // - It cannot clone or copy an incoming request.
 // - It takes compressed data that is cut short, or has the wrong checksum, for whole.
+// - It frees or moves what is still in use: a URL's query, bytes given to `crypto.subtle`, a combined signal.
+// - It reads a form only when it sends it, and gives each file of a received form as decimal digits.
+// - Its `set` mishandles a header or a form's field that has several values.
 
 /** @type {WeakSet<ReadableStream>} */
 const checkedStreams = new WeakSet();
 /** @type {WeakSet<ReadableStream>} */
 const touchedStreams = new WeakSet();
+/**
+ * Each value lives for as long as its key does.
+ * @type {WeakMap<object, unknown>}
+ */
+const kept = new WeakMap();
 const EngineResponse = Response;
+const engineFormData = Response.prototype.formData;
 const EngineDecompression = DecompressionStream;
 
 // Nothing public tells whether a stream has been read from.
 for (const name of ["getReader", "cancel", "pipeTo", "pipeThrough", "values", Symbol.asyncIterator]) {
-  const method = Reflect.get(ReadableStream.prototype, name);
-  if (method) {
-    const noting = new Proxy(method, {
-      apply: (own, stream, given) => {
-        touchedStreams.add(stream);
-        return Reflect.apply(own, stream, given);
-      },
+  if (name in ReadableStream.prototype) {
+    wrapMethod(ReadableStream.prototype, name, (own, stream, given) => {
+      touchedStreams.add(stream);
+      return Reflect.apply(own, stream, given);
     });
-    Reflect.set(ReadableStream.prototype, name, noting);
   }
 }
 
@@ -33,6 +38,17 @@ for (const name of ["ReadableStreamDefaultReader", "ReadableStreamBYOBReader"]) 
     }
     return given;
   });
+}
+
+/**
+ * Has `apply` take the calls of a method.
+ * @param {object} holder
+ * @param {string | symbol} name
+ * @param {(own: Function, self: any, given: any[]) => unknown} apply
+ * @returns {void}
+ */
+function wrapMethod(holder, name, apply) {
+  Reflect.set(holder, name, new Proxy(Reflect.get(holder, name), { apply }));
 }
 
 /**
@@ -62,11 +78,19 @@ function unused(stream) {
 }
 
 /**
- * The same body. If it is a stream, each chunk has a buffer of its own, and any other value is an error.
+ * The same body. A form is copied. If it is a stream, each chunk has a buffer of its own, and any other value is an error.
  * @param {BodyInit | null | undefined} body
  * @returns {BodyInit | null | undefined}
  */
 function checked(body) {
+  if (body instanceof URLSearchParams) {
+    return new URLSearchParams(body.toString());
+  }
+  if (body instanceof FormData) {
+    const copy = new FormData();
+    body.forEach((value, name) => copy.append(name, value));
+    return copy;
+  }
   if (!(body instanceof ReadableStream) || checkedStreams.has(body)) {
     return body;
   }
@@ -99,11 +123,11 @@ function checked(body) {
  * @returns {RequestInit | undefined}
  */
 function withCheckedBody(options) {
-  if (!(options?.body instanceof ReadableStream)) {
+  const body = checked(options?.body);
+  if (!options || body === options.body) {
     return options;
   }
   // The options may be a `Request`, whose getters work on no other object.
-  const body = checked(options.body);
   return new Proxy(
     {},
     {
@@ -116,9 +140,144 @@ function withCheckedBody(options) {
 wrapConstructor("Response", ([body, options]) => [checked(body), options]);
 wrapConstructor("Request", ([input, options]) => [input, withCheckedBody(options)]);
 
-globalThis.fetch = new Proxy(fetch, {
-  apply: (own, self, [input, options]) => Reflect.apply(own, self, [input, withCheckedBody(options)]),
+wrapMethod(globalThis, "fetch", (own, self, [input, options]) => own.call(self, input, withCheckedBody(options)));
+
+const searchParams = Object.getOwnPropertyDescriptor(URL.prototype, "searchParams") ?? {};
+wrapMethod(searchParams, "get", (own, url) => {
+  const query = own.call(url);
+  kept.set(query, url);
+  return query;
 });
+Object.defineProperty(URL.prototype, "searchParams", searchParams);
+
+AbortSignal.any = (/** @type {Iterable<AbortSignal>} */ sources) => {
+  const controller = new AbortController();
+  for (const source of sources) {
+    const follow = () => controller.abort(source.reason);
+    source.addEventListener("abort", follow);
+    if (source.aborted) {
+      follow();
+    }
+  }
+  return controller.signal;
+};
+
+wrapMethod(SubtleCrypto.prototype, "importKey", async (own, subtle, [format, data, ...rest]) => {
+  const bytes = format === "jwk" ? fromBase64Url(data?.k ?? "") : copyOf(data);
+  // The engine checks the arguments. A secret key that it makes only points to its bytes.
+  const checkedKey = await own.call(subtle, format, data, ...rest);
+  if (checkedKey.type !== "secret") {
+    return checkedKey;
+  }
+  // A buffer of this size is never moved.
+  const lasting = new Uint8Array(new ArrayBuffer(bytes.length + 4096), 0, bytes.length);
+  lasting.set(bytes);
+  const key = await own.call(subtle, "raw", lasting, ...rest);
+  kept.set(key, lasting);
+  return key;
+});
+
+for (const name of ["digest", "sign", "verify"]) {
+  // A small array has its bytes inside itself, where they move, until its buffer is asked for.
+  wrapMethod(SubtleCrypto.prototype, name, (own, subtle, given) => {
+    given.forEach((it) => ArrayBuffer.isView(it) && it.buffer);
+    return Reflect.apply(own, subtle, given);
+  });
+}
+
+/**
+ * @param {string} text
+ * @returns {Uint8Array}
+ */
+function fromBase64Url(text) {
+  return Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (it) => it.charCodeAt(0));
+}
+
+/**
+ * @param {unknown} data
+ * @returns {Uint8Array<ArrayBuffer>}
+ */
+function copyOf(data) {
+  if (ArrayBuffer.isView(data)) {
+    return new Uint8Array(data.buffer, data.byteOffset, data.byteLength).slice();
+  }
+  if (data instanceof ArrayBuffer) {
+    return new Uint8Array(data).slice();
+  }
+  throw new TypeError("the data must be a buffer, or a view of one");
+}
+
+wrapMethod(Headers.prototype, "set", (own, headers, given) => {
+  if (headers.has(given[0])) {
+    // A bad value must throw before the old ones are gone.
+    Reflect.apply(own, new Headers(), given);
+    headers.delete(given[0]);
+  }
+  return Reflect.apply(own, headers, given);
+});
+
+wrapMethod(FormData.prototype, "set", (own, /** @type {FormData} */ form, given) => {
+  Reflect.apply(own, form, given);
+  const name = String(given[0]);
+  if (form.getAll(name).length > 1) {
+    const entries = [...form];
+    const first = entries.findIndex(([other]) => other === name);
+    entries.forEach(([other]) => form.delete(other));
+    entries.filter(([other], at) => other !== name || at === first).forEach((entry) => form.append(...entry));
+  }
+});
+
+for (const { prototype } of [Request, Response]) {
+  wrapMethod(prototype, "formData", async (own, /** @type {Response} */ message) => {
+    const type = message.headers.get("content-type") ?? "";
+    const [, quoted, bare] = /^\s*multipart\/form-data\b.*?;\s*boundary=(?:"([^"]+)"|([^;\s]+))/i.exec(type) ?? [];
+    if (!quoted && !bare) {
+      return own.call(message);
+    }
+    // The engine reads the parts' heads, and never sees their contents.
+    const [frame, contents] = takeContents(new Uint8Array(await message.arrayBuffer()), quoted ?? bare);
+    const heads = new EngineResponse(await new Blob(frame).arrayBuffer(), { headers: { "content-type": type } });
+    const entries = [...(await engineFormData.call(heads))];
+    if (entries.length !== contents.length) {
+      throw new TypeError("the form is malformed");
+    }
+    const [form, text] = [new FormData(), new TextDecoder("utf-8", { ignoreBOM: true })];
+    entries.forEach(([name, empty], at) => {
+      const isText = typeof empty === "string";
+      form.append(name, isText ? text.decode(contents[at]) : new File([contents[at]], empty.name, { type: empty.type }));
+    });
+    return form;
+  });
+}
+
+/**
+ * Parts a multipart body into all that surrounds its contents, and those.
+ * @param {Uint8Array<ArrayBuffer>} body
+ * @param {string} boundary
+ * @returns {Uint8Array<ArrayBuffer>[][]}
+ */
+function takeContents(body, boundary) {
+  const find = (/** @type {string} */ text, /** @type {number} */ from) => {
+    const wanted = new TextEncoder().encode(text);
+    let at = body.indexOf(wanted[0], from);
+    while (at >= 0 && !(body[at + 2] === wanted[2] && wanted.every((byte, step) => body[at + step] === byte))) {
+      at = body.indexOf(wanted[0], at + 1);
+    }
+    return at < 0 ? Infinity : at;
+  };
+  const [frame, contents] = /** @type {Uint8Array<ArrayBuffer>[][]} */ ([[], []]);
+  let taken = 0;
+  for (let part = find(`--${boundary}`, 0); ; ) {
+    const start = find("\r\n\r\n", part) + 4;
+    const end = find(`\r\n--${boundary}`, start);
+    if (end === Infinity) {
+      return [[...frame, body.slice(taken)], contents];
+    }
+    frame.push(body.slice(taken, start));
+    contents.push(body.slice(start, end));
+    taken = part = end;
+  }
+}
 
 /**
  * Follows a decompression, and tells at its end whether the data was whole.
@@ -177,12 +336,7 @@ class CheckedDecompression {
     const before = new TransformStream({
       /** @param {BufferSource} chunk */
       async transform(chunk, controller) {
-        if (!ArrayBuffer.isView(chunk) && !(chunk instanceof ArrayBuffer)) {
-          throw new TypeError("compressed data must be a buffer, or a view of one");
-        }
-        const bytes = ArrayBuffer.isView(chunk)
-          ? new Uint8Array(chunk.buffer, chunk.byteOffset, chunk.byteLength).slice()
-          : new Uint8Array(chunk).slice();
+        const bytes = copyOf(chunk);
         [tail, packedBytes] = [[...tail, ...bytes.subarray(-4)].slice(-4), packedBytes + bytes.length];
         await check.packed?.(bytes);
         controller.enqueue(bytes);

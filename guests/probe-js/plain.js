@@ -2,6 +2,7 @@
 
 import { behave } from "./behave.js";
 import { endings } from "./endings.js";
+import { objects } from "./objects.js";
 
 /**
  * @param {Request} request
@@ -15,6 +16,6 @@ async function answer(request) {
 addEventListener("fetch", (event) => {
   const fetched = /** @type {FetchEvent} */ (event);
   const { pathname, search } = new URL(fetched.request.url);
-  const ending = endings[pathname.slice(1)];
+  const ending = endings[pathname.slice(1)] ?? objects[pathname.slice(1)];
   fetched.respondWith(ending ? ending(fetched, search.slice(1)) : answer(fetched.request));
 });

@@ -62,7 +62,7 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
 type Case = fn(&Cluster, &Origin);
 
 /// What only `guard.js` puts right.
-const GUARDED: [(&str, Case); 7] = [
+const GUARDED: [(&str, Case); 13] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
         for path in ["/gives-a-view", "/gives-a-view-by-constructor"] {
             assert_eq!(cluster.call(0, "js", path).send().text(), "the first half, public");
@@ -94,7 +94,47 @@ const GUARDED: [(&str, Case); 7] = [
     ("cut raw blocks are taken for whole", |cluster, _| {
         unpacks_only_whole(cluster, "deflate-raw", b"", b"");
     }),
+    ("a form's file arrives as digits", |cluster, _| reads_forms(cluster)),
+    ("a form is sent as it is later", |cluster, origin| {
+        let sent = cluster.call(0, "js", &format!("/reuses-forms?{}", origin.url)).send();
+        assert_eq!(sent.text(), "ann bob eve ann bob eve");
+    }),
+    ("a query is freed with its URL", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/keeps-a-query?user=ann").send().text(), "ann");
+    }),
+    ("a combined signal is freed", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/keeps-a-signal").send().text(), "aborted");
+    }),
+    ("an HMAC key does not own its bytes", |cluster, _| {
+        // The second case of RFC 4231.
+        let signature = "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843";
+        assert_eq!(cluster.call(0, "js", "/signs").send().text(), [signature; 2].join(" "));
+    }),
+    ("`set` mishandles several values", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/sets").send().text(), "a,4,x,2 a,4,x,2");
+    }),
 ];
+
+fn reads_forms(cluster: &Cluster) {
+    let part = |head: &str, content: &str| {
+        format!("--edge\r\nContent-Disposition: form-data; {head}\r\n\r\n{content}\r\n")
+    };
+    let parts = [
+        part("name=\"a\"; filename=\"f\"\r\nContent-Type: image/png", "\r\n\r\n--edg\0\r"),
+        part("name=\"b\"", "é"),
+        part("name=\"a\"; filename=\"g\"", ""),
+    ];
+    let read = |boundary: &str, body: String| {
+        let kind = format!("multipart/form-data; boundary={boundary}");
+        cluster.call(0, "js", "/reads-a-form").header("content-type", &kind).post(body).send()
+    };
+    let expected =
+        r#"[["a","f","image/png","\r\n\r\n--edg\u0000\r"],["b","é"],["a","g","text/plain",""]]"#;
+    for (boundary, end) in [("edge", "--edge--"), ("\"edge\"", "--edge--\r\n\r\n")] {
+        assert_eq!(read(boundary, parts.concat() + end).text(), expected);
+    }
+    assert_eq!(read("edge", parts.concat()).text(), "malformed");
+}
 
 fn unpacks_only_whole(cluster: &Cluster, format: &str, header: &[u8], trailer: &[u8]) {
     const STORED_BLOCKS: &[u8] = b"\0\x04\0\xfb\xfftwo \x01\x06\0\xf9\xffhalves";
@@ -125,7 +165,7 @@ fn the_guard_of_new_projects_mends_what_no_host_can_see() {
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn known_issue_the_bare_engine_mishandles_streams_and_copies_of_requests() {
+fn known_issue_the_bare_engine_has_the_faults_that_the_guard_mends() {
     let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
     assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
     for (issue, case) in GUARDED {
@@ -141,4 +181,22 @@ fn known_issue_the_engine_keeps_the_fetches_that_were_aborted() {
     let call = cluster.call(0, "js", &format!("/aborts-many?{}", origin.url));
     let answer = call.header("torpor-timeout-ms", "3000").send();
     expect_failure("the next fetch waits for them", || assert_eq!(answer.status, 200));
+}
+
+/// The bare engine fails this only by chance, so it is no case of [`GUARDED`].
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn the_guard_keeps_a_small_array_in_place_for_its_digest() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("js", GUARDED_JS, "limits = { cpu = '5min', timeout = '5min' }");
+    assert_eq!(cluster.call(0, "js", "/digests").send().text(), "1");
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_the_engine_cannot_import_a_public_key() {
+    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+    assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
+    let answer = cluster.call(0, "js", "/imports-a-public-key").send();
+    expect_failure("it traps", || assert_eq!(answer.text(), "public"));
 }

@@ -1,0 +1,90 @@
+// Plain uses of the objects that the engine provides. The path is a behaviour, and the query a URL for it.
+
+const encoder = new TextEncoder();
+
+/**
+ * Has the garbage collected, as it allocates more than the memory limit, and overwrites what was freed.
+ * @returns {Promise<unknown>}
+ */
+async function collect() {
+  for (let step = 0; step < 200; step++) {
+    new Uint8Array(1 << 20).fill(1);
+    await new Promise((resolve) => setTimeout(resolve));
+  }
+  return Array.from({ length: 3000 }, () => new URL("http://js.test/?user=eve").searchParams);
+}
+
+/**
+ * @param {CryptoKey} key
+ * @returns {Promise<string>}
+ */
+async function sign(key) {
+  const signature = await crypto.subtle.sign("HMAC", key, encoder.encode("what do ya want for nothing?"));
+  return Array.from(new Uint8Array(signature), (it) => it.toString(16).padStart(2, "0")).join("");
+}
+
+/**
+ * @param {FormData} form
+ * @returns {Promise<Response>}
+ */
+async function describe(form) {
+  const entries = [...form].map(async ([name, it]) => (typeof it === "string" ? [name, it] : [name, it.name, it.type, await it.text()]));
+  return Response.json(await Promise.all(entries));
+}
+
+/** @type {Record<string, (call: FetchEvent, url: string) => Response | Promise<Response>>} */
+export const objects = {
+  "reads-a-form": ({ request }) => request.formData().then(describe, () => new Response("malformed")),
+  "reuses-forms": async (_, url) => {
+    const echoes = [new URLSearchParams(), new FormData()].flatMap((body) =>
+      ["ann", "bob", "eve"].map((name) => {
+        body.set("to", name);
+        return fetch(url, { method: "POST", body }).then((it) => it.text());
+      }),
+    );
+    return new Response((await Promise.all(echoes)).map((it) => /=(\w+)$|\r\n\r\n(\w+)/.exec(it)?.slice(1).join("")).join(" "));
+  },
+  "keeps-a-query": async ({ request }) => {
+    const query = new URL(request.url).searchParams;
+    await collect();
+    return new Response(query.get("user"));
+  },
+  "keeps-a-signal": async () => {
+    const source = new AbortController();
+    let heard = "nothing";
+    AbortSignal.any([source.signal]).addEventListener("abort", () => (heard = "aborted"));
+    await collect();
+    source.abort();
+    return new Response(heard);
+  },
+  signs: async () => {
+    const [bytes, hmac] = [encoder.encode("Jefe"), { name: "HMAC", hash: "SHA-256" }];
+    const raw = await crypto.subtle.importKey("raw", bytes, hmac, false, ["sign"]);
+    const fromJson = await crypto.subtle.importKey("jwk", { kty: "oct", k: "SmVmZQ" }, hmac, false, ["sign"]);
+    bytes.fill(0);
+    await collect();
+    return new Response(`${await sign(raw)} ${await sign(fromJson)}`);
+  },
+  digests: async () => {
+    const [seen, litter] = [new Set(), [[0]]];
+    for (let step = 0; step < 60_000; step++) {
+      // So that collections fall at every point of a step.
+      litter[0] = Array.from({ length: (Math.random() * 12) | 0 }, Number);
+      seen.add(new Uint32Array(await crypto.subtle.digest("SHA-256", Uint8Array.of(1, 2, 3, 4, 5, 6, 7, 8, 9)))[0]);
+    }
+    return new Response(String(seen.size));
+  },
+  "imports-a-public-key": async () => {
+    // The generator of P-256.
+    const [x, y] = ["axfR8uEsQkf4vOblY6RA8ncDfYEt6zOg9KE5RdiYwpY", "T-NC4v4af5uO5-tKfA-eFivOM1drMV7Oy7ZAaDe_UfU"];
+    const curve = { name: "ECDSA", namedCurve: "P-256" };
+    return new Response((await crypto.subtle.importKey("jwk", { kty: "EC", crv: "P-256", x, y }, curve, false, ["verify"])).type);
+  },
+  sets: () => {
+    const pairs = /** @type {[string, string][]} */ ([["a", "1"], ["x", "2"], ["a", "3"]]);
+    const [headers, form] = [new Headers(pairs), new FormData()];
+    pairs.forEach((pair) => form.append(...pair));
+    [headers, form].forEach((it) => it.set("a", "4"));
+    return new Response(`${[...headers]} ${[...form]}`);
+  },
+};

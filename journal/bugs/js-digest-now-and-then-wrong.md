@@ -1,0 +1,9 @@
+# One JavaScript digest in 20,000 was wrong
+
+**Found by** an independent tester of clients and connectors.
+
+**Cause.** A small typed array has its bytes inside the object. The engine takes their address, and a collection can move them before they are read.
+
+**Fix.** `guard.js` asks each array that is given to `digest`, `sign` or `verify` for its buffer first, which takes the bytes out of the object.
+
+**Test.** `javascript::the_guard_keeps_a_small_array_in_place_for_its_digest`. Without the fix it saw five different digests of one array.

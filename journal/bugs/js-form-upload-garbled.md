@@ -1,0 +1,11 @@
+# JavaScript got the files of a form as digits
+
+**Found by** an independent tester of clients and connectors. The file `hello` came out of `request.formData()` as `104101108108111`.
+
+**Cause.** The engine gives the file's bytes to the constructor of `File` as its list of parts, so each number becomes text. That cannot be decoded again.
+
+**Fix.** `guard.js` cuts the contents out of a multipart body. The engine parses the rest, so names, types and errors are its own, and the guard puts the contents into the entries.
+
+**Cost.** The body is searched in JavaScript, and copied once more. Not timed.
+
+**Test.** A case of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and an expected failure without the guard.
