@@ -4,10 +4,13 @@
 
 **Cause.** The node sees a download move only when the kernel takes bytes, which it does in large steps. In between, the download counts as stalled. All moving connections were kept before stalled ones, whoever held them.
 
-**Fix.** What a tenant holds beyond half of the bound goes before the stalled connections of others.
+**Fix.** What a tenant holds beyond half of the bound goes before the stalled connections of others. Another tester split the flood between two tenants, whose halves filled the listener.
+So all tenants that move an eighth of the bound or more now share that half.
 
 **Not taken.** A least rate for counting as moving. Whatever the rate, a flood can just pass it.
 
-**Cost.** A tenant whose moving transfers hold over half of the bound can lose those above the half to a flood of stalled connections under many names. A trickle under several names still beats a download that looks stalled.
+**Cost.** Tenants whose moving transfers hold over half of the bound can lose those above the half to a flood of stalled connections under many names.
 
-**Test.** `eviction::tests::a_flood_that_trickles_costs_no_other_its_downloads`.
+**Left.** A trickle of eight tenants or more still beats a download that looks stalled. Each then holds no more than the one that downloads, and nothing else tells them apart.
+
+**Test.** `eviction::tests::a_flood_that_trickles_costs_no_other_its_downloads`, and `known_issue_a_trickle_of_many_tenants_beats_a_download`, an expected failure.

@@ -3,8 +3,8 @@
 //! Idle ones go first, then stalled ones, and last those that move. Within each kind, a tenant that
 //! holds much loses before one that holds little. A little room is kept for the idle and stalled
 //! connections of those who hold little, so that a flood which moves cannot have them all closed.
-//! A steady download looks stalled between the kernel's steps. So what a tenant holds beyond half of
-//! the bound goes before the stalled connections of others, however it moves.
+//! A steady download looks stalled between the kernel's steps. So the tenants that move much share
+//! half of the bound, and what they hold beyond it goes before the stalled connections of others.
 
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use crate::shares::Tenant;
 pub(super) const STALLED_AFTER: Duration = Duration::from_millis(100);
 /// Tenants that hold less than this part of the bound are not told apart.
 const LITTLE_PARTS: usize = 32;
+/// A tenant that holds this part of the bound holds much.
+const MUCH_PARTS: usize = 8;
 
 /// In the order in which they are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,9 +56,11 @@ pub(super) fn choose<T>(
 ) -> impl Iterator<Item = T> {
     candidates.sort_unstable_by_key(|(it, _)| (it.pace, it.waste()));
     let (mut held, place_bytes) = (HashMap::<_, usize>::default(), bound.bytes / bound.connections);
+    let (much, mut moving_much) = (bound.bytes / MUCH_PARTS, 0);
     let rank = |(it, _): &(Candidate, T)| {
         let held = held.entry(it.tenant.clone()).or_default();
         let before = std::mem::replace(held, *held + it.bytes.max(place_bytes));
+        moving_much += usize::from(it.pace == Pace::Moving && before < much && *held >= much);
         (before.max(bound.bytes / LITTLE_PARTS), it.waste())
     };
     let ranks: Vec<_> = candidates.iter().map(rank).collect();
@@ -69,11 +73,11 @@ pub(super) fn choose<T>(
     let (half, any) = (bound.bytes / 2, usize::MAX);
     for (paces, held_max, room) in [
         (&[Pace::Stalled, Pace::Idle][..], any, reserve),
-        (&[Pace::Moving], half, most),
+        (&[Pace::Moving], half / moving_much.max(1), most),
         (&[Pace::Stalled], half, most),
         (&[Pace::Moving], any, most),
         // A flood's newest connections are idle and nameless too, and can fill the reserve.
-        (&[Pace::Idle], bound.bytes / 8, most),
+        (&[Pace::Idle], much, most),
         (&[Pace::Stalled], any, most),
         (&[Pace::Idle], any, most),
     ] {
@@ -129,8 +133,17 @@ mod tests {
     /// The kernel takes a steady download in steps, between which it looks stalled.
     #[test]
     fn a_flood_that_trickles_costs_no_other_its_downloads() {
+        (1..8).for_each(trickle_beside_downloads);
+    }
+
+    fn trickle_beside_downloads(names: usize) {
         let downloads = (0..16).map(|_| one("other", 120, Stalled, 600)).collect();
-        assert_spared(downloads, |_| one("flood", 24, Moving, 40));
+        assert_spared(downloads, |index| one(&format!("flood{}", index % names), 24, Moving, 40));
+    }
+
+    #[test]
+    fn known_issue_a_trickle_of_many_tenants_beats_a_download() {
+        torpor_check::expect_failure("none of them holds much", || trickle_beside_downloads(16));
     }
 
     #[test]
