@@ -167,9 +167,9 @@ impl Described {
         self.ok("post /v1/cluster/trust-disks", json!({"boots": {"n2": "0"}}));
         self.ok("post /v1/cluster/recover", json!({"without_survivor": "empty"}));
         // The first page of the first shard, and the code of the service.
-        self.send("post /v1/cluster/backup/rows", [1, 0, 0, 0, 0]);
+        self.send("post /v1/cluster/backup/rows", [3, 0, 0, 0, 0]);
         let digest = Digest::of(&fs::read(repo(crate::key_value::CAPABLE)).unwrap());
-        self.send("post /v1/cluster/backup/code", [&[1, 0, 1][..], &digest.0].concat());
+        self.send("post /v1/cluster/backup/code", [&[3, 0, 1][..], &digest.0].concat());
         self.ok("post /v1/cluster/members/{member}/drain", Value::Null);
         self.ok("delete /v1/cluster/members/{member}", Value::Null);
     }
@@ -202,4 +202,11 @@ fn the_description_matches_the_server() {
             assert_eq!(anonymous.send().status != 401, is_open, "{method} {path}");
         }
     }
+}
+
+#[test]
+fn an_earlier_command_gets_no_rows_to_back_up() {
+    let cluster = Cluster::start(1);
+    let refusal = cluster.control(0, "/v1/cluster/backup/rows").post(vec![1, 0, 0, 0, 0]).send();
+    assert!(refusal.problem(400, "invalid_request").contains("that the cluster runs"));
 }

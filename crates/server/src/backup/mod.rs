@@ -5,6 +5,7 @@
 //! exist, one that was there before stays whole, and no damage goes unnoticed.
 
 mod code;
+mod format;
 mod keep;
 mod plant;
 mod rows;
@@ -20,8 +21,9 @@ use torpor_core::backup::Part;
 use torpor_core::map::{Era, Hash};
 use torpor_model::{Digest, Generation, Name, text_file};
 
+pub(crate) use self::format::REQUESTS;
 pub use self::plant::{Contents, KeyFit, Restoring, TenantToken};
-pub(crate) use self::take::{CodeAsk, RowsAnswer, decode, encode};
+pub(crate) use self::take::{CodeAsk, RowsAnswer};
 pub use self::take::{Made, back_up};
 use crate::durable::write_durably;
 

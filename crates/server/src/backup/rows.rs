@@ -13,7 +13,8 @@ use torpor_core::state::Row;
 use torpor_core::wire::ENVELOPE_BYTES_MAX;
 use torpor_model::{Digest, Generation};
 
-use super::{ShardFile, decode, encode};
+use super::ShardFile;
+use super::format::PAGES;
 
 const FIRST_LINK: Digest = Digest([0; 32]);
 
@@ -47,7 +48,7 @@ impl Writer {
 
     pub fn append(&mut self, rows: &[Row]) -> io::Result<()> {
         self.resumption = self.resumption.or_else(|| rows.iter().find_map(Row::resumption));
-        let page = encode(&rows);
+        let page = PAGES.encode(&rows);
         (self.rows, self.checksum) = (self.rows + rows.len() as u64, link(self.checksum, &page));
         self.file.write_all(&(page.len() as u32).to_le_bytes())?;
         self.file.write_all(&page)
@@ -79,7 +80,7 @@ pub(super) fn read(path: PathBuf, shard: &ShardFile) -> impl Iterator<Item = any
         let mut page = vec![0; length];
         file.read_exact(&mut page).context("it is cut short")?;
         chain = link(chain, &page);
-        Ok((decode::<Vec<Row>>(&page)?, chain == expected))
+        Ok((PAGES.decode::<Vec<Row>>(&page)?, chain == expected))
     };
     let mut ended = false;
     let pages = std::iter::from_fn(move || {

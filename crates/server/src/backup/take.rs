@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use torpor_core::backup::{PAUSE, Page, Pass, Step, Walk};
 use torpor_core::map::{Era, Hash};
 use torpor_model::{Digest, Name};
 use torpor_packs::{Packs, PutError, Record};
 
+use super::format::REQUESTS;
 use super::keep::keep_copy;
 use super::{CODE_PREFIX, Manifest, ROWS_PREFIX, ShardFile, Tally, code, lock, rows};
 use crate::durable::{create_folder, remove_folder, sync_folder};
@@ -23,8 +23,6 @@ const CODE_PATH: &str = "/v1/cluster/backup/code";
 const BATCH_COMPONENTS: usize = 1024;
 /// For one shard. Each is caused by an election or a handover.
 const RESTARTS_MAX: u32 = 20;
-/// Of a page of rows, and of the requests that fill a backup.
-const VERSION: u8 = 1;
 const ONLY_COPY: &str = "it holds a backup from before the cluster was recovered or put back in time, \
     which may be the only copy of what was lost: give another folder, or move this one away";
 
@@ -43,17 +41,6 @@ pub(crate) struct RowsAnswer {
 pub(crate) struct CodeAsk {
     pub hash: Hash,
     pub names: Vec<Digest>,
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![VERSION]).expect("our types encode")
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
-    let fields = bytes.strip_prefix(&[VERSION]);
-    Ok(postcard::from_bytes(
-        fields.with_context(|| format!("it is not of backup format {VERSION}"))?,
-    )?)
 }
 
 /// Posts a body to a path of the control API, until it is answered or that is hopeless.
@@ -226,7 +213,8 @@ fn is_sound(component: Digest, packs: &Packs, shared: &mut BTreeSet<Digest>) -> 
 }
 
 async fn ask_rows(walk: &Walk, post: &impl Post) -> anyhow::Result<RowsAnswer> {
-    decode(&post(ROWS_PATH, encode(walk.cursor().expect("it is not done"))).await?)
+    REQUESTS
+        .decode(&post(ROWS_PATH, REQUESTS.encode(walk.cursor().expect("it is not done"))).await?)
 }
 
 fn may_replace(earlier: Option<&Manifest>, new: &Manifest) -> anyhow::Result<()> {
@@ -300,7 +288,7 @@ async fn copy_code(
 }
 
 async fn ask_code(ask: CodeAsk, post: &impl Post) -> anyhow::Result<Vec<Record>> {
-    let (mut bytes, mut records) = (post(CODE_PATH, encode(&ask)).await?, Vec::new());
+    let (mut bytes, mut records) = (post(CODE_PATH, REQUESTS.encode(&ask)).await?, Vec::new());
     while !bytes.is_empty() {
         records.push(Record::take(&mut bytes)?);
     }

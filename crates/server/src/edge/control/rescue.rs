@@ -8,7 +8,7 @@ use torpor_model::recovery::RecoverBody;
 use torpor_model::{Code, Problem};
 
 use super::{ControlEdge, parse, render, unix_ms};
-use crate::backup::{CodeAsk, RowsAnswer, decode, encode};
+use crate::backup::{CodeAsk, REQUESTS, RowsAnswer};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, answer_of, invalid};
 use crate::setup::secret_key;
@@ -31,8 +31,11 @@ impl ControlEdge {
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let body = self.read_json(&seat, body).await?;
-        let malformed =
-            |error| invalid(format!("the body is not one that `torpor` sends: {error}"));
+        let malformed = |error| {
+            invalid(format!(
+                "use the `torpor` that the cluster runs, as this body is not from it: {error}"
+            ))
+        };
         match route {
             RescueRoute::Recover => {
                 let body: RecoverBody = parse::settings(&body)?;
@@ -51,7 +54,7 @@ impl ControlEdge {
                 Ok(render::reply(reply, None, &http::Method::POST))
             }
             RescueRoute::Rows => {
-                let request = ControlRequest::Backup(decode(&body).map_err(malformed)?);
+                let request = ControlRequest::Backup(REQUESTS.decode(&body).map_err(malformed)?);
                 let ControlReply::Page(page) = seat.ask(request, None).await? else {
                     unreachable!("a cursor gets a page");
                 };
@@ -59,11 +62,12 @@ impl ControlEdge {
                 let engine = torpor_cell::artifact::fingerprint();
                 let era = self.watched.links.map().era();
                 let key = self.secret_key.as_ref().map(secret_key::check_value);
-                let answer = encode(&RowsAnswer { cluster, domain, engine, page, era, key });
+                let answer =
+                    REQUESTS.encode(&RowsAnswer { cluster, domain, engine, page, era, key });
                 Ok(answer_of(StatusCode::OK, BINARY, answer))
             }
             RescueRoute::Code => {
-                let CodeAsk { hash, names } = decode(&body).map_err(malformed)?;
+                let CodeAsk { hash, names } = REQUESTS.decode(&body).map_err(malformed)?;
                 let first = *names.first().ok_or_else(|| invalid("the body names no code"))?;
                 let ControlReply::Replicas(replicas) =
                     seat.ask(ControlRequest::Replicas(hash), None).await?
