@@ -19,8 +19,6 @@ use crate::io::Io;
 use crate::map::{Era, GroupId, NodeId};
 use crate::wire::Message;
 
-/// A peer's reading is late by its transit. So this node's own is preferred, if it is this close.
-const AGREEMENT: Duration = Duration::from_millis(250);
 /// Clocks that are further apart than this disagree.
 const DISPUTE: Duration = Duration::from_secs(1);
 const REPLICAS_TO_OUTVOTE: usize = 3;
@@ -39,7 +37,7 @@ struct Reading {
 
 #[derive(Clone, Copy)]
 pub(crate) struct WallTime {
-    /// A quorum of clocks has reached it.
+    /// A quorum of clocks has reached it. A peer's reading is late by its transit, and so may this be.
     pub unix: Duration,
     /// A quorum of clocks has not passed it.
     pub latest_ms: u64,
@@ -109,18 +107,18 @@ impl WallClocks {
         Some(if nearest.abs_diff(unix) <= DISPUTE + (stretch(age) - age) { nearest } else { unix })
     }
 
-    fn heard(&self, voters: &Voters, own: NodeId, now: Instant) -> Option<WallTime> {
-        voters.count(|node| self.read(node, now), own, now)
+    fn heard(&self, voters: &Voters, now: Instant) -> Option<WallTime> {
+        voters.count(|node| self.read(node, now), now)
     }
 
-    fn agreed(&self, voters: &Voters, own: NodeId, now: Instant) -> Result<WallTime, Doubt> {
-        let heard = self.heard(voters, own, now).ok_or(Doubt::Unheard)?;
+    fn agreed(&self, voters: &Voters, now: Instant) -> Result<WallTime, Doubt> {
+        let heard = self.heard(voters, now).ok_or(Doubt::Unheard)?;
         if heard.span() <= DISPUTE && !heard.is_alone {
             return Ok(heard);
         }
         // Silent nodes may side with a clock that is heard, but cannot stand in for one.
         let recall = |node| self.read(node, now).or_else(|| self.side(node, heard, now));
-        let all = voters.count(recall, own, now).ok_or(Doubt::Unheard)?;
+        let all = voters.count(recall, now).ok_or(Doubt::Unheard)?;
         let beyond =
             heard.unix.saturating_sub(all.unix).max(all.unix.saturating_sub(heard.latest()));
         match all.span().max(beyond) {
@@ -141,24 +139,18 @@ impl Voters {
         })
     }
 
-    fn count(
-        &self,
-        read: impl Fn(NodeId) -> Option<Duration>,
-        own: NodeId,
-        at: Instant,
-    ) -> Option<WallTime> {
+    fn count(&self, read: impl Fn(NodeId) -> Option<Duration>, at: Instant) -> Option<WallTime> {
         let (Voters::Replicas(nodes) | Voters::Members(nodes)) = self;
-        let mut readings: Vec<_> = nodes.iter().copied().filter_map(&read).collect();
+        let mut readings: Vec<_> = nodes.iter().copied().filter_map(read).collect();
         let quorum = match self {
             Voters::Replicas(_) => nodes.len() / 2 + 1,
             Voters::Members(_) => readings.len() / 2 + 1,
         };
         readings.sort_unstable();
         let latest_ms = readings.get(quorum - 1)?.as_millis() as u64;
-        let reached = readings[readings.len() - quorum];
-        let own = read(own).filter(|own| own.abs_diff(reached) < AGREEMENT);
+        let unix = readings[readings.len() - quorum];
         let is_alone = readings.len() == 1;
-        Some(WallTime { unix: own.unwrap_or(reached), latest_ms, is_alone, at })
+        Some(WallTime { unix, latest_ms, is_alone, at })
     }
 }
 
@@ -183,13 +175,13 @@ impl Io {
 impl WallTime {
     /// Where clocks disagree, `unix` and `latest_ms` are far apart, and the present is either.
     pub fn of(group: GroupId, io: &Io) -> Option<WallTime> {
-        io.wall_clocks.heard(&Voters::of(group, io)?, io.config.node, io.now)
+        io.wall_clocks.heard(&Voters::of(group, io)?, io.now)
     }
 
     /// The present, to within a second.
     pub fn agreed(group: GroupId, io: &Io) -> Result<WallTime, Doubt> {
         let voters = Voters::of(group, io).ok_or(Doubt::Unheard)?;
-        io.wall_clocks.agreed(&voters, io.config.node, io.now)
+        io.wall_clocks.agreed(&voters, io.now)
     }
 
     fn latest(self) -> Duration {
@@ -241,8 +233,18 @@ mod tests {
         for (node, (unix, at)) in nodes.into_iter().zip(heard.chain(silent)) {
             clocks.set(node, unix, at);
         }
-        let time = clocks.agreed(&voters(nodes.into()), nodes[0], now)?;
+        let time = clocks.agreed(&voters(nodes.into()), now)?;
         Ok((time.unix.as_secs(), time.is_alone))
+    }
+
+    #[test]
+    fn one_clock_that_is_a_little_ahead_moves_no_time_forward() {
+        let (mut clocks, nodes) = (WallClocks::default(), [1, 2, 3].map(NodeId));
+        for (node, unix_ms) in nodes.into_iter().zip([1200, 1000, 1000]) {
+            clocks.set(node, Duration::from_millis(unix_ms), Instant(0));
+        }
+        let time = clocks.heard(&Voters::Replicas(nodes.into()), Instant(0));
+        assert_eq!(time.unwrap().unix_ms(), 1000);
     }
 
     #[test]
