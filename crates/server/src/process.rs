@@ -16,7 +16,9 @@ use torpor_store::{Condition, Opened};
 use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
-use crate::edge::{CallEdge, Certificates, ControlEdge, Health, Listener, Proxies, Watched};
+use crate::edge::{
+    CallEdge, Certificates, ControlEdge, Health, LOG_LINES_MAX, Listener, Proxies, Watched,
+};
 use crate::links::{self, Links};
 use crate::log;
 use crate::metrics::Metrics;
@@ -188,6 +190,7 @@ fn serve(
         inputs: inputs.clone(),
         code,
         uploads,
+        log_lines: Shares::new(LOG_LINES_MAX),
         watched,
     };
     let control_workers = Workers::of([control.handle().clone()]);

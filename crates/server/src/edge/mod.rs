@@ -30,7 +30,7 @@ use self::body::Body;
 pub(crate) use self::call::{CallEdge, SEAT_BYTES};
 use self::client::Client;
 pub(crate) use self::client::Proxies;
-pub(crate) use self::control::{ControlEdge, Health, Watched};
+pub(crate) use self::control::{ControlEdge, Health, LOG_LINES_MAX, Watched};
 pub(crate) use self::listener::Listener;
 use self::occupancy::Occupant;
 pub(crate) use self::occupancy::{Crowd, Occupancy};

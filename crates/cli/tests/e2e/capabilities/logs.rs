@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use serde_json::{Value, json};
 
 use super::{GUESTS, TRACE_ID, TRACEPARENT, deploy_both, order, result};
-use crate::harness::process::Owned;
+use crate::harness::process::{Owned, peak_kib};
 use crate::harness::{Cluster, wait_for, wait_until};
 
 /// The first lines of a service's log, once there are `count`.
@@ -93,4 +93,24 @@ fn the_text_of_a_guests_error_goes_only_to_its_log_and_is_masked_there() {
         let log = Value::from(lines(&cluster, service, 2)).to_string();
         assert!(log.contains("cannot use [secret]") && !log.contains("hunter"), "{log}");
     }
+}
+
+#[test]
+fn many_readers_of_large_pages_keep_a_node_within_its_memory() {
+    let mut cluster = Cluster::start(3);
+    cluster.configure(0, "memory", "512MiB");
+    cluster.power_cut();
+    cluster.deploy("p2", GUESTS[0].1, "");
+    // JSON takes six bytes for each of these.
+    let print = format!("print\n{}", ("\x01".repeat(8000) + "\n").repeat(4));
+    wait_until("long lines on most nodes", || {
+        for node in cluster.nodes().cycle().take(100) {
+            cluster.call(node, "p2", "/").post(print.clone()).send();
+        }
+        lines(&cluster, "p2", 1).len() > 200
+    });
+    let read = || cluster.control(0, "S/p2/logs?limit=1000").once().map(|it| it.status);
+    std::thread::scope(|scope| (0..50).for_each(|_| _ = scope.spawn(read)));
+    let peak_mib = peak_kib(cluster.pid(0)) >> 10;
+    assert!(peak_mib < 320, "the node's own process took {peak_mib} MiB");
 }

@@ -6,6 +6,7 @@ mod access;
 mod console;
 mod credentials;
 mod download;
+mod logs;
 mod members;
 mod parse;
 mod render;
@@ -34,16 +35,19 @@ use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenId;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
 
+pub(crate) use self::logs::LOG_LINES_MAX;
 use self::rescue::RescueRoute;
 use self::route::Route;
 pub(crate) use self::watch::Watched;
 use super::{Answer, Body, Edge, Occupant, headers, problem_answer};
+use crate::budget::tie;
 use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
 use crate::pool::Pool;
 use crate::setup::keyring::Keyring;
-use crate::shares::Shares;
+use crate::shares::{Shares, Tenant, no_room_for};
 
+const LARGE_ANSWER_BYTES: usize = 1 << 20;
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
 const COMPONENT_TIME_MAX: Duration = Duration::from_secs(600);
 
@@ -65,6 +69,7 @@ pub(crate) struct ControlEdge {
     pub inputs: Inputs,
     pub code: Arc<CodeService>,
     pub uploads: Shares,
+    pub log_lines: Shares,
     pub watched: Watched,
 }
 
@@ -123,7 +128,8 @@ impl ControlEdge {
                 let shard = route.home().map(|hash| self.watched.links.map().shard_of(hash));
                 let (tenant, ask) = (seat.tenant(), self.ask(route, seat, head, body));
                 if takes_turns {
-                    self.inputs.reads.in_turn(tenant, shard, Box::pin(ask)).await
+                    let read = self.inputs.reads.in_turn(tenant.clone(), shard, Box::pin(ask));
+                    read.await.and_then(|answer| self.with_room(tenant, answer))
                 } else {
                     ask.await
                 }
@@ -196,10 +202,7 @@ impl ControlEdge {
                 let (after, limit) = parse::page(head, parse::generation)?;
                 ControlRequest::History { service, after, limit }
             }
-            Route::Logs(service) => {
-                let (after, limit) = parse::page(head, |text| text.parse().ok())?;
-                ControlRequest::Logs { service, after, limit }
-            }
+            Route::Logs(service) => return self.logs(service, seat, head).await,
             Route::Service(service) => ControlRequest::Service { service },
             Route::Generation(service, generation) => {
                 ControlRequest::Generation { service, generation }
@@ -220,6 +223,18 @@ impl ControlEdge {
         };
         let reply = seat.ask(request, None).await?;
         Ok(render::reply(reply, service.as_ref(), &head.method))
+    }
+
+    /// The listener closes connections only some time after their answers have passed its bound. So a
+    /// large one takes room until it is written, and the read is refused if there is none.
+    fn with_room(&self, tenant: Tenant, answer: Answer) -> Result<Answer, Problem> {
+        let bytes = answer.body().len();
+        if bytes < LARGE_ANSWER_BYTES {
+            return Ok(answer);
+        }
+        let room = self.uploads.try_claim(tenant, bytes.min(self.uploads.claim_max() / 2));
+        let room = room.ok_or_else(|| no_room_for("large answers"))?;
+        Ok(answer.map(|body| tie(body, room)))
     }
 
     fn require_privacy(&self, occupant: &Occupant) -> Result<(), Problem> {

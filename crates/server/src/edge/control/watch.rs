@@ -44,6 +44,7 @@ impl ControlEdge {
         levels.extend(self.code.levels());
         levels.extend([
             self.uploads.level("upload_bytes"),
+            self.log_lines.level_with_wait("log_lines"),
             Level::new("awaiting_cell", status.queued_calls as usize, *calls_queued_max),
             Level::new("cells", status.cells.busy as usize, status.cells.total as usize),
         ]);

@@ -1,0 +1,31 @@
+//! Reading a service's log. A page of long lines can take tens of megabytes as JSON, so readers share
+//! a number of lines while their pages are made.
+
+use std::time::Duration;
+
+use http::request::Parts;
+use torpor_core::control::ControlRequest;
+use torpor_model::limits::PAGE_ITEMS_MAX;
+use torpor_model::{Problem, ServiceId};
+
+use super::{Answer, ControlEdge, parse, render};
+use crate::driver::ControlSeat;
+use crate::shares::no_room_for;
+
+pub(crate) const LOG_LINES_MAX: usize = PAGE_ITEMS_MAX * 5 / 2;
+const WAIT_MAX: Duration = Duration::from_secs(5);
+
+impl ControlEdge {
+    pub(super) async fn logs(
+        &self,
+        service: ServiceId,
+        seat: ControlSeat<'_>,
+        head: &Parts,
+    ) -> Result<Answer, Problem> {
+        let (after, limit) = parse::page(head, |text| text.parse().ok())?;
+        let room = tokio::time::timeout(WAIT_MAX, self.log_lines.claim(seat.tenant(), limit));
+        let _room = room.await.map_err(|_| no_room_for("readers of logs"))?;
+        let reply = seat.ask(ControlRequest::Logs { service, after, limit }, None).await?;
+        Ok(render::reply(reply, None, &head.method))
+    }
+}
