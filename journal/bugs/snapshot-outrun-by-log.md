@@ -15,6 +15,7 @@ left beyond the piece, which may cost one more short pass. That left 1 of 250, w
 drops only what is on its way to its followers, and none of 400 seeds failed.
 
 **Left.** The log is bounded, so a burst at that moment can still cost another snapshot. Writes that are faster than the link, or than the
-leader can compare its rows, never let a snapshot end.
+leader can compare its rows, never let a snapshot end. Only slowing the writes, or a log without a bound, would change that.
 
 **Tests.** The scenario `outrun-snapshot`, which allows one snapshot for each shard, and `changes.rs` among the store's tests.
+`a_burst_beside_the_last_piece_of_a_snapshot_costs_no_other` and `a_rebuild_ends_beside_writes_that_are_faster_than_its_link` are expected failures.

@@ -107,15 +107,23 @@ fn what_lies_behind_a_damaged_header_is_moved_to_where_a_new_index_finds_it() {
 
 #[test]
 fn a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end() {
-    collect_on_a_full_disk(false);
+    assert!(collect_on_a_full_disk(false, 6 << 20));
 }
 
 #[test]
 fn a_pack_that_a_copy_links_to_is_never_cut() {
-    collect_on_a_full_disk(true);
+    let is_freed = collect_on_a_full_disk(true, 6 << 20);
+    torpor_check::expect_failure("a full disk waits for the operator", || assert!(is_freed));
 }
 
-fn collect_on_a_full_disk(is_linked: bool) {
+#[test]
+fn a_full_disk_frees_a_pack_with_a_record_that_is_larger_than_the_loan() {
+    let is_freed = collect_on_a_full_disk(false, 1 << 20);
+    torpor_check::expect_failure("it waits for the operator", || assert!(is_freed));
+}
+
+/// Returns whether the pack is gone. Less than `loan_bytes` can be borrowed.
+fn collect_on_a_full_disk(is_linked: bool, loan_bytes: u64) -> bool {
     const RUN_BYTES: usize = 1 << 20;
     let (dir, run) = (tempfile::tempdir().unwrap(), vec![7; RUN_BYTES]);
     let record = |number| {
@@ -141,12 +149,12 @@ fn collect_on_a_full_disk(is_linked: bool) {
     if is_linked {
         fs::hard_link(&pack, &copy).unwrap();
     }
-    let collected =
-        packs.collect_with(marks, &|bytes| bytes < 6 * RUN_BYTES as u64 && has_shrunk());
+    let collected = packs.collect_with(marks, &|bytes| bytes < loan_bytes && has_shrunk());
     assert!(!is_linked || copy.metadata().unwrap().len() == length);
-    assert_eq!((collected.is_err(), pack.exists()), (is_linked, is_linked));
+    assert_eq!(collected.is_err(), pack.exists());
     let devices = pack_files(dir.path()).into_iter().filter(|it| it.is_symlink());
     devices.for_each(|it| fs::remove_file(it).unwrap());
     let packs = open(dir.path());
     assert!(kept().all(|it| packs.get(name(it)) == Some(record(it))));
+    collected.is_ok()
 }

@@ -134,6 +134,60 @@ mod tests {
     use crate::scenarios::far_faults::key_in;
     use crate::scenarios::load::{add_tenant, offer};
 
+    /// A follower is wiped, and gets half a MiB a second. Returns the leader too.
+    fn rebuilding() -> Script<(World, ServiceId, NodeId, NodeId)> {
+        let mut world = World::new(Plan::default(), setup(Setup::calm(3)), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        let (service, leader, victim) = start(&mut world)?;
+        let shard = world.shard_of(&service);
+        for _ in 0..ROWS_BYTES / OUTCOME_BYTES {
+            let key = key_in(&mut world, &service, shard);
+            record(&mut world, leader, &service, key, OUTCOME_BYTES);
+            world.run_for(ms(20));
+        }
+        world.wait_for_answers()?;
+        world.strike(Fault::Wipe, victim, ms(10));
+        world.network.inlets.insert(victim, Narrows::new(512 * KIB));
+        Ok((world, service, leader, victim))
+    }
+
+    /// So many outcomes in the service's shard, at six times the rate of the follower's link.
+    fn write_fast(world: &mut World, leader: NodeId, service: &ServiceId, outcomes: u64) {
+        for _ in 0..outcomes {
+            let key = key_in(world, service, world.shard_of(service));
+            record(world, leader, service, key, OUTCOME_BYTES);
+            world.run_for(ms(10));
+        }
+    }
+
+    #[test]
+    fn a_burst_beside_the_last_piece_of_a_snapshot_costs_no_other() {
+        let snapshots = |outcomes, delay| {
+            let (mut world, service, leader, victim) = rebuilding().unwrap();
+            let is_sent = |it: &mut World| it.network.inlets[&victim].bytes >= ROWS_BYTES;
+            world.wait_for("the last piece", RECOVERY, |it| is_sent(it).then_some(())).unwrap();
+            world.run_for(delay);
+            write_fast(&mut world, leader, &service, outcomes);
+            world
+                .wait_for("the rebuild", secs(60), |it| it.is_ready(victim).then_some(()))
+                .unwrap();
+            count(&world, Note::SnapshotInstalled)
+        };
+        let calm = snapshots(0, Duration::ZERO);
+        let is_repeated = (0..10).any(|step| snapshots(24, ms(100) * step) > calm);
+        torpor_check::expect_failure("the log no longer leads on", || assert!(!is_repeated));
+    }
+
+    #[test]
+    fn a_rebuild_ends_beside_writes_that_are_faster_than_its_link() {
+        let (mut world, service, leader, victim) = rebuilding().unwrap();
+        // For over twice as long as the rows alone take.
+        write_fast(&mut world, leader, &service, 1500);
+        let is_ready = world.is_ready(victim);
+        world.wait_for("the rebuild", secs(300), |it| it.is_ready(victim).then_some(())).unwrap();
+        torpor_check::expect_failure("it ends only after they do", || assert!(is_ready));
+    }
+
     /// Beside a tenant that records twice as many bytes a second as the links carry.
     fn modest_keys_failed() -> Script<usize> {
         let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
