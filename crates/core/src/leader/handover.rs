@@ -19,7 +19,7 @@ use super::{Chore, Leader};
 use crate::config::TICK;
 use crate::consensus::Replica;
 use crate::io::Io;
-use crate::map::{GroupId, Move, NodeId, Shard};
+use crate::map::{ClusterMap, GroupId, Move, NodeId, Shard};
 use crate::note::Note;
 use crate::placement::copiers;
 use crate::planted::Bug;
@@ -85,6 +85,11 @@ fn has_quorums(planned: &Move, counts: impl Fn(NodeId) -> bool) -> bool {
     planned.heirs.iter().all(has_quorum)
 }
 
+fn drops_replica(planned: &Move, map: &ClusterMap) -> bool {
+    let stays = |node| planned.heirs.iter().all(|heir| heir.replicas.contains(node));
+    !map.replicas(planned.from).iter().all(stays)
+}
+
 impl Leader {
     /// A released group may have heirs already, which makes all that its leader knows stale.
     pub(super) fn has_released(&self) -> bool {
@@ -124,7 +129,12 @@ impl Leader {
             handover.marks = [applied, handover.marks[0]];
         }
         let present = |node| io.peers.is_present(node, io.now);
-        let able = map.learners(self.group).all(present)
+        // The root then plans one that only adds replicas, which need not wait.
+        let waits_with_few = io.lost_code(self.group).is_some()
+            && drops_replica(planned, &map)
+            && planned.heirs[0].replicas.len() > map.replicas(self.group).len();
+        let able = !waits_with_few
+            && map.learners(self.group).all(present)
             && has_quorums(planned, present)
             && !copiers(planned, &map).any(|node| io.takes_no_copy(node));
         handover.absent_ticks = if able { 0 } else { handover.absent_ticks + 1 };
@@ -145,8 +155,7 @@ impl Leader {
             return handover.phase == Phase::Released;
         };
         let close = |node| handover.has(node, handover.marks[1], CLOSE_COMPONENTS, now);
-        let stays = |node| planned.heirs.iter().all(|heir| heir.replicas.contains(node));
-        let drops_none = map.replicas(self.group).iter().all(stays);
+        let drops_none = !drops_replica(planned, &map);
         let loses_nothing = |node| drops_none || !handover.has_lost_code(node);
         let caught_up = map.learners(self.group).all(close)
             && has_quorums(planned, |node| close(node) && loses_nothing(node))

@@ -36,6 +36,8 @@ pub(crate) struct Planner {
     health: Health,
     crowding: Crowding,
     muster: Option<Muster>,
+    /// The groups whose moves have waited for lost code. Often only their learners knew of it.
+    have_waited: BTreeSet<GroupId>,
     /// What the last plan that changed nothing was made from.
     settled: Option<(MapVersion, Unfit)>,
 }
@@ -49,6 +51,8 @@ struct Unfit {
     crowded: BTreeSet<NodeId>,
     /// And the groups whose moves may wait for lost code, which must hold up no others.
     waiting: BTreeSet<GroupId>,
+    /// Those, and the ones that did. They get the replicas that they lack before they lose any.
+    have_waited: BTreeSet<GroupId>,
 }
 
 impl Planner {
@@ -76,8 +80,11 @@ impl Planner {
         let judged = self.health.judge(&known, io);
         let (silent, absent) = (self.health.silent(), self.health.absent());
         let moving = known.open_moves().map(|planned| planned.from);
-        let waiting = moving.filter(|group| io.lost_code(*group).is_some()).collect();
-        let unfit = Unfit { silent, absent, crowded: self.crowding.nodes(io), waiting };
+        let waiting: BTreeSet<_> = moving.filter(|group| io.lost_code(*group).is_some()).collect();
+        self.have_waited.extend(&waiting);
+        self.have_waited.retain(|group| known.group(*group).is_some());
+        let (crowded, have_waited) = (self.crowding.nodes(io), self.have_waited.clone());
+        let unfit = Unfit { silent, absent, crowded, waiting, have_waited };
         let inputs = (io.gossip.version(), unfit);
         let left = self.health.done_leaving(&known, io);
         let is_quiet = judged.is_empty() && left.is_empty() && self.muster.is_none();

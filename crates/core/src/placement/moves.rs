@@ -55,6 +55,7 @@ struct Board<'a> {
     absent: &'a BTreeSet<NodeId>,
     crowded: &'a BTreeSet<NodeId>,
     waiting: &'a BTreeSet<GroupId>,
+    have_waited: &'a BTreeSet<GroupId>,
     capacities: BTreeMap<u16, i64>,
     /// The last group with each number.
     numbered: BTreeMap<u32, GroupId>,
@@ -71,7 +72,7 @@ pub(super) fn plan(
     map: &mut ClusterMap,
     spread: &Spread,
     pools: &Pools,
-    Unfit { silent, absent, crowded, waiting }: &Unfit,
+    Unfit { silent, absent, crowded, waiting, have_waited }: &Unfit,
 ) {
     let part = |shard: &Shard| Part { shard: shard.clone(), last: *map.range(shard.group).end() };
     let mut parts: Vec<_> = map.all().map(part).collect();
@@ -89,6 +90,7 @@ pub(super) fn plan(
         absent,
         crowded,
         waiting,
+        have_waited,
         pool_loads: Counts::default(),
         loads: Counts(BTreeMap::new()),
         leads: Counts(BTreeMap::new()),
@@ -246,7 +248,12 @@ impl Board<'_> {
         };
         let may_shrink = !self.absent.is_empty() && !replicas.iter().all(stays);
         let chosen = self.choose(part, nodes, i64::MAX / 2);
-        Some(vec![chosen.or_else(|| may_shrink.then(without_absent)?)?])
+        let chosen = chosen.or_else(|| may_shrink.then(without_absent)?)?;
+        if self.have_waited.contains(&part.shard.group) && chosen.len() > replicas.len() {
+            let added = chosen.iter().filter(|node| !replicas.contains(node));
+            return Some(vec![replicas.iter().chain(added).take(chosen.len()).copied().collect()]);
+        }
+        Some(vec![chosen])
     }
 
     fn change_pool(&self, part: &Part) -> Option<Sets> {

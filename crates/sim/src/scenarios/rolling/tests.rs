@@ -66,3 +66,8 @@ fn a_removal_does_not_wait_for_a_silent_member_to_take_its_place() {
 fn lost_code_keeps_its_shard_on_its_nodes_and_holds_up_no_other() {
     holds(lost_code::play);
 }
+
+#[test]
+fn a_shard_that_lost_code_keeps_on_its_nodes_still_gets_all_its_replicas() {
+    holds(lost_code::beside_idle_members);
+}

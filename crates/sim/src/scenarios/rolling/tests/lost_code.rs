@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use torpor_core::event::Event;
 use torpor_core::map::{Hash, NodeId};
+use torpor_core::repair::CodeEvent;
+use torpor_model::{Digest, ServiceId};
 
 use crate::churn;
 use crate::dice::secs;
@@ -10,8 +13,8 @@ use crate::scenarios::placement::change_members;
 use crate::scenarios::prepare;
 use crate::world::{Script, World};
 
-/// No founder can find one service's code. The cluster grows, and then the founders are removed.
-pub fn play(world: &mut World) -> Script {
+/// Makes every node lack the code of one service, and returns both.
+fn hide(world: &mut World) -> Script<(ServiceId, BTreeSet<Digest>)> {
     let mut services = prepare(world)?.into_iter();
     let uploads = world.observer.uploads.clone();
     let is_unshared = |service: &_| {
@@ -20,13 +23,31 @@ pub fn play(world: &mut World) -> Script {
         own.iter().all(|(_, own)| others.iter().all(|(_, other)| own != other))
     };
     let service = services.find(is_unshared).expect("most have code of their own");
-    let founders: Vec<_> = world.nodes().collect();
     let hash = Hash::of_service(&service);
     let hidden: BTreeSet<_> = uploads.iter().filter(|it| it.0 == hash).map(|it| it.1).collect();
     world.observer.uploads.retain(|(_, component)| !hidden.contains(component));
-    for node in &founders {
-        world.machines[*node].disk.contents().code.present.retain(|it| !hidden.contains(it));
+    for node in world.nodes() {
+        world.machines[node].disk.contents().code.present.retain(|it| !hidden.contains(it));
     }
+    Ok((service, hidden))
+}
+
+/// A founder is to leave, and there are members for five replicas.
+pub fn beside_idle_members(world: &mut World) -> Script {
+    let ((service, hidden), leaving) = (hide(world)?, NodeId(1));
+    (1..=3).for_each(|node| world.tell(NodeId(node), Event::Code(CodeEvent::Damaged)));
+    (4..=9).try_for_each(|number| change_members(world, churn::join(number)))?;
+    change_members(world, churn::drain(leaving))?;
+    let replicas = |world: &World| world.map.replicas(world.shard_of(&service)).to_vec();
+    world.wait_for("five replicas", secs(180), |it| (replicas(it).len() == 5).then_some(()))?;
+    assert!(replicas(world).contains(&leaving));
+    hidden.iter().for_each(|it| world.machines[leaving].disk.contents().code.store(*it));
+    world.wait_for("the drain", secs(60), |it| (!replicas(it).contains(&leaving)).then_some(()))
+}
+
+/// No founder can find one service's code. The cluster grows, and then the founders are removed.
+pub fn play(world: &mut World) -> Script {
+    let ((service, hidden), founders) = (hide(world)?, Vec::from_iter(world.nodes()));
     (1..=5).try_for_each(|more| change_members(world, churn::join(founders.len() + more)))?;
     world.run_for(secs(20));
     founders.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
