@@ -273,7 +273,14 @@ impl Entry {
     }
 
     /// Only a service that exists gets hot, and only where it has no replica.
-    fn count_heat(&mut self, Dispatched { service, .. }: Dispatched, reply: &Reply, io: &mut Io) {
+    fn count_heat(&mut self, dispatched: Dispatched, reply: &Reply, io: &mut Io) {
+        let Dispatched { service, holder, .. } = dispatched;
+        if holder == io.config.node
+            && matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::Overloaded)
+            && reply.kind() == OutcomeKind::Refusal
+        {
+            self.heat.note_refused_here(&service.tenant, io.now);
+        }
         let (hash, map) = (Hash::of_service(&service), &io.config.map);
         if reply.generation.is_none() || map.replicas(map.shard_of(hash)).contains(&io.config.node)
         {
@@ -283,7 +290,8 @@ impl Entry {
         let heat = self.heat.add(hash, if strained { STRAINED_WEIGHT } else { 1 }, io.now);
         let hot_calls = io.config.bounds.hot_calls;
         if heat > hot_calls / WARM_PARTS {
-            io.signal(Signal::Warm { service, hot: heat >= hot_calls });
+            let hot = heat >= hot_calls && !self.heat.was_refused_here(&service.tenant);
+            io.signal(Signal::Warm { service, hot });
         }
     }
 
@@ -365,6 +373,7 @@ impl Entry {
     /// A pair that falls silent would lose its calls, however long they may run.
     pub fn tick(&mut self, io: &mut Io) {
         self.gate.tick(io.now);
+        self.heat.tick(io.now);
         self.slow_holders.tick(io.now);
         self.at_holders.retain(|_, given| given.calls > 0);
         self.at_holders.keys().for_each(|holder| io.peers.want(*holder, io.now));

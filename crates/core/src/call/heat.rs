@@ -2,10 +2,13 @@
 //!
 //! Services that share a slot wear down each other's count, so a count is never too high, and one
 //! that has most of its slot's calls still shows.
+//!
+//! It also knows the tenants for which this node has no room itself, so that an outpost would not help.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::Instant;
+use torpor_model::{Instant, Name};
 
 use crate::map::Hash;
 
@@ -16,6 +19,8 @@ const WINDOW: Duration = Duration::from_millis(500);
 pub(super) struct Heat {
     /// Empty until the first call.
     slots: Vec<Slot>,
+    /// When this node last refused a call of each tenant. The calls of a window bound it.
+    refused: BTreeMap<Name, Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,6 +44,18 @@ impl Heat {
         }
         slot.count = slot.count.saturating_add(weight);
         slot.count
+    }
+
+    pub fn note_refused_here(&mut self, tenant: &Name, now: Instant) {
+        self.refused.insert(tenant.clone(), now);
+    }
+
+    pub fn was_refused_here(&self, tenant: &Name) -> bool {
+        self.refused.contains_key(tenant)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.refused.retain(|_, at| now - *at < WINDOW);
     }
 }
 

@@ -84,7 +84,7 @@ fn a_flood_that_fills_every_node_makes_none_fetch_code() {
         (world.observer.work.fetches, world.stream(&services, "/work/5000", 18_000));
     offer(&mut world, flood, secs(2));
     let fetches = world.observer.work.fetches - before;
-    expect_failure("refused calls make their services hot", || assert!(fetches < 100, "{fetches}"));
+    assert!(fetches < 100, "{fetches}");
 }
 
 #[test]
