@@ -1,5 +1,7 @@
 //! Who may stay on a crowded listener.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use tokio::task::JoinSet;
 
 use super::*;
@@ -81,4 +83,46 @@ async fn one_tenants_running_calls_over_http2_leave_connections_to_others() {
     }
     let answer = post(address, "", 1).await;
     assert!(running.len() > 32 && answer.ends_with("got 1"), "{}: {answer}", running.len());
+}
+
+/// Answers each request with how many came before it.
+struct Counting(AtomicUsize);
+
+impl Edge for Counting {
+    async fn answer(&self, head: &Parts, _: &mut Body, occupant: &Occupant) -> Answer {
+        occupant.serve(tenant(head.uri.path().trim_start_matches('/')).as_ref()).unwrap();
+        answer_of(StatusCode::OK, "text/plain", format!("<{}>", self.0.fetch_add(1, Relaxed)))
+    }
+
+    fn refuse(&self, _: &Parts, problem: Problem) -> Answer {
+        problem_answer(&problem, false)
+    }
+}
+
+#[tokio::test]
+async fn tenants_take_turns_at_a_thread_however_many_connections_they_have() {
+    const FLOOD: usize = 100;
+    async fn next_number(stream: &mut TcpStream) -> usize {
+        let mut answer = String::new();
+        while !answer.ends_with('>') {
+            answer.push(stream.read_u8().await.unwrap().into());
+        }
+        answer[answer.rfind('<').unwrap() + 1..answer.len() - 1].parse().unwrap()
+    }
+    let (listener, address) = bind(1024).await;
+    tokio::spawn(listener.serve(Counting(0.into()), Workers::of([Handle::current()])));
+    let mut clients = Vec::new();
+    for name in ["flood"; FLOOD].into_iter().chain(["acme"]) {
+        let request = format!("GET /{name} HTTP/1.1\r\n\r\n");
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        next_number(&mut stream).await;
+        clients.push((stream, request));
+    }
+    // The listener shares this thread, so all are sent before it reads any.
+    for (stream, request) in &clients {
+        assert_eq!(stream.try_write(request.as_bytes()).unwrap(), request.len());
+    }
+    let before = next_number(&mut clients[FLOOD].0).await - clients.len();
+    torpor_check::expect_failure("connections take turns", || assert!(before < FLOOD / 10));
 }
