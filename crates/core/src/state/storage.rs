@@ -16,7 +16,7 @@ use crate::map::Hash;
 /// What a row costs beyond its key and its value.
 pub(super) const ROW_OVERHEAD_BYTES: u64 = 64;
 /// Growth is told in steps of this size, so that a tenant with few calls causes no traffic for it.
-const STEP_BYTES: u64 = 64 << 10;
+pub(super) const STEP_BYTES: u64 = 64 << 10;
 /// A schedule's rows, with the outcomes that it remembers. No firing is refused for room, so this is
 /// charged from its deploy on.
 const SCHEDULE_BYTES: u64 = 8 << 10;

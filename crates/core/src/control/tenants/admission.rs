@@ -21,6 +21,7 @@ use super::gathering::count;
 use super::{Ending, Heard, Step};
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::control::{ControlReply, ControlRequest};
+use crate::io::Io;
 use crate::map::Hash;
 use crate::state::{Book, Census, ChangeCommand, Charge, Found, Query, TenantAction, TenantQuery};
 use crate::state::{Limit, Reservation, Token, UploadQuery};
@@ -39,6 +40,7 @@ pub(super) struct Admission {
     census: Census,
     /// Names its reservation.
     id: Token,
+    shards: u64,
     limits_holdings: bool,
     pauses: u32,
 }
@@ -59,11 +61,20 @@ enum Stage {
 }
 
 impl Admission {
-    pub fn begin(tenant: Name, subject: Option<Subject>, id: Token) -> (Self, Step) {
+    pub fn begin(tenant: Name, subject: Option<Subject>, io: &mut Io) -> (Self, Step) {
         let (charge, census, limits_holdings, pauses) = Default::default();
-        let stage = Stage::Opening;
-        let mut admission =
-            Admission { tenant, subject, stage, charge, census, id, limits_holdings, pauses };
+        let (stage, id, shards) = (Stage::Opening, io.token(), io.config.map.shards.len() as u64);
+        let mut admission = Admission {
+            tenant,
+            subject,
+            stage,
+            charge,
+            census,
+            id,
+            shards,
+            limits_holdings,
+            pauses,
+        };
         let step = admission.start();
         (admission, step)
     }
@@ -145,7 +156,7 @@ impl Admission {
             Subject::Room(_) => return None,
         };
         let is_needed = self.limits_holdings && self.charge.growth != Holdings::default();
-        is_needed.then_some(Reservation { id: self.id, lasts })
+        is_needed.then_some(Reservation { id: self.id, lasts, shards: self.shards })
     }
 
     fn pay(&self) -> Step {

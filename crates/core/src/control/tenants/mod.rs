@@ -111,12 +111,12 @@ impl Errands {
     }
 
     pub fn admit(&mut self, id: RequestId, tenant: Name, subject: Subject, io: &mut Io) {
-        let (admission, step) = Admission::begin(tenant, Some(subject), io.token());
+        let (admission, step) = Admission::begin(tenant, Some(subject), io);
         self.begin(id, Work::Admission(admission), step, io);
     }
 
     pub fn recount(&mut self, tenant: Name, io: &mut Io) {
-        let (admission, step) = Admission::begin(tenant, None, io.token());
+        let (admission, step) = Admission::begin(tenant, None, io);
         self.begin(RequestId(OWN_BIT | io.number()), Work::Admission(admission), step, io);
     }
 

@@ -141,7 +141,12 @@ impl Book {
     /// Whether only a census can show that storage is not full.
     pub fn needs_census(&self) -> bool {
         let is_full = |quota| self.held_max().is_none_or(|held| held.storage_bytes >= quota);
-        self.quota(Quota::StorageBytes).is_some_and(is_full)
+        self.quota(Quota::StorageBytes).is_some_and(|it| is_full(it) || self.is_inherited())
+    }
+
+    /// Whether no census of this build is behind the estimate. Earlier ones left much out.
+    fn is_inherited(&self) -> bool {
+        self.since.number == 0
     }
 
     fn held_max(&self) -> Option<Holdings> {
@@ -195,6 +200,22 @@ impl Book {
         self.clone().charge(tenant, charge, now, Rules::Current)
     }
 
+    /// As [`Book::charge`], but only a census can give it the last `unreported_bytes` of storage.
+    pub(super) fn reserve(
+        &mut self,
+        tenant: &Name,
+        charge: &Charge,
+        unreported_bytes: u64,
+        now: GroupTime,
+    ) -> Verdict {
+        let unreported = Holdings { services: 0, storage_bytes: unreported_bytes };
+        let excess = |held: Holdings| self.excess(tenant, held.plus(unreported), charge.growth);
+        if charge.census.is_none() && self.held_max().and_then(excess).is_some() {
+            return Verdict::Uncounted;
+        }
+        self.charge(tenant, charge, now, Rules::Current)
+    }
+
     fn take_census(&mut self, census: Option<Census>, at: GroupTime, rules: Rules) {
         let Some(Census { counted, charged }) = census else { return };
         let meanwhile = self.charged.less(charged);
@@ -213,6 +234,7 @@ impl Book {
         rules: Rules,
     ) -> Verdict {
         self.take_census(charge.census, now, rules);
+        self.held = self.held.filter(|_| rules != Rules::Current || !self.is_inherited());
         let paid_at_us = match self.pay(tenant, charge.is_deploy, now.0 * 1000) {
             Ok(paid_at_us) => paid_at_us,
             Err(problem) => return Verdict::Rejected(problem),

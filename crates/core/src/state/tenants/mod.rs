@@ -191,9 +191,12 @@ impl TenantCommand {
             TenantAction::ReinstateToken { id, unix_ms } => {
                 tokens::change(rows, tenant, *id, AuditAction::ReinstateToken, (*unix_ms, rules))
             }
-            TenantAction::Charge(charge) | TenantAction::Reserve(charge, _) => {
+            TenantAction::Charge(charge) => {
                 Book::edit(rows, tenant, |book| book.charge(tenant, charge, now, rules))
             }
+            TenantAction::Reserve(charge, reservation) => Book::edit(rows, tenant, |book| {
+                book.reserve(tenant, charge, reservation.unreported_bytes(), now)
+            }),
             TenantAction::Check(charge) => {
                 Book::edit(rows, tenant, |book| book.check(tenant, charge, now))
             }

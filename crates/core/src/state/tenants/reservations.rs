@@ -12,6 +12,7 @@ use torpor_model::tenant::Holdings;
 use crate::state::Token;
 use crate::state::expiry::GroupClock;
 use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::state::storage::STEP_BYTES;
 
 /// Many times what a node's control requests can make.
 const READ_MAX: usize = 16_384;
@@ -20,6 +21,8 @@ const READ_MAX: usize = 16_384;
 pub struct Reservation {
     pub id: Token,
     pub lasts: Duration,
+    /// How many the cluster has.
+    pub shards: u64,
 }
 
 fn all_of(tenant: &Name) -> Key {
@@ -31,6 +34,11 @@ fn key(tenant: &Name, id: Token) -> Key {
 }
 
 impl Reservation {
+    /// How much the book may lack: each shard's last step, and as much again that nodes have yet to report.
+    pub(super) fn unreported_bytes(self) -> u64 {
+        2 * self.shards * STEP_BYTES
+    }
+
     pub(super) fn keep(
         self,
         rows: &mut impl RowsMut,

@@ -257,6 +257,18 @@ fn growth_that_a_census_may_have_counted_asks_for_another_and_fills_no_quota() {
 }
 
 #[test]
+fn a_book_from_before_an_upgrade_is_counted_again() {
+    let growth = Holdings { services: 0, storage_bytes: 1 };
+    let charge = |census| TenantAction::Charge(Charge { is_deploy: false, growth, census });
+    let (mut group, quotas) = (Group::default(), [(Quota::StorageBytes, Some(100))].into());
+    group.act(TenantAction::Put { quotas, unix_ms: 0 });
+    let (tenant, action) = (service("s").tenant, charge(Some(Census::default())));
+    let command = TenantCommand { tenant, token: token(99), action };
+    assert!(matches!(group.run(Command::Tenant0_4(command)), Found::Stored { .. }));
+    assert_eq!(group.act(charge(None)), Found::Nothing);
+}
+
+#[test]
 fn a_minutes_deploys_may_come_at_once_and_then_at_the_rate() {
     let mut group = Group::default();
     group

@@ -1,6 +1,7 @@
 //! How close to its quota on storage a tenant is stopped.
 
 use torpor_check::expect_failure;
+use torpor_core::control::ControlRequest;
 use torpor_core::map::{GroupId, Hash};
 
 use super::tests::{limit_storage, status};
@@ -92,4 +93,25 @@ fn a_shard_that_was_idle_stops_at_the_quota() {
     expect_failure("it goes by its last standing until the next has come", || {
         assert_eq!(beyond, 0)
     });
+}
+
+#[test]
+fn outcomes_that_are_too_small_to_be_reported_take_room_from_an_upload() {
+    let mut world = started(0, Setup::calm(3));
+    let service = add_tenant(&mut world, "hoarder", 1).unwrap().remove(0);
+    limit_storage(&mut world, &service.tenant, ITEM_BYTES);
+    let upload = |world: &mut World, size_bytes| {
+        let mut upload = world.draft_deploy(&service, 100).0;
+        let ControlRequest::Upload { facts, .. } = &mut upload else { unreachable!() };
+        facts.size_bytes = size_bytes;
+        let entry = world.any_entry().unwrap();
+        let answer = world.wait_on(secs(10), |world, then| world.control(entry, upload, then));
+        answer.unwrap().map(drop).map_err(|problem| problem.code)
+    };
+    assert_eq!(upload(&mut world, 1000), Ok(()));
+    for shard in world.map.clone().shards.iter() {
+        assert!(store_in(&mut world, &service, shard.group, 50_000));
+    }
+    assert_eq!(upload(&mut world, ITEM_BYTES - 100_000), Err(Code::QuotaExceeded));
+    assert_eq!(upload(&mut world, ITEM_BYTES - 200_000), Ok(()));
 }
