@@ -67,6 +67,10 @@ build_javascript_and_go() (
   npx componentize-js bundled/plain.js -w wit --disable stdio -o "$large/no-stdio.wasm"
   npx componentize-js echo.js -w wit -o "$large/echo-js.wasm"
   npx componentize-js relay.js -w wit -o "$large/relay-js.wasm"
+  rm -rf "$tools/wit" && cp -r wit "$tools/wit"
+  cp "$root/examples/wit/deps/keyvalue.wit" "$tools/wit/deps"
+  echo 'world stores { include app; import wasi:keyvalue/atomics@0.2.0-draft2; }' >>"$tools/wit/app.wit"
+  npx componentize-js stores.js -w "$tools/wit" -n stores -o "$large/stores-js.wasm"
   GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$tools/go.wasm"
   prepare_wasm_tools
   local adapter=node_modules/@bytecodealliance/jco/lib/wasi_snapshot_preview1.reactor.wasm

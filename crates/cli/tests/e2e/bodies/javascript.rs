@@ -200,3 +200,15 @@ fn known_issue_the_engine_cannot_import_a_public_key() {
     let answer = cluster.call(0, "js", "/imports-a-public-key").send();
     expect_failure("it traps", || assert_eq!(answer.text(), "public"));
 }
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_the_engines_bindings_mishandle_text_and_negative_numbers() {
+    let (cluster, component) = (Cluster::start(1), "guests/target/large/stores-js.wasm");
+    cluster.deploy("js", component, "capabilities.key_value_stores = ['default']");
+    let call = |path| cluster.call(0, "js", path).send();
+    assert_eq!([call("/bytes").text(), call("/up").text()], ["value", "1"]);
+    let (text, down) = (call("/text"), call("/down"));
+    expect_failure("text is stored as nothing", || assert_ne!(text.text(), ""));
+    expect_failure("it traps", || assert_eq!(down.text(), "0"));
+}
