@@ -2,6 +2,14 @@
 
 **Found by** an independent tester of [the fix for keys after a recovery](recover-runs-key-twice.md). The callee had a key of its own. In two runs, 11 of 26 and 18 of 25 callers replayed such a success.
 
-**Cause, by reading.** A record counts only its own guest's writes.
+**Cause.** A record counts only its own guest's writes.
 
-**Open.** Nothing has been tried, and it has no test yet. The record would have to name its callees. The guide had left out only callees without keys, and now leaves out all.
+**Fix.** A callee's response brings the [points](expired-key-lost-after-recovery.md) of its writes to its caller, with or without a key, and the caller's record keeps them with its own.
+Naming the callees' keys would not have done: they may expire long before the caller's, and many callees have none.
+
+**Left.** If the caller's record is lost and only a callee wrote, the key is new, and a callee without a key [writes again](unkeyed-callee-writes-again.md).
+
+**Cost.** About 15 bytes in a record for each service that was written to, and one read for each of those when a key from before a recovery is replayed. A record names at most 128 services.
+A key that wrote to more gets `lease_lost` after any recovery or restore.
+
+**Test.** `a_success_is_lost_with_the_write_of_its_callee`, in the simulator.

@@ -10,4 +10,4 @@ restore refuses it and names the risk, unless it is given `--keys-may-repeat`.
 
 **Cost.** That flag.
 
-**Test.** `backup::a_restore_suspends_tokens_and_wants_the_key_that_outcomes_need`.
+**Tests.** `backup::a_restore_suspends_tokens_and_wants_the_key_that_outcomes_need`. `the_key_and_the_write_of_an_earlier_release_name_each_other` is expected to fail.

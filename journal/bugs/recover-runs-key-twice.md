@@ -7,10 +7,10 @@ were told `success`, some ran and wrote again, some replayed a success whose wri
 
 **Cause.** A key's record and its guest's writes lie in different shards, and the survivor is behind by a different amount in each.
 
-**Fix.** Each half names the other. A keyed write leaves its key's claim in the service's shard, with its run, its era and a count. The
-key's record says how many writes came before its response. After a recovery, a node shows the ledger's answer to the service's shard first:
+**Fix.** Each half names the other. A keyed write leaves its key's claim in the service's shard, and the
+key's record names the writes that came before its response. After a recovery, a node shows the ledger's answer to the service's shard first:
 
-- A new claim whose key has written in another era ends as `lease_lost`, before its guest runs.
+- A new claim whose key has written under a claim that was lost ends as `lease_lost`, before its guest runs.
 - A response from another era whose writes are not all there is answered as `lease_lost`, to a repeat and to a lookup alike.
 
 **What we got wrong.** The first design refused the second run at its first write. The guest would have run again up to there, and
@@ -20,13 +20,14 @@ a success without its write would have stayed.
 the survivor, or replaced one that did, and the survivor's disk looks the same either way. Where the write itself is lost, no answer is both the
 same and true. Only waiting for every replica before each reply would avoid it, and then one dead node would stop all keys.
 
-**What remains.** Writes by a callee that has no key of its own leave no claim. Nor did those of build 5cd6a74.
+**What remains.** Writes by [a callee that has no key](unkeyed-callee-writes-again.md) leave no claim. Nor did those of build 5cd6a74.
 
-**Checks that this loosened.** The simulator now lets a key of an unharmed shard turn into `lease_lost` if its guest wrote to a shard that may have lost data.
-It does not check that the write is really gone, so it would miss a needless `lease_lost`. And the planted bug `NoEraFence` switches this comparison off too, which hid it.
+**Checks.** The simulator lets a key of an unharmed shard turn into `lease_lost` if it wrote to a shard that may have lost data. That excuse ends if the shard
+has kept any value that was sent after the key's last write. The comparison hides most of what the planted bug `NoEraFence` lets through, so the observer
+checks that fence directly (`observer/eras.rs`).
 
 **Cost.** Two new commands in the log. A keyed call that writes keeps two more small rows until its outcome expires, which its tenant is not charged for, and each
-of its writes reads and writes one more row. After a recovery, each new key costs one more read at its service's leader until the earlier claims have
+of its writes reads one more row. After a recovery, each new key costs one more read at its service's leader until the earlier claims have
 expired, and so does each replay of an earlier response with writes.
 
 **Tests.** `a_key_neither_writes_twice_nor_replays_a_success_without_its_write_after_a_recovery`. `a_key_keeps_its_outcome_across_a_recovery` is an

@@ -21,7 +21,6 @@ use crate::control::Warrants;
 use crate::event::RequestId;
 use crate::map::{ClusterMap, Era, GroupId, NodeId};
 use crate::peers::Peers;
-use crate::planted::Planted;
 use crate::state::schedules::ScheduleCommand;
 use crate::state::{Begin, CodeCommand, Command, Finish, Query, Token};
 use crate::wire::{Ask, AskId, Attempt, Guard, LeaderMessage, Op};
@@ -82,7 +81,6 @@ pub(crate) struct Asks {
     pending: BTreeMap<AskId, Pending>,
     large_outcomes: LargeOutcomes,
     settled: Settled,
-    planted: Planted,
     pub warrants: Warrants,
 }
 
@@ -106,10 +104,6 @@ struct Attempts {
 }
 
 impl Asks {
-    pub fn new(planted: Planted) -> Asks {
-        Asks { planted, ..Asks::default() }
-    }
-
     pub fn insert(&mut self, id: AskId, group: GroupId, op: Op, asker: Asker, expires: Instant) {
         self.pending
             .insert(id, Pending { group, op, asker, expires, attempts: None, unvouched: None });
@@ -164,7 +158,7 @@ impl Asks {
         id: AskId,
         leader: NodeId,
         term: u64,
-        era: Era,
+        (map, era): (&ClusterMap, Era),
         peers: &Peers,
         now: Instant,
     ) -> Option<LeaderMessage> {
@@ -188,6 +182,10 @@ impl Asks {
         let mut op = pending.op.clone();
         if let Some(valid_until) = op.fence() {
             *valid_until = peers.translate(leader, *valid_until, now);
+        }
+        // A refusal is final, so it must wait until the key is vouched for.
+        if let Op::Command(Command::Begin(begin), _) = &mut op {
+            begin.refusal.take_if(|_| !self.settled.has(&begin.service, map, era));
         }
         // Its age is as of when it expires.
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut op {

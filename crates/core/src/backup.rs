@@ -219,8 +219,9 @@ impl Part {
 
     /// The same for a group of a new cluster, whose first entry sets it apart from the old one.
     pub fn restore(self, operator_ms: u64, suspend_tokens: bool) -> GroupWrite {
-        let position = LogPosition { term: 1, index: self.index + 1 };
-        let reopen = Command::Rescue(RescueCommand::Reopen { operator_ms, suspend_tokens });
+        let [last, position] = [0, 1].map(|step| LogPosition { term: 1, index: self.index + step });
+        let reopen =
+            Command::Rescue(RescueCommand::ReopenAfter { last, operator_ms, suspend_tokens });
         GroupWrite {
             append: vec![LogEntry { position, data: state::encode(Default::default(), &reopen) }],
             vote: Some(Vote { term: 1, candidate: None }),

@@ -125,7 +125,7 @@ impl Io {
             era: config.map.era(),
             peers: Peers::new(&config),
             gossip: Gossip::new(config.map.clone()),
-            asks: Asks::new(config.planted),
+            asks: Asks::default(),
             config,
             wall_clocks: WallClocks::default(),
             disk: DiskSpace::AMPLE,
@@ -260,7 +260,8 @@ impl Io {
         // The first attempt rouses a leader that is merely quiet.
         let known = self.leader(group).filter(|_| self.asks.is_unsent(id));
         let Some((leader, term)) = known.or_else(|| self.seek_leader(group)) else { return };
-        if let Some(message) = self.asks.attempt(id, leader, term, self.era, &self.peers, self.now)
+        let in_force = (&*self.config.map, self.era);
+        if let Some(message) = self.asks.attempt(id, leader, term, in_force, &self.peers, self.now)
         {
             self.send_to_leader(leader, group, message);
         }

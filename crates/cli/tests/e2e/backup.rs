@@ -10,7 +10,7 @@ use torpor_model::schedule::{ScheduleEvent, ScheduleStatus};
 use crate::harness::process::{self, Owned, Signal};
 use crate::harness::{Cluster, HELLO, files_under, run, wait_for, wait_until};
 use crate::key_value::{CAPABLE, STORES, guest};
-use crate::members::wrong_clock;
+use crate::members::{invite, join, wrong_clock};
 
 pub fn deploy_with_secret(cluster: &Cluster) {
     cluster.manifest("app", CAPABLE, STORES);
@@ -372,6 +372,34 @@ fn a_cluster_that_was_put_back_in_time_does_not_replace_a_later_backup() {
     assert_eq!(fs::read(cluster.path("saved/backup.json")).unwrap(), manifest);
     // That one is of the history that both share.
     cluster.cli(&["cluster", "backup", "shared"]).ok();
+}
+
+#[test]
+fn a_backup_is_replaced_after_a_split_and_not_after_the_split_is_undone() {
+    let mut cluster = Cluster::start(1);
+    let back_up = |cluster: &Cluster, folder| {
+        cluster.cli(&["cluster", "backup", folder]).ok();
+        fs::read(cluster.path(folder).join("backup.json")).unwrap()
+    };
+    back_up(&cluster, "saved");
+    cluster.down();
+    let mut copy = std::process::Command::new("cp");
+    run(copy.args(["-a", ".torpor", "copy"]).current_dir(cluster.path(""))).ok();
+    cluster.up(&[]);
+    let token = invite(&cluster, "second", "127.0.0.2");
+    let second = join(&mut cluster, "second", &token);
+    let manifest = wait_for("a backup of two shards", || {
+        let manifest = back_up(&cluster, "saved");
+        let read: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+        (read["backup"]["shards"].as_array().unwrap().len() == 2).then_some(manifest)
+    });
+    cluster.kill(second);
+    retire(&mut cluster);
+    fs::rename(cluster.path("copy"), cluster.path(".torpor")).unwrap();
+    cluster.up(&[]);
+    (0..100).for_each(|_| _ = cluster.cli(&["tenant", "token"]).ok());
+    cluster.cli(&["cluster", "backup", "saved"]).fails(1, "put back in time");
+    assert_eq!(fs::read(cluster.path("saved/backup.json")).unwrap(), manifest);
 }
 
 fn first_rows(cluster: &Cluster) -> std::path::PathBuf {

@@ -35,7 +35,7 @@ pub(super) struct InFlight {
 }
 
 pub(super) struct Operation {
-    id: HostCallId,
+    pub id: HostCallId,
     tenant: Name,
     bytes: usize,
     began: Instant,

@@ -8,6 +8,7 @@ pub(crate) mod meter;
 pub(crate) mod share;
 pub(crate) mod standing;
 
+use torpor_model::host_call::HostCallId;
 use torpor_model::{Instant, Name};
 
 use self::key_value::{InFlight, Operation};
@@ -37,6 +38,12 @@ impl Accounts {
     /// Whether all usage has reached its shards.
     pub fn are_settled(&self) -> bool {
         self.meter.is_empty()
+    }
+
+    /// The host call that an ask is for, if any.
+    pub fn host_call_of(&self, ask: AskId) -> Option<HostCallId> {
+        let Purpose::Operation(operation) = self.asks.get(ask)? else { return None };
+        Some(operation.id)
     }
 }
 

@@ -1,25 +1,30 @@
-//! After a recovery, a key's record counts only once its service's shard has vouched for it.
+//! After a recovery or a restore, a key's record counts only once the shards of its writes have vouched for it.
 //!
-//! The two shards may have gone on from different moments (`state/writes.rs`). So the ledger's answer
-//! is held here, and its ask goes on to the other shard, if it has
-//! - an outcome whose guest wrote in another era. If those writes are lost, it becomes `lease_lost`.
-//! - a new claim. If the key has written in another era, its record was lost, and it must not run again.
+//! The shards may have gone on from different moments (`state/writes.rs`). So the ledger's answer
+//! is held here, and its ask goes on to others, if it has
+//! - a response from another era, before which its guest or a callee wrote. If any of those writes is
+//!   lost, it becomes `lease_lost`.
+//! - a new claim. If the key has written under an earlier claim, the ledger is asked whether it ever had
+//!   that. If so the key has expired. Otherwise its record was lost, and it must not run again.
 
 use std::collections::BTreeSet;
 
-use torpor_model::{Code, Instant};
+use torpor_model::{Code, Instant, ServiceId};
 
 use super::Asks;
 use crate::map::{ClusterMap, Era, GroupId, Hash};
-use crate::planted::Bug;
-use crate::state::{CallRecord, Command, Found, Query, Writes, Wrote};
+use crate::state::{CallRecord, Command, Found, Point, Query, Wrote};
 use crate::wire::{AskId, Op};
 
 /// A ledger's answer that waits.
 pub(super) struct Unvouched {
     record: CallRecord,
     /// None for a new claim.
-    wrote: Option<Wrote>,
+    wrote: Option<Box<Wrote>>,
+    ledger: Hash,
+    at: Point,
+    /// The points that have yet to be asked about.
+    left: Vec<(Hash, Point)>,
     /// When the ledger's leader was first asked.
     pub asked: Instant,
 }
@@ -28,75 +33,106 @@ pub(super) struct Unvouched {
 #[derive(Default)]
 pub(super) struct Settled(Era, BTreeSet<GroupId>);
 
+impl Settled {
+    pub fn has(&self, service: &ServiceId, map: &ClusterMap, era: Era) -> bool {
+        era == Era::default()
+            || (self.0 == era && self.1.contains(&map.shard_of(Hash::of_service(service))))
+    }
+
+    fn add(&mut self, group: GroupId, map: &ClusterMap, era: Era) {
+        self.1.retain(|group| self.0 == era && map.group(*group).is_some());
+        self.1.insert(group);
+        self.0 = era;
+    }
+}
+
 impl Asks {
+    /// Whether a key of `service` that its ledger does not know has surely not written. Until it is
+    /// vouched for, no other may be recorded as not having run.
+    pub fn is_settled(&self, service: &ServiceId, map: &ClusterMap, era: Era) -> bool {
+        self.settled.has(service, map, era)
+    }
+
     /// Takes an answer from `term`, and returns what its asker may be told. With None, the ask goes on.
     pub fn vouch(
         &mut self,
         (id, term): (AskId, u64),
-        found: Found,
+        (found, at): (Found, Point),
         era: Era,
         map: &ClusterMap,
-    ) -> Option<Found> {
+    ) -> Option<(Found, Point)> {
         let pending = self.pending.get_mut(&id)?;
         let asked = pending.attempts.filter(|it| it.term == term)?.first;
-        if self.settled.0 != era {
-            self.settled = Settled(era, BTreeSet::new());
-        }
-        let (record, wrote) = match (&pending.unvouched, found) {
-            (Some(unvouched), Found::Writes(writes)) => {
-                let Op::Query(Query::Writes { era: asked_in, .. }) = pending.op else {
-                    unreachable!("that was asked");
+        let query = match (&mut pending.unvouched, &pending.op, found) {
+            (None, op, found) => {
+                let is_in_doubt = match (op, &found) {
+                    (_, Found::CallThatWrote(_, wrote)) => wrote.era != era,
+                    (Op::Command(Command::Begin(begin), _), Found::Call(record)) => {
+                        let is_new = record.token == begin.token && record.recorded.is_none();
+                        is_new && !self.settled.has(&begin.service, map, era)
+                    }
+                    _ => false,
                 };
-                if asked_in == era && !writes.spans_eras {
-                    self.settled.1.retain(|group| map.group(*group).is_some());
-                    self.settled.1.insert(pending.group);
+                let (record, wrote) = match found {
+                    Found::Call(record) if is_in_doubt => (record, None),
+                    Found::CallThatWrote(record, wrote) if is_in_doubt => (record, Some(wrote)),
+                    other => return Some((other, at)),
+                };
+                let (service, key) = op.call().expect("only an ask about a key finds a record");
+                let mut left = wrote.clone().map(|it| it.written.0).unwrap_or_default();
+                let query = match left.pop() {
+                    Some((home, point)) => {
+                        Query::Holds { tenant: service.tenant.clone(), home, point }
+                    }
+                    None => Query::Writes { service: service.clone(), key: key.clone(), era },
+                };
+                let ledger = Hash::of_call(service, key);
+                pending.unvouched =
+                    Some(Box::new(Unvouched { record, wrote, ledger, at, left, asked }));
+                query
+            }
+            (
+                Some(it),
+                Op::Query(Query::Writes { service, era: asked_in, .. }),
+                Found::Writes(writes),
+            ) => {
+                if *asked_in == era && !writes.spans_eras {
+                    self.settled.add(pending.group, map, era);
                 }
-                return Some(unvouched.judge(writes, era));
+                let Some(begun) = writes.begun else { return Some(it.judge(true)) };
+                Query::Holds { tenant: service.tenant.clone(), home: it.ledger, point: begun }
             }
-            // The ledger has answered twice, or the shard's leader is busy and will be asked again.
-            (Some(_), _) => return None,
-            (None, Found::Call(record)) => (record, None),
-            (None, Found::CallThatWrote(record, wrote)) => (record, Some(wrote)),
-            (None, other) => return Some(other),
+            (
+                Some(it),
+                Op::Query(Query::Holds { tenant, home, point }),
+                Found::Holds(of, about, is_held),
+            ) if (of, about) == (*home, *point) => match it.left.pop().filter(|_| is_held) {
+                Some((home, point)) => Query::Holds { tenant: tenant.clone(), home, point },
+                None => return Some(it.judge(is_held)),
+            },
+            // An earlier question was answered twice, or a leader is busy and will be asked again.
+            _ => return None,
         };
-        let (service, key) = pending.op.call().expect("only an ask about a key finds a record");
-        let group = map.shard_of(Hash::of_service(service));
-        let is_in_doubt = match (&pending.op, wrote) {
-            // The wait would hide most of what a missing fence lets through.
-            _ if era == Era::default() || self.planted.has(Bug::NoEraFence) => false,
-            (_, Some(wrote)) => wrote.era != era,
-            (Op::Command(Command::Begin(begin), _), None) => {
-                let is_new = record.token == begin.token && record.recorded.is_none();
-                is_new && !self.settled.1.contains(&group)
-            }
-            _ => false,
-        };
-        if !is_in_doubt {
-            return Some(Found::Call(record));
-        }
-        pending.op = Op::Query(Query::Writes { service: service.clone(), key: key.clone(), era });
-        (pending.group, pending.attempts) = (group, None);
-        pending.unvouched = Some(Box::new(Unvouched { record, wrote, asked }));
+        pending.group = map.shard_of(query.home().expect("each is about one hash"));
+        (pending.op, pending.attempts) = (Op::Query(query), None);
         None
     }
 }
 
 impl Unvouched {
-    fn judge(&self, Writes { last, .. }: Writes, era: Era) -> Found {
-        let mut record = self.record.clone();
-        match self.wrote {
-            None if last.is_some_and(|(_, kept)| kept.era != era) => {
-                let detail = "it has written, and a recovery has lost its outcome";
-                return Found::Rejected(Code::LeaseLost.because(detail));
+    fn judge(&self, is_held: bool) -> (Found, Point) {
+        let (record, lost) = (self.record.clone(), |detail| Code::LeaseLost.because(detail));
+        let found = match (self.wrote.clone(), is_held) {
+            (None, true) => Found::Call(record),
+            (Some(wrote), true) => Found::CallThatWrote(record, wrote),
+            (None, false) => {
+                Found::Rejected(lost("it has written, and a recovery has lost its outcome"))
             }
-            Some(told)
-                if !last.is_some_and(|(run, it)| run == record.token && it.count >= told.count) =>
-            {
-                record.recorded =
-                    Some(Code::LeaseLost.because("a recovery has lost its writes").into());
+            (Some(_), false) => {
+                let recorded = Some(lost("a recovery has lost its writes").into());
+                Found::Call(CallRecord { recorded, ..record })
             }
-            _ => {}
-        }
-        Found::Call(record)
+        };
+        (found, self.at)
     }
 }

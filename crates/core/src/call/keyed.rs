@@ -23,7 +23,7 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
 use crate::state::{
-    Begin, CallRecord, Command, Finish, Found, Query, Recorded, Token, WriteClaim, Wrote,
+    Begin, CallRecord, Command, Finish, Found, Point, Query, Recorded, Token, WriteClaim, Wrote,
 };
 use crate::wire::{AskId, Guard, LeaderMessage, Op};
 
@@ -180,8 +180,8 @@ impl Keyed {
             refusal,
         };
         let retention = job.revision().limits.timeout.0 + OFFER_FOR + begin.retention + LEASE;
-        let (key, run, era) = (begin.key.clone(), call.token, io.era);
-        job.write_claim = Some(Box::new(WriteClaim { key, run, era, retention }));
+        let (key, begun, era) = (begin.key.clone(), Point::default(), io.era);
+        job.write_claim = Some(Box::new(WriteClaim { key, begun, era, retention }));
         let until = job.held.earliest_arrival + job.held.deadline.timeout;
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
         (job.held.lease, job.stops_at) =
@@ -241,6 +241,8 @@ impl Keyed {
     fn withdraw(&mut self, mut call: KeyedCall, outcome: Problem, io: &mut Io) {
         let Stage::Claiming(claimant) = &call.stage else { unreachable!("it has no claim") };
         let is_repeat = claimant.is_repeat;
+        let is_settled = io.asks.is_settled(&call.request.service, &io.config.map, io.era);
+        let outcome = if is_settled { outcome } else { unavailable() };
         let was_sent = call.ask.take().is_some_and(|ask| io.asks.cancel(ask));
         self.leave_backlog(&mut call);
         call.give_up(unavailable(), io);
@@ -265,11 +267,9 @@ impl Keyed {
         let goes_on = matches!(guard, Guard::FenceWhileActing(_));
         let is_unrun = matches!(guard, Guard::None);
         call.stage = Stage::Recording { since: io.now, goes_on, is_unrun };
+        let wrote = call.wrote.take();
         call.ask(
-            Op::Command(
-                Command::Finish(Finish { service, key, token, recorded, wrote: call.wrote }),
-                guard,
-            ),
+            Op::Command(Command::Finish(Finish { service, key, token, recorded, wrote }), guard),
             io.now + if is_unrun { PARKED_FOR } else { OFFER_FOR },
             io,
         );
@@ -284,6 +284,13 @@ impl Keyed {
             _ => call.deadline.at().min(io.now + TICK),
         };
         self.calls.insert(call.id, due, call);
+    }
+
+    /// The ledger had come to `at` when it gave the answer that follows.
+    pub fn answered_at(&mut self, id: CallId, at: Point) {
+        if let Some(KeyedCall { stage: Stage::Claiming(claimant), .. }) = self.calls.get_mut(id) {
+            claimant.job.write_claim.as_mut().expect("it is being claimed").begun = at;
+        }
     }
 
     /// `asked` is no later than when the leader that answers first had the request.
@@ -301,8 +308,14 @@ impl Keyed {
         io.claims.release(call.claim());
         match (found, std::mem::replace(&mut call.stage, Stage::Watching)) {
             // Its own record expired, and another request has the key now. This one did run.
-            (Found::Call(record), Stage::Recording { .. }) if record.token != call.token => {
+            (Found::Call(record) | Found::CallThatWrote(record, _), Stage::Recording { .. })
+                if record.token != call.token =>
+            {
                 call.give_up(expired(), io);
+            }
+            (Found::CallThatWrote(record, wrote), stage) => {
+                call.wrote = Some(*wrote);
+                self.follow(call, record, stage, claim_ends, io);
             }
             (Found::Call(record), stage) => self.follow(call, record, stage, claim_ends, io),
             // Its result was late, and its claim must now run out.
@@ -500,7 +513,8 @@ impl KeyedCall {
 
     fn reply(&mut self, reply: Reply, io: &mut Io) {
         if std::mem::take(&mut self.awaited) {
-            self.id.reply(reply, self.arrival, io);
+            let written = self.wrote.take().map(|it| it.written).unwrap_or_default();
+            self.id.reply(reply, &written, self.arrival, io);
         }
     }
 

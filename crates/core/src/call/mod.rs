@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use torpor_model::call::{Call, Reply, never_started};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX, TIMEOUT_MAX};
-use torpor_model::{Code, Digest, GenerationRecord, Instant, Name, Problem, Revision};
+use torpor_model::{Code, Digest, GenerationRecord, Instant, Name, Outcome, Problem, Revision};
 
 pub(crate) use self::backlog::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::cells::Cells;
@@ -50,7 +50,7 @@ use crate::lease::LeaseRun;
 use crate::map::Hash;
 use crate::map::NodeId;
 use crate::shares::OfTenant;
-use crate::state::{WriteClaim, Wrote};
+use crate::state::{WriteClaim, Written, Wrote};
 use crate::wire::{Message, Terms};
 
 /// The longest that a call waits for a holder, or for its route to be read.
@@ -153,8 +153,7 @@ pub(crate) struct Job {
     acts_until: Instant,
     /// Once its key is being claimed.
     write_claim: Option<Box<WriteClaim>>,
-    /// Those that its guest was told have taken effect.
-    writes: u32,
+    written: Written,
 }
 
 impl Job {
@@ -167,8 +166,8 @@ impl Job {
     }
 
     fn wrote(&self) -> Option<Wrote> {
-        let claim = self.write_claim.as_ref().filter(|_| self.writes > 0)?;
-        Some(Wrote { era: claim.era, count: self.writes })
+        let claim = self.write_claim.as_ref().filter(|_| !self.written.0.is_empty())?;
+        Some(Wrote { era: claim.era, written: self.written.clone() })
     }
 
     fn response_bytes_max(&self) -> usize {
@@ -219,13 +218,25 @@ pub(crate) struct Conclusion {
 
 impl CallId {
     /// Sends the entry the holder's last word, unless that entry is gone.
-    fn conclude(self, conclusion: Conclusion, arrival: Arrival, io: &mut Io) {
+    fn conclude(self, conclusion: Conclusion, written: &Written, arrival: Arrival, io: &mut Io) {
         let Conclusion { reply, valid_until, goes_on } = conclusion;
+        let is_told = is_nested(self.request) && matches!(reply.outcome, Outcome::Success(_));
+        let written = if is_told { written.clone() } else { Written::default() };
         let valid_until = io.peers.translate(self.entry, valid_until, io.now);
         let Arrival { tenant, sent, received, timeout } = arrival;
         let (id, held, tenant) = (self.request, io.now - received, Some(tenant));
         self.tell(
-            Message::Result { id, reply, valid_until, goes_on, sent, held, tenant, timeout },
+            Message::Result {
+                id,
+                reply,
+                valid_until,
+                goes_on,
+                sent,
+                held,
+                tenant,
+                timeout,
+                written,
+            },
             io,
         );
     }
@@ -243,9 +254,10 @@ impl CallId {
     }
 
     /// Concludes with a reply that cannot go stale.
-    fn reply(self, reply: Reply, arrival: Arrival, io: &mut Io) {
+    fn reply(self, reply: Reply, written: &Written, arrival: Arrival, io: &mut Io) {
         self.conclude(
             Conclusion { reply, valid_until: Instant::NEVER, goes_on: false },
+            written,
             arrival,
             io,
         );
@@ -283,6 +295,7 @@ impl Held {
     fn reject(&self, problem: Problem, io: &mut Io) {
         self.id.reply(
             rejection(problem, self.call.key.is_some(), self.deadline, io),
+            &Written::default(),
             self.arrival,
             io,
         );

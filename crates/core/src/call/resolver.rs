@@ -266,7 +266,7 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mu
         stops_at,
         acts_until,
         write_claim: None,
-        writes: 0,
+        written: Default::default(),
     };
     io.signal(if job.is_keyed() { Signal::Claim(job) } else { Signal::Admit(job) });
 }

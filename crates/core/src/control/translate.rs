@@ -141,7 +141,7 @@ pub(super) fn reply(
         (_, Found::Changed { generation, missing_secrets, .. }) => {
             Ok(ControlReply::Acknowledged(Acknowledgment { generation, missing_secrets }))
         }
-        (_, Found::Call(record)) => {
+        (_, Found::Call(record) | Found::CallThatWrote(record, _)) => {
             record.into_reply(Standing::Replayed).map(ControlReply::Outcome).ok_or_else(in_progress)
         }
         (ControlRequest::Outcome { .. }, _) => {

@@ -43,13 +43,15 @@ use crate::placement::Planner;
 use crate::planted::Bug;
 use crate::schedule::{Scheduler, Step};
 use crate::state::placement::PlacementCommand;
-use crate::state::{self, Applied, Command, Limit, Query};
+use crate::state::{self, Applied, Command, Limit, Point, Query};
 use crate::wire::{GroupMessage, LeaderMessage, Message};
 
 pub(crate) struct Leader {
     group: GroupId,
     pub term: u64,
     clock: LeaderClock,
+    /// The last entry that it has applied.
+    at: Point,
     /// The last entry that may have changed a route. Grants carry it.
     route_index: u64,
     grantor: Grantor,
@@ -132,6 +134,7 @@ impl Leader {
             group,
             term: position.term,
             clock: LeaderClock::new(first.clock, io.now),
+            at: Point { stretch: first.stretch, position },
             route_index: position.index,
             grantor: Grantor::new(presumed, elected),
             barrier: Barrier::new(position.index),
@@ -418,6 +421,7 @@ impl Leader {
 
     pub fn applied(&mut self, position: LogPosition, applied: Applied, io: &mut Io) {
         assert_eq!(position.term, self.term, "an established leader applies only its own entries");
+        self.at.position = position;
         self.clock.applied(applied.clock, io.now);
         Storage::applied(&applied, self.proposed[&position.index].0, io);
         if applied.route.is_some() {

@@ -429,7 +429,7 @@ impl Leader {
     fn send_answer(&self, requester: Requester, found: Found, io: &mut Io) {
         let Requester { node, boot, ask } = requester;
         if io.peers.boot(node) == Some(boot) {
-            io.send(node, Message::Answer { ask, term: self.term, found });
+            io.send(node, Message::Answer { ask, term: self.term, found, at: self.at });
         }
     }
 }

@@ -22,6 +22,7 @@ struct Lone {
 
 fn applied(work_bytes: usize) -> Applied {
     Applied {
+        stretch: 0,
         earlier_timeout: None,
         found: Found::Nothing,
         route: None,

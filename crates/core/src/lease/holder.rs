@@ -1,6 +1,7 @@
 //! The holder's side of route leases, for every shard that this node replicates.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -12,7 +13,7 @@ use super::outposts::Outposts;
 use super::sublessor::Sublessor;
 use crate::config::LEASE;
 use crate::io::{Io, Signal};
-use crate::map::{GroupId, Hash, NodeId, Shard};
+use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::wire::LeaderMessage;
@@ -38,9 +39,9 @@ impl LeaseRun {
 
 pub(crate) struct RouteLeases {
     leases: BTreeMap<GroupId, RouteLease>,
-    /// Shards that were handed over, each with its start and when its last call must have ended. No
+    /// Shards that were handed over, each with its range and when its last call must have ended. No
     /// call can start under their leases, because the map leads to none of them.
-    lingering: BTreeMap<GroupId, (Hash, Instant)>,
+    lingering: BTreeMap<GroupId, (RangeInclusive<Hash>, Instant)>,
     given_back: bool,
     pub interim: Interim,
     pub sublessor: Sublessor,
@@ -82,11 +83,11 @@ impl RouteLeases {
         self.leases.entry(heir).and_modify(|lease| lease.ends = ends);
     }
 
-    /// This node's replica of `shard` is gone.
-    pub fn end(&mut self, shard: &Shard, now: Instant) {
-        if let Some(lease) = self.leases.get_mut(&shard.group) {
+    /// This node's replica of `group` is gone.
+    pub fn end(&mut self, group: GroupId, range: RangeInclusive<Hash>, now: Instant) {
+        if let Some(lease) = self.leases.get_mut(&group) {
             lease.waiting.clear();
-            self.lingering.insert(shard.group, (shard.start, now + TIMEOUT_MAX.0));
+            self.lingering.insert(group, (range, now + TIMEOUT_MAX.0));
         }
     }
 
@@ -99,12 +100,17 @@ impl RouteLeases {
         true
     }
 
+    /// The ended shards whose leases calls may still run under.
+    pub fn lingering(&self) -> impl Iterator<Item = (GroupId, RangeInclusive<Hash>)> {
+        self.lingering.iter().map(|(group, (range, _))| (*group, range.clone()))
+    }
+
     /// Keeps the leases of ended shards alive through their heirs, for as long as calls need them.
     pub fn linger(&mut self, has_calls: bool, io: &mut Io) {
-        for (ancestor, (start, until)) in self.lingering.clone() {
+        for (ancestor, (range, until)) in self.lingering.clone() {
             let lease = self.leases.get_mut(&ancestor).expect("it lingers");
             lease.advance(ancestor, io);
-            let heir = io.config.map.shard_of(start);
+            let heir = io.config.map.shard_of(*range.start());
             if !has_calls || lease.ends.is_none() || io.now >= until {
                 self.leases.remove(&ancestor);
                 self.lingering.remove(&ancestor);
@@ -123,7 +129,7 @@ impl RouteLeases {
                 continue;
             };
             let later = match self.lingering.get(group) {
-                Some((start, _)) => self.interim.ends(known.shard_at(*start), in_force),
+                Some((range, _)) => self.interim.ends(known.shard_at(*range.start()), in_force),
                 // Calls start under it, so it must have each route that the parent has changed.
                 None => {
                     let range = in_force.range(*group);

@@ -30,7 +30,8 @@ const BEGAN_MS_MAX: u64 = 1 << 43;
 const APART_MS_MIN: u64 = 1000;
 const NUMBERS_PER_MS: u64 = 1000;
 
-/// The default is that of a cluster which was never recovered. Up to build 5cd6a74, eras had only a count.
+/// The default is that of a cluster which was never recovered or restored. A restored one begins in an era
+/// that has only a lot. Up to build 5cd6a74, eras had only a count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era {
     began_ms: u64,
@@ -85,7 +86,7 @@ impl Shard {
 
 impl ClusterMap {
     pub fn era(&self) -> Era {
-        self.all().map(Shard::era).max().expect("there is a root")
+        self.all().map(Shard::era).fold(self.opened_era(), Era::max)
     }
 
     /// The era in which the root names groups.
@@ -128,7 +129,7 @@ impl ClusterMap {
 
     /// For a recovery at `unix_ms`, with a random `lot`. None once all are used.
     pub(crate) fn next_era(&self, unix_ms: u64, lot: u32) -> Option<Era> {
-        let last = self.era().max(self.opened_era());
+        let last = self.era();
         let began_ms = unix_ms.clamp(BEGAN_MS_MIN, BEGAN_MS_MAX).max(last.began_ms + APART_MS_MIN);
         Some(Era { began_ms, lot, count: last.count + 1 }).filter(|it| it.count < ERAS_MAX)
     }

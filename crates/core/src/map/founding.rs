@@ -2,6 +2,7 @@
 //! layout never changes.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Membership;
@@ -11,9 +12,13 @@ use crate::placement::settle;
 
 /// A cluster founded with up to this many nodes keeps every group on every node, if its zones allow.
 const WHOLE_CLUSTER_NODES_MAX: usize = 9;
+/// Where a founding map's epoch has its lot. A group's ID has it there too.
+const LOT_SHIFT: u32 = 32;
+const LOT_BITS: u64 = u64::MAX << LOT_SHIFT;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundingMap {
+    /// Its lower half is 1. The upper is the lot of a restored cluster's era, and otherwise zero.
     epoch: u64,
     pub members: Vec<Member>,
     root: Vec<NodeId>,
@@ -56,8 +61,9 @@ impl ClusterMap {
 }
 
 impl ClusterMap {
-    /// The same, with a shard at each of `starts`, so that none needs the rows of two earlier ones.
-    pub fn found_over(members: Vec<Member>, mut starts: Vec<Hash>) -> ClusterMap {
+    /// The same for a restore, with a shard at each of `starts`, so that none needs the rows of two
+    /// earlier ones. A random `lot` gives it an era of its own, which none of its rows are from.
+    pub fn found_over(members: Vec<Member>, mut starts: Vec<Hash>, lot: NonZeroU32) -> ClusterMap {
         while starts.len() < members.len() {
             let last = |place: usize| starts.get(place + 1).map_or(u64::MAX, |next| next.0 - 1);
             let widest = (0..starts.len()).max_by_key(|place| last(*place) - starts[*place].0);
@@ -72,6 +78,7 @@ impl ClusterMap {
             replicas: like.replicas.clone(),
         };
         map.shards = shards.map(shard).collect();
+        map.epoch |= u64::from(lot.get()) << LOT_SHIFT;
         (&FoundingMap::from(&settle((&map).into()))).into()
     }
 }
@@ -85,7 +92,7 @@ impl From<&ClusterMap> for FoundingMap {
             replicas: shard.replicas.clone(),
         };
         FoundingMap {
-            epoch: map.epoch,
+            epoch: map.epoch | (map.groups_named as u64 & LOT_BITS),
             members: map.members.clone(),
             root: map.root.replicas.clone(),
             shards: map.shards.iter().map(shard).collect(),
@@ -110,12 +117,12 @@ impl From<&FoundingMap> for ClusterMap {
         };
         let founders = founding.members.len();
         ClusterMap {
-            epoch: founding.epoch,
+            epoch: founding.epoch & !LOT_BITS,
             members: founding.members.clone(),
             seats: founding.members.iter().map(seat).collect(),
             removed: Vec::new(),
             whole_up_to: if founders <= WHOLE_CLUSTER_NODES_MAX { founders } else { 0 },
-            groups_named: founding.shards.len() as u128,
+            groups_named: u128::from(founding.epoch & LOT_BITS) | founding.shards.len() as u128,
             moves: Vec::new(),
             root: Shard::new(GroupId::ROOT, Hash(0), founding.root.clone()),
             shards: founding.shards.iter().map(shard).collect::<Vec<_>>().into(),

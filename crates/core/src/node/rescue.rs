@@ -126,7 +126,11 @@ impl Node {
             for (id, group) in replicas {
                 let command = match id.is_root() {
                     true => RescueCommand::Map(io.config.map.clone()),
-                    false => RescueCommand::Reopen { operator_ms, suspend_tokens: groups[id] },
+                    false => RescueCommand::ReopenAfter {
+                        last: group.replica.last(),
+                        operator_ms,
+                        suspend_tokens: groups[id],
+                    },
                 };
                 group.replica.salvage(command, groups[id], io);
             }
@@ -190,8 +194,14 @@ impl Node {
         }
         io.claims.revoke(was_recovered);
         let mut ended = self.leases.outposts.revoke(was_recovered, io);
-        for shard in earlier.shards.iter().filter(|it| was_recovered(it.start)) {
-            ended |= self.leases.revoke(shard.group, io);
+        let shards = earlier.shards.iter().map(|it| (it.group, earlier.range(it.group)));
+        let leased: Vec<_> = shards.chain(self.leases.lingering()).collect();
+        for (group, range) in leased {
+            // It may have been split since.
+            let mut heirs = map.shards.iter().map(|it| it.start).filter(|it| range.contains(it));
+            if was_recovered(*range.start()) || heirs.any(was_recovered) {
+                ended |= self.leases.revoke(group, io);
+            }
         }
         if ended {
             io.asks.expire_commands(io.now);

@@ -201,7 +201,7 @@ impl Node {
                     self.leases.inherit(parent, group);
                 }
             }
-            self.leases.end(earlier.group(parent).expect("it was in force"), self.io.now);
+            self.leases.end(parent, earlier.range(parent), self.io.now);
         }
         for group in map.followed_by(self.io.config.node) {
             if !self.groups.contains_key(&group) {

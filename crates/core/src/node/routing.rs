@@ -16,7 +16,7 @@ use crate::lease::{Stay, receive_sublease};
 use crate::map::NodeId;
 use crate::note::Note;
 use crate::schedule::{self, Firings, is_firing};
-use crate::state::Found;
+use crate::state::{Found, Point};
 use crate::wire::{AskId, Envelope, Message};
 
 impl Node {
@@ -131,13 +131,14 @@ impl Node {
             }
             Message::NotBegun { heir, asked } => self.leases.interim.not_begun(from, heir, asked),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
-            Message::Answer { ask, term, found: Found::Larger { bytes } }
+            Message::Answer { ask, term, found: Found::Larger { bytes }, .. }
                 if io.asks.ask_for_large_outcome(ask, term, bytes) =>
             {
                 io.send_large_asks();
             }
-            Message::Answer { ask, term, found } => {
-                let Some(found) = io.asks.vouch((ask, term), found, io.era, &io.config.map) else {
+            Message::Answer { ask, term, found, at } => {
+                let vouched = io.asks.vouch((ask, term), (found, at), io.era, &io.config.map);
+                let Some((found, at)) = vouched else {
                     if io.asks.is_unsent(ask) {
                         io.send_ask(ask);
                     }
@@ -145,6 +146,7 @@ impl Node {
                 };
                 if let Some((asker, asked)) = io.asks.answer(ask, term) {
                     io.send_large_asks();
+                    self.answered_at(asker, ask, &found, at);
                     self.answered(asker, ask, found, asked);
                 }
             }
@@ -167,7 +169,20 @@ impl Node {
                     self.host_calls.resume(activation, &mut self.cells, &self.leases, io);
                 }
             }
-            Message::Result { id, reply, valid_until, goes_on, sent, held, timeout, .. } => {
+            Message::Result {
+                id,
+                reply,
+                valid_until,
+                goes_on,
+                sent,
+                held,
+                timeout,
+                written,
+                ..
+            } => {
+                if !written.0.is_empty() {
+                    self.host_calls.callee_wrote(id, written, &mut self.cells);
+                }
                 if from != io.config.node {
                     self.entry.observe(from, &reply, sent, held, io.now);
                     timeout.into_iter().for_each(|it| self.entry.remember_timeout(id, it));
@@ -215,6 +230,15 @@ impl Node {
             Message::Map(map) => io.gossip.learn(&map),
             Message::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),
             Message::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
+        }
+    }
+
+    /// Claims and writes keep the point of their answer, by which a recovery's losses show.
+    fn answered_at(&mut self, asker: Asker, ask: AskId, found: &Found, at: Point) {
+        if let Asker::Keyed(id) = asker {
+            self.keyed.answered_at(id, at);
+        } else if let (Found::KeyValue(_), Some(id)) = (found, self.io.accounts.host_call_of(ask)) {
+            self.host_calls.done_at(id, at, &mut self.cells);
         }
     }
 

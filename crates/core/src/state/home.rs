@@ -62,6 +62,7 @@ impl Query {
                 Hash::of_call(service, key)
             }
             Query::KeyValue { access, .. } => access.hash(),
+            Query::Holds { home, .. } => *home,
             Query::Page(cursor) => cursor.start,
             Query::Upload(upload) => Hash::of_service(&upload.service),
             Query::Growth(change) => Hash::of_service(&change.service),

@@ -178,7 +178,7 @@ impl KeyValueCommand {
             true => write(rows)?,
         };
         if let Some(claim) = self.claim.as_ref().filter(|_| has_written) {
-            claim.count(rows, clock, &self.access.service)?;
+            claim.leave(rows, clock, &self.access.service)?;
         }
         Ok(found(result))
     }

@@ -90,7 +90,7 @@ pub struct Finish {
     pub key: CallKey,
     pub token: Token,
     pub recorded: Recorded,
-    /// If its guest was told of writes that took effect.
+    /// If its guest or a callee was told of writes that took effect.
     pub wrote: Option<Wrote>,
 }
 
@@ -123,7 +123,7 @@ fn within(stored: &[u8], bytes_max: usize) -> Result<Found, DiskError> {
 fn found(record: CallRecord, wrote: Option<Wrote>) -> Found {
     match wrote {
         None => Found::Call(record),
-        Some(wrote) => Found::CallThatWrote(record, wrote),
+        Some(wrote) => Found::CallThatWrote(record, Box::new(wrote)),
     }
 }
 
@@ -183,7 +183,7 @@ impl Finish {
         record.recorded = Some(self.recorded);
         record.kept_until = clock.now + record.retention + RETENTION_EXTRA;
         let until = record.kept_until;
-        match wrote {
+        match &wrote {
             None => clock.keep_instead(rows, key, before, &record, until, account)?,
             Some(wrote) => {
                 clock.keep_instead(rows, key, before, &(&record, wrote), until, account)?

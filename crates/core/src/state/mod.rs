@@ -24,6 +24,7 @@ mod rules;
 pub(crate) mod schedules;
 mod secrets;
 mod storage;
+mod stretches;
 mod survey;
 mod tenants;
 #[cfg(test)]
@@ -64,6 +65,8 @@ use self::rows::{Key, Space};
 use self::rules::Rules;
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
 use self::storage::{Charged, Steps};
+pub use self::stretches::Point;
+use self::stretches::Stretches;
 pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
@@ -73,7 +76,7 @@ pub use self::tenants::{
 pub use self::unsettled::Unsettled;
 pub(crate) use self::unsettled::without_outcome;
 use self::work::Measured;
-pub use self::writes::{WriteClaim, Writes, Wrote};
+pub use self::writes::{WriteClaim, Writes, Written, Wrote};
 use crate::accounts::Standing;
 use crate::backup::{Cursor, Page};
 use crate::disk::LogEntry;
@@ -205,6 +208,12 @@ pub enum Query {
         key: CallKey,
         era: Era,
     },
+    /// Whether the shard of `home` has kept one of its entries.
+    Holds {
+        tenant: Name,
+        home: Hash,
+        point: Point,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -256,9 +265,10 @@ pub enum Found {
     Page(Page),
     Time(GroupTime),
     Unsettled(Unsettled),
-    /// Its asker gets it as `Call`, once it is vouched for.
-    CallThatWrote(CallRecord, Wrote),
+    CallThatWrote(CallRecord, Box<Wrote>),
     Writes(Writes),
+    /// It repeats its question, as one ask may put several.
+    Holds(Hash, Point, bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -273,6 +283,8 @@ pub struct Applied {
     pub(crate) placement: Option<Box<Learned>>,
     /// For a leader's first entry: the tenants that have quotas, unless they are too many.
     pub(crate) limited: Option<BTreeSet<Hash>>,
+    /// For a leader's first entry: the stretch of the log in which it leads.
+    pub(crate) stretch: u64,
     /// Of what tenants store here. Their books have yet to hear of it, unless it `is_booked`.
     pub(crate) growth: Steps,
     pub(crate) is_booked: bool,
@@ -365,10 +377,11 @@ pub fn apply(
         outlook = schedules::replace(rows, service, record)?;
     }
     clock.store(rows)?;
-    let mut limited = None;
+    let (mut limited, mut stretch) = (None, 0);
     if entry.data.is_empty() {
         roster::complete(rows)?;
         limited = Book::owners(rows)?;
+        stretch = Stretches::load(rows)?.current;
     }
     Ok(Applied {
         found: held.explain(found),
@@ -376,6 +389,7 @@ pub fn apply(
         work_bytes: entry.data.len() + measured.bytes(),
         is_booked,
         limited,
+        stretch,
         route,
         earlier_timeout,
         clock,
@@ -401,6 +415,9 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         }
         Query::Writes { service, key, era } => {
             Found::Writes(Writes::find(rows, service, key, *era)?)
+        }
+        &Query::Holds { home, point, .. } => {
+            Found::Holds(home, point, Stretches::load(rows)?.hold(point))
         }
         Query::Token { tenant, token } => match tenants::is_valid(rows, tenant, *token)? {
             true => Found::Stored { created: false },

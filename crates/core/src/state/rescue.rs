@@ -10,7 +10,8 @@ use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 
 use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
-use super::{BackupNote, GroupTime, home, placement, schedules, tenants, unsettled};
+use super::{BackupNote, GroupTime, Stretches, home, placement, schedules, tenants, unsettled};
+use crate::disk::LogPosition;
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
 
@@ -31,10 +32,12 @@ pub enum RescueCommand {
     /// No copy of these is left. A replica that wants them could never become whole.
     ForgetCode(BTreeSet<Digest>),
     /// For a shard. Whatever was lost happened before `operator_ms`, if that clock is right. Any token
-    /// may have been revoked in what was lost.
+    /// may have been revoked in what was lost. By itself, only in logs of build 5cd6a74 and before.
     Reopen { operator_ms: u64, suspend_tokens: bool },
     /// For a shard, all of which a backup has read.
     NoteBackup(BackupNote),
+    /// As `Reopen`, for a shard that goes on from a log which ended with `last`.
+    ReopenAfter { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
 }
 
 /// The default is that of a shard which never lost anything.
@@ -82,6 +85,14 @@ impl RescueCommand {
                 let generation = Generation(unix_ms.max(least));
                 resumed_key()
                     .put(rows, &Resumed { generation, tick_ms: unix_ms + CLAIMED_AHEAD_MS })
+            }
+            RescueCommand::ReopenAfter { mut last, operator_ms, suspend_tokens } => {
+                // A backup does not know its term, but all of it was committed.
+                if rows.get(&backed_up_key().0)?.is_some() {
+                    last.term = u64::MAX;
+                }
+                Stretches::end(rows, last, operator_ms)?;
+                RescueCommand::Reopen { operator_ms, suspend_tokens }.apply(rows, index, planted)
             }
             RescueCommand::NoteBackup(note) => note.apply(rows, index),
             RescueCommand::Map(map) => placement::map_key().put(rows, &map),
@@ -157,7 +168,12 @@ impl Row {
     }
 
     /// If it records the last restore or recovery of its shard, a number that tells that from any other.
+    /// The first such row counts. Only build 5cd6a74 and earlier ones began no stretch, and their number
+    /// can still rise once.
     pub fn resumption(&self) -> Option<Generation> {
+        if let Some(stretches) = Stretches::in_row(self) {
+            return Some(Generation(stretches.current));
+        }
         let is_record = self.key == resumed_key().0;
         is_record.then(|| rows::decode::<Resumed>(&self.value).ok())?.map(|it| it.generation)
     }

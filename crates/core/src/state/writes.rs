@@ -1,35 +1,43 @@
 //! What the writes of a call with a key leave in its service's shard.
 //!
 //! The key's record lies in another shard, and a recovery may take either further back than the other.
-//! So each names the other's part: the writes leave a claim here, and the record says how many there
-//! were. A node compares the two across a recovery (`asks/vouching.rs`). Within one era they always fit.
+//! So each names the other's part: the writes leave a claim here with the point at which the key was
+//! claimed, and the record has the points of the writes. After a recovery or a restore, a node asks whether
+//! those points were kept (`asks/vouching.rs`). Within one era they always are.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::{CallKey, Digest, ServiceId};
 
-use super::Token;
+use super::Point;
 use super::expiry::{self, GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::map::{Era, Hash};
 
 /// So the row of a shard's [`Span`] seldom changes.
 const SPAN_STEP: Duration = Duration::from_secs(60);
+/// A call that writes to more services counts as lost after any recovery or restore.
+const WRITTEN_MAX: usize = 128;
 
-/// The writes of one run of a key that took effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The last write that a guest or its callees were told of, for each service by its hash.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written(pub(crate) Vec<(Hash, Point)>);
+
+/// What one run of a key has written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wrote {
     /// The one in which the run began.
     pub era: Era,
-    pub count: u32,
+    pub written: Written,
 }
 
 /// Comes with each write of a call that has a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteClaim {
     pub key: CallKey,
-    pub run: Token,
+    /// Where the key's ledger had come to, once this run had claimed it.
+    pub begun: Point,
     pub era: Era,
     /// The longest that the key's outcome is promised for, from any of its writes on.
     pub retention: Duration,
@@ -37,8 +45,7 @@ pub struct WriteClaim {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Kept {
-    run: Token,
-    wrote: Wrote,
+    begun: Point,
     until: GroupTime,
 }
 
@@ -54,7 +61,7 @@ struct Span {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Writes {
     /// Of the last run that wrote.
-    pub last: Option<(Token, Wrote)>,
+    pub begun: Option<Point>,
     /// Whether any key of the shard may have a claim from another era.
     pub spans_eras: bool,
 }
@@ -75,9 +82,20 @@ impl Span {
     }
 }
 
+impl Written {
+    pub(crate) fn add(&mut self, service: Hash, point: Point) {
+        let count = self.0.len();
+        match self.0.iter_mut().find(|it| it.0 == service && it.1.stretch == point.stretch) {
+            Some((_, known)) => known.position = known.position.max(point.position),
+            None if count < WRITTEN_MAX => self.0.push((service, point)),
+            None => self.0[0].1 = Point::NOWHERE,
+        }
+    }
+}
+
 impl WriteClaim {
-    /// Counts a write that has taken effect.
-    pub(super) fn count(
+    /// A write has taken effect.
+    pub(super) fn leave(
         &self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
@@ -86,15 +104,11 @@ impl WriteClaim {
         let (row, era) = (claim_key(service, &self.key), self.era);
         let until = clock.now + self.retention;
         match row.get::<Kept>(rows)? {
-            Some(mut kept) if kept.run == self.run => {
-                kept.wrote.count += 1;
-                return row.put(rows, &kept);
-            }
+            Some(kept) if kept.begun == self.begun => return Ok(()),
             Some(expired) => expiry::forget_now(rows, &row, expired.until)?,
             None => {}
         }
-        let kept = Kept { run: self.run, wrote: Wrote { era, count: 1 }, until };
-        clock.keep(rows, row, &kept, until, None)?;
+        clock.keep(rows, row, &Kept { begun: self.begun, until }, until, None)?;
         let span: Span = span_key().get(rows)?.unwrap_or_default();
         if span.era == era && span.until >= until {
             return Ok(());
@@ -114,7 +128,7 @@ impl Writes {
         let kept: Option<Kept> = claim_key(service, key).get(rows)?;
         let span: Span = span_key().get(rows)?.unwrap_or_default();
         Ok(Writes {
-            last: kept.map(|kept| (kept.run, kept.wrote)),
+            begun: kept.map(|kept| kept.begun),
             spans_eras: span.others_until(era) > GroupClock::load(rows)?.now,
         })
     }

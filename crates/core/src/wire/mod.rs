@@ -24,7 +24,7 @@ use crate::logs::LogMessage;
 use crate::map::{ClusterMap, Era, GroupId, Hash, MapVersion, NodeId};
 use crate::recovery::{Order, Report, Round};
 use crate::room::Room;
-use crate::state::{Command, Found, Query, Token};
+use crate::state::{Command, Found, Point, Query, Token, Written};
 
 /// The first byte of every encoded envelope. Nodes speak only their own version, so an upgrade that raises
 /// it stops all nodes (`docs/upgrading.md`).
@@ -91,6 +91,8 @@ pub enum Message {
         ask: AskId,
         term: u64,
         found: Found,
+        /// The last entry that the leader has applied.
+        at: Point,
     },
     /// The leader does not have this attempt: it was lost, dropped, or answered before this.
     Missing(Attempt),
@@ -123,6 +125,8 @@ pub enum Message {
         tenant: Option<Hash>,
         /// The `timeout` of the revision that it was given to.
         timeout: Option<Duration>,
+        /// Only with a response to a guest.
+        written: Written,
     },
     /// The entry has taken a success whose activation goes on.
     Succeeded {

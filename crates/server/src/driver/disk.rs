@@ -203,7 +203,9 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         Query::KeyValue { access, .. } => Some(&access.service.tenant),
         Query::Upload(upload) => Some(&upload.service.tenant),
         Query::Growth(change) => Some(&change.service.tenant),
-        Query::Services { tenant, .. } | Query::Tenant { tenant, .. } => Some(tenant),
+        Query::Services { tenant, .. }
+        | Query::Tenant { tenant, .. }
+        | Query::Holds { tenant, .. } => Some(tenant),
         Query::Page(_) | Query::Time | Query::Unsettled { .. } => None,
         // Anybody can name a tenant in a token, and must not fill its line that way.
         Query::Token { .. } | Query::Map | Query::Due { .. } | Query::Survey(_) => None,

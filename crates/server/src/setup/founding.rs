@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -218,7 +219,10 @@ impl Founding {
         };
         let members = self.members.iter().zip(1..).map(member).collect();
         match &self.backup {
-            Some(backup) => ClusterMap::found_over(members, backup.starts()),
+            Some(backup) => {
+                let lot = NonZeroU32::MIN.saturating_add(u32::from_le_bytes(token::random()));
+                ClusterMap::found_over(members, backup.starts(), lot)
+            }
             None => ClusterMap::found(members),
         }
     }

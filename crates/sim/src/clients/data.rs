@@ -1,7 +1,7 @@
 //! Guests that use key-value data. Each makes one operation after another for as long as it lives,
 //! and the history records what it was told, key by key.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,8 +41,8 @@ pub struct Data {
     last_read: BTreeMap<(ServiceId, String), Option<Bytes>>,
     /// The history up to a loss, and what guests did among old replicas that had not heard of the recovery.
     stranded: Vec<Record>,
-    /// The keys whose guests were told that a write was done.
-    writers: BTreeSet<(ServiceId, CallKey)>,
+    /// For each key, when its guest or a callee was last told that a write to each service was done.
+    writers: BTreeMap<(ServiceId, CallKey), BTreeMap<ServiceId, Instant>>,
 }
 
 #[derive(Clone)]
@@ -198,8 +198,22 @@ impl World {
         self.clients.data.stranded = self.history.iter().filter(bears_on_data).cloned().collect();
     }
 
-    pub fn has_written(&self, service: &ServiceId, key: &CallKey) -> bool {
-        self.clients.data.writers.contains(&(service.clone(), key.clone()))
+    pub fn last_writes(&self, service: &ServiceId, key: &CallKey) -> BTreeMap<ServiceId, Instant> {
+        self.clients.data.writers.get(&(service.clone(), key.clone())).cloned().unwrap_or_default()
+    }
+
+    /// When each value that `service` was given before the loss was first sent, after its key.
+    pub fn values_before_loss(&self, service: &ServiceId) -> BTreeMap<(String, String), Instant> {
+        let mut sent = BTreeMap::new();
+        for record in &self.clients.data.stranded {
+            if let Record::Access(it @ Access { end: Some(_), .. }) = record
+                && let Effect::Set(Some(value)) | Effect::Swap { new: value, .. } = &it.effect
+                && it.service == *service
+            {
+                sent.entry((it.key.clone(), value.clone())).or_insert(it.start);
+            }
+        }
+        sent
     }
 
     pub fn check_stranded_data(&mut self) {
@@ -287,8 +301,15 @@ impl World {
         let Guest { node, service, deadline, actor, is_stranded, .. } = guest;
         let is_read =
             matches!(op, KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. });
-        if let (Purpose::Call(call), Some(_), false) = (&actor.purpose, &reply, is_read) {
-            self.clients.data.writers.extend(self.observer.effects.keys.get(call).cloned());
+        let (observed, mut writer) = (&self.observer.effects, Some(&actor));
+        while let (Some(Purpose::Call(call)), Some(_), false) =
+            (writer.map(|it| &it.purpose), &reply, is_read)
+        {
+            if let Some(key) = observed.keys.get(call) {
+                let writes = self.clients.data.writers.entry(key.clone()).or_default();
+                writes.insert(service.clone(), self.now);
+            }
+            writer = observed.callers.get(call);
         }
         let (holder, end) = (node_index(node), reply.is_some().then_some(self.now));
         let deadline = deadline.min(self.observer.effects.failed_at(&actor).unwrap_or(deadline));

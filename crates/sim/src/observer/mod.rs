@@ -2,6 +2,7 @@
 
 mod code;
 mod effects;
+mod eras;
 mod leases;
 mod lineage;
 mod members;
@@ -58,6 +59,7 @@ pub struct Observer {
     pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub dispatches: Vec<Dispatch>,
     pub effects: effects::Effects,
+    eras: eras::Eras,
     pub lineage: lineage::Lineage,
     names: BTreeMap<NodeId, Name>,
     /// Old replicas that have yet to hear of a recovery, and since when they are up again.
@@ -147,6 +149,7 @@ impl World {
     }
 
     pub fn observe_start(&mut self, node: NodeId, lost_disk: bool) {
+        self.observer.eras.restarted(node);
         let uploads = self.observer.uploads.iter().map(|(at, it)| (self.map.shard_of(*at), *it));
         let own = uploads.filter(|(shard, _)| self.map.replicas(*shard).contains(&node));
         let own: Vec<_> = own.collect();
@@ -189,6 +192,7 @@ impl World {
             }
             Effect::Run { activation, .. } => self.observe_order(node, activation),
             Effect::Map(map) => {
+                self.observer.eras.in_force.insert(node, map.era());
                 self.observe_members(map);
                 self.observe_map(map);
             }
@@ -211,6 +215,7 @@ impl World {
     }
 
     fn observe_message(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        self.observe_eras(from, to, message);
         match message {
             Message::Sublease(service, _, SubleaseMessage::Grant { record: Some(record), .. })
                 if !self.map.replicas(self.shard_of(service)).contains(&to) =>

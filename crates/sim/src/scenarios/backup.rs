@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -202,8 +203,9 @@ pub fn with_restored(
     let members = (1..=setup.bounds.len()).map(churn::member).collect();
     let mut new = World::new(old.plan, setup, Dice::new(old.dice.any()), old.trace.take());
     let starts = backup.shards.iter().map(|(part, _)| part.start).collect();
+    let lot = NonZeroU32::MIN.saturating_add(Dice::new(old.now.0).any() as u32);
     (new.map, new.observer) =
-        (Arc::new(ClusterMap::found_over(members, starts)), Observer::default());
+        (Arc::new(ClusterMap::found_over(members, starts, lot)), Observer::default());
     new.observer.lineage.add(&new.map);
     new.observer.secrets.clone_from(&old.observer.secrets);
     (new.now, new.clients.services) = (old.now, old.clients.services.clone());
@@ -292,6 +294,15 @@ fn audit_signatures(new: &mut World, old: &mut World, backup: &Backup) -> Script
 }
 
 pub(super) fn values(world: &mut World, service: &ServiceId, keys: &[&str]) -> Vec<Option<String>> {
+    stored_values(world, service, keys).expect("its first replica is up")
+}
+
+/// As the first replica of the service's shard has them, if that is up.
+pub(super) fn stored_values(
+    world: &World,
+    service: &ServiceId,
+    keys: &[&str],
+) -> Option<Vec<Option<String>>> {
     let shard = world.map.shard_at(Hash::of_service(service)).clone();
     let call = KeyValueCall {
         store: STORE.into(),
@@ -299,9 +310,9 @@ pub(super) fn values(world: &mut World, service: &ServiceId, keys: &[&str]) -> V
     };
     let access = Access { service: service.clone(), generation: Generation(u64::MAX), call };
     let query = Query::KeyValue { access, bytes_max: usize::MAX };
-    let read =
-        world.process(shard.replicas[0]).store.read(&Read::Query { group: shard.group, query });
+    let store = &world.machines[shard.replicas[0]].process.as_ref()?.store;
+    let read = store.read(&Read::Query { group: shard.group, query });
     let Ok(ReadResult::Query(Found::KeyValue(accessed))) = read else { unreachable!("{read:?}") };
     let KeyValueReply::Values(values) = accessed.reply else { unreachable!("they were asked for") };
-    values.iter().map(|it| it.as_ref().map(|it| String::from_utf8_lossy(it).into())).collect()
+    Some(values.iter().map(|it| it.as_ref().map(|it| String::from_utf8_lossy(it).into())).collect())
 }

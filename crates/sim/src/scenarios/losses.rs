@@ -13,6 +13,7 @@ use torpor_model::api::Change;
 use torpor_model::recovery::RecoveryPlan;
 use torpor_model::{CallKey, Code, Generation, Instant, ServiceId};
 
+use super::backup::stored_values;
 use super::recovery::tally;
 use crate::Scenario;
 use crate::dice::ms;
@@ -27,6 +28,8 @@ pub struct Break {
     pub stranded: BTreeMap<u64, (ServiceId, CallKey)>,
     /// From when each service that was not spared has data that is known again.
     emptied: BTreeMap<ServiceId, Instant>,
+    /// For each of those, a time by which all writes that were confirmed are known to be kept.
+    kept_until: BTreeMap<ServiceId, Instant>,
     /// The services, and the keys used before, whose shards may lose nothing.
     spared: BTreeSet<ServiceId>,
     spared_keys: BTreeSet<(ServiceId, CallKey)>,
@@ -49,6 +52,7 @@ pub fn take_stock(
         gaps: BTreeMap::new(),
         stranded: BTreeMap::new(),
         emptied: BTreeMap::new(),
+        kept_until: BTreeMap::new(),
         spared: spared.cloned().collect(),
         spared_keys: world.clients.keys.keys().cloned().collect(),
     };
@@ -61,6 +65,9 @@ pub fn take_stock(
             _ => Generation(0),
         };
         let is_spared = gap.spared.contains(&service);
+        if !is_spared {
+            gap.kept_until.insert(service.clone(), kept_until(world, &service));
+        }
         if kept < acknowledged {
             tally(world, "services that lost changes");
             if is_spared {
@@ -87,6 +94,14 @@ pub fn take_stock(
     Ok(gap)
 }
 
+/// A shard goes back to one moment. So if it has a value, it has all that was confirmed before that was sent.
+fn kept_until(world: &World, service: &ServiceId) -> Instant {
+    let sent = world.values_before_loss(service).into_iter().filter(|((key, value), _)| {
+        stored_values(world, service, &[key]).is_some_and(|it| it[0].as_ref() == Some(value))
+    });
+    sent.map(|(_, start)| start).max().unwrap_or_default()
+}
+
 impl Break {
     /// Asks for every token, outcome and value that is not excused, and sends each spared key again.
     pub fn audit_spared(&self, world: &mut World) -> Script {
@@ -111,17 +126,17 @@ impl Break {
         key.is_some_and(|key| self.spared_keys.contains(&(service.clone(), key.clone())))
     }
 
-    /// A spared key ends as `lease_lost` after all, if its guest wrote to a shard that has lost that.
+    /// A spared key ends as `lease_lost` after all, if a shard has lost a write of its guest or of a callee.
     fn tells_of_lost_writes(&self, record: &Record, world: &World) -> bool {
         let (service, key, start, answer) = match record {
             Record::Call(it) => (&it.service, it.key.as_ref(), it.start, it.answer()),
             Record::Lookup(it) => (&it.service, Some(&it.key), it.start, Some(&it.answer)),
             _ => return false,
         };
+        let is_gone = |(service, done)| self.kept_until.get(&service).is_some_and(|it| done >= *it);
         start >= self.at
             && answer.is_some_and(|it| it.code == Some(Code::LeaseLost))
-            && !self.spared.contains(service)
-            && key.is_some_and(|key| world.has_written(service, key))
+            && key.is_some_and(|key| world.last_writes(service, key).into_iter().any(is_gone))
     }
 
     /// Judges the spared keys, and leaves the rest of what is not excused for the end of the run.
@@ -162,7 +177,7 @@ impl Break {
             | Record::Lookup(history::Lookup { service, .. })
                 if is_of_spared_key(record) =>
             {
-                self.spared.contains(service)
+                self.spared.contains(service) && !self.tells_of_lost_writes(record, world)
             }
             Record::Change(Changed { service, result: ChangeResult::Acknowledged(it), .. }) => {
                 !is_lost(service, *it)

@@ -167,7 +167,18 @@ pub(super) fn recover(
     refill: Refill,
     backup: Option<&Backup>,
 ) -> Script<Vec<RecoveryPlan>> {
-    let (mut plans, mut faults) = (Vec::new(), world.dice.pick(&[0, 1, 3]));
+    let faults = world.dice.pick(&[0, 1, 3]);
+    recover_amid(faults, world, refill, backup)
+}
+
+/// The same, with a fault during each of the first `faults` attempts.
+fn recover_amid(
+    mut faults: u32,
+    world: &mut World,
+    refill: Refill,
+    backup: Option<&Backup>,
+) -> Script<Vec<RecoveryPlan>> {
+    let mut plans = Vec::new();
     let mut body = RecoverBody { without_survivor: Some(refill), ..RecoverBody::default() };
     for _ in 0..ATTEMPTS_MAX {
         body.confirm = None;

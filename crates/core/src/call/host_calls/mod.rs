@@ -25,9 +25,10 @@ use crate::config::TICK;
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
+use crate::map::Hash;
 use crate::note::Note;
 use crate::shares::{OfTenant, Shared};
-use crate::state::Access;
+use crate::state::{Access, Point, Written};
 
 #[derive(Default)]
 pub(crate) struct HostCalls {
@@ -245,13 +246,28 @@ impl HostCalls {
         self.ids.range(id(0)..=id(u32::MAX)).copied()
     }
 
+    /// A key-value operation has been carried out, no later than `at` in its shard's log.
+    pub fn done_at(&self, id: HostCallId, at: Point, cells: &mut Cells) {
+        if let Some(Pending { work: Work::Write(_), .. }) = self.pending.get(id)
+            && let Some((_, job)) = cells.running(id.activation)
+        {
+            job.written.add(Hash::of_service(&job.held.call.service), at);
+        }
+    }
+
+    /// What a callee has written counts as its caller's too.
+    pub fn callee_wrote(&self, request: RequestId, written: Written, cells: &mut Cells) {
+        if let Some((_, job)) = self.caller_of(request).and_then(|id| cells.running(id.activation))
+        {
+            written.0.into_iter().for_each(|(service, at)| job.written.add(service, at));
+        }
+    }
+
     pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
-        let Some(Pending { host, tenant, work, .. }) = self.pending.remove(id) else { return };
+        let Some(Pending { host, tenant, .. }) = self.pending.remove(id) else { return };
         self.ids.remove(&id);
-        let has_written = matches!(work, Work::Write(_)) && result.is_ok();
         io.effects.push(Effect::Answer { host, id, tenant, result });
         if let Some((_, job)) = cells.running(id.activation) {
-            job.writes += u32::from(has_written);
             let others = self.of(id.activation).filter_map(|id| self.pending.get(id));
             job.acts_until = others.map(Pending::acts_until).max().unwrap_or_default();
         }

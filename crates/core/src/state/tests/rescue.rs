@@ -96,3 +96,19 @@ fn a_restored_shard_has_given_up_none_of_the_old_clusters_moves() {
     }
     assert_eq!(Learned::load(&restored).unwrap(), None);
 }
+
+#[test]
+fn a_shard_names_its_restore_alike_before_and_after_it_learns_the_time() {
+    let mut group = Group::default();
+    let mut name_after = |command| {
+        group.run(command);
+        group.scan(&[], &[u8::MAX], usize::MAX).unwrap().iter().find_map(Row::resumption).unwrap()
+    };
+    let (last, operator_ms, later_ms) = (LogPosition::default(), DAY_MS, 2 * DAY_MS);
+    let reopen =
+        Command::Rescue(RescueCommand::ReopenAfter { last, operator_ms, suspend_tokens: false });
+    let first = name_after(reopen.clone());
+    let resume = ScheduleCommand::Resume { reached_ms: later_ms, latest_ms: later_ms };
+    assert_eq!(name_after(Command::Schedules(resume)), first);
+    assert_ne!(name_after(reopen), first);
+}

@@ -288,3 +288,34 @@ fn clocks_that_were_all_ahead_at_a_restore_bar_nothing_once_they_are_right() {
         assert_eq!(fired, [3 * MINUTE_MS]);
     });
 }
+
+#[test]
+fn clocks_that_were_all_behind_at_a_restore_repeat_no_lost_tick() {
+    let [mut old, mut restored] = [(); 2].map(|()| Group::with_schedule());
+    assert_eq!([1, 2].map(|it| old.fire(it * MINUTE_MS)), [[MINUTE_MS], [2 * MINUTE_MS]]);
+    restored.fire(MINUTE_MS);
+    let behind_ms = MINUTE_MS + 10_000;
+    let reopen = RescueCommand::Reopen { operator_ms: behind_ms, suspend_tokens: false };
+    restored.run(Command::Rescue(reopen));
+    restored.step(ScheduleCommand::Resume { reached_ms: behind_ms, latest_ms: behind_ms });
+    let fired = restored.fire(2 * MINUTE_MS);
+    torpor_check::expect_failure(
+        "nothing tells this from a restore right after the backup",
+        || {
+            assert_eq!(fired, []);
+        },
+    );
+}
+
+#[test]
+fn a_tick_that_was_reported_as_missed_never_fires() {
+    let mut group = Group::with_schedule();
+    group.fire(60 * MINUTE_MS);
+    let events = group.statuses().remove(0).recent;
+    assert_eq!(events.last(), Some(&missed(MINUTE_MS, 58 * MINUTE_MS, MissCause::TooLate)));
+    group.step(ScheduleCommand::Rewind { to_ms: 0 });
+    let fired = group.fire(MINUTE_MS);
+    torpor_check::expect_failure("it fires once clocks that were ahead are set right", || {
+        assert_eq!(fired, []);
+    });
+}

@@ -1,3 +1,6 @@
+use torpor_check::expect_failure;
+use torpor_model::Outcome;
+use torpor_model::call::Response;
 use torpor_model::key_value::{KeyValueCall, KeyValueOp};
 
 use super::*;
@@ -7,6 +10,10 @@ fn token(number: u64) -> Token {
     Token { boot: Boot(1), number }
 }
 
+fn point(term: u64, index: u64) -> Point {
+    Point { stretch: 0, position: LogPosition { term, index } }
+}
+
 impl Group {
     /// The write `number` of the key's `run`. It is rejected if it has no room.
     fn write_keyed(&mut self, (run, era): (u64, Era), number: u64, quota_bytes: u64) {
@@ -14,7 +21,7 @@ impl Group {
         let call = KeyValueCall { store: "default".into(), op };
         let access = Access { service: service("s"), generation: Generation(1), call };
         let (key, retention) = ("k".parse().unwrap(), Duration::from_secs(10));
-        let claim = Some(WriteClaim { key, run: token(run), era, retention });
+        let claim = Some(WriteClaim { key, begun: point(1, run), era, retention });
         let token = token(number);
         self.run(Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim }));
     }
@@ -25,21 +32,75 @@ impl Group {
 }
 
 #[test]
-fn a_keys_writes_that_took_effect_are_counted_once_each_until_its_outcome_is_gone() {
+fn a_write_that_took_effect_leaves_its_keys_claim_until_the_outcome_is_gone() {
     let (mut group, first) = (Group::default(), Era::default());
     let second = map_of(3).next_era(0, 0).unwrap();
-    for (number, quota_bytes) in [(1, 999), (1, 999), (2, 0), (3, 999)] {
-        group.write_keyed((7, first), number, quota_bytes);
-    }
-    let last = Some((token(7), Wrote { era: first, count: 2 }));
-    assert_eq!(group.writes("k", first), Writes { last, spans_eras: false });
-    assert_eq!(group.writes("other", second), Writes { last: None, spans_eras: true });
+    group.write_keyed((7, first), 1, 0);
+    assert_eq!(group.writes("k", second), Writes { begun: None, spans_eras: false });
+    (2..4).for_each(|number| group.write_keyed((7, first), number, 999));
+    let begun = Some(point(1, 7));
+    assert_eq!(group.writes("k", first), Writes { begun, spans_eras: false });
+    assert_eq!(group.writes("other", second), Writes { begun: None, spans_eras: true });
 
     group.sweep_at(9000);
     group.write_keyed((8, second), 4, 999);
     group.sweep_at(11_000);
-    let last = Some((token(8), Wrote { era: second, count: 1 }));
-    assert_eq!(group.writes("k", second), Writes { last, spans_eras: true });
+    let begun = Some(point(1, 8));
+    assert_eq!(group.writes("k", second), Writes { begun, spans_eras: true });
     group.sweep_at(71_000);
-    assert_eq!(group.writes("k", second), Writes { last: None, spans_eras: false });
+    assert_eq!(group.writes("k", second), Writes { begun: None, spans_eras: false });
+}
+
+#[test]
+fn a_shard_holds_what_each_log_that_it_went_on_from_had() {
+    let mut group = Group::default();
+    let reopen = |group: &mut Group, Point { position: last, .. }| {
+        let command = RescueCommand::ReopenAfter { last, operator_ms: 1, suspend_tokens: true };
+        group.run(Command::Rescue(command));
+        Stretches::load(group).unwrap()
+    };
+    let second = reopen(&mut group, point(3, 10)).current;
+    let stretches = reopen(&mut group, point(9, 20));
+    // In term 4, another leader has committed other entries in the place of the last ones.
+    let points =
+        [(2, 5), (3, 10), (3, 11), (4, 9), (9, 20)].map(|(term, index)| point(term, index));
+    assert_eq!(points.map(|it| stretches.hold(it)), [true, true, false, false, false]);
+    for (stretch, index, is_held) in
+        [(second, 20, true), (second, 21, false), (stretches.current, 99, true), (7, 1, false)]
+    {
+        assert_eq!(stretches.hold(Point { stretch, ..point(9, index) }), is_held);
+    }
+}
+
+#[test]
+fn a_call_that_writes_to_too_many_services_is_held_nowhere() {
+    let (mut written, whole) = (Written::default(), Stretches::default());
+    for (service, index) in (0..128).flat_map(|service| [(service, 2), (service, 1)]) {
+        written.add(Hash(service), point(1, index));
+    }
+    assert!(written.0.iter().all(|(_, last)| *last == point(1, 2)));
+    for service in [128, 0] {
+        written.add(Hash(service), point(1, 3));
+        assert!(written.0.len() == 128 && !written.0.iter().all(|(_, last)| whole.hold(*last)));
+    }
+}
+
+/// So a backup that read the two shards at different moments cannot be mended.
+#[test]
+fn the_key_and_the_write_of_an_earlier_release_name_each_other() {
+    let (mut ledger, mut data) = (Group::default(), Group::default());
+    ledger.begin("k", 7, 999);
+    let op = KeyValueOp::Set(vec![("a".into(), "v".into())]);
+    let call = KeyValueCall { store: "default".into(), op };
+    let access = Access { service: service("s"), generation: Generation(1), call };
+    assert!(matches!(data.run(Command::KeyValue0_4(access, token(8), 999)), Found::KeyValue(_)));
+    let response = Response { status: 200, headers: Vec::new(), body: Bytes::new() };
+    let recorded = Recorded { outcome: Outcome::Success(response), timing: Default::default() };
+    let found =
+        ledger.run(Command::Finish0_4(service("s"), "k".parse().unwrap(), token(7), recorded));
+    expect_failure("a success is replayed without its write", || {
+        assert!(matches!(found, Found::CallThatWrote(..)));
+    });
+    let claim = data.writes("k", Era::default()).begun;
+    expect_failure("a key whose record is missing writes again", || assert!(claim.is_some()));
 }

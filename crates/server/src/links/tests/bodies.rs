@@ -42,6 +42,7 @@ fn result(id: u64, tenant: u64, bytes: usize) -> Message {
     let response = Response { status: 200, headers: Vec::new(), body: vec![0; bytes].into() };
     let (outcome, standing) = (Outcome::Success(response), Standing::Unkeyed);
     Message::Result {
+        written: Default::default(),
         id: RequestId(id),
         reply: Reply { outcome, generation: None, standing, timing: Default::default() },
         valid_until: Instant::NEVER,

@@ -1,5 +1,8 @@
 //! Keys whose records and writes lie in shards that a recovery takes back to different moments.
 
+mod fits;
+mod leases;
+
 use torpor_check::expect_failure;
 use torpor_check::history::Record;
 use torpor_core::map::Hash;

@@ -1,0 +1,67 @@
+//! Which of a shard's past entries its state holds, after any restores and recoveries.
+//!
+//! Each of those ends one *stretch* of the log and begins another. A leader's answer names the point
+//! that it was given at, so whoever keeps that point can ask later whether it was lost. Unlike a row, the
+//! answer never expires.
+
+use serde::{Deserialize, Serialize};
+
+use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use crate::disk::LogPosition;
+use crate::map::Hash;
+
+/// Beyond it, the oldest counts as lost.
+const ENDED_MAX: usize = 1024;
+
+/// A committed entry of some shard. The default is before all others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    pub(crate) stretch: u64,
+    pub(crate) position: LogPosition,
+}
+
+impl Point {
+    /// No shard holds it.
+    pub(super) const NOWHERE: Point =
+        Point { stretch: u64::MAX, position: LogPosition { term: 0, index: 0 } };
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Stretches {
+    pub current: u64,
+    /// The last entry that was kept of each earlier one.
+    ended: Vec<Point>,
+}
+
+/// Every heir gets it, and goes on with its parent's terms and indices. It sorts before the row "resumed".
+fn key() -> Key {
+    Key::new(Space::Clock).name("log stretches")
+}
+
+impl Stretches {
+    pub fn load(rows: &impl Rows) -> Result<Stretches, DiskError> {
+        Ok(key().get(rows)?.unwrap_or_default())
+    }
+
+    pub fn in_row(row: &Row) -> Option<Stretches> {
+        (row.key == key().0).then(|| rows::decode(&row.value).ok())?
+    }
+
+    /// The shard goes on from a log that ends with `last`. The time tells two restores of one backup apart.
+    pub fn end(rows: &mut impl RowsMut, last: LogPosition, unix_ms: u64) -> Result<(), DiskError> {
+        let Stretches { current, mut ended } = Stretches::load(rows)?;
+        ended.push(Point { stretch: current, position: last });
+        ended.drain(..ended.len().saturating_sub(ENDED_MAX));
+        let current = Hash(Hash(current).mix(last.index)).mix(unix_ms);
+        key().put(rows, &Stretches { current, ended })
+    }
+
+    /// A log's last entry may never have been committed. But the leader that wrote it had all that was
+    /// committed in earlier terms, so the log holds exactly those entries, and those of its term up to it.
+    pub fn hold(&self, Point { stretch, position }: Point) -> bool {
+        let reaches =
+            |last: LogPosition| position.term <= last.term && position.index <= last.index;
+        stretch == self.current
+            || self.ended.iter().any(|end| end.stretch == stretch && reaches(end.position))
+    }
+}

@@ -1,0 +1,336 @@
+//! One of two sets of replicas goes back to an earlier moment, so each key's fate is known.
+
+use super::*;
+use crate::Plan;
+use crate::clock::true_unix_ms;
+use torpor_check::history::Answer;
+use torpor_core::config::Bounds;
+
+/// What the harmed shards go on from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Source {
+    Survivor,
+    Backup,
+    Nothing,
+}
+
+/// Two services of one tenant, of which the first lies in a shard that is spared, and the second is harmed.
+struct Cast {
+    services: [ServiceId; 2],
+    harmed: Vec<NodeId>,
+    backup: Option<Backup>,
+}
+
+/// Those of a key, of its service, and of the callee that writes in its place.
+type Sides = (usize, usize, Option<usize>);
+
+const SPARED: usize = 0;
+const HARMED: usize = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Replayed,
+    Lost,
+    RanAgain,
+}
+
+fn play<T>(
+    change: impl FnOnce(&mut Setup),
+    script: impl FnOnce(&mut World, Cast) -> Script<T>,
+) -> T {
+    let (plan, mut setup) = (Plan { nodes: Some(10), ..Plan::default() }, Setup::calm(10));
+    change(&mut setup);
+    let mut world = World::new(plan, setup, Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    let result = Cast::deploy(&mut world).and_then(|cast| script(&mut world, cast)).unwrap();
+    assert_eq!(world.report.failures, []);
+    result
+}
+
+impl Cast {
+    fn deploy(world: &mut World) -> Script<Cast> {
+        world.wait_until_ready()?;
+        let harmed = world.map.shards.last().expect("there are ten").replicas.clone();
+        let names = world.name_services_of("acme", 16);
+        let services = [SPARED, HARMED].map(|side| {
+            let lies_there =
+                |it: &&ServiceId| side_of(world, &harmed, Hash::of_service(it)) == side;
+            names.iter().find(lies_there).expect("each side has some").clone()
+        });
+        (world.clients.services, world.clients.errands.granted_percent) = (services.to_vec(), 100);
+        services.iter().try_for_each(|service| world.deploy(service, None))?;
+        Ok(Cast { services, harmed, backup: None })
+    }
+
+    /// Makes a call with a key that lies on the `ledger`'s side. Its guest writes, or else its callee.
+    fn write(&self, world: &mut World, (ledger, service, callee): Sides) -> Script<CallDraft> {
+        let service = &self.services[service];
+        let key = loop {
+            let key = world.new_key();
+            if side_of(world, &self.harmed, Hash::of_call(service, &key)) == ledger {
+                break key;
+            }
+        };
+        let errand = callee.map(|it| format!("/sleep/2000/call/{}", self.services[it].service));
+        let target = errand.unwrap_or_default() + &signer(&key, ms(200));
+        let draft = CallDraft { target, key: Some(key), ..CallDraft::plain(service) };
+        assert_eq!(send(world, &draft)?.outcome, OutcomeKind::Success);
+        Ok(draft)
+    }
+
+    /// The harmed shards will go on from this moment.
+    fn mark(&mut self, world: &mut World, source: Source) -> Script {
+        world.run_for(secs(1));
+        match source {
+            Source::Survivor => {
+                let (from, to) =
+                    ([self.harmed[0]].into(), self.harmed[1..].iter().copied().collect());
+                world.raise(
+                    Barrier { from, to, both_ways: true, lane: None, holds: false },
+                    FOR_GOOD,
+                );
+                world.shunned.insert(self.harmed[0]);
+                world.run_for(secs(4));
+            }
+            Source::Backup => self.backup = Some(back_up(world)?),
+            Source::Nothing => {}
+        }
+        Ok(())
+    }
+
+    fn harm(&self, world: &mut World, source: Source, down_for: Duration) -> Script {
+        world.wait_for_answers()?;
+        begin(world);
+        let lost = &self.harmed[(source == Source::Survivor).into()..];
+        lost.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+        world.shunned = lost.iter().copied().collect();
+        world.run_for(down_for);
+        let refill = if source == Source::Backup { Refill::Backup } else { Refill::Empty };
+        recover_amid(0, world, refill, self.backup.as_ref())?;
+        world.deploy(&self.services[HARMED], None)
+    }
+}
+
+fn side_of(world: &World, harmed: &[NodeId], hash: Hash) -> usize {
+    harmed.contains(&world.map.shard_at(hash).replicas[0]).into()
+}
+
+fn back_up(world: &mut World) -> Script<Backup> {
+    let taking = backup::plan(world, ms(100));
+    backup::finish(world, &taking)
+}
+
+fn send(world: &mut World, draft: &CallDraft) -> Script<Answer> {
+    let entry = world.any_entry().expect("a node is up");
+    let answer = world.wait_on(RECOVERY, |it, then| _ = it.call(entry, draft.clone(), then))?;
+    Ok(answer.expect("its node stays up"))
+}
+
+fn fate(world: &mut World, draft: &CallDraft) -> Script<Fate> {
+    Ok(match send(world, draft)? {
+        Answer { outcome: OutcomeKind::Success, replayed: true, .. } => Fate::Replayed,
+        Answer { outcome: OutcomeKind::Success, .. } => Fate::RanAgain,
+        Answer { code: Some(Code::LeaseLost), .. } => Fate::Lost,
+        other => panic!("{draft:?} got {other:?}"),
+    })
+}
+
+/// A restored cluster's observer does not know the runs that would be replayed, so those are looked up.
+fn restored_fate(world: &mut World, draft: &CallDraft) -> Script<Fate> {
+    let (service, key) = (draft.service.clone(), draft.key.clone().expect("it has one"));
+    match world.ask(None, &ControlRequest::Outcome { service, key })? {
+        Ok(ControlReply::Outcome(it)) if it.kind() == OutcomeKind::Success => Ok(Fate::Replayed),
+        _ => fate(world, draft),
+    }
+}
+
+/// Has each of `kinds` write before the moment that is kept, and after it. Keys of the former must replay.
+fn check_fates(source: Source, is_restored: bool, keyed_percent: u32, kinds: &[(Sides, Fate)]) {
+    let setup = |setup: &mut Setup| setup.workload.keyed_percent = keyed_percent;
+    play(setup, |world, mut cast| {
+        let mut keys = Vec::new();
+        for (kind, _) in kinds.iter().filter(|_| source != Source::Nothing) {
+            keys.push((cast.write(world, *kind)?, Fate::Replayed));
+        }
+        cast.mark(world, source)?;
+        for (kind, fate) in kinds {
+            keys.push((cast.write(world, *kind)?, *fate));
+        }
+        cast.harm(world, source, secs(5))?;
+        let judge = |world: &mut World| {
+            let fate = if is_restored { restored_fate } else { fate };
+            let found: Script<Vec<_>> = keys.iter().map(|(it, _)| fate(world, it)).collect();
+            let expected: Vec<_> = keys.iter().map(|(_, fate)| *fate).collect();
+            assert_eq!(found?, expected, "from {source:?}");
+            Ok(())
+        };
+        if !is_restored {
+            return judge(world);
+        }
+        let backup = back_up(world)?;
+        backup::with_restored(world, &backup, Setup::calm(3), |new, _| {
+            backup.found(new, true_unix_ms(new.now));
+            new.wait_until_ready()?;
+            judge(new)
+        })
+    });
+}
+
+const SOURCES: [Source; 3] = [Source::Survivor, Source::Backup, Source::Nothing];
+
+const OWN_WRITES: [(Sides, Fate); 4] = [
+    ((SPARED, SPARED, None), Fate::Replayed),
+    ((SPARED, HARMED, None), Fate::Lost),
+    ((HARMED, SPARED, None), Fate::Lost),
+    ((HARMED, HARMED, None), Fate::RanAgain),
+];
+
+#[test]
+fn a_key_is_lost_exactly_if_half_of_it_is_whatever_its_shards_go_on_from() {
+    SOURCES.into_iter().for_each(|source| check_fates(source, false, 0, &OWN_WRITES));
+}
+
+#[test]
+fn keys_still_fit_their_writes_in_a_cluster_that_is_restored_from_a_recovered_one() {
+    SOURCES.into_iter().for_each(|source| check_fates(source, true, 0, &OWN_WRITES));
+}
+
+#[test]
+fn a_success_is_lost_with_the_write_of_its_callee() {
+    let kinds = [
+        ((SPARED, SPARED, Some(SPARED)), Fate::Replayed),
+        ((SPARED, SPARED, Some(HARMED)), Fate::Lost),
+        ((SPARED, HARMED, Some(SPARED)), Fate::Replayed),
+    ];
+    for keyed_percent in [0, 100] {
+        check_fates(Source::Survivor, false, keyed_percent, &kinds);
+        check_fates(Source::Backup, true, keyed_percent, &kinds);
+    }
+}
+
+#[test]
+fn a_callee_without_a_key_does_not_write_again_for_a_key_whose_record_was_lost() {
+    let fate = play(
+        |setup| setup.workload.keyed_percent = 0,
+        |world, cast| {
+            let draft = cast.write(world, (HARMED, SPARED, Some(SPARED)))?;
+            cast.harm(world, Source::Nothing, secs(5))?;
+            fate(world, &draft)
+        },
+    );
+    expect_failure("the key runs again, and so does its callee", || assert_eq!(fate, Fate::Lost));
+}
+
+/// Sends keys that have written, and whose records were lost, first as `hinder` does and then as they were.
+fn hindered(hinder: fn(&mut World, &[CallDraft])) {
+    play(
+        |setup| setup.bounds.fill(Bounds::new(1, 2)),
+        |world, cast| {
+            let write = |_| cast.write(world, (HARMED, SPARED, None));
+            let drafts = (0..16).map(write).collect::<Script<Vec<_>>>()?;
+            cast.harm(world, Source::Nothing, secs(5))?;
+            hinder(world, &drafts);
+            world.run_for(secs(10));
+            for draft in drafts {
+                assert_eq!(fate(world, &draft)?, Fate::Lost);
+            }
+            Ok(())
+        },
+    );
+}
+
+fn start(world: &mut World, draft: CallDraft) {
+    let entry = world.any_entry().expect("a node is up");
+    world.call(entry, draft, Box::new(|_, _| {}));
+}
+
+#[test]
+fn a_key_that_has_written_is_not_refused_for_busy_cells() {
+    hindered(|world, drafts| {
+        let sleeper =
+            CallDraft { target: "/sleep/3000".into(), ..CallDraft::plain(&drafts[0].service) };
+        for draft in drafts {
+            // The key comes when these have waited for a while, so it is refused at once.
+            (0..40).for_each(|_| start(world, sleeper.clone()));
+            world.run_for(ms(60));
+            start(world, draft.clone());
+            world.run_for(secs(4));
+        }
+    });
+}
+
+#[test]
+fn a_key_that_has_written_is_not_recorded_as_never_started() {
+    hindered(|world, drafts| {
+        for (draft, step) in drafts.iter().zip(1..) {
+            start(world, CallDraft { timeout: Some(ms(step) / 2), ..draft.clone() });
+            world.run_for(ms(100));
+        }
+    });
+}
+
+#[test]
+fn a_key_that_had_expired_before_a_recovery_is_new() {
+    let setup = |setup: &mut Setup| {
+        (setup.workload.key_retention, setup.workload.timeout) = (secs(2), secs(300));
+    };
+    play(setup, |world, mut cast| {
+        let drafts = [SPARED, HARMED].map(|ledger| cast.write(world, (ledger, SPARED, None)));
+        world.run_for(secs(5));
+        cast.mark(world, Source::Survivor)?;
+        cast.harm(world, Source::Survivor, secs(5))?;
+        for draft in drafts {
+            assert_eq!(fate(world, &draft?)?, Fate::RanAgain);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_key_keeps_its_success_if_its_ledger_was_down_for_longer_than_its_retention() {
+    let setup = |setup: &mut Setup| {
+        (setup.workload.key_retention, setup.workload.timeout) = (secs(60), secs(3));
+    };
+    play(setup, |world, mut cast| {
+        let draft = cast.write(world, (HARMED, SPARED, None))?;
+        cast.mark(world, Source::Survivor)?;
+        cast.harm(world, Source::Survivor, secs(120))?;
+        assert_eq!(fate(world, &draft)?, Fate::Replayed);
+        Ok(())
+    });
+}
+
+/// Each side takes the other for lost, and goes on without its shards. The later is the spared one.
+#[test]
+fn a_success_is_lost_with_a_write_that_an_earlier_rival_recovery_drops() {
+    let found = play(
+        |_| {},
+        |world, cast| {
+            let harmed: BTreeSet<_> = cast.harmed.iter().copied().collect();
+            let spared: BTreeSet<_> = world.nodes().filter(|it| !harmed.contains(it)).collect();
+            let (service, before) = (cast.services[SPARED].clone(), world.map.clone());
+            let key = std::iter::repeat_with(|| world.new_key())
+                .find(|it| {
+                    harmed.contains(&before.shard_at(Hash::of_call(&service, it)).replicas[0])
+                })
+                .expect("there is no end of keys");
+            begin(world);
+            for (up, down) in [(&harmed, &spared), (&spared, &harmed)] {
+                down.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+                up.iter().for_each(|node| world.start(*node));
+                world.shunned.clone_from(down);
+                world.run_for(secs(5));
+                recover_amid(0, world, Refill::Empty, None)?;
+            }
+            let target = signer(&key, ms(200));
+            let draft = CallDraft { target, key: Some(key.clone()), ..CallDraft::plain(&service) };
+            assert_eq!(fate(world, &draft)?, Fate::RanAgain);
+            harmed.iter().for_each(|node| world.start(*node));
+            world.shunned.clear();
+            world.run_for(secs(20));
+            assert_eq!(backup::values(world, &service, &[key.as_str()]), [None]);
+            fate(world, &draft)
+        },
+    );
+    expect_failure("the success is replayed", || assert_eq!(found, Fate::Lost));
+}
