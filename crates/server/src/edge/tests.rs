@@ -69,9 +69,13 @@ async fn start(connections_max: usize, budget: &Shares) -> SocketAddr {
 
 /// Like many simple clients, it reads nothing until it has sent everything.
 async fn post(address: SocketAddr, header: &str, body_bytes: usize) -> String {
+    post_as("acme", address, header, body_bytes).await
+}
+
+async fn post_as(tenant: &str, address: SocketAddr, header: &str, body_bytes: usize) -> String {
     let mut stream = TcpStream::connect(address).await.unwrap();
     let head = format!(
-        "POST /acme HTTP/1.1\r\nconnection: close\r\nx: {header}\r\ncontent-length: {body_bytes}\r\n\r\n"
+        "POST /{tenant} HTTP/1.1\r\nconnection: close\r\nx: {header}\r\ncontent-length: {body_bytes}\r\n\r\n"
     );
     stream.write_all(&[head.as_bytes(), &vec![0; body_bytes]].concat()).await.unwrap();
     let mut answer = String::new();
@@ -161,7 +165,9 @@ async fn connections_that_keep_the_node_waiting_make_room_and_an_upload_that_mov
         let head = format!("POST /t{tenant} HTTP/1.1\r\ncontent-length: 2\r\n\r\n1");
         flood.push(TcpStream::connect(address).await.unwrap());
         flood.last_mut().unwrap().write_all(head.as_bytes()).await.unwrap();
-        assert!(post(address, "", 1).await.ends_with("got 1"));
+        // A tenant's share is two connections here, and the end of the last post may be on its way.
+        let answer = post_as(&format!("p{tenant}"), address, "", 1).await;
+        assert!(answer.ends_with("got 1"), "{answer}");
         uploading.write_all(b"x").await.unwrap();
     }
     let mut answer = String::new();
