@@ -12,4 +12,4 @@ its shards split or it is restored again.
 
 **Cost.** None.
 
-**Test.** `a_key_that_ends_during_a_backup_is_lost_even_if_it_expires_before_the_last_pass` ends with a total of zero.
+**Test.** `a_restored_tenant_is_charged_the_same_whichever_pass_found_its_key`. Our first test wanted a total of zero at the end, and got that without the fix too.

@@ -54,6 +54,27 @@ fn a_key_that_ends_during_a_backup_is_lost_even_if_it_expires_before_the_last_pa
 }
 
 #[test]
+fn a_restored_tenant_is_charged_the_same_whichever_pass_found_its_key() {
+    let (mut group, mark) = (Group::default(), GroupTime(1000));
+    group.time = GroupTime(2000);
+    let without_key = group.scan(&[0], &[u8::MAX], usize::MAX).unwrap();
+    group.begin("late", 1, u64::MAX);
+    group.finish("late", 1, Code::Overloaded);
+    let with_key = group.scan(&[0], &[u8::MAX], usize::MAX).unwrap();
+    let keys = Unsettled::read(&group, None, mark, usize::MAX).unwrap().rows;
+    let charged = |rows: Vec<Row>| {
+        let (mut restored, amendments) = (Group::default(), keys.iter().cloned());
+        let rows = rows.into_iter().map(|row| row.backed_up(mark, 0));
+        for row in rows.chain(Row::amendments(amendments, 0)) {
+            restore_row(&row, &mut restored, &(Hash(0)..=Hash(u64::MAX))).unwrap();
+        }
+        crate::state::storage::stored_by(&restored, &service("s").tenant).unwrap()
+    };
+    let [third, both] = [without_key, with_key].map(charged);
+    assert!(third > 0 && third == both, "{third} and {both}");
+}
+
+#[test]
 fn no_change_brings_back_code_that_was_lost_until_it_is_uploaded_again() {
     let mut group = Group::default();
     for code in ["lost", "kept"] {
