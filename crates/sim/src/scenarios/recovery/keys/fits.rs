@@ -224,7 +224,7 @@ fn a_callee_without_a_key_does_not_write_again_for_a_key_whose_record_was_lost()
 /// Sends keys that have written, and whose records were lost, first as `hinder` does and then as they were.
 fn hindered(hinder: fn(&mut World, &[CallDraft])) {
     play(
-        |setup| setup.bounds.fill(Bounds::new(1, 2)),
+        |setup| setup.bounds.fill(Bounds { queue_calls: 0, ..Bounds::new(1, 1) }),
         |world, cast| {
             let write = |_| cast.write(world, (HARMED, SPARED, None));
             let drafts = (0..16).map(write).collect::<Script<Vec<_>>>()?;
@@ -249,13 +249,11 @@ fn a_key_that_has_written_is_not_refused_for_busy_cells() {
     hindered(|world, drafts| {
         let sleeper =
             CallDraft { target: "/sleep/3000".into(), ..CallDraft::plain(&drafts[0].service) };
-        for draft in drafts {
-            // The key comes when these have waited for a while, so it is refused at once.
-            (0..40).for_each(|_| start(world, sleeper.clone()));
-            world.run_for(ms(60));
-            start(world, draft.clone());
-            world.run_for(secs(4));
-        }
+        (0..40).for_each(|_| start(world, sleeper.clone()));
+        world.run_for(secs(1));
+        drafts.iter().for_each(|draft| start(world, draft.clone()));
+        let new = CallDraft { key: Some(world.new_key()), ..sleeper };
+        assert_eq!(send(world, &new).unwrap().code, Some(Code::Overloaded));
     });
 }
 
