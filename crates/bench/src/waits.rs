@@ -130,11 +130,7 @@ async fn time_calls(described: &Description) -> Result<()> {
         let start = clock::now() + WARM_UP;
         let during = [start, start + Duration::from_secs(1)];
         let pressed = tokio::task::spawn_blocking(move || press.run(1, cores, during)).await??;
-        let (failed, refused) = (pressed.others - pressed.refused, pressed.refused);
-        ensure!(failed == 0, "{name}: {failed} calls failed");
-        if refused > 0 {
-            println!("{name}: {refused} calls were refused, and the next figure leaves them out");
-        }
+        ensure!(pressed.others == 0, "{name}: {} calls failed", pressed.others);
         let times = pressed.micros.into_iter().map(|micros| Ms(f64::from(micros) / 1e3));
         show(&format!("{name}, {} KiB each way", bytes >> 10), times);
     }

@@ -5,14 +5,12 @@
 
 use std::path::Path;
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const KINDS: [&str; 8] = ["echo", "json", "cpu", "sleep", "big", "trap", "spin", "hog"];
 const BENIGN: u64 = 5;
-const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Replays in a temporary folder of its own, and requires that nothing is left behind.
 fn replay(lines: &[Value], arguments: &[&str]) -> (Output, Vec<Value>) {
@@ -108,14 +106,7 @@ fn each_kind_of_guest_ends_as_it_should() {
     let mut lines = services(KINDS.len() as u64);
     let order = ["echo", "json", "cpu", "sleep", "big", "trap", "hog", "spin", "missing"];
     lines.extend((0..).zip(order).map(|(index, kind)| call(index * 100, kind, 30_000)));
-    // A busy machine can refuse a call, or leave the spinner less CPU than its limit.
-    let was_starved = |output: &Output| {
-        ["overloaded", "deadline_exceeded"].iter().any(|it| report(output)["outcomes"][it].is_u64())
-    };
-    let began = Instant::now();
-    let (output, history) = std::iter::repeat_with(|| replay(&lines, &["--nodes=1"]))
-        .find(|(output, _)| !was_starved(output) || began.elapsed() > PATIENCE)
-        .unwrap();
+    let (output, history) = replay(&lines, &["--nodes=1"]);
     let outcomes = json!({"success": 5, "guest_trapped": 1, "memory_exceeded": 1,
                           "cpu_exceeded": 1, "service_not_found": 1});
     assert_eq!(report(&output)["outcomes"], outcomes);

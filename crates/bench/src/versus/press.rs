@@ -21,8 +21,6 @@ const HEADERS_MAX: usize = 32;
 const READ_BYTES: usize = 16 << 10;
 /// How long the last answers may take.
 const PATIENCE: Duration = Duration::from_secs(60);
-const REFUSED: u16 = 503;
-const AFTER_REFUSAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Style {
@@ -51,8 +49,6 @@ pub struct Pressed {
     pub micros: Vec<u32>,
     /// Answers with another status than 200.
     pub others: u64,
-    /// Those of them that were refusals.
-    pub refused: u64,
 }
 
 impl Press {
@@ -77,17 +73,12 @@ impl Press {
         })
     }
 
-    /// The body of one good answer. A call that is refused is sent again.
+    /// The body of one good answer.
     pub async fn once(&self) -> Result<Bytes> {
-        let gives_up = clock::now() + PATIENCE;
-        loop {
-            let mut client = Client::new(self);
-            match client.exchange(self, &self.pool()).await? {
-                200 => return Ok(client.body.into()),
-                REFUSED if clock::now() < gives_up => tokio::time::sleep(AFTER_REFUSAL).await,
-                status => bail!("the status {status}: {}", String::from_utf8_lossy(&client.body)),
-            }
-        }
+        let mut client = Client::new(self);
+        let status = client.exchange(self, &self.pool()).await?;
+        ensure!(status == 200, "the status {status}: {}", String::from_utf8_lossy(&client.body));
+        Ok(client.body.into())
     }
 
     fn pool(&self) -> Arc<Pool> {
@@ -112,10 +103,7 @@ impl Press {
                 end if end >= during[1] => return Ok(pressed),
                 end if end < during[0] => {}
                 end if status == 200 => pressed.micros.push((end - start).as_micros() as u32),
-                _ => {
-                    pressed.others += 1;
-                    pressed.refused += u64::from(status == REFUSED);
-                }
+                _ => pressed.others += 1,
             }
         }
     }
@@ -124,10 +112,9 @@ impl Press {
 impl Pressed {
     fn sum(parts: impl IntoIterator<Item = Result<Pressed>>) -> Result<Pressed> {
         parts.into_iter().try_fold(Pressed::default(), |mut sum, part| {
-            let Pressed { micros, others, refused } = part?;
+            let Pressed { micros, others } = part?;
             sum.micros.extend(micros);
             sum.others += others;
-            sum.refused += refused;
             Ok(sum)
         })
     }

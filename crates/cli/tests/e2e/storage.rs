@@ -10,9 +10,7 @@ use rand::distr::Alphanumeric;
 use serde_json::json;
 use torpor_model::Digest;
 
-use crate::harness::{
-    Answer, Ask, Cluster, HELLO, PROBE, SmallDisks, process, repo, wait_for, wait_until,
-};
+use crate::harness::{Answer, Ask, Cluster, HELLO, PROBE, SmallDisks, process, repo, wait_until};
 
 const MB: u64 = 1_000_000;
 const DISK_BYTES: u64 = 256 << 20;
@@ -104,18 +102,13 @@ fn assert_replayed(cluster: &Cluster, taken: &[u64], body: &Bytes) {
 
 #[test]
 fn outcomes_count_toward_the_quota_until_they_expire() {
-    // The quota, the two items by which shards together may pass it, and the calls that are running.
-    const TAKEN_MAX: usize = 10 + 2 + CLIENTS;
-    let body = noise(MB);
-    // A busy machine can silence the tenant's leader, and then only each shard keeps to the quota.
-    let (cluster, taken, refusal) = wait_for("a flood to stop near the quota", || {
-        let cluster = Cluster::start(3);
-        deploy_greedy(&cluster, "probe", PROBE, "");
-        cluster.cli(&["tenant", "quota", "--tenant", "greedy", "--storage", "10000000"]).ok();
-        let (taken, refusal) = flood(60, |number| echo(&cluster, number, &body));
-        println!("the flood stored {} outcomes", taken.len());
-        (taken.len() <= TAKEN_MAX).then_some((cluster, taken, refusal))
-    });
+    let (cluster, body) = (Cluster::start(3), noise(MB));
+    deploy_greedy(&cluster, "probe", PROBE, "");
+    cluster.cli(&["tenant", "quota", "--tenant", "greedy", "--storage", "10000000"]).ok();
+    // The quota, two items for all shards together, two for each shard that was idle, and the running calls.
+    let most = 10 + 2 + 2 * 2 + CLIENTS as u64;
+    let (taken, refusal) = flood(most, |number| echo(&cluster, number, &body));
+    println!("the flood stored {} outcomes", taken.len());
     assert!(refusal.contains("quota of") && refusal.contains(r#""executed":"no""#), "{refusal}");
     assert!(taken.len() >= 9 && stored_bytes(&cluster) >= taken.len() as u64 * MB);
     assert_replayed(&cluster, &taken, &body);
