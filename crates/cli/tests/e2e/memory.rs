@@ -58,6 +58,7 @@ fn a_replica_catches_up_with_many_replays_of_a_large_outcome() {
     });
 
     cluster.restart(2);
+    cluster.wait_ready(2);
     // It serves a deploy only once it has applied all that came before.
     cluster.deploy("probe", PROBE, "");
     replay(&cluster, 2);

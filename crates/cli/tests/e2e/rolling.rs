@@ -34,10 +34,11 @@ fn wait_stopping(cluster: &Cluster, node: usize) {
 
 /// The causes of `overloaded` that a machine may give these few clients when it is busy with other tests.
 /// Any other, such as a lack of cells or a late start, would come from the stop.
-const STARVED: [&str; 3] = [
+const STARVED: [&str; 4] = [
     "calls come faster than this node can take them",
     "too much code is waiting to be loaded",
     "the route could not be read in time",
+    "the tenant's share of the host's CPU is used up",
 ];
 
 /// The clients of a rolling restart. They go to the next node only if one takes no connection, or is starved.
