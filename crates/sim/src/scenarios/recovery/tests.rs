@@ -49,7 +49,7 @@ fn lost(world: &mut World) -> Script {
 }
 
 /// A recovery goes on from a survivor whose fetch from the other takes far longer than all else.
-fn slow_salvage(world: &mut World) -> Script {
+fn slow_salvage(world: &mut World, amid_faults: bool) -> Script {
     let service = prepare(world)?.remove(0);
     let nodes: Vec<_> = world.nodes().collect();
     // Of equal logs, that of the last member is chosen.
@@ -64,7 +64,13 @@ fn slow_salvage(world: &mut World) -> Script {
     world.machines[chosen].disk.contents().code.no_room = false;
     world.stop(chosen, ms(10));
     world.run_for(secs(2));
-    recover(world, Refill::Empty, None)?;
+    // After a fault, the next attempt may go on from the other survivor.
+    if amid_faults {
+        recover(world, Refill::Empty, None)?;
+    } else {
+        recover_amid(0, world, Refill::Empty, None)?;
+        assert!(has_all_code(world, chosen), "the recovery did not wait for the code");
+    }
 
     world.check_history();
     world.history.clear();
@@ -135,5 +141,6 @@ fn neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost() {
 
 #[test]
 fn a_recovery_gives_up_no_code_that_is_on_its_way() {
-    run(0, 5, slow_salvage);
+    run(0, 5, |world| slow_salvage(world, false));
+    run(0, 5, |world| slow_salvage(world, true));
 }
