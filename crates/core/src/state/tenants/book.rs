@@ -20,7 +20,7 @@ use crate::config::{CONTROL_TIMEOUT, stretch};
 use crate::map::Hash;
 use crate::state::GroupTime;
 use crate::state::limit::ROOM_ADVICE;
-use crate::state::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::state::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 use crate::state::rules::Rules;
 
 const MINUTE_US: u64 = 60_000_000;
@@ -39,6 +39,9 @@ pub struct Book {
     /// Stored only if it is not the default, as build 5cd6a74 had none.
     since: SinceCensus,
 }
+
+/// The fields that build 5cd6a74 had.
+type Released = (Quotas, Option<Holdings>, Holdings, u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct SinceCensus {
@@ -147,6 +150,19 @@ impl Book {
     /// Whether no census of this build is behind the estimate. Earlier ones left much out.
     fn is_inherited(&self) -> bool {
         self.since.number == 0
+    }
+
+    /// For a book that may have missed anything. An inherited one is not trusted anyway, and stays as it is.
+    pub(in crate::state) fn forget_holdings(
+        rows: &mut impl RowsMut,
+        row: &Row,
+    ) -> Result<(), DiskError> {
+        let (_, since): (Released, Option<SinceCensus>) = rows::decode_extended(&row.value)?;
+        if since.is_none_or(|it| it.number == 0) {
+            return Ok(());
+        }
+        let book = Book { held: None, ..rows::decode(&row.value)? };
+        rows.put(&row.key, &rows::encode(&book))
     }
 
     fn held_max(&self) -> Option<Holdings> {

@@ -257,15 +257,29 @@ fn growth_that_a_census_may_have_counted_asks_for_another_and_fills_no_quota() {
 }
 
 #[test]
-fn a_book_from_before_an_upgrade_is_counted_again() {
-    let growth = Holdings { services: 0, storage_bytes: 1 };
-    let charge = |census| TenantAction::Charge(Charge { is_deploy: false, growth, census });
-    let (mut group, quotas) = (Group::default(), [(Quota::StorageBytes, Some(100))].into());
-    group.act(TenantAction::Put { quotas, unix_ms: 0 });
-    let (tenant, action) = (service("s").tenant, charge(Some(Census::default())));
-    let command = TenantCommand { tenant, token: token(99), action };
-    assert!(matches!(group.run(Command::Tenant0_4(command)), Found::Stored { .. }));
-    assert_eq!(group.act(charge(None)), Found::Nothing);
+fn a_book_from_before_an_upgrade_or_a_recovery_is_counted_again() {
+    let bytes = |storage_bytes| Holdings { services: 0, storage_bytes };
+    let charge =
+        |census| TenantAction::Charge(Charge { is_deploy: false, growth: bytes(1), census });
+    let reopen = Command::Rescue(RescueCommand::Reopen { operator_ms: 0, suspend_tokens: false });
+    for is_released in [true, false] {
+        let (mut group, quotas) = (Group::default(), [(Quota::StorageBytes, Some(100))].into());
+        group.act(TenantAction::Put { quotas, unix_ms: 0 });
+        let (tenant, action) = (service("s").tenant, charge(Some(Census::default())));
+        let command = TenantCommand { tenant: tenant.clone(), token: token(99), action };
+        let logged = if is_released { Command::Tenant0_4 } else { Command::Tenant };
+        assert!(matches!(group.run(logged(command)), Found::Stored { .. }));
+        let book = |group: &Group| {
+            let asked = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Book };
+            let Ok(Found::Book(book)) = query(group, &asked) else { panic!() };
+            book
+        };
+        let before = book(&group);
+        group.run(reopen.clone());
+        assert_eq!(book(&group) == before, is_released, "a released entry applies as it did");
+        assert!(book(&group).needs_census());
+        assert_eq!(group.act(charge(None)), Found::Nothing);
+    }
 }
 
 #[test]
