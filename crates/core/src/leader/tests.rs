@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::api::Change;
+use torpor_model::key_value::{KeyValueCall, KeyValueOp};
 use torpor_model::{Digest, Generation, ServiceId};
 
 use super::*;
 use crate::accounts::{self, Standing, standing};
 use crate::config::{Bounds, Config, TICK};
 use crate::map::map_of;
+use crate::state::{Access, KeyValueCommand};
 use crate::state::{AnonymousPrune, Begin, ChangeCommand, Found, GroupClock, Receipt};
 use crate::wire::{Advert, Ask, AskId, Guard, Op};
 
@@ -41,10 +43,13 @@ fn service_of(tenant: &str) -> ServiceId {
 }
 
 fn tell_full(io: &mut Io) {
-    let full = Standing { storage_bytes: Some(1), is_full: true, ..Standing::USUAL };
+    tell(Standing { storage_bytes: Some(1), is_full: true, ..Standing::USUAL }, io);
+}
+
+fn tell(standing: Standing, io: &mut Io) {
     let [ask] = io.asks.ids()[..] else { panic!("one standing is asked for") };
     io.asks.cancel(ask);
-    accounts::answered(ask, Found::Standing(full), io);
+    accounts::answered(ask, Found::Standing(standing), io);
 }
 
 impl Lone {
@@ -104,6 +109,29 @@ fn a_burst_of_prunes_enters_the_log_one_at_a_time_and_not_after_it_has_expired()
     assert_eq!([Duration::ZERO, TICK].map(|pause| lone.commit(pause, 0)), [1, 1]);
 
     assert_eq!((lone.commit(lasts, 0), lone.leader.awaiting_turn.len()), (0, 0));
+}
+
+#[test]
+fn writes_that_come_together_stop_at_what_the_quota_leaves() {
+    const VALUE_BYTES: u64 = 100_000;
+    let (mut lone, service) = (Lone::new(), service_of("hoarder"));
+    standing::grew(&service.tenant, &mut lone.io);
+    // Other shards hold the rest.
+    let (storage_bytes, storage_left_bytes) = (Some(100 * VALUE_BYTES), 2 * VALUE_BYTES);
+    tell(Standing { storage_bytes, storage_left_bytes, ..Standing::USUAL }, &mut lone.io);
+    for key in 0..20 {
+        let op = KeyValueOp::Set(vec![(key.to_string(), vec![0; VALUE_BYTES as usize].into())]);
+        let call = KeyValueCall { store: "default".into(), op };
+        let access = Access { service: service.clone(), generation: Generation(1), call };
+        let (token, quota_bytes) = (lone.io.token(), u64::MAX);
+        let write = KeyValueCommand { access, token, quota_bytes, claim: None };
+        lone.ask(Command::KeyValue(write), Duration::from_secs(5));
+    }
+    let proposed = lone.commit(Duration::ZERO, 0);
+    assert!(proposed > 0);
+    torpor_check::expect_failure("a write counts only once it is applied", || {
+        assert!(proposed <= 4, "{proposed}");
+    });
 }
 
 /// A claim that waits for the standing of its tenant, which was full.
