@@ -249,6 +249,14 @@ fn a_backup_of_0_3_is_restored() {
 }
 
 #[test]
+fn a_backup_of_0_3_seeds_a_node_only_if_its_keys_may_repeat() {
+    let cluster = unpack("0.3.0");
+    let seed = ["node", "seed", "saved", "--config", ".torpor/n1.toml"];
+    cluster.cli(&seed).fails(2, "--keys-may-repeat");
+    cluster.cli(&[&seed[..], &["--keys-may-repeat"]].concat()).fails(1, "no shard waits");
+}
+
+#[test]
 fn a_cluster_of_late_0_3_opens_whole_and_takes_changes() {
     let cluster = opens_whole_and_takes_changes(LATE_0_3, assert_all_of_late_0_3);
     // The release erased its data with the delete.

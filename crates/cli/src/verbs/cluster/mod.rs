@@ -4,7 +4,7 @@ mod backup;
 mod init;
 mod member;
 mod recover;
-mod restore;
+pub mod restore;
 mod rotate;
 pub mod status;
 mod trust_disks;

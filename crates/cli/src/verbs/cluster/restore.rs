@@ -68,14 +68,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         None if check || arguments.key_is_lost => {}
         None => do_without_key(fit)?,
     }
-    if !restoring.manifest.fits_keys_to_writes() {
-        let risk = "version 0.3.0 made this backup, and did not note which keys were under way: \
-            one of those may run twice, or replay a success without its writes";
-        if !check && !arguments.keys_may_repeat {
-            bail!(Exit::Usage.because(format_args!("{risk}. Accept that with --keys-may-repeat")));
-        }
-        output::progress(format_args!("warning: {risk}"));
-    }
+    judge_age(&restoring, check || arguments.keys_may_repeat)?;
     let started_unix_ms = restoring.manifest.started_unix_ms;
     let holds = format!("{}, as of {}", counts(tally), output::time(started_unix_ms));
     if check {
@@ -126,6 +119,19 @@ async fn interruptible<T: Send + 'static>(
             _ = terminate.recv() => restoring.interrupt(),
         }
     }
+}
+
+/// Refuses a backup whose keys may not fit its writes, unless that is accepted.
+pub fn judge_age(restoring: &Restoring, keys_may_repeat: bool) -> anyhow::Result<()> {
+    if !restoring.manifest.fits_keys_to_writes() {
+        let risk = "version 0.3.0 made this backup, and did not note which keys were under way: \
+            one of those may run twice, or replay a success without its writes";
+        if !keys_may_repeat {
+            bail!(Exit::Usage.because(format_args!("{risk}. Accept that with --keys-may-repeat")));
+        }
+        output::progress(format_args!("warning: {risk}"));
+    }
+    Ok(())
 }
 
 fn judge_key(key: &Path, fit: KeyFit) -> anyhow::Result<()> {

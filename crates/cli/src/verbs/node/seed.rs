@@ -6,6 +6,7 @@ use torpor_server::NodeConfig;
 use torpor_server::backup::Restoring;
 
 use crate::settings::Settings;
+use crate::verbs::cluster::restore::judge_age;
 use crate::{exit, output};
 
 #[derive(clap::Args)]
@@ -15,10 +16,15 @@ pub struct Arguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Take a backup of version 0.3.0, in which a key that was under way may not fit its writes
+    #[arg(long)]
+    keys_may_repeat: bool,
 }
 
-pub fn run(Arguments { backup, config }: Arguments, settings: &Settings) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let Arguments { backup, config, keys_may_repeat } = arguments;
     let (backup, config) = (Restoring::open(&backup, None)?, NodeConfig::load(&config)?);
+    judge_age(&backup, keys_may_repeat)?;
     let (shards, started_unix_ms) = (backup.seed(&config)?, backup.manifest.started_unix_ms);
     let text = format!(
         "Gave {} the data of {} shards, as of {}.\nStart it, and run `torpor cluster recover` again.",
