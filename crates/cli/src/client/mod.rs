@@ -317,5 +317,27 @@ async fn probe(server: &Address, path: &'static str) -> Result<Response<Bytes>, 
 }
 
 pub fn parse<T: DeserializeOwned>(answer: &Response<Bytes>) -> anyhow::Result<T> {
-    serde_json::from_slice(answer.body()).context("the server's answer is not a Torpor node's")
+    serde_json::from_slice(answer.body()).map_err(|error| {
+        let cause = match error.is_data() {
+            true => {
+                "the server's answer does not fit this command: \
+                if its node runs another build of Torpor, use that build's `torpor`"
+            }
+            false => "the server's answer is not a Torpor node's",
+        };
+        anyhow::Error::new(error).context(cause)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_with_other_fields_is_blamed_on_another_build() {
+        let refusal =
+            |body| parse::<Health>(&Response::new(Bytes::from(body))).err().unwrap().to_string();
+        assert!(refusal(r#"{"name": "n1"}"#).contains("another build"));
+        assert!(refusal("<html>").contains("not a Torpor node's"));
+    }
 }

@@ -280,7 +280,7 @@ async fn copy_code(
             }
             stored = packs.put(&records);
         }
-        stored.context("cannot keep the code that a node sent; finish any upgrade first")?;
+        stored.map_err(unkept)?;
         copied += records.iter().map(|record| record.bytes().len() as u64).sum::<u64>();
         lacking.retain(|(_, name)| !packs.has(*name));
     }
@@ -294,4 +294,21 @@ async fn ask_code(ask: CodeAsk, post: &impl Post) -> anyhow::Result<Vec<Record>>
     }
     ensure!(records.first().map(Record::name) == Some(ask.names[0]), "a node sent other code");
     Ok(records)
+}
+
+fn unkept(error: PutError) -> anyhow::Error {
+    let advice = if matches!(error, PutError::Disk(_)) { "" } else { "; finish any upgrade first" };
+    anyhow::Error::new(error).context(format!("cannot keep the code that a node sent{advice}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_not_blamed_on_an_upgrade() {
+        let full = std::io::Error::from(std::io::ErrorKind::StorageFull);
+        assert!(!unkept(PutError::Disk(full.into())).to_string().contains("upgrade"));
+        assert!(unkept(PutError::Unusable).to_string().contains("upgrade"));
+    }
 }
