@@ -32,7 +32,7 @@ After each turn would be free, but guests yield only at loops and function entri
 So Wasmtime's call hook checks after every function of the host. That is two indirect calls and a few loads for each; its cost in a release build has not
 been measured.
 
-The same hook sets how much one function may copy out of the guest: as much as its memory, if the host has that free, and at least 4 MiB. A fixed
+The same hook sets how much one function may copy out of the guest: as much as its memory, if the host has that free or [can let it wait](bugs/large-value-traps-on-short-host.md), and at least 4 MiB. A fixed
 bound traps on an honest value, and none at all lets a list name the same bytes a million times. The copy is made before any check, so one guest on a host can be
 past its limit for the length of one function.
 

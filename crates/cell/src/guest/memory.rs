@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
 
 use torpor_model::activation::{Activation, ActivationId};
+use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Code, Instant, Problem, Size};
 use torpor_turns::{Growth, Memory};
 use wasmtime::{ResourceLimiterAsync, ResourcesRequired};
@@ -253,12 +254,14 @@ impl Holding {
     }
 
     /// What one function of the host may copy out of the guest, which it does before any check. Any
-    /// value that the guest can hold fits, unless the host is short. Lists of the same bytes do not.
+    /// value that the guest can hold fits, if the host has room for it or can let the guest wait for
+    /// that. Lists of the same bytes do not.
     pub fn copy_bytes_max(&self) -> usize {
         match self.memory_bytes.load(Relaxed) as usize {
             ..=COPY_BYTES_MIN => COPY_BYTES_MIN,
             bytes => {
-                bytes.min(self.budget.shared().memory.free_bytes() as usize).max(COPY_BYTES_MIN)
+                let free_bytes = self.budget.shared().memory.free_bytes() as usize;
+                bytes.min(free_bytes.saturating_add(BODY_BYTES_MAX))
             }
         }
     }

@@ -121,3 +121,22 @@ async fn what_handles_hold_counts_toward_the_hosts_budget() {
         assert_eq!(text(node.call(get(TOUR, "/hoard/methods/8")).await), "Ok(())");
     }
 }
+
+/// The header is too large. With room for its copy the guest is told so, and without, its host has the blame.
+#[tokio::test]
+async fn a_large_value_is_no_trap_on_a_host_that_is_short() {
+    for (mebibytes, code, cause) in
+        [(64, Code::ResponseTooLarge, "header"), (10, Code::MemoryExceeded, "host is short")]
+    {
+        let mut node = Node::start_with(&[PROBE], |it| it.memory_bytes_max = mebibytes * MIB).await;
+        assert_failed(node.call(get(PROBE, "/big-header/6000000")).await, code, cause);
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_is_written_in_one_piece_needs_no_room_for_a_copy() {
+    let mut node = Node::start_with(&[PROBE_P3], |it| it.memory_bytes_max = 16 * MIB).await;
+    for _whole_and_then_directly in 0..4 {
+        assert_eq!(text(node.call(get(PROBE_P3, "/bytes/6000000")).await).len(), 6_000_000);
+    }
+}
