@@ -15,3 +15,4 @@ had 16 to 24% of them refused.
 again. A copy that the host makes for a guest is still one step, of at most a body's 16 MiB.
 
 **Tests.** `a_bulk_instruction_can_be_interrupted_after_each_step`, and `steps_write_the_same_bytes_and_trap_alike`, which compares 1,029 cases with the plain instructions.
+`known_issue_code_of_an_earlier_build_runs_a_bulk_instruction_in_one_step` is expected to fail.

@@ -15,3 +15,4 @@
 **Cost.** While a host lags, answers beyond the tenant's room are lost, where they took any amount of memory. An answer of over 2 KiB takes two more locks, twice.
 
 **Tests.** `floods::callees_answers_count_until_their_callers_host_takes_them`, `a_paused_tenant_waits_and_no_other`, and `responses::tests::callees_answers_that_a_host_has_not_taken_have_a_bound`.
+The loss of answers has an expected failure: `known_issue_callees_answer_with_more_than_there_is_room_for_while_a_host_is_stalled`.

@@ -17,3 +17,4 @@ names its lane. The receiver also refuses a dispatch that was overtaken, so the 
 **Left.** A body is not cut into pieces, so it can wait for one body of each other tenant. A response that is shed is lost after its guest ran.
 
 **Tests.** Those in `server/src/links/tests/bodies.rs`.
+`known_issue_a_tenant_that_has_filled_the_lane_loses_responses_of_guests_that_ran` is expected to fail.

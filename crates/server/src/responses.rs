@@ -289,6 +289,13 @@ mod tests {
         }
     }
 
+    fn callees_answer(bytes: usize) -> HostResult {
+        let response = Response { status: 200, headers: Vec::new(), body: vec![0; bytes].into() };
+        let (generation, standing, timing) = (None, Standing::Replayed, Timing::default());
+        let reply = Reply { outcome: Outcome::Success(response), generation, standing, timing };
+        Ok(HostReply::Service { reply, valid_until: Instant::NEVER })
+    }
+
     /// As from many calls that started together, and whose clients are slow.
     fn burst(room: &Room, host: &str, bytes: usize) -> Vec<Lodging> {
         std::iter::from_fn(|| lodge(room, host, bytes)).collect()
@@ -341,10 +348,7 @@ mod tests {
     #[test]
     fn callees_answers_that_a_host_has_not_taken_have_a_bound() {
         let (room, tenant) = (Room::new(48 * MIB, 1), service("a.acme").tenant);
-        let response = Response { status: 200, headers: Vec::new(), body: vec![0; MIB].into() };
-        let (generation, standing, timing) = (None, Standing::Replayed, Timing::default());
-        let reply = Reply { outcome: Outcome::Success(response), generation, standing, timing };
-        let answer = Ok(HostReply::Service { reply, valid_until: Instant::NEVER });
+        let answer = callees_answer(MIB);
         let carried: Vec<_> = (0..100).map(|_| room.carry(&tenant, answer.clone())).collect();
         assert!(carried[..32].iter().all(|it| *it == answer));
         assert!(
@@ -364,6 +368,18 @@ mod tests {
         let placed: Vec<_> = (0..admitted).map(|_| lodge(&room, "files.acme", 16 * MIB)).collect();
         torpor_check::expect_failure("the last responses are lost", || {
             assert!(placed.iter().all(Option::is_some));
+        });
+    }
+
+    #[test]
+    fn known_issue_callees_answer_with_more_than_there_is_room_for_while_a_host_is_stalled() {
+        let (room, answer) = (Room::new(48 * MIB, 1), callees_answer(16 * MIB));
+        let admitted = (0..8).filter(|_| admits(&room, "a.acme")).count();
+        let tenant = service("a.acme").tenant;
+        let untaken: Vec<_> = (0..admitted).map(|_| room.carry(&tenant, answer.clone())).collect();
+        assert!(untaken[0].is_ok());
+        torpor_check::expect_failure("the last answers are lost", || {
+            assert!(untaken.iter().all(Result::is_ok));
         });
     }
 }

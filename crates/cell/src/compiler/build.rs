@@ -201,10 +201,12 @@ impl Needs {
 
 #[cfg(test)]
 mod tests {
+    use torpor_model::Digest;
     use torpor_split::bulk::STEP_BYTES;
     use wasmtime::{Instance, Store, UpdateDeadline};
 
     use super::*;
+    use crate::artifact;
     use crate::engine::native_config;
 
     const MEMORY_BYTES: i32 = 8 * STEP_BYTES;
@@ -288,5 +290,34 @@ mod tests {
         let text = module_with("memory.fill", "(func i32.const 0 i32.const 0 i32.const 0 call 2)");
         let component = wat::parse_str(format!("(component (core module {text}))")).unwrap();
         assert!(compile(&Engine::new(&native_config()).unwrap(), &component).is_err());
+    }
+
+    #[test]
+    fn known_issue_code_of_an_earlier_build_runs_a_bulk_instruction_in_one_step() {
+        let engine = Engine::new(&native_config()).unwrap();
+        let start = format!(
+            "(start $start) (func $start i32.const 0 i32.const 1 i32.const {} call $run)",
+            7 * STEP_BYTES
+        );
+        let module = module_with("memory.fill", &start);
+        let text =
+            format!("(component (core module $m {module}) (core instance (instantiate $m)))");
+        let uploaded = wat::parse_str(text).unwrap();
+        let checks = |component: &Component| {
+            let mut store = counting(&engine);
+            wasmtime::component::Linker::new(&engine).instantiate(&mut store, component).unwrap();
+            *store.data()
+        };
+        // Those builds compiled an upload as it came, and sealed it as version 1.
+        let (earlier, digest) =
+            (Component::from_binary(&engine, &uploaded).unwrap(), Digest::of(&uploaded));
+        let mut stored = artifact::seal(&earlier.serialize().unwrap(), digest);
+        stored[8..12].copy_from_slice(&1_u32.to_le_bytes());
+        let used = match artifact::verify(&stored, digest) {
+            Ok(()) => earlier,
+            Err(_) => compile(&engine, &uploaded).unwrap(),
+        };
+        let checks = checks(&used);
+        torpor_check::expect_failure("it is not compiled again", || assert!(checks >= 7));
     }
 }

@@ -125,3 +125,23 @@ async fn a_tenant_that_fills_the_lane_loses_only_its_own_results() {
     }
     assert!(whole[..2].contains(&80) && (40..64).contains(&whole.len()), "{whole:?}");
 }
+
+#[tokio::test]
+async fn known_issue_a_tenant_that_has_filled_the_lane_loses_responses_of_guests_that_ran() {
+    let dir = issue(&charter_of(2));
+    let (dialer, mut answerer) = pair(dir.path()).await;
+    // Nothing drains the queue until this task waits.
+    for id in 0..8 {
+        assert!(dialer.send(ANSWERER, Lane::Bodies, sealed(id, result(id, 0, 16 * MIB))));
+    }
+    let mut whole = Vec::new();
+    for _ in 0..8 {
+        let mut envelope = answerer.next_envelope(DIALER).await.expect("the link holds");
+        let Message::Result { reply, .. } = envelope.messages.remove(0) else {
+            panic!("no result");
+        };
+        whole.push(matches!(reply.outcome, Outcome::Success(_)));
+    }
+    assert!(whole[0]);
+    torpor_check::expect_failure("the last responses are shed", || assert_eq!(whole, [true; 8]));
+}
