@@ -189,6 +189,9 @@ impl Node {
                 }
                 self.entry.result(from, id, Conclusion { reply, valid_until, goes_on }, io);
             }
+            Message::Responded { id, reply, valid_until } => {
+                self.with_firing(id, |firings, io| firings.responded(id, reply, valid_until, io))
+            }
             Message::Succeeded { id } => self.succeeded(call_id(id)),
             Message::Return { id, call } => self.entry.returned(id, call, io),
             Message::AskTimeout { id, service, age } => {

@@ -69,6 +69,8 @@ struct Claimed {
     called_at: Instant,
     /// The record of the latest attempt.
     firing: Option<Firing>,
+    /// Once its guest has responded, this is its outcome, however the work after that ends.
+    success: Option<Box<Reply>>,
 }
 
 impl Firings {
@@ -103,8 +105,9 @@ impl Firings {
     pub(super) fn add(&mut self, due: Due, time: WallTime, io: &mut Io) {
         let (due_at, expires_at) = (time.instant(due.due_ms), time.instant(due.expires_ms));
         self.tally.add(&due.service.tenant);
+        let (firing, success) = (None, None);
         let claimed =
-            Claimed { due, claimed_at: time, expires_at, called_at: io.now, firing: None };
+            Claimed { due, claimed_at: time, expires_at, called_at: io.now, firing, success };
         self.wait(Box::new(claimed), due_at, io);
     }
 
@@ -257,10 +260,17 @@ impl Firings {
         self.calling.contains_key(&id)
     }
 
+    pub fn responded(&mut self, id: RequestId, reply: Reply, valid_until: Instant, io: &Io) {
+        if let Some(claimed) = self.calling.get_mut(&id).filter(|_| io.now < valid_until) {
+            claimed.success = Some(Box::new(reply));
+        }
+    }
+
     pub fn replied(&mut self, id: RequestId, reply: FencedReply, io: &mut Io) {
         self.window.remove(id);
-        let claimed = self.calling.remove(&id).expect("it is calling");
-        self.conclude(claimed, reply.release(io.now), io);
+        let mut claimed = self.calling.remove(&id).expect("it is calling");
+        let reply = claimed.success.take().map_or_else(|| reply.release(io.now), |it| *it);
+        self.conclude(claimed, reply, io);
     }
 
     fn conclude(&mut self, mut claimed: Box<Claimed>, reply: Reply, io: &mut Io) {

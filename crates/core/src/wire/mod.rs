@@ -209,6 +209,13 @@ pub enum Message {
         heir: GroupId,
         asked: Instant,
     },
+    /// A firing's guest has responded, and its result follows when it ends. The `reply` has no headers
+    /// and no body. `valid_until` is on the receiver's clock.
+    Responded {
+        id: RequestId,
+        reply: Reply,
+        valid_until: Instant,
+    },
 }
 
 /// What an entry says of a call's time. Only `sent` is on its own clock.
@@ -434,6 +441,7 @@ impl Message {
             Message::Result { .. }
             | Message::RenewPatience { .. }
             | Message::Patience { .. }
+            | Message::Responded { .. }
             | Message::Succeeded { .. }
             | Message::AskTimeout { .. }
             | Message::Timeout { .. }

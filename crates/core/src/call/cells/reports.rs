@@ -18,6 +18,7 @@ use crate::config::LEASE;
 use crate::io::Io;
 use crate::lease::RouteLeases;
 use crate::note::Note;
+use crate::wire::Message;
 
 /// How long a guest goes on after its response without word that its client has the success.
 const CONFIRMATION_WAIT: Duration = LEASE.saturating_mul(2);
@@ -69,6 +70,11 @@ impl Cells {
         let Stage::Running { since, .. } = admitted.stage else { unreachable!("it has a cell") };
         let job = &mut admitted.job;
         let due = if job.held.call.request.schedule().is_some() {
+            let Response { status, .. } = it.response;
+            let bare = Response { status, headers: Vec::new(), body: Default::default() };
+            let reply = reply(job, Outcome::Success(bare), timing);
+            let valid_until = io.peers.translate(id.entry, lease_ends, io.now);
+            id.tell(Message::Responded { id: id.request, reply, valid_until }, io);
             admitted.answer = Answer::Withheld(Box::new((it.response, timing)));
             job.stops_at
         } else {

@@ -1,5 +1,7 @@
 //! A leader whose disk stalls as it claims a tick loses none, whatever else happens to it.
 
+mod responses;
+
 use torpor_model::Code;
 
 use super::*;
@@ -9,15 +11,19 @@ use crate::scenarios::placement;
 use crate::setup::Setup;
 use crate::{Plan, Scenario, churn};
 
-fn run(nodes: u16, stall: Duration, meanwhile: fn(&mut World, NodeId) -> Script) {
+fn holds(nodes: u16, script: impl Fn(&mut World) -> Script) {
     for seed in 0..6 {
         let (scenario, setup) = (Scenario::TroubledTicks, placement::setup(Setup::calm(nodes)));
         let plan = Plan { seed, scenario, nodes: Some(nodes), ..Plan::default() };
         let mut world = World::new(plan, setup, Dice::new(seed), None);
         world.nodes().for_each(|node| world.start(node));
-        stall_at_a_tick(&mut world, stall, meanwhile).unwrap();
+        script(&mut world).unwrap();
         assert_eq!(world.report.failures, []);
     }
+}
+
+fn run(nodes: u16, stall: Duration, meanwhile: fn(&mut World, NodeId) -> Script) {
+    holds(nodes, |world| stall_at_a_tick(world, stall, meanwhile));
 }
 
 fn stall_at_a_tick(
