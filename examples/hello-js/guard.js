@@ -216,12 +216,15 @@ wrapMethod(Headers.prototype, "set", (own, headers, given) => {
   return Reflect.apply(own, headers, given);
 });
 
-wrapMethod(FormData.prototype, "set", (own, /** @type {FormData} */ form, given) => {
-  Reflect.apply(own, form, given);
+wrapMethod(FormData.prototype, "set", (_, /** @type {FormData} */ form, given) => {
   const name = String(given[0]);
-  if (form.getAll(name).length > 1) {
+  const isNew = !form.has(name);
+  Reflect.apply(form.append, form, given);
+  if (!isNew) {
+    // The entry that was just added takes the place of the first of its name.
     const entries = [...form];
     const first = entries.findIndex(([other]) => other === name);
+    entries[first] = entries[entries.length - 1];
     entries.forEach(([other]) => form.delete(other));
     entries.filter(([other], at) => other !== name || at === first).forEach((entry) => form.append(...entry));
   }
@@ -231,12 +234,14 @@ for (const { prototype } of [Request, Response]) {
   wrapMethod(prototype, "formData", async (own, /** @type {Response} */ message) => {
     const type = message.headers.get("content-type") ?? "";
     const [, quoted, bare] = /^\s*multipart\/form-data\b.*?;\s*boundary=(?:"([^"]+)"|([^;\s]+))/i.exec(type) ?? [];
-    if (!quoted && !bare) {
+    const boundary = quoted ?? bare;
+    if (!boundary) {
       return own.call(message);
     }
     // The engine reads the parts' heads, and never sees their contents.
-    const [frame, contents] = takeContents(new Uint8Array(await message.arrayBuffer()), quoted ?? bare);
-    const heads = new EngineResponse(await new Blob(frame).arrayBuffer(), { headers: { "content-type": type } });
+    const [frame, contents] = takeContents(new Uint8Array(await message.arrayBuffer()), boundary);
+    const headers = { "content-type": `multipart/form-data; boundary="${boundary}"` };
+    const heads = new EngineResponse(await new Blob(frame).arrayBuffer(), { headers });
     const entries = [...(await engineFormData.call(heads))];
     if (entries.length !== contents.length) {
       throw new TypeError("the form is malformed");
@@ -269,7 +274,8 @@ function takeContents(body, boundary) {
   let taken = 0;
   for (let part = find(`--${boundary}`, 0); ; ) {
     const start = find("\r\n\r\n", part) + 4;
-    const end = find(`\r\n--${boundary}`, start);
+    // A part may end with its head, and then shares that line break with the boundary.
+    const end = find(`\r\n--${boundary}`, start - 2);
     if (end === Infinity) {
       return [[...frame, body.slice(taken)], contents];
     }

@@ -80,11 +80,14 @@ export const objects = {
     const curve = { name: "ECDSA", namedCurve: "P-256" };
     return new Response((await crypto.subtle.importKey("jwk", { kty: "EC", crv: "P-256", x, y }, curve, false, ["verify"])).type);
   },
+  "clones-a-response": () => new Response("copied").clone(),
   sets: () => {
     const pairs = /** @type {[string, string][]} */ ([["a", "1"], ["x", "2"], ["a", "3"]]);
     const [headers, form] = [new Headers(pairs), new FormData()];
     pairs.forEach((pair) => form.append(...pair));
     [headers, form].forEach((it) => it.set("a", "4"));
-    return new Response(`${[...headers]} ${[...form]}`);
+    const fields = String([...form]);
+    form.set("x", new Blob([]), "named");
+    return new Response(`${[...headers]} ${fields} ${/** @type {File} */ (form.get("x")).name}`);
   },
 };

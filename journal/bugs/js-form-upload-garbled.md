@@ -6,6 +6,8 @@
 
 **Fix.** `guard.js` cuts the contents out of a multipart body. The engine parses the rest, so names, types and errors are its own, and the guard puts the contents into the entries.
 
+**What failed.** A tester of this fix sent an empty field with no line for its content, as some libraries write it. The guard gave it the whole next part as its value. It now looks for the boundary from the end of the head.
+
 **Cost.** The body is searched in JavaScript, and copied once more. Not timed.
 
 **Test.** A case of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and an expected failure without the guard.

@@ -10,4 +10,4 @@
 
 **Left.** The import of an RSA or ECDSA key traps inside the engine. That is a failure and no wrong answer. We did not trace it, and the guard would have to bring its own cryptography.
 
-**Tests.** A case of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and an expected failure without the guard. `known_issue_the_engine_cannot_import_a_public_key`.
+**Tests.** A case of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and an expected failure without the guard. `known_issue_the_engine_cannot_import_a_public_key_or_clone_a_response`, which also shows that a `Response` has no `clone`.

@@ -2,8 +2,8 @@
 
 **Found by** an independent tester of clients and connectors, who compared random sequences of calls with another JavaScript runtime.
 
-**Cause.** The engine's `set` mishandles a name whose values are not neighbours. That of `FormData` leaves the later values in place.
+**Cause.** The engine's `set` mishandles a name whose values are not neighbours. That of `FormData` leaves the later values in place, and loses a file's name, as a tester of this fix found.
 
-**Fix.** `guard.js` deletes a header before it sets it, and drops a field's later values.
+**Fix.** `guard.js` deletes a header before it sets it, and sets a field by appending it and moving it.
 
 **Test.** A case of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and an expected failure without the guard.

@@ -111,7 +111,7 @@ const GUARDED: [(&str, Case); 13] = [
         assert_eq!(cluster.call(0, "js", "/signs").send().text(), [signature; 2].join(" "));
     }),
     ("`set` mishandles several values", |cluster, _| {
-        assert_eq!(cluster.call(0, "js", "/sets").send().text(), "a,4,x,2 a,4,x,2");
+        assert_eq!(cluster.call(0, "js", "/sets").send().text(), "a,4,x,2 a,4,x,2 named");
     }),
 ];
 
@@ -121,6 +121,7 @@ fn reads_forms(cluster: &Cluster) {
     };
     let parts = [
         part("name=\"a\"; filename=\"f\"\r\nContent-Type: image/png", "\r\n\r\n--edg\0\r"),
+        "--edge\r\nContent-Disposition: form-data; name=\"c\"\r\n\r\n".into(),
         part("name=\"b\"", "é"),
         part("name=\"a\"; filename=\"g\"", ""),
     ];
@@ -128,9 +129,8 @@ fn reads_forms(cluster: &Cluster) {
         let kind = format!("multipart/form-data; boundary={boundary}");
         cluster.call(0, "js", "/reads-a-form").header("content-type", &kind).post(body).send()
     };
-    let expected =
-        r#"[["a","f","image/png","\r\n\r\n--edg\u0000\r"],["b","é"],["a","g","text/plain",""]]"#;
-    for (boundary, end) in [("edge", "--edge--"), ("\"edge\"", "--edge--\r\n\r\n")] {
+    let expected = r#"[["a","f","image/png","\r\n\r\n--edg\u0000\r"],["c",""],["b","é"],["a","g","text/plain",""]]"#;
+    for (boundary, end) in [("edge; charset=utf-8", "--edge--"), ("\"edge\"", "--edge--\r\n\r\n")] {
         assert_eq!(read(boundary, parts.concat() + end).text(), expected);
     }
     assert_eq!(read("edge", parts.concat()).text(), "malformed");
@@ -194,11 +194,14 @@ fn the_guard_keeps_a_small_array_in_place_for_its_digest() {
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn known_issue_the_engine_cannot_import_a_public_key() {
+fn known_issue_the_engine_cannot_import_a_public_key_or_clone_a_response() {
     let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
     assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
-    let answer = cluster.call(0, "js", "/imports-a-public-key").send();
-    expect_failure("it traps", || assert_eq!(answer.text(), "public"));
+    for (path, expected) in [("/imports-a-public-key", "public"), ("/clones-a-response", "copied")]
+    {
+        let answer = cluster.call(0, "js", path).send();
+        expect_failure(path, || assert_eq!(answer.text(), expected));
+    }
 }
 
 #[test]
