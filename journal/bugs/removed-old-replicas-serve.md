@@ -21,4 +21,4 @@ It would take a recovery that is signed with the authority's key.
 **Cost.** A handshake a second at most, from each node that lacks a link.
 
 **Tests.** `recover::old_replicas_that_were_removed_after_a_recovery_stop_when_they_come_back`. `a_recovery_from_a_removed_node_stops_the_side_that_removed_it`
-is an expected failure.
+and `recover::removed_old_replicas_stop_after_the_certificates_were_rotated_too` are expected failures.

@@ -211,6 +211,26 @@ fn old_replicas_that_were_removed_after_a_recovery_stop_when_they_come_back() {
     cluster.assert_hello(2..3, 1, "kept");
 }
 
+#[test]
+fn removed_old_replicas_stop_after_the_certificates_were_rotated_too() {
+    let mut cluster = Cluster::start(3);
+    cluster.deploy_hello("old");
+    leave_last_behind(&cluster, || {});
+    start_again(&mut cluster, 2);
+    recover(&cluster, &[]);
+    for name in ["n1", "n2"] {
+        cluster.cli(&["node", "remove", name]).ok();
+    }
+    cluster.cli(&["cluster", "rotate", "certificates"]).ok();
+    (0..2).for_each(|old| cluster.restart(old));
+    let serves = wait_for("an old replica to stop or to serve", || {
+        let answer = cluster.call(0, "hello", "/").once();
+        let serves = answer.is_ok_and(|answer| answer.status == 200);
+        (serves || !process::is_alive(cluster.pid(0))).then_some(serves)
+    });
+    torpor_check::expect_failure("nothing can tell them, and they serve", || assert!(!serves));
+}
+
 /// The last node misses what `meanwhile` does, and is then the only one left. It is not started.
 fn leave_last_behind(cluster: &Cluster, meanwhile: impl FnOnce()) {
     wait_caught_up(cluster);
