@@ -10,6 +10,8 @@ while its calls still ran.
 **Fix.** It is finishing for as long as work that was given to it is waited for, which is until it has been silent for 2 s.
 
 **What remains.** A member that the answering node has not heard for longer is taken for dead, as a drain of a dead member must end.
+That is wrong if others still hear it, and `a_member_is_not_drained_because_the_answering_node_is_cut_off_from_it` is an expected failure.
+It passed when each heartbeat listed the members that its sender hears finishing. That change was left out: with it, the test of planted bugs missed `EarlyAbsence`, and the cause was not found.
 
 **Cost.** A drain of a member that has just died takes up to 2 s more.
 

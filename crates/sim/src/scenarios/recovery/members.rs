@@ -55,6 +55,28 @@ fn a_member_is_not_drained_because_its_link_broke() {
 }
 
 #[test]
+fn a_member_is_not_drained_because_the_answering_node_is_cut_off_from_it() {
+    let has_waited = run(0, 4, |world| {
+        let (viewer, drained) = (NodeId(1), NodeId(4));
+        let service = prepare(world)?.remove(0);
+        let draft = CallDraft { target: "/sleep/9000/data".into(), ..CallDraft::plain(&service) };
+        world.call(drained, draft, Box::new(|_, _| {}));
+        let ends = world.now + ms(8800);
+        change_members(world, churn::drain(drained))?;
+        world.wait_for("its groups to move", secs(5), |world| {
+            (view(world, viewer, drained)?.groups == 0).then_some(())
+        })?;
+        let (from, to) = ([viewer].into(), [drained].into());
+        world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, FOR_GOOD);
+        let is_drained =
+            |world: &mut World| view(world, viewer, drained).is_some_and(|it| it.is_drained());
+        world.wait_for("the drain", RECOVERY * 2, |world| is_drained(world).then_some(()))?;
+        Ok(world.now >= ends)
+    });
+    expect_failure("the drain ends while its call still runs", || assert!(has_waited));
+}
+
+#[test]
 fn a_removal_ends_beside_a_stopped_member_and_a_new_one() {
     for seed in 0..12 {
         run(seed, 4, |world| {
