@@ -285,6 +285,19 @@ fn a_key_that_had_expired_before_a_recovery_is_new() {
 }
 
 #[test]
+fn a_key_whose_claim_was_lost_is_new_after_its_retention() {
+    let setup = |setup: &mut Setup| {
+        (setup.workload.key_retention, setup.workload.timeout) = (secs(2), secs(300));
+    };
+    let fate = play(setup, |world, cast| {
+        let draft = cast.write(world, (HARMED, SPARED, None))?;
+        cast.harm(world, Source::Nothing, secs(5))?;
+        fate(world, &draft)
+    });
+    expect_failure("its write bars it for longer", || assert_eq!(fate, Fate::RanAgain));
+}
+
+#[test]
 fn a_key_keeps_its_success_if_its_ledger_was_down_for_longer_than_its_retention() {
     let setup = |setup: &mut Setup| {
         (setup.workload.key_retention, setup.workload.timeout) = (secs(60), secs(3));
