@@ -8,6 +8,9 @@ random faults to scenarios of their own. `CollectWhileBehind` was first caught a
 **Fix.** The scenario also slows the disk just as the code has come, which caught the bug in each of six seeds. The search has 1,000 seeds again.
 Five bugs that have their own scenarios must be caught by random faults too.
 
+`EarlyAbsence` had been caught at seed 22 by luck, and after an unrelated change in none of 1,000. `forgotten-confirm` now ends by deleting a tenant's only service
+beside a slow replica, listing the tenant and calling that replica. That caught it in each of six seeds.
+
 **Left.** Three that moved are too rare for that. In 300 seeds, `random` caught `HastyVerdict` twice, `churn` caught `NoParentWait` three times, and `collection` never caught `CollectWhileBehind`.
 
 **Test.** `every_planted_bug_is_caught`.

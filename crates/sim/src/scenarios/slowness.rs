@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use torpor_check::history::{Answer, Call};
+use torpor_core::control::ControlRequest;
 use torpor_core::map::NodeId;
 use torpor_core::note::Note;
 use torpor_core::wire::Lane;
+use torpor_model::api::Change;
 use torpor_model::{CallKey, Code, Executed, Instant, OutcomeKind, ServiceId};
 
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
@@ -265,7 +267,32 @@ pub fn forgotten_confirm(world: &mut World) -> Script {
         world.heal();
         world.wait_until_ready()?;
     }
-    reads_behind_followers(world, &service)
+    reads_behind_followers(world, &service)?;
+    lists_ahead_of_followers(world, &service)
+}
+
+/// A tenant's only service is deleted while a replica's disk is slow. A client lists the tenant, and
+/// then calls the service at that replica.
+fn lists_ahead_of_followers(world: &mut World, service: &ServiceId) -> Script {
+    for slow in world.map.replicas(world.shard_of(service)).to_vec() {
+        world.run_for(secs(5));
+        world.wait_until_ready()?;
+        world.deploy(service, None)?;
+        world.call_until_success(slow, service)?;
+        let entry = world.nodes().find(|node| *node != slow).expect("there are three");
+        world.machines[slow].disk_lag = Lag { by: secs(3), until: world.now + secs(3) };
+        let delete = world.keyed_change(service.clone(), Change::Delete);
+        world.control(entry, delete, Box::new(|_, _| {}));
+        world.run_for(ms(100));
+        let tenant = service.tenant.clone();
+        let list = ControlRequest::List { tenant, after: None, limit: 100 };
+        let _listed_or_refused = world.ask(Some(entry), &list)?;
+        world.run_for(ms(1));
+        world.call(slow, CallDraft::plain(service), Box::new(|_, _| {}));
+    }
+    world.run_for(secs(5));
+    world.wait_until_ready()?;
+    world.deploy(service, None)
 }
 
 /// Followers run each change before their leader's disk has it, and clients read meanwhile.
