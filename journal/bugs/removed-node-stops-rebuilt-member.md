@@ -14,4 +14,7 @@ or 10 s after it has heard a peer.
 
 **Cost.** A removed old replica that hears no other stays up and logs `Disowned`. It serves nothing.
 
+**Left.** A tester of this fix started two such members 15 s before the rest. Each heard only the other, and both stopped. We tried no fix: to the two of them, this looks like the old replicas that the rule must stop.
+`a_removed_node_stops_no_members_that_hear_only_each_other` is expected to fail.
+
 **Tests.** `a_removed_node_stops_no_member_that_has_yet_to_learn_of_its_removal` and `old_replicas_that_a_member_disowns_stop_before_they_serve` in the simulator.

@@ -194,6 +194,26 @@ fn a_removed_node_stops_no_member_that_has_yet_to_learn_of_its_removal() {
 }
 
 #[test]
+fn a_removed_node_stops_no_members_that_hear_only_each_other() {
+    let are_up = run(0, 7, |world| {
+        let away = [NodeId(6), NodeId(7)];
+        prepare(world)?;
+        away.into_iter().chain([N1]).for_each(|node| world.stop(node, FOR_GOOD));
+        world.ask(Some(N2), &churn::remove(N1))?.expect("the root has a quorum");
+        world.wait_for("the removal", secs(120), |it| it.map.is_removed(N1).then_some(()))?;
+        world.up_nodes().into_iter().for_each(|node| world.stop(node, secs(60)));
+        for node in away {
+            world.start(node);
+            world.wait_for("its start", secs(1), |it| it.status(node))?;
+            disown(world, node, N1);
+        }
+        world.run_for(secs(30));
+        Ok(away.map(|node| world.status(node).is_some()))
+    });
+    expect_failure("each takes the other's silence for consent", || assert_eq!(are_up, [true; 2]));
+}
+
+#[test]
 fn old_replicas_that_a_member_disowns_stop_before_they_serve() {
     for seed in 0..8 {
         run(seed, 3, |world| {
