@@ -11,7 +11,7 @@ while its calls still ran.
 
 **What remains.** A member that the answering node has not heard for longer is taken for dead, as a drain of a dead member must end.
 That is wrong if others still hear it, and `a_member_is_not_drained_because_the_answering_node_is_cut_off_from_it` is an expected failure.
-It passed when each heartbeat listed the members that its sender hears finishing. That change was left out: with it, the test of planted bugs missed `EarlyAbsence`, and the cause was not found.
+It passed when each heartbeat listed the members that its sender hears finishing. That change is not made yet: it alters what every seed does, and the test of planted bugs has not passed with it.
 
 **Cost.** A drain of a member that has just died takes up to 2 s more.
 
