@@ -10,6 +10,8 @@ renewed all the while. And after 4 s the holder gave up the result and its claim
 result, and any later leader gets the newest fence with the result. That is offered for up to 30 s, and an outpost keeps its sublease meanwhile. The client is still told
 `undecided` after 4 s, and gets the outcome when it asks again.
 
+The first version still stopped work after the response when its success had not been confirmed for 4 s. That work now goes on while the result is offered.
+
 The simulator's check of leases took a result's lease as it stood when the guest ended. It now follows a keyed result's lease until that result reaches the ledger,
 as the promise says, and stops at the first gap.
 
@@ -19,4 +21,5 @@ the calls that were running.
 **Cost.** A few small messages a second for each result that is late. A stop waits for such results too. What a key's writes leave in their shard is kept 26 s longer.
 
 **Tests.** `outcomes_that_queue_on_their_way_to_the_ledger_are_recorded` and `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` in the simulator, and its
-scenario `held-outcome`.
+scenario `held-outcome`, where the checker catches the planted `RefenceWithoutLease`. `work_after_the_response_goes_on_while_its_outcome_is_on_its_way` shows the later work.
+`an_outcome_is_recorded_however_long_it_is_on_its_way` is expected to fail.

@@ -18,4 +18,4 @@ That left the outcomes of calls with keys which waited over 2 s for a moving led
 moved costs a small message to each replica on each tick.
 
 **Tests.** `running_calls_outlast_a_handover_on_slow_disks` and `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` in the
-simulator. The scenario `cut-off-heir` shows that no lease is prolonged for too long.
+simulator. The scenario `cut-off-heir` shows that no lease is prolonged for too long, and catches the planted `InterimWithoutQuorum` and `NeverBegun`.

@@ -38,6 +38,8 @@ bugs! {
     StaleRouteCache,
     /// An entry returns a result however late it arrives.
     NoReceiverFence,
+    /// A holder moves the fence of a key's result on, whether or not its route lease has lasted.
+    RefenceWithoutLease,
     /// A thawed holder runs calls that their entry gave up long ago.
     RunAbandoned,
     /// A node acts for a guest whose lease has ended.
@@ -96,6 +98,10 @@ bugs! {
     RewindRefires,
     /// A heir forgets that its parent's route leases may still run.
     NoParentWait,
+    /// A holder prolongs its leases on the word of one replica that a heir has not begun.
+    InterimWithoutQuorum,
+    /// A heir's replica says that its log has not begun, whatever that holds.
+    NeverBegun,
     /// A group is handed over to replicas that lack some of its code.
     ReleaseWithoutCode,
     /// A node that lost its disk is ready once its map is as new as that of the peers that it hears.

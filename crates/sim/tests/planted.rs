@@ -43,6 +43,8 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::NoWarrant | Bug::EarlyRevocation => Scenario::RevokedToken,
         Bug::NoEraFence => Scenario::Recover,
         Bug::NoParentWait => Scenario::LeftBehind,
+        Bug::InterimWithoutQuorum | Bug::NeverBegun => Scenario::CutOffHeir,
+        Bug::RefenceWithoutLease => Scenario::HeldOutcome,
         Bug::TrustStalePeers => Scenario::StalePeer,
         Bug::CollectUnawares => Scenario::UnawareReplica,
         Bug::ReleaseWithoutCode | Bug::ReadyWhenRemoved => Scenario::Resize,
@@ -51,7 +53,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     let larger = [Scenario::HotFaults, Scenario::StalePeer, Scenario::UnawareReplica];
     // Only there do healthy shards lie beside a lost one.
     let nodes = match scenario {
-        Scenario::Recover | Scenario::GivenUp => Some(10),
+        Scenario::Recover | Scenario::GivenUp | Scenario::HeldOutcome => Some(10),
         Scenario::ForgottenAck => None,
         _ => (!larger.contains(&scenario)).then_some(3),
     };

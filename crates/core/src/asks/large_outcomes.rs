@@ -26,6 +26,11 @@ pub(super) struct LargeOutcomes {
 }
 
 impl Asks {
+    /// Whether its leader has answered with a size, so that it only waits for room or for the bytes.
+    pub fn awaits_large_outcome(&self, id: AskId) -> bool {
+        self.large_outcomes.asks.contains_key(&id)
+    }
+
     /// Says whether that is a change.
     pub fn pause_large_outcomes(&mut self, tenants: Vec<Name>) -> bool {
         std::mem::replace(&mut self.large_outcomes.paused, tenants) != self.large_outcomes.paused

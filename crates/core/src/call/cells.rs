@@ -291,7 +291,11 @@ impl Cells {
 
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
         self.give_verdicts(io);
-        while let Some((_, admitted)) = self.jobs.pop_due(io.now) {
+        while let Some((id, admitted)) = self.jobs.pop_due(io.now) {
+            if let Some(until) = admitted.awaits_ledger_until(io) {
+                self.jobs.insert(id, until, admitted);
+                continue;
+            }
             self.leave(&admitted, io);
             let problem = match admitted.stage {
                 Stage::Running { .. } => {
@@ -330,6 +334,15 @@ impl Admitted {
     fn activation(&self) -> Option<ActivationId> {
         let Stage::Running { activation, .. } = self.stage else { return None };
         Some(activation)
+    }
+
+    /// A guest goes on after its response for as long as its success is being offered to the ledger.
+    fn awaits_ledger_until(&self, io: &Io) -> Option<Instant> {
+        let (Answer::Given, CallLease::Claim { claim, .. }) = (&self.answer, self.job.held.lease)
+        else {
+            return None;
+        };
+        Some(io.claims.ends(claim, io.now)?.min(self.job.stops_at)).filter(|until| io.now < *until)
     }
 
     fn waited_for_cell(&self) -> Duration {

@@ -174,7 +174,8 @@ impl Keyed {
             request: call.request.fingerprint(credentials, io.config.secret_key.as_ref()),
             token: call.token,
             generation: job.record.generation,
-            timeout: call.deadline.longest,
+            // The open claim, and its room on the disks, must last until its outcome can have come.
+            timeout: call.deadline.longest + OFFER_FOR,
             retention: job.revision().limits.key_retention.0,
             quota_bytes: io.config.bounds.ledger_bytes,
             refusal,
@@ -472,7 +473,8 @@ impl KeyedCall {
         let is_heard = leader.is_some_and(|(leader, _)| io.peers.is_responsive(leader, io.now));
         let count = |ticks: u8, waits| if waits { ticks.saturating_add(1) } else { 0 };
         self.leaderless_ticks = count(self.leaderless_ticks, self.ask.is_some() && !is_heard);
-        self.unanswered_ticks = count(self.unanswered_ticks, self.ask.is_some());
+        let is_unanswered = self.ask.is_some_and(|ask| !io.asks.awaits_large_outcome(ask));
+        self.unanswered_ticks = count(self.unanswered_ticks, is_unanswered);
         self.leaderless_ticks >= LEADERLESS_TICKS_MAX
             || self.unanswered_ticks >= UNANSWERED_TICKS_MAX
     }
@@ -481,6 +483,7 @@ impl KeyedCall {
     /// whether the result is still worth offering.
     fn refence(&self, ask: AskId, leases: &RouteLeases, io: &mut Io) -> bool {
         let ends = self.lease.as_ref().and_then(|(lease, _)| leases.ends(*lease, io.now));
+        let ends = ends.or(io.planted(Bug::RefenceWithoutLease).then_some(io.now + LEASE));
         let Some((fence, ends)) = io.asks.fence(ask, io.now).zip(ends) else { return false };
         if ends - fence >= REFENCE_BY || fence - io.now < REFENCE_BY {
             io.asks.refence(ask, ends);

@@ -123,28 +123,28 @@ impl RouteLeases {
 
     /// Prolongs the leases and the claims in shards whose heirs have yet to begin.
     pub fn tick_interim(&mut self, io: &mut Io) {
-        let (known, in_force) = (io.gossip.known(), &io.config.map);
+        let (known, config) = (io.gossip.known(), &io.config);
         for (group, lease) in &mut self.leases {
             let Some(ends) = lease.ends.as_mut().filter(|it| runs_short(**it, io.now)) else {
                 continue;
             };
             let later = match self.lingering.get(group) {
-                Some((range, _)) => self.interim.ends(known.shard_at(*range.start()), in_force),
+                Some((range, _)) => self.interim.ends(known.shard_at(*range.start()), config),
                 // Calls start under it, so it must have each route that the parent has changed.
                 None => {
-                    let range = in_force.range(*group);
+                    let range = config.map.range(*group);
                     let heirs = known.shards.iter().filter(|it| range.contains(&it.start));
                     let ends = heirs.map(|heir| {
                         let origin = heir.origin.filter(|it| lease.applied >= it.base.index)?;
                         [heir.group, origin.parent].contains(group).then_some(())?;
-                        self.interim.ends(heir, in_force)
+                        self.interim.ends(heir, config)
                     });
                     ends.min().flatten()
                 }
             };
             *ends = later.unwrap_or_default().max(*ends);
         }
-        io.claims.prolong(io.now, |home| self.interim.ends(known.shard_at(home), in_force));
+        io.claims.prolong(io.now, |home| self.interim.ends(known.shard_at(home), config));
         self.interim.ask(io);
     }
 

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
-use crate::config::LEASE;
+use crate::config::{Config, LEASE};
 use crate::io::Io;
-use crate::map::{ClusterMap, GroupId, NodeId, Shard};
+use crate::map::{GroupId, NodeId, Shard};
+use crate::planted::Bug;
 use crate::wire::Message;
 
 /// What has this much left has missed a few renewals. Most handovers are over sooner.
@@ -34,12 +35,14 @@ pub(super) fn runs_short(ends: Instant, now: Instant) -> bool {
 impl Interim {
     /// Until when no leader of `heir` can take an earlier lease or claim for ended, if that is known.
     /// A recovery's heir honours none.
-    pub(super) fn ends(&mut self, heir: &Shard, in_force: &ClusterMap) -> Option<Instant> {
-        heir.origin.filter(|_| !in_force.missed_recovery_of(heir))?;
+    pub(super) fn ends(&mut self, heir: &Shard, config: &Config) -> Option<Instant> {
+        heir.origin.filter(|_| !config.map.missed_recovery_of(heir))?;
         self.wanted.insert(heir.group);
         let mut asked: Vec<_> = self.answers.get(&heir.group)?.values().copied().collect();
         asked.sort();
-        Some(*asked.iter().rev().nth(heir.replicas.len() / 2)? + LEASE)
+        let is_hasty = config.planted.has(Bug::InterimWithoutQuorum);
+        let others = if is_hasty { 0 } else { heir.replicas.len() / 2 };
+        Some(*asked.iter().rev().nth(others)? + LEASE)
     }
 
     /// Asks about each heir whose `ends` were wanted, and forgets the others.

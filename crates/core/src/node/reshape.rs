@@ -22,6 +22,7 @@ use crate::group::Group;
 use crate::io::Io;
 use crate::map::{ClusterMap, GroupId, Hash, Move, Shard};
 use crate::note::Note;
+use crate::planted::Bug;
 use crate::state::Found;
 
 /// A map that changes neither this node's groups nor who is a member is stored at most this often.
@@ -99,9 +100,10 @@ impl Node {
             let replica = self.groups.get(&id).map(|group| &group.replica);
             replica.filter(|it| it.is_ready() && !it.is_self_cleared())
         };
+        let base = if self.io.planted(Bug::NeverBegun) { u64::MAX } else { origin.base.index };
         !known.is_sealed(heir)
             && (sound(origin.parent).is_some()
-                || sound(heir).is_some_and(|it| it.last().index <= origin.base.index))
+                || sound(heir).is_some_and(|it| it.last().index <= base))
     }
 
     /// The part of the next write that stores the map, and does to the groups what that takes.

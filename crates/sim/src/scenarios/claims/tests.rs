@@ -154,3 +154,92 @@ fn outcomes_that_queue_on_their_way_to_the_ledger_are_recorded() {
         })
     });
 }
+
+/// Sends a call, and holds up for `span` what its holder tells the ledger after the claim.
+fn hold_outcome(world: &mut World, target: &str, span: Duration) -> Script<(NodeId, CallDraft)> {
+    let (service, holder, ledger) = far_ledger(world)?;
+    let draft = CallDraft { target: target.into(), ..writer(world, &service, ledger) };
+    let (from, to) = ([holder].into(), world.map.replicas(ledger).iter().copied().collect());
+    let barrier = Barrier { from, to, both_ways: false, lane: Some(Lane::Log), holds: true };
+    // The claim is sent at once, and its answer comes late.
+    world.raise(Barrier { from: barrier.to.clone(), to: [holder].into(), ..barrier }, ms(300));
+    world.call(holder, draft.clone(), Box::new(|_, _| {}));
+    world.run_for(ms(200));
+    world.raise(barrier, span);
+    Ok((holder, draft))
+}
+
+#[test]
+fn work_after_the_response_goes_on_while_its_outcome_is_on_its_way() {
+    run(10, |world| {
+        world.setup.workload.timeout = secs(20);
+        let (holder, draft) = hold_outcome(world, "/sleep/10000/after", secs(7))?;
+        world.run_for(secs(9));
+        assert!(world.hosts(holder).any(|host| world.host(holder, host).is_busy()));
+        assert_eq!(answer(world, holder, &draft)?.outcome, OutcomeKind::Success);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_claim_is_kept_while_its_outcome_is_on_its_way_however_short_its_retention() {
+    run(10, |world| {
+        (world.setup.workload.timeout, world.setup.workload.key_retention) = (secs(2), secs(2));
+        let (_, draft) = hold_outcome(world, "/echo", secs(25))?;
+        world.run_for(secs(24));
+        let other = world.map.replicas(world.shard_of(&draft.service))[1];
+        let again = answer(world, other, &draft)?;
+        assert_eq!((again.outcome, again.replayed), (OutcomeKind::Success, true), "{again:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_outcome_is_recorded_however_long_it_is_on_its_way() {
+    run(10, |world| {
+        let (holder, draft) = hold_outcome(world, "/echo", STALL)?;
+        world.run_for(STALL + secs(1));
+        let again = answer(world, holder, &draft)?;
+        assert!(again.replayed, "{again:?}");
+        torpor_check::expect_failure("it is offered for only 30 s", || {
+            assert_eq!(again.outcome, OutcomeKind::Success)
+        });
+        Ok(())
+    });
+}
+
+#[test]
+fn large_replays_wait_their_turn_for_a_narrow_link() {
+    const BYTES: u64 = 64 << 10;
+    run(10, |world| {
+        let (service, holder, ledger) = far_ledger(world)?;
+        let mut drafts = Vec::new();
+        for _ in 0..8 {
+            let (key, target) = (Some(key_in(world, &service, ledger)), format!("/bytes/{BYTES}"));
+            drafts.push(CallDraft { key, target, ..CallDraft::plain(&service) });
+        }
+        drafts.iter().try_for_each(|it| answer(world, holder, it).map(drop))?;
+        let since = world.now;
+        world.network.inlets.insert(holder, Narrows::new(BYTES));
+        drafts.into_iter().for_each(|it| _ = world.call(holder, it, Box::new(|_, _| {})));
+        world.run_for(secs(12));
+        world.network.inlets.remove(&holder);
+        forbid(world, "a replay failed", |call| call.start >= since && !succeeded(call))
+    });
+}
+
+#[test]
+fn a_key_takes_no_time_from_its_guest() {
+    run(1, |world| {
+        (world.setup.workload.services, world.setup.workload.timeout) = (1, secs(3));
+        world.setup.evicted_percent = 0;
+        let service = prepare(world)?.remove(0);
+        world.call_until_success(NodeId(1), &service)?;
+        let plain = CallDraft { target: "/sleep/2965".into(), ..CallDraft::plain(&service) };
+        assert_eq!(answer(world, NodeId(1), &plain)?.code, None);
+        let draft = CallDraft { key: Some(world.new_key()), ..plain };
+        let keyed = answer(world, NodeId(1), &draft)?;
+        torpor_check::expect_failure("it is stopped 50 ms early", || assert_eq!(keyed.code, None));
+        Ok(())
+    });
+}
