@@ -25,7 +25,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::Impatient | Bug::HastyVerdict | Bug::ReadPastWrite => Scenario::GivenUp,
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,
-        Bug::ReadBeforeApply => Scenario::ForgottenConfirm,
+        Bug::ReadBeforeApply | Bug::EarlyAbsence => Scenario::ForgottenConfirm,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::CollectWhileBehind => Scenario::SlowCollector,
