@@ -6,6 +6,8 @@
 
 **Fix.** Before the moves, the hidden folder gets a list of all files, with their lengths and times. The next command takes back what was moved, and so does one that fails among its moves. It takes nothing if anything differs from the list: a node may have been started on a moved folder, and then has data that no backup has.
 
+**What failed.** The hidden folder was called `.partial`, and was now removed before the target was checked. A tester of this fix lost a folder of that name which another program had made. It is `.torpor.partial` now.
+
 **Not chosen.** Letting the next command finish the moves. It may have been given another backup, or other members.
 
 **Cost.** One sync for the list, and one for each move.

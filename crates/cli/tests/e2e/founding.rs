@@ -206,7 +206,7 @@ fn init_fills_a_folder_that_is_there_and_does_not_replace_it() {
     let init = |out| cluster.cli(&["cluster", "init", "a=one", "--out", out]);
     // As the top of a new file system, after an earlier try was killed.
     fs::create_dir_all(cluster.path("volume/lost+found")).unwrap();
-    fs::create_dir_all(cluster.path("volume/.partial/a")).unwrap();
+    fs::create_dir_all(cluster.path("volume/.torpor.partial/a")).unwrap();
     fs::create_dir(cluster.path("private")).unwrap();
     fs::set_permissions(cluster.path("private"), fs::Permissions::from_mode(0o700)).unwrap();
     symlink("private", cluster.path("link")).unwrap();
@@ -216,7 +216,7 @@ fn init_fills_a_folder_that_is_there_and_does_not_replace_it() {
         init(out).ok();
         assert_eq!(identity(), before);
         assert!(cluster.path(out).join("a/node.toml").exists());
-        assert!(!cluster.path(out).join(".partial").exists());
+        assert!(!cluster.path(out).join(".torpor.partial").exists());
         init(out).fails(1, "not empty");
     }
     symlink("absent", cluster.path("dangling")).unwrap();

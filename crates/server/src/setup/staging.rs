@@ -20,6 +20,8 @@ use anyhow::{Context, ensure};
 use crate::durable::{folder_of, remove_folder, sync_folder, write_durably};
 
 const SUFFIX: &str = ".partial";
+/// The hidden folder in a target that exists. It is removed unasked, so no other program may use the name.
+const INNER: &str = ".torpor.partial";
 /// In the hidden folder, from just before its entries are moved.
 const LIST_FILE: &str = ".moving";
 /// A new file system has this at its top.
@@ -38,7 +40,7 @@ impl Staging {
     pub fn of(target: &Path) -> anyhow::Result<Staging> {
         let target = std::path::absolute(target)?;
         let path = if target.is_dir() {
-            target.join(SUFFIX)
+            target.join(INNER)
         } else {
             ensure!(target.symlink_metadata().is_err(), "it is not a folder");
             let name = target.file_name().context("it has no name")?.to_string_lossy();
@@ -125,7 +127,7 @@ fn list(folder: &Path) -> io::Result<List> {
 fn entries(folder: &Path) -> io::Result<Vec<OsString>> {
     let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name()));
     let mut names = names.collect::<io::Result<Vec<_>>>()?;
-    names.retain(|name| ![SUFFIX, LIST_FILE, LOST_AND_FOUND].iter().any(|spare| name == spare));
+    names.retain(|name| ![INNER, LIST_FILE, LOST_AND_FOUND].iter().any(|spare| name == spare));
     Ok(names)
 }
 
@@ -197,6 +199,13 @@ mod tests {
             assert!(refusal.to_string().contains("not empty"), "{refusal}");
             assert_eq!(list(target.path()).unwrap(), before);
         }
+    }
+
+    #[test]
+    fn another_programs_partial_files_stay() {
+        let target = tempfile::tempdir().unwrap();
+        fs::create_dir(target.path().join(".partial")).unwrap();
+        assert!(Staging::of(target.path()).is_err() && target.path().join(".partial").is_dir());
     }
 
     #[test]
