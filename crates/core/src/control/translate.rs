@@ -203,16 +203,17 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
     replicas.chain(learners).for_each(|node| *groups.entry(node).or_default() += 1);
     let planner = io.leader(map.root.group).and_then(|(node, _)| io.peers.advert(node, io.now));
     let resting = planner.map_or(&[][..], |advert| &advert.resting);
+    let heard = map.root.replicas.iter().filter(|node| io.peers.is_present(**node, io.now));
+    let is_cut_off = heard.count() < map.quorum(map.root.group);
     let member = |member: &Member| {
         let Member { id, name, zone, peer } = member.clone();
         let alive = io.peers.is_linked(id, io.now);
         let ready = alive && io.peers.advert(id, io.now).is_some_and(|advert| advert.ready);
         let (membership, groups) = (map.seats[&id].membership, groups.get(&id).map_or(0, |it| *it));
         let boot = io.peers.boot(id).map(Boot::name);
-        // Its calls go on while its link is made again.
-        let is_at_work =
-            io.peers.advert(id, io.now).is_some_and(|it| it.carried_out < Some(membership));
-        let finishing = membership >= Membership::Draining && is_at_work;
+        // A member that nobody hears is dead, unless it is this node that is cut off.
+        let finishing = membership >= Membership::Draining
+            && io.peers.is_finishing(id, membership, io.now).unwrap_or(is_cut_off);
         let disk = match (io.disk_hangs(id), io.is_crowded(id) || resting.contains(&id)) {
             (true, _) => Some(DiskTrouble::Hangs),
             (_, is_crowded) => is_crowded.then_some(DiskTrouble::Short),

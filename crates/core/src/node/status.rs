@@ -58,6 +58,7 @@ impl Node {
             ready: self.is_ready(now),
             map: self.io.gossip.version(),
             carried_out: self.io.stopping.leaving.and_then(Leaving::carried_out),
+            heard: self.io.peers.heard_inactive(now),
             stopping: self.io.stopping.has_begun(),
             engine: Some(self.io.config.engine),
             lacks_code: self.repair.is_behind(&self.io),

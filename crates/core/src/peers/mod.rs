@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_model::api::Membership;
 
 use self::neighbours::neighbours;
 use self::session::{Received, Session};
@@ -43,6 +44,8 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Any other ID is of a member, although this node may have yet to hear of it.
     shut_out: BTreeSet<NodeId>,
+    /// The members that are not active. A drain or a removal may find them with no group to give up.
+    inactive: Vec<NodeId>,
     /// The peers that beat, or may still be present. No periodic work looks at any other.
     in_touch: BTreeSet<NodeId>,
     /// The peers that have something to be sent.
@@ -79,6 +82,7 @@ impl Peers {
             advert: Advert::default(),
             peers: BTreeMap::new(),
             shut_out: BTreeSet::new(),
+            inactive: Vec::new(),
             in_touch: BTreeSet::new(),
             unsent: Vec::new(),
             ticks: 0,
@@ -104,6 +108,8 @@ impl Peers {
                 peer.advertise(id, &mut self.unsent);
             }
         }
+        let inactive = map.seats.iter().filter(|(_, seat)| seat.membership != Membership::Active);
+        self.inactive = inactive.map(|(id, _)| *id).filter(|id| *id != self.node).collect();
         let removed = map.removed.iter().map(|member| member.id);
         self.shut_out = removed.clone().chain([self.node]).collect();
         let removed: Vec<_> = removed.filter(|id| self.peers.remove(id).is_some()).collect();
@@ -209,6 +215,7 @@ impl Peers {
         (self.advert.load, self.advert.map) = (advert.load, advert.map);
         self.advert.sync_time = advert.sync_time;
         self.advert.room = advert.room;
+        self.advert.heard.clone_from(&advert.heard);
         if advert != self.advert {
             self.advert = advert;
             self.advertise_to(|_, peer| peer.is_eager(now) || peer.is_neighbour);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_model::api::Membership;
 
 use super::Peers;
 use super::session::Session;
@@ -75,6 +76,24 @@ impl Peers {
 
     pub fn is_stopping(&self, node: NodeId, now: Instant) -> bool {
         self.advert(node, now).is_some_and(|advert| advert.stopping)
+    }
+
+    /// For [`Advert::heard`]. It passes on no hearsay, so word of a dead member dies out.
+    pub fn heard_inactive(&self, now: Instant) -> Vec<(NodeId, Option<Membership>)> {
+        let heard = |node: &NodeId| Some((*node, self.advert(*node, now)?.carried_out));
+        self.inactive.iter().filter_map(heard).collect()
+    }
+
+    /// Whether the node has yet to carry out `order`, by its own word or else by that of any peer.
+    /// None if none of them hears it.
+    pub fn is_finishing(&self, node: NodeId, order: Membership, now: Instant) -> Option<bool> {
+        let hearsay = || {
+            let adverts = self.in_touch.iter().filter_map(|peer| self.advert(*peer, now));
+            let words = adverts.flat_map(|it| &it.heard).filter(|(heard, _)| *heard == node);
+            words.map(|(_, carried_out)| *carried_out).min()
+        };
+        let carried_out = self.advert(node, now).map(|it| it.carried_out).or_else(hearsay)?;
+        Some(carried_out < Some(order))
     }
 
     /// Whether any peer that is present takes the calls of some shard.

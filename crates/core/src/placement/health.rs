@@ -101,11 +101,11 @@ impl Health {
         }
         leaving.retain(|node| {
             io.peers.greet(*node, io.now);
-            match io.peers.advert(*node, io.now) {
-                Some(advert) if advert.ready && !io.planted(Bug::ReadyWhenRemoved) => false,
-                Some(advert) => advert.carried_out == Some(Membership::Leaving),
+            let invites_none = match io.peers.advert(*node, io.now) {
+                Some(advert) => !advert.ready || io.planted(Bug::ReadyWhenRemoved),
                 None => self.silent.contains_key(node),
-            }
+            };
+            invites_none && io.peers.is_finishing(*node, Membership::Leaving, io.now) != Some(true)
         });
         leaving
     }

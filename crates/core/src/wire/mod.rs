@@ -330,6 +330,8 @@ pub struct Advert {
     pub map: MapVersion,
     /// The order to drain or to leave, once it holds no group and has no call that this must wait for.
     pub carried_out: Option<Membership>,
+    /// The same of each member that it hears and that is not active, for nodes that cannot hear that one.
+    pub heard: Vec<(NodeId, Option<Membership>)>,
     pub stopping: bool,
     pub engine: Option<u64>,
     /// It is behind with its code, whether or not others can take its calls.

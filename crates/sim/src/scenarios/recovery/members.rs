@@ -1,6 +1,8 @@
 //! What nodes keep and say of their members.
 
 use torpor_check::expect_failure;
+use torpor_core::control::ControlRequest;
+use torpor_model::Instant;
 use torpor_model::api::MemberStatus;
 
 use super::tests::run;
@@ -8,6 +10,8 @@ use super::*;
 use crate::audit::RECOVERY;
 use crate::scenarios::placement::change_members;
 use crate::{Plan, Scenario, churn};
+
+const SEEDS: u64 = 20;
 
 /// What `viewer` says of `node`, by its own map.
 fn view(world: &mut World, viewer: NodeId, node: NodeId) -> Option<MemberStatus> {
@@ -73,7 +77,92 @@ fn a_member_is_not_drained_because_the_answering_node_is_cut_off_from_it() {
         world.wait_for("the drain", RECOVERY * 2, |world| is_drained(world).then_some(()))?;
         Ok(world.now >= ends)
     });
-    expect_failure("the drain ends while its call still runs", || assert!(has_waited));
+    assert!(has_waited);
+}
+
+/// Orders `node` to go during long calls, and waits until it has no group. Returns when the calls end.
+/// They are in several shards, as a cut ends those whose leader lies beyond it.
+fn order_during_call(world: &mut World, node: NodeId, order: ControlRequest) -> Script<Instant> {
+    world.setup.workload.services = 12;
+    for service in prepare(world)? {
+        let draft = CallDraft { target: "/sleep/9000/data".into(), ..CallDraft::plain(&service) };
+        world.call(node, draft, Box::new(|_, _| {}));
+    }
+    let ends = world.now + ms(8800);
+    change_members(world, order)?;
+    world.wait_for("its groups to move", secs(5), |world| {
+        let mut viewers = world.nodes();
+        viewers.all(|it| view(world, it, node).is_some_and(|it| it.groups == 0)).then_some(())
+    })?;
+    Ok(ends)
+}
+
+fn cut(world: &mut World, node: NodeId, others: &[NodeId], lasts: Duration) {
+    let (from, to) = ([node].into(), others.iter().copied().collect());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, lasts);
+}
+
+fn wait_for_drain(world: &mut World, viewer: NodeId, node: NodeId, bound: Duration) -> Script {
+    world
+        .wait_for("the drain", bound, |world| view(world, viewer, node)?.is_drained().then_some(()))
+}
+
+#[test]
+fn a_drain_waits_for_the_calls_that_outlast_a_cut_from_the_answering_node() {
+    for seed in 0..SEEDS {
+        run(seed, 4, |world| {
+            let (viewer, drained) = (NodeId(1), NodeId(4));
+            let ends = order_during_call(world, drained, churn::drain(drained))?;
+            cut(world, viewer, &[drained], FOR_GOOD);
+            wait_for_drain(world, viewer, drained, RECOVERY * 2)?;
+            assert!(world.now >= ends, "seed {}: {:?} early", world.plan.seed, ends - world.now);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_member_is_not_drained_because_the_answering_node_is_cut_off_from_all() {
+    for seed in 0..SEEDS {
+        run(seed, 4, |world| {
+            let (viewer, drained) = (NodeId(1), NodeId(4));
+            let ends = order_during_call(world, drained, churn::drain(drained))?;
+            cut(world, viewer, &[NodeId(2), NodeId(3), drained], secs(4));
+            wait_for_drain(world, viewer, drained, RECOVERY * 2)?;
+            assert!(world.now >= ends, "seed {}: {:?} early", world.plan.seed, ends - world.now);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_member_is_not_removed_because_the_root_s_leader_is_cut_off_from_it() {
+    for seed in 0..SEEDS {
+        run(seed, 4, |world| {
+            let removed = NodeId(4);
+            let ends = order_during_call(world, removed, churn::remove(removed))?;
+            let leader =
+                world.wait_for("a leader", secs(2), |it| it.leader_of(it.map.root.group))?;
+            cut(world, leader, &[removed], FOR_GOOD);
+            // Its reports of usage may have no way to their shard.
+            let bound = secs(30) + RECOVERY * 2;
+            world.wait_for("the removal", bound, |it| it.map.is_removed(removed).then_some(()))?;
+            assert!(world.now >= ends, "seed {}: {:?} early", world.plan.seed, ends - world.now);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_drain_of_a_member_that_dies_ends_before_its_calls_would_have() {
+    for seed in 0..SEEDS {
+        run(seed, 4, |world| {
+            let (viewer, drained) = (NodeId(1), NodeId(4));
+            order_during_call(world, drained, churn::drain(drained))?;
+            world.stop(drained, FOR_GOOD);
+            wait_for_drain(world, viewer, drained, secs(3))
+        });
+    }
 }
 
 #[test]
