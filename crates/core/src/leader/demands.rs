@@ -13,7 +13,7 @@ use torpor_model::{Instant, Name};
 use crate::accounts::share::BURST_CALLS;
 use crate::accounts::standing::SHARE_REFRESH;
 use crate::accounts::{Demand, Share, Standing};
-use crate::map::{Hash, NodeId};
+use crate::map::{Era, Hash, NodeId};
 use crate::state::{Book, Command, LISTED_BOOKS_MAX, Query, TenantAction, TenantQuery};
 use crate::wire::Op;
 
@@ -101,6 +101,7 @@ impl Demands {
         tenant: &Name,
         (node, Demand { running, wanted }): (NodeId, Demand),
         book: &Book,
+        era: Era,
         now: Instant,
     ) -> Standing {
         let share = book.quota(Quota::ConcurrentCalls).map(|quota| {
@@ -113,7 +114,7 @@ impl Demands {
             share
         });
         let full = book.is_storage_full();
-        let (census, recount) = (book.last_census(), self.begin_recount(tenant, book, now));
+        let (census, recount) = (book.last_census(), self.begin_recount(tenant, book, era, now));
         let is_open = |it: &Recounts| it.after_census == census && now - it.last < RECOUNT_WAIT;
         let is_counting = book.is_in_doubt() && self.recounted.get(tenant).is_some_and(is_open);
         let quota = book.quota(Quota::KeyValueBytes).unwrap_or(KEY_VALUE_BYTES_DEFAULT);
@@ -134,12 +135,12 @@ impl Demands {
     }
 
     /// Whether the node that asks is to count what the tenant stores.
-    fn begin_recount(&mut self, tenant: &Name, book: &Book, now: Instant) -> bool {
+    fn begin_recount(&mut self, tenant: &Name, book: &Book, era: Era, now: Instant) -> bool {
         let (earlier, after_census) = (self.recounted.get(tenant), book.last_census());
         let allows_another = |it: &Recounts| {
             book.is_in_doubt() && it.after_census != after_census && it.begun < RECOUNTS_MAX
         };
-        if !book.needs_census() || !earlier.is_none_or(allows_another) {
+        if !book.needs_census(era) || !earlier.is_none_or(allows_another) {
             return false;
         }
         let (first, begun) = earlier.map_or((now, 1), |it| (it.first, it.begun + 1));
@@ -172,7 +173,10 @@ mod tests {
             let now = Instant(0) + Duration::from_secs(seconds);
             demands.tick(now);
             let asker = (NodeId(node), Demand { running, wanted });
-            let share = demands.standing(&"t".parse().unwrap(), asker, &book, now).share.unwrap();
+            let share = demands
+                .standing(&"t".parse().unwrap(), asker, &book, Era::default(), now)
+                .share
+                .unwrap();
             (share.calls, share.is_capped)
         }
     }

@@ -356,7 +356,7 @@ impl Leader {
             }
             (Subject::Standing { tenant, calls }, Found::Book(book)) => {
                 let standing =
-                    self.demands.standing(tenant, (requester.node, *calls), book, io.now);
+                    self.demands.standing(tenant, (requester.node, *calls), book, io.era, io.now);
                 return self.answer(requester, Found::Standing(standing), io);
             }
             (Subject::Call { .. }, Found::Rejected(_)) => io.note(Note::LedgerFull, self.group),

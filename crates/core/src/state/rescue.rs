@@ -114,7 +114,6 @@ impl RescueCommand {
                 if suspend_tokens && !planted.has(Bug::RecoveryRevivesTokens) {
                     for_each_row(rows, Space::Token, tenants::suspend_token)?;
                 }
-                for_each_row(rows, Space::Book, tenants::Book::forget_holdings)?;
                 let backed_up_ms = backed_up_key().get(rows)?.unwrap_or_default();
                 rows.delete(&backed_up_key().0)?;
                 schedules::interrupt(rows, backed_up_ms, operator_ms)

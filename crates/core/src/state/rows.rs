@@ -211,6 +211,18 @@ pub(super) fn decode_extended<T: DeserializeOwned, U: DeserializeOwned>(
     Ok((first, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
 }
 
+/// Takes a value off the front of `bytes`, unless they have ended.
+pub(super) fn take_or_default<T: DeserializeOwned + Default>(
+    bytes: &mut &[u8],
+) -> Result<T, DiskError> {
+    if bytes.is_empty() {
+        return Ok(T::default());
+    }
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+    *bytes = rest;
+    Ok(value)
+}
+
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {
     postcard::from_bytes(bytes).map_err(damaged)
 }

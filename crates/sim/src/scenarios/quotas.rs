@@ -1,6 +1,8 @@
 //! A tenant whose calls move between nodes, flood them, and get a larger quota.
 
 #[cfg(test)]
+mod losses;
+#[cfg(test)]
 mod storage;
 #[cfg(test)]
 mod tests;

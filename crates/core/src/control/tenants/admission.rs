@@ -9,7 +9,7 @@
 //! ```
 //!
 //! An upload goes through this twice. Before it is compiled it is only checked, and its shard is then
-//! asked for room on the disks.
+//! asked for room on the disks. A book that has missed a restore or a recovery is first told of that.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use super::{Ending, Heard, Step};
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::control::{ControlReply, ControlRequest};
 use crate::io::Io;
-use crate::map::Hash;
+use crate::map::{Era, Hash};
 use crate::state::{Book, Census, ChangeCommand, Charge, Found, Query, TenantAction, TenantQuery};
 use crate::state::{Limit, Reservation, Token, UploadQuery};
 
@@ -55,6 +55,8 @@ pub(in crate::control) enum Subject {
 #[derive(PartialEq)]
 enum Stage {
     Opening,
+    /// The book is being told of the present era.
+    Entering,
     Counting,
     /// The upload's shard is being asked for room.
     Disks,
@@ -101,10 +103,15 @@ impl Admission {
         (self.pauses > 0).then(|| Code::Overloaded.because(detail))
     }
 
-    pub fn hear(&mut self, heard: Heard) -> Step {
+    pub fn hear(&mut self, heard: Heard, era: Era) -> Step {
         match heard {
             _ if self.stage == Stage::Disks => {
                 Step::End(Ok(Ending::Reply(ControlReply::Stored { created: false }.into())))
+            }
+            _ if self.stage == Stage::Entering => self.start(),
+            Heard::Found(Found::Book(book)) if book.has_missed(era) => {
+                self.stage = Stage::Entering;
+                Step::Act(self.tenant.clone(), TenantAction::Enter(era), None)
             }
             Heard::Found(Found::Book(book)) if self.stage == Stage::Counting => {
                 self.census = Census { counted: Holdings::default(), charged: book.charged };

@@ -7,6 +7,9 @@
 //!
 //! A census may or may not have counted the growth that was under way while it ran. The estimate
 //! includes such growth, but as *doubted*: no call is refused for it, and the next census settles it.
+//!
+//! A restore, or a recovery of any shard, makes the estimate *outdated*, and so does a change of quotas.
+//! It then admits no change. Calls still go by it, as no census can end while a shard is down.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,10 +20,10 @@ use torpor_model::{Code, Name, Problem, Size};
 
 use super::Verdict;
 use crate::config::{CONTROL_TIMEOUT, stretch};
-use crate::map::Hash;
+use crate::map::{Era, Hash};
 use crate::state::GroupTime;
 use crate::state::limit::ROOM_ADVICE;
-use crate::state::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use crate::state::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::state::rules::Rules;
 
 const MINUTE_US: u64 = 60_000_000;
@@ -30,18 +33,23 @@ pub const LISTED_BOOKS_MAX: usize = 16_384;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Book {
     pub quotas: Quotas,
-    /// None until the first census under the present quotas.
+    /// None until the first census.
     pub held: Option<Holdings>,
     /// All growth that was ever charged or reported. It shows what a census may have missed while it ran.
     pub charged: Holdings,
     /// On the group's clock: when the deploys so far will have been paid for at the quota's rate.
     paid_at_us: u64,
-    /// Stored only if it is not the default, as build 5cd6a74 had none.
+    /// The last two are stored only up to the last that is not the default, as build 5cd6a74 had neither.
     since: SinceCensus,
+    currency: Currency,
 }
 
-/// The fields that build 5cd6a74 had.
-type Released = (Quotas, Option<Holdings>, Holdings, u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Currency {
+    /// The last era that the book was told of.
+    era: Era,
+    is_outdated: bool,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct SinceCensus {
@@ -84,9 +92,11 @@ pub struct Census {
 
 impl Book {
     pub(super) fn load(rows: &impl Rows, tenant: &Name) -> Result<Book, DiskError> {
-        let stored = Key::of_tenant(Space::Book, tenant).get_extended(rows)?;
-        let ((quotas, held, charged, paid_at_us), since) = stored.unwrap_or_default();
-        Ok(Book { quotas, held, charged, paid_at_us, since: since.unwrap_or_default() })
+        let stored = rows.get(&Key::of_tenant(Space::Book, tenant).0)?.unwrap_or_default();
+        let rest = &mut &stored[..];
+        let (quotas, held, charged, paid_at_us) = rows::take_or_default(rest)?;
+        let (since, currency) = (rows::take_or_default(rest)?, rows::take_or_default(rest)?);
+        Ok(Book { quotas, held, charged, paid_at_us, since, currency })
     }
 
     /// The hashes of all tenants that have one. None if they are too many.
@@ -107,10 +117,12 @@ impl Book {
         let mut book = before.clone();
         let result = edit(&mut book);
         let key = Key::of_tenant(Space::Book, tenant);
+        let released = (&book.quotas, book.held, book.charged, book.paid_at_us);
         match book.since == SinceCensus::default() {
             _ if book == before => {}
-            true => key.put(rows, &(&book.quotas, book.held, book.charged, book.paid_at_us))?,
-            false => key.put(rows, &book)?,
+            _ if book.currency != Currency::default() => key.put(rows, &book)?,
+            true => key.put(rows, &released)?,
+            false => key.put(rows, &(released, book.since))?,
         }
         Ok(result)
     }
@@ -142,9 +154,10 @@ impl Book {
     }
 
     /// Whether only a census can show that storage is not full.
-    pub fn needs_census(&self) -> bool {
+    pub fn needs_census(&self, era: Era) -> bool {
         let is_full = |quota| self.held_max().is_none_or(|held| held.storage_bytes >= quota);
-        self.quota(Quota::StorageBytes).is_some_and(|it| is_full(it) || self.is_inherited())
+        let is_unknown = self.is_inherited() || self.has_missed(era);
+        self.quota(Quota::StorageBytes).is_some_and(|it| is_full(it) || is_unknown)
     }
 
     /// Whether no census of this build is behind the estimate. Earlier ones left much out.
@@ -152,25 +165,25 @@ impl Book {
         self.since.number == 0
     }
 
-    /// For a book that may have missed anything. An inherited one is not trusted anyway, and stays as it is.
-    pub(in crate::state) fn forget_holdings(
-        rows: &mut impl RowsMut,
-        row: &Row,
-    ) -> Result<(), DiskError> {
-        let (_, since): (Released, Option<SinceCensus>) = rows::decode_extended(&row.value)?;
-        if since.is_none_or(|it| it.number == 0) {
-            return Ok(());
-        }
-        let book = Book { held: None, ..rows::decode(&row.value)? };
-        rows.put(&row.key, &rows::encode(&book))
+    /// Whether it has yet to be told of the restore or recovery that began `era`.
+    pub fn has_missed(&self, era: Era) -> bool {
+        self.limits_holdings() && self.currency.era != era
     }
 
+    pub(super) fn enter(&mut self, era: Era) {
+        if self.has_missed(era) {
+            self.currency = Currency { era, is_outdated: true };
+        }
+    }
+
+    /// None where only a census can tell.
     fn held_max(&self) -> Option<Holdings> {
-        Some(self.held?.plus(Holdings { services: 0, storage_bytes: self.since.freed_bytes }))
+        let held = self.held.filter(|_| !self.currency.is_outdated)?;
+        Some(held.plus(Holdings { services: 0, storage_bytes: self.since.freed_bytes }))
     }
 
     /// Returns whether any quota changed.
-    pub(super) fn change_quotas(&mut self, changes: &QuotaChanges) -> bool {
+    pub(super) fn change_quotas(&mut self, changes: &QuotaChanges, rules: Rules) -> bool {
         let before = self.quotas.clone();
         for (quota, limit) in changes {
             match limit {
@@ -179,7 +192,10 @@ impl Book {
             };
         }
         if self.quotas != before {
-            (self.held, self.paid_at_us) = (None, 0);
+            // Without a quota on storage, the estimate has not followed it.
+            let is_kept = rules == Rules::Current && before.contains_key(&Quota::StorageBytes);
+            (self.held, self.paid_at_us) = (self.held.filter(|_| is_kept), 0);
+            self.currency.is_outdated = self.held.is_some();
         }
         self.quotas != before
     }
@@ -235,7 +251,7 @@ impl Book {
     fn take_census(&mut self, census: Option<Census>, at: GroupTime, rules: Rules) {
         let Some(Census { counted, charged }) = census else { return };
         let meanwhile = self.charged.less(charged);
-        self.held = Some(counted.plus(meanwhile));
+        (self.held, self.currency.is_outdated) = (Some(counted.plus(meanwhile)), false);
         if rules == Rules::Current {
             let (number, doubted_bytes) = (self.since.number + 1, meanwhile.storage_bytes);
             self.since = SinceCensus { number, at, freed_bytes: 0, doubted_bytes };
@@ -250,14 +266,14 @@ impl Book {
         rules: Rules,
     ) -> Verdict {
         self.take_census(charge.census, now, rules);
-        self.held = self.held.filter(|_| rules != Rules::Current || !self.is_inherited());
+        let held_max = self.held_max().filter(|_| rules != Rules::Current || !self.is_inherited());
         let paid_at_us = match self.pay(tenant, charge.is_deploy, now.0 * 1000) {
             Ok(paid_at_us) => paid_at_us,
             Err(problem) => return Verdict::Rejected(problem),
         };
         if self.limits_holdings() && charge.growth != Holdings::default() {
             let excess = |held| self.excess(tenant, held, charge.growth);
-            match (self.held_max().map(excess), charge.census) {
+            match (held_max.map(excess), charge.census) {
                 (Some(None), _) => {}
                 // Changes under way make the difference. They may fail, or be counted twice.
                 (_, Some(census))

@@ -20,7 +20,7 @@ use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
 use super::{Found, Token, audit};
 use crate::accounts::Demand;
-use crate::map::{Hash, NodeId};
+use crate::map::{Era, Hash, NodeId};
 
 /// For so many boots of a node, the shard knows the last report that it has counted.
 const REPORTING_BOOTS_MAX: usize = 4;
@@ -69,6 +69,8 @@ pub enum TenantAction {
     Release(Token),
     /// Answers as `Charge` would, and charges nothing.
     Check(Charge),
+    /// Tells the book of a restore or a recovery, which may have changed what any shard holds.
+    Enter(Era),
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -200,6 +202,10 @@ impl TenantCommand {
             TenantAction::Check(charge) => {
                 Book::edit(rows, tenant, |book| book.check(tenant, charge, now))
             }
+            TenantAction::Enter(era) => {
+                Book::edit(rows, tenant, |book| book.enter(*era))?;
+                Ok(Verdict::Done { created: false })
+            }
             TenantAction::Release(id) => {
                 reservations::release(rows, tenant, *id).map(|()| Verdict::Done { created: false })
             }
@@ -236,7 +242,7 @@ fn put(
     if created {
         audit::record_tenant(rows, tenant, dated, AuditAction::CreateTenant, String::new())?;
     }
-    if Book::edit(rows, tenant, |book| book.change_quotas(changes))? {
+    if Book::edit(rows, tenant, |book| book.change_quotas(changes, dated.1))? {
         let settings = changes.iter().map(|(quota, limit)| {
             format!("{}={}", quota.as_str(), limit.map_or("none".into(), |it| it.to_string()))
         });

@@ -4,6 +4,7 @@ use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::tenant::{AuditAction, Quota, TokenId};
 
 use super::*;
+use crate::map::Era;
 
 fn access(generation: u64, op: KeyValueOp) -> Access {
     let call = KeyValueCall { store: "default".into(), op };
@@ -222,7 +223,7 @@ fn room_that_a_census_saw_freed_is_not_freed_again_and_only_a_census_frees_it_fo
         group.act(TenantAction::Report { node: crate::map::NodeId(1), usage: Vec::new(), growth });
         let book = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Book };
         let Ok(Found::Book(book)) = query(&group, &book) else { panic!() };
-        (book.held.unwrap().storage_bytes, book.needs_census())
+        (book.held.unwrap().storage_bytes, book.needs_census(Era::default()))
     });
     assert_eq!(books, [(60, false), (70, false), (20, false), (50, true)]);
     let deploy = Charge { growth: bytes(1), ..Charge::default() };
@@ -252,21 +253,23 @@ fn growth_that_a_census_may_have_counted_asks_for_another_and_fills_no_quota() {
         let book = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Book };
         let Ok(Found::Book(book)) = query(&group, &book) else { panic!() };
         assert_eq!((book.is_storage_full(), book.is_in_doubt()), (Some(is_full), !is_full));
-        assert!(book.needs_census());
+        assert!(book.needs_census(Era::default()));
     }
 }
 
 #[test]
-fn a_book_from_before_an_upgrade_or_a_recovery_is_counted_again() {
+fn a_book_from_before_an_upgrade_or_a_recovery_is_counted_again_and_holds_calls_until_then() {
     let bytes = |storage_bytes| Holdings { services: 0, storage_bytes };
     let charge =
         |census| TenantAction::Charge(Charge { is_deploy: false, growth: bytes(1), census });
+    let census = Some(Census { counted: bytes(60), charged: bytes(0) });
     let reopen = Command::Rescue(RescueCommand::Reopen { operator_ms: 0, suspend_tokens: false });
     for is_released in [true, false] {
         let (mut group, quotas) = (Group::default(), [(Quota::StorageBytes, Some(100))].into());
         group.act(TenantAction::Put { quotas, unix_ms: 0 });
-        let (tenant, action) = (service("s").tenant, charge(Some(Census::default())));
-        let command = TenantCommand { tenant: tenant.clone(), token: token(99), action };
+        let tenant = service("s").tenant;
+        let command =
+            TenantCommand { tenant: tenant.clone(), token: token(99), action: charge(census) };
         let logged = if is_released { Command::Tenant0_4 } else { Command::Tenant };
         assert!(matches!(group.run(logged(command)), Found::Stored { .. }));
         let book = |group: &Group| {
@@ -274,11 +277,21 @@ fn a_book_from_before_an_upgrade_or_a_recovery_is_counted_again() {
             let Ok(Found::Book(book)) = query(group, &asked) else { panic!() };
             book
         };
-        let before = book(&group);
+        let (before, mut era) = (book(&group), Era::default());
         group.run(reopen.clone());
-        assert_eq!(book(&group) == before, is_released, "a released entry applies as it did");
-        assert!(book(&group).needs_census());
+        assert_eq!(book(&group), before, "a released entry applies as it did");
+        if !is_released {
+            era = crate::map::map_of(1).next_era(0, 0).unwrap();
+            assert!(before.needs_census(era));
+            group.act(TenantAction::Enter(era));
+        }
+        assert!(book(&group).needs_census(era));
         assert_eq!(group.act(charge(None)), Found::Nothing);
+        assert_eq!(book(&group).held, Some(bytes(61)));
+
+        assert!(matches!(group.act(charge(census)), Found::Stored { .. }));
+        group.act(TenantAction::Enter(era));
+        assert!(!book(&group).needs_census(era));
     }
 }
 

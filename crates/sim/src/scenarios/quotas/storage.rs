@@ -11,7 +11,7 @@ use crate::setup::{Setup, Weather};
 
 const ITEM_BYTES: u64 = 1_000_000;
 
-fn started(seed: u64, setup: Setup) -> World {
+pub(super) fn started(seed: u64, setup: Setup) -> World {
     let mut world = World::new(Default::default(), setup, Dice::new(seed), None);
     world.nodes().for_each(|node| world.start(node));
     world.wait_until_ready().unwrap();
@@ -51,7 +51,7 @@ fn a_burst_that_a_census_meets_is_not_counted_twice() {
 }
 
 /// Makes one call with a key whose outcome lies in `shard`. Returns whether it succeeded.
-fn store_in(world: &mut World, service: &ServiceId, shard: GroupId, bytes: u64) -> bool {
+pub(super) fn store_in(world: &mut World, service: &ServiceId, shard: GroupId, bytes: u64) -> bool {
     let key = loop {
         let key = world.new_key();
         if world.map.shard_of(Hash::of_call(service, &key)) == shard {
