@@ -21,7 +21,7 @@ use crate::consensus::Replica;
 use crate::io::Io;
 use crate::map::{ClusterMap, GroupId, Move, NodeId, Shard};
 use crate::note::Note;
-use crate::placement::copiers;
+use crate::placement::{copiers, replicas_possible};
 use crate::planted::Bug;
 use crate::state::Command;
 use crate::state::placement::PlacementCommand;
@@ -129,10 +129,15 @@ impl Leader {
             handover.marks = [applied, handover.marks[0]];
         }
         let present = |node| io.peers.is_present(node, io.now);
+        let replicas = map.replicas(self.group);
+        let is_unfit =
+            |node| !replicas.contains(&node) && (!present(node) || io.takes_no_copy(node));
+        // Members may have joined since the move was planned.
+        let wanted = || planned.heirs[0].replicas.len().max(replicas_possible(&map, is_unfit));
         // The root then plans one that only adds replicas, which need not wait.
         let waits_with_few = io.lost_code(self.group).is_some()
             && drops_replica(planned, &map)
-            && planned.heirs[0].replicas.len() > map.replicas(self.group).len();
+            && wanted() > replicas.len();
         let able = !waits_with_few
             && map.learners(self.group).all(present)
             && has_quorums(planned, present)

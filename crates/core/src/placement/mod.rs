@@ -115,6 +115,11 @@ fn plan(map: &mut ClusterMap, unfit: &Unfit, planted: Planted) {
     }
 }
 
+/// How many replicas a group can have without the members that `are_unfit`.
+pub(crate) fn replicas_possible(map: &ClusterMap, are_unfit: impl Fn(NodeId) -> bool) -> usize {
+    Spread::without(map, Planted::default(), are_unfit).map_or(0, |spread| spread.replicas)
+}
+
 /// Makes at once the moves that the root of a new cluster would begin with.
 pub(crate) fn settle(mut map: ClusterMap) -> ClusterMap {
     loop {

@@ -40,9 +40,9 @@ fn rebuilt(world: &mut World) -> Script<Vec<torpor_model::ServiceId>> {
 }
 
 /// The cluster then grows.
-fn lost(world: &mut World) -> Script {
+fn lost(world: &mut World, joins: usize) -> Script {
     let (services, founders) = (rebuilt(world)?, world.nodes().count());
-    (1..=2).try_for_each(|count| change_members(world, churn::join(founders + count)))?;
+    (1..=joins).try_for_each(|count| change_members(world, churn::join(founders + count)))?;
     world.wait_until_placed()?;
     world.wait_until_ready()?;
     world.nodes().try_for_each(|entry| world.call_until_success(entry, &services[0]))
@@ -131,11 +131,13 @@ fn a_recovery_does_not_count_on_code_that_was_found_damaged() {
 
 #[test]
 fn neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost() {
-    run(0, 1, lost);
+    run(0, 1, |world| lost(world, 2));
     run(0, 3, rebuilt);
+    run(0, 3, |world| lost(world, 2));
+    // Beyond five members, shards are evened out.
     torpor_check::expect_failure(
         "a move that takes its shard off a node waits for the operator",
-        || run(0, 3, lost),
+        || run(0, 3, |world| lost(world, 5)),
     );
 }
 

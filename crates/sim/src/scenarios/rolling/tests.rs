@@ -69,5 +69,10 @@ fn lost_code_keeps_its_shard_on_its_nodes_and_holds_up_no_other() {
 
 #[test]
 fn a_shard_that_lost_code_keeps_on_its_nodes_still_gets_all_its_replicas() {
-    holds(lost_code::beside_idle_members);
+    holds(|world| lost_code::beside_idle_members(world, false));
+}
+
+#[test]
+fn a_shard_with_lost_code_gets_all_its_replicas_from_members_that_join_during_a_drain() {
+    holds(|world| lost_code::beside_idle_members(world, true));
 }

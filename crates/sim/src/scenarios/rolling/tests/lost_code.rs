@@ -32,12 +32,18 @@ fn hide(world: &mut World) -> Script<(ServiceId, BTreeSet<Digest>)> {
     Ok((service, hidden))
 }
 
-/// A founder is to leave, and there are members for five replicas.
-pub fn beside_idle_members(world: &mut World) -> Script {
+/// A founder is to leave, and there are members for five replicas. They may join only after its move was planned.
+pub fn beside_idle_members(world: &mut World, is_drained_first: bool) -> Script {
     let ((service, hidden), leaving) = (hide(world)?, NodeId(1));
     (1..=3).for_each(|node| world.tell(NodeId(node), Event::Code(CodeEvent::Damaged)));
+    if is_drained_first {
+        change_members(world, churn::drain(leaving))?;
+        world.run_for(secs(20));
+    }
     (4..=9).try_for_each(|number| change_members(world, churn::join(number)))?;
-    change_members(world, churn::drain(leaving))?;
+    if !is_drained_first {
+        change_members(world, churn::drain(leaving))?;
+    }
     let replicas = |world: &World| world.map.replicas(world.shard_of(&service)).to_vec();
     world.wait_for("five replicas", secs(180), |it| (replicas(it).len() == 5).then_some(()))?;
     assert!(replicas(world).contains(&leaving));
