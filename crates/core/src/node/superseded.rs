@@ -2,7 +2,7 @@
 //!
 //! A node whose disk is empty, or that was away, may have yet to learn that the speaker was itself removed.
 //! Its peers know that. So it stops only once it would act, with a map that lacks nothing of theirs, or
-//! once it has had time to learn from one of them. Until it has heard any, it waits.
+//! once it has had time to learn from peers with which it could act. Until it has heard such, it waits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use torpor_model::Instant;
 
 use super::Node;
 use crate::event::Effect;
-use crate::map::{Era, NodeId};
+use crate::map::{Era, GroupId, NodeId};
 
 /// Members that know better have dialled a node by then.
 const DOUBT_LASTS: Duration = Duration::from_secs(10);
@@ -20,8 +20,8 @@ const DOUBT_LASTS: Duration = Duration::from_secs(10);
 pub(super) struct Superseded {
     /// The members that have said so, each with its era and when it first did.
     words: BTreeMap<NodeId, (Era, Instant)>,
-    /// When this boot first heard a peer.
-    in_company_since: Option<Instant>,
+    /// When it first and last heard peers with which it could act. Only a word keeps that for long.
+    in_company: Option<(Instant, Instant)>,
 }
 
 impl Superseded {
@@ -32,12 +32,28 @@ impl Superseded {
 
 impl Node {
     pub(super) fn tick_superseded(&mut self) {
-        let (since, now) = (&mut self.superseded.in_company_since, self.io.now);
-        *since = since.or_else(|| self.io.peers.newest_map(now).map(|_| now));
+        let (has_company, now) = (self.could_act_with_peers(), self.io.now);
+        let Superseded { words, in_company } = &mut self.superseded;
+        in_company.take_if(|(_, last)| words.is_empty() && now - *last >= DOUBT_LASTS);
+        if has_company {
+            in_company.get_or_insert((now, now)).1 = now;
+        }
+    }
+
+    /// As an entry for a peer's shard, or as a voter in a quorum.
+    fn could_act_with_peers(&self) -> bool {
+        let (peers, map, now) = (&self.io.peers, &self.io.config.map, self.io.now);
+        let has_quorum = |id: GroupId| {
+            let heard = map.replicas(id).iter().filter(|node| peers.is_present(**node, now));
+            heard.count() >= map.quorum(id)
+        };
+        peers.newest_map(now).is_some()
+            && (peers.any_serves(now)
+                || self.replicas().any(|(id, group)| group.replica.votes() && has_quorum(*id)))
     }
 
     pub(super) fn poll_superseded(&mut self) {
-        let (Superseded { words, in_company_since }, io) = (&mut self.superseded, &mut self.io);
+        let (Superseded { words, in_company }, io) = (&mut self.superseded, &mut self.io);
         let (map, now) = (io.gossip.known(), io.now);
         words.retain(|by, (era, _)| map.member(*by).is_some() && *era > map.era());
         let Some(since) = words.values().map(|(_, since)| *since).min() else { return };
@@ -45,7 +61,8 @@ impl Node {
             .groups
             .iter()
             .any(|(id, group)| group.leader.is_some() || self.leases.current(*id, now).is_some());
-        let could_learn = in_company_since.is_some_and(|it| now - it.max(since) >= DOUBT_LASTS);
+        let could_learn =
+            in_company.is_some_and(|(first, _)| now - first.max(since) >= DOUBT_LASTS);
         if (acts || could_learn) && io.peers.newest_map(now) <= Some(io.gossip.version()) {
             io.effects.insert(0, Effect::Superseded);
         }

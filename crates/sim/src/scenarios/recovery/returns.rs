@@ -193,24 +193,68 @@ fn a_removed_node_stops_no_member_that_has_yet_to_learn_of_its_removal() {
     }
 }
 
+/// N1 is removed without the knowledge of those that are `away`. They hear only each other and N1, which
+/// disowns them. Returns whether all are still up.
+fn outlast_a_removed_node(world: &mut World, away: &[NodeId]) -> Script<bool> {
+    let (is_cut_off, is_wiped) = (world.plan.seed % 3 == 1, world.plan.seed % 3 == 2);
+    let (from, to) = world.nodes().partition(|node| away.contains(node));
+    world.stop(N1, FOR_GOOD);
+    match is_cut_off {
+        true => {
+            _ = world
+                .raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(180))
+        }
+        false => away.iter().for_each(|node| world.stop(*node, FOR_GOOD)),
+    }
+    world.run_for(secs(15));
+    let entry = world.up_nodes().into_iter().find(|it| !away.contains(it));
+    world.ask(entry, &churn::remove(N1))?.expect("the root has a quorum");
+    world.wait_for("the removal", secs(120), |it| it.map.is_removed(N1).then_some(()))?;
+    if !is_cut_off {
+        world.up_nodes().into_iter().for_each(|node| world.stop(node, secs(60)));
+        away.iter().for_each(|node| world.start(*node));
+    }
+    for &node in away {
+        if is_wiped {
+            world.strike(Fault::Wipe, node, ms(1));
+            world.run_for(ms(2));
+        }
+        world.wait_for("its start", secs(1), |it| it.status(node))?;
+        disown(world, node, N1);
+    }
+    world.run_for(secs(30));
+    Ok(away.iter().all(|node| world.status(*node).is_some()))
+}
+
 #[test]
 fn a_removed_node_stops_no_members_that_hear_only_each_other() {
-    let are_up = run(0, 7, |world| {
-        let away = [NodeId(6), NodeId(7)];
+    for seed in 0..6 {
+        run(seed, 7, |world| {
+            prepare(world)?;
+            assert!(outlast_a_removed_node(world, &[NodeId(6), NodeId(7)])?);
+            world.run_for(secs(150));
+            world.wait_until_ready()
+        });
+    }
+}
+
+#[test]
+fn a_removed_node_stops_no_members_that_are_a_quorum_of_a_shard() {
+    let are_up = run(0, 20, |world| {
         prepare(world)?;
-        away.into_iter().chain([N1]).for_each(|node| world.stop(node, FOR_GOOD));
-        world.ask(Some(N2), &churn::remove(N1))?.expect("the root has a quorum");
-        world.wait_for("the removal", secs(120), |it| it.map.is_removed(N1).then_some(()))?;
-        world.up_nodes().into_iter().for_each(|node| world.stop(node, secs(60)));
-        for node in away {
-            world.start(node);
-            world.wait_for("its start", secs(1), |it| it.status(node))?;
-            disown(world, node, N1);
-        }
-        world.run_for(secs(30));
-        Ok(away.map(|node| world.status(node).is_some()))
+        let map = world.map.clone();
+        let spares = |away: &[NodeId], group: &Shard| {
+            let left = group.replicas.iter().filter(|it| **it != N1 && !away.contains(it));
+            left.count() >= map.quorum(group.group)
+        };
+        let mut quorums = map.shards.iter().map(|it| &it.replicas[..map.quorum(it.group)]);
+        let away = quorums.find(|away| {
+            let mut needed = map.all().filter(|it| it.group.is_root() || it.replicas.contains(&N1));
+            !away.contains(&N1) && needed.all(|group| spares(away, group))
+        });
+        outlast_a_removed_node(world, away.expect("some shard lies apart from N1"))
     });
-    expect_failure("each takes the other's silence for consent", || assert_eq!(are_up, [true; 2]));
+    expect_failure("they would serve, as old replicas must not", || assert!(are_up));
 }
 
 #[test]
