@@ -26,6 +26,7 @@ use self::resumption::{Open, Resumption};
 use self::timeline::Timeline;
 use super::rescue::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::rules::Rules;
 use super::{Found, catalog};
 use crate::planted::{Bug, Planted};
 
@@ -45,8 +46,8 @@ pub enum ScheduleCommand {
         limit: usize,
     },
     Record(Vec<Ended>),
-    /// Takes a batch of schedules back to an earlier time. Nothing may be claimed.
-    Rewind {
+    /// As `Rewind`, but ticks that are due again still count as missed. Only in logs of build 5cd6a74 and before.
+    Rewind0_4 {
         to_ms: u64,
     },
     /// As `ClaimDue`, of the ticks that are due by `until_ms`.
@@ -82,6 +83,10 @@ pub enum ScheduleCommand {
     },
     /// The same for every tick of a claim.
     GiveBackAll(ClaimId),
+    /// Takes a batch of schedules back to an earlier time. Nothing may be claimed.
+    Rewind {
+        to_ms: u64,
+    },
 }
 
 /// From a schedule's service, expression and path. Tenants cannot make two collide.
@@ -290,11 +295,15 @@ impl ScheduleCommand {
                 batch.into_iter().try_for_each(|ended| record(rows, ended, &timeline))?;
             }
             ScheduleCommand::Rewind { to_ms } if timeline.claims(rows, 1)?.is_empty() => {
-                rewind(rows, to_ms, &mut timeline, planted)?;
+                rewind(rows, to_ms, &mut timeline, Rules::Current, planted)?;
+            }
+            ScheduleCommand::Rewind0_4 { to_ms } if timeline.claims(rows, 1)?.is_empty() => {
+                rewind(rows, to_ms, &mut timeline, Rules::V0_4, planted)?;
             }
             ScheduleCommand::Claim { .. }
             | ScheduleCommand::ClaimExcept { .. }
             | ScheduleCommand::ClaimDue { .. }
+            | ScheduleCommand::Rewind0_4 { .. }
             | ScheduleCommand::Rewind { .. } => {}
         }
         Ok(Outlook { claimed, spared, ..timeline.store(rows)? })
@@ -402,6 +411,7 @@ fn rewind(
     rows: &mut impl RowsMut,
     to_ms: u64,
     timeline: &mut Timeline,
+    rules: Rules,
     planted: Planted,
 ) -> Result<(), DiskError> {
     let (to_ms, start) = timeline.rewind.take().unwrap_or_else(|| {
@@ -414,6 +424,9 @@ fn rewind(
     timeline.rewind = batch.get(BATCH_MAX).map(|next| (to_ms, next.key.to_vec()));
     for row in batch.iter().take(BATCH_MAX) {
         let mut progress: Progress = rows::decode(&row.value)?;
+        if rules == Rules::Current {
+            progress.uncount_missed(to_ms, timeline);
+        }
         progress.rewind(to_ms);
         // Even one that was behind has a place after the old cursor, which may be years away.
         progress.advance(rows, timeline)?;

@@ -178,6 +178,20 @@ impl Progress {
         }
     }
 
+    /// The ticks after `to_ms` that are not barred will be due again. None of them has fired, so those
+    /// that the schedule has passed were all counted as missed, but for any from before it was added.
+    pub fn uncount_missed(&mut self, to_ms: u64, timeline: &Timeline) {
+        let status = &mut self.status;
+        let ticks = |(first_ms, last_ms): (u64, u64)| {
+            let from_ms = first_ms.max(to_ms + 1);
+            let before_ms = last_ms.saturating_add(1).min(status.next_tick_unix_ms);
+            let seconds = from_ms.div_ceil(1000)..before_ms.div_ceil(1000);
+            if seconds.is_empty() { 0 } else { status.schedule.cron.count(seconds).0 }
+        };
+        let barred: u64 = timeline.barred().iter().copied().map(ticks).sum();
+        status.missed = status.missed.saturating_sub(ticks((0, u64::MAX)) - barred);
+    }
+
     /// Takes the next tick back to the first after `to_ms`, if it is later than that.
     pub fn rewind(&mut self, to_ms: u64) {
         let tick_ms = tick_after(&self.status.schedule, to_ms);

@@ -129,6 +129,10 @@ impl Timeline {
         }
     }
 
+    pub fn barred(&self) -> &[(u64, u64)] {
+        &self.barred
+    }
+
     /// The end of the barred stretch in which a tick lies, if it does.
     pub fn barred_until_ms(&self, tick_ms: u64) -> Option<u64> {
         let stretch = self.barred.iter().find(|(first, last)| (*first..=*last).contains(&tick_ms));

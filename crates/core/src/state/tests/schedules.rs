@@ -319,3 +319,41 @@ fn a_tick_that_was_reported_as_missed_never_fires() {
         assert_eq!(fired, []);
     });
 }
+
+#[test]
+fn ticks_that_are_due_again_after_a_rewind_no_longer_count_as_missed() {
+    let mut group = Group::with_schedule();
+    let totals = |group: &Group| group.statuses().first().map(|it| (it.fired, it.missed)).unwrap();
+    // An outage, and then two jumps ahead.
+    [10, 40, 60].into_iter().for_each(|minute| _ = group.fire(minute * MINUTE_MS + 1));
+    assert_eq!(totals(&group), (3, 57));
+    for (to, missed) in [(50, 48), (10, 9), (10, 9)] {
+        group.step(ScheduleCommand::Rewind { to_ms: to * MINUTE_MS + 1 });
+        assert_eq!(totals(&group), (3, missed));
+    }
+    (11..=39).for_each(|minute| _ = group.fire(minute * MINUTE_MS + 1));
+    assert_eq!(totals(&group), (32, 9));
+}
+
+#[test]
+fn a_rewind_to_before_a_schedule_began_leaves_it_no_missed_tick() {
+    let mut group = Group::default();
+    group.schedule("other", &[every_minute("/")], 100);
+    group.fire(30 * MINUTE_MS + 1);
+    group.schedule("s", &[every_minute("/")], 100);
+    group.fire(40 * MINUTE_MS + 1);
+    assert_eq!(group.statuses()[0].missed, 9);
+    group.step(ScheduleCommand::Rewind { to_ms: 0 });
+    assert_eq!(group.statuses()[0].missed, 0);
+}
+
+#[test]
+fn a_stored_rewind_of_build_5cd6a74_leaves_the_count_of_missed_ticks() {
+    let mut group = Group::with_schedule();
+    group.fire(60 * MINUTE_MS + 1);
+    // The positions of `Schedules` and of the rewind, and the time that it goes back to.
+    let data = Bytes::from(rows::encode(&(group.time, 9_u8, 3_u8, 0_u64)));
+    let entry = LogEntry { position: LogPosition { term: 1, index: group.index }, data };
+    apply(&mut group, &entry, Default::default()).unwrap();
+    assert_eq!((group.statuses()[0].rewinds, group.statuses()[0].missed), (1, 59));
+}
