@@ -28,6 +28,8 @@ const PATH_END: &str = "/data";
 const READER_PATH: &str = "/sleep/300/all/data";
 /// Comes before the one key that a guest writes.
 const SIGNS: &str = "signs-";
+/// Comes before the length of the one value that a guest writes.
+const FILLS: &str = "fills-";
 const TEXTS: [&str; 2] = ["a", "b"];
 const COUNTER: &str = "n";
 pub const KEYS: [&str; 3] = [TEXTS[0], TEXTS[1], COUNTER];
@@ -141,12 +143,12 @@ impl World {
                 (activation.service.clone(), self.now + sleep_of(&activation.request));
             let is_stranded = self.observer.stranded_since.is_some()
                 && self.clients.resumed_at.get(&service) > Some(&activation.lease.generation);
-            let signed = target.split('/').find_map(|part| part.strip_prefix(SIGNS));
-            let only = match signed {
-                Some(key) => Some(KeyValueOp::Set(vec![(key.into(), key.to_owned().into())])),
-                None => {
-                    (target == READER_PATH).then(|| KeyValueOp::Get(KEYS.map(Into::into).into()))
-                }
+            let after = |prefix| target.split('/').find_map(|part| part.strip_prefix(prefix));
+            let set = |key: &str, value: String| KeyValueOp::Set(vec![(key.into(), value.into())]);
+            let only = match (after(SIGNS), after(FILLS)) {
+                (Some(key), _) => Some(set(key, key.into())),
+                (_, Some(len)) => Some(set(TEXTS[0], "x".repeat(len.parse().expect("a length")))),
+                _ => (target == READER_PATH).then(|| KeyValueOp::Get(KEYS.map(Into::into).into())),
             };
             self.plan_operation(Guest {
                 node,

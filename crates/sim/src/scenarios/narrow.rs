@@ -1,5 +1,8 @@
 //! Links that carry only so many bytes a second, and lose none. Nothing may cross them twice.
 
+#[cfg(test)]
+mod bodies;
+
 use std::time::Duration;
 
 use torpor_core::map::{Hash, NodeId};
