@@ -11,6 +11,7 @@
 //! moments. But a key that had ended at its mark has all its writes in the rows, and a key with any write
 //! there is known to the third pass. So all other keys of the second and the third pass are restored as
 //! `lease_lost`. The third alone would not do, as a key of the second may have expired by then.
+//! The third also says how far the log had come, so that a key claimed until then is new once it expires.
 //!
 //! Each page is a query like any other, so it comes from a confirmed leader and holds all that was
 //! acknowledged before it was asked for. For rows, that leader pins its state, and later pages count only
@@ -32,7 +33,7 @@ use crate::map::{GroupId, Hash, NodeId};
 use crate::planted::{Bug, Planted};
 use crate::schedule::WallTime;
 use crate::state::{
-    self, BackupNote, Command, Found, GroupTime, Query, RescueCommand, Row, Unsettled,
+    self, BackupNote, Command, Found, GroupTime, Point, Query, RescueCommand, Row, Unsettled,
 };
 
 /// The name of a backup's pin. No member has it.
@@ -77,6 +78,7 @@ enum Content {
     Rows(Option<Chunk>),
     Keys {
         keys: Unsettled,
+        at: Point,
         unix_ms: u64,
     },
 }
@@ -103,6 +105,8 @@ pub struct Walk {
     /// By the starts of their shards.
     marks: BTreeMap<Hash, Mark>,
     parts: Vec<Part>,
+    /// The place of the part whose keys are being read, and the point that all its pages have reached.
+    keys_read: Option<(usize, Point)>,
     /// The backup whose place this one is to take. It must be set before the last pass.
     pub replaces: Option<u64>,
     planted: Planted,
@@ -122,8 +126,8 @@ pub enum Step {
 impl Walk {
     pub fn new(backup: u64, planted: Planted) -> Walk {
         let cursor = Some(Cursor { backup, start: Hash(0), after: None, pass: Pass::Marks });
-        let (pinned, marks, parts, replaces) = Default::default();
-        Walk { cursor, pinned, marks, parts, replaces, planted }
+        let (pinned, marks, parts, keys_read, replaces) = Default::default();
+        Walk { cursor, pinned, marks, parts, keys_read, replaces, planted }
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
@@ -160,7 +164,11 @@ impl Walk {
                 let Mark { time, unix_ms } = self.mark_at(start);
                 Step::Rows(rows.into_iter().map(|row| row.backed_up(time, unix_ms)).collect(), part)
             }
-            Content::Keys { keys, unix_ms } => {
+            Content::Keys { keys, at, unix_ms } => {
+                let place = Part::place_of(self.parts.iter().copied(), start);
+                let earlier = self.keys_read.filter(|it| it.0 == place);
+                let at = earlier.map_or(at, |(_, earlier)| earlier.common_with(at));
+                self.keys_read = Some((place, at));
                 match keys.next() {
                     Some(next) => {
                         (cursor.start, cursor.after) = (next, keys.after);
@@ -172,8 +180,9 @@ impl Walk {
                 }
                 let found =
                     keys.rows.into_iter().filter(|_| !self.planted.has(Bug::KeysOfOneMoment));
-                let place = Part::place_of(self.parts.iter().copied(), start);
-                Step::Amend(place, Row::amendments(found, unix_ms))
+                let mut rows = Row::amendments(found, unix_ms);
+                rows.push(at.keys_read());
+                Step::Amend(place, rows)
             }
         }
     }
@@ -236,12 +245,17 @@ pub(crate) struct Exports(BTreeMap<GroupId, (u64, u32)>);
 
 impl Io {
     /// A pin holds on to memory and disk, so a shard has one at a time.
-    pub fn begin_page(&mut self, group: GroupId, cursor: Cursor) -> Result<Read, Problem> {
+    pub fn begin_page(
+        &mut self,
+        group: GroupId,
+        cursor: Cursor,
+        at: Point,
+    ) -> Result<Read, Problem> {
         let (after, bytes_max) = (cursor.after, self.config.bounds.chunk_bytes);
         let query = match cursor.pass {
             // The leader has committed the note by now.
             Pass::Marks | Pass::Notes(_) => Query::Time,
-            Pass::Keys { mark } => Query::Unsettled { after, mark, bytes_max },
+            Pass::Keys { mark } => Query::Unsettled { after, mark, bytes_max, at },
             Pass::Rows => {
                 let is_rival = |it: &(u64, u32)| it.0 != cursor.backup && it.1 < YIELD_TICKS;
                 if self.exports.0.get(&group).is_some_and(is_rival) {
@@ -269,7 +283,9 @@ impl Io {
         let unix_ms = || WallTime::agreed(group, self).map(WallTime::unix_ms);
         let content = match found {
             Found::Time(time) => unix_ms().map(|unix_ms| Content::Mark(Mark { time, unix_ms })),
-            Found::Unsettled(keys) => unix_ms().map(|unix_ms| Content::Keys { keys, unix_ms }),
+            Found::Unsettled(keys, at) => {
+                unix_ms().map(|unix_ms| Content::Keys { keys, at, unix_ms })
+            }
             other => return other,
         };
         match content {

@@ -81,9 +81,12 @@ impl Asks {
                 let (service, key) = op.call().expect("only an ask about a key finds a record");
                 let mut left = wrote.clone().map(|it| it.written.0).unwrap_or_default();
                 let query = match left.pop() {
-                    Some((home, point)) => {
-                        Query::Holds { tenant: service.tenant.clone(), home, point }
-                    }
+                    Some((home, point)) => Query::Holds {
+                        tenant: service.tenant.clone(),
+                        home,
+                        point,
+                        is_claim: false,
+                    },
                     None => Query::Writes { service: service.clone(), key: key.clone(), era },
                 };
                 let ledger = Hash::of_call(service, key);
@@ -100,14 +103,21 @@ impl Asks {
                     self.settled.add(pending.group, map, era);
                 }
                 let Some(begun) = writes.begun else { return Some(it.judge(true)) };
-                Query::Holds { tenant: service.tenant.clone(), home: it.ledger, point: begun }
+                Query::Holds {
+                    tenant: service.tenant.clone(),
+                    home: it.ledger,
+                    point: begun,
+                    is_claim: true,
+                }
             }
             (
                 Some(it),
-                Op::Query(Query::Holds { tenant, home, point }),
+                Op::Query(Query::Holds { tenant, home, point, .. }),
                 Found::Holds(of, about, is_held),
             ) if (of, about) == (*home, *point) => match it.left.pop().filter(|_| is_held) {
-                Some((home, point)) => Query::Holds { tenant: tenant.clone(), home, point },
+                Some((home, point)) => {
+                    Query::Holds { tenant: tenant.clone(), home, point, is_claim: false }
+                }
                 None => return Some(it.judge(is_held)),
             },
             // An earlier question was answered twice, or a leader is busy and will be asked again.

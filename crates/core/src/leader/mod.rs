@@ -408,7 +408,7 @@ impl Leader {
         {
             for (requester, query) in queries {
                 let read = match query {
-                    Query::Page(cursor) => io.begin_page(group, cursor),
+                    Query::Page(cursor) => io.begin_page(group, cursor, self.at),
                     query => Ok(Read::Query { group, query }),
                 };
                 match read {

@@ -195,6 +195,8 @@ pub enum Query {
         after: Option<Bytes>,
         mark: GroupTime,
         bytes_max: usize,
+        /// The leader has applied this much. The answer repeats it.
+        at: Point,
     },
     Upload(UploadQuery),
     /// As `Call`, from an asker that has taken room for a record of `bytes_max`.
@@ -208,11 +210,12 @@ pub enum Query {
         key: CallKey,
         era: Era,
     },
-    /// Whether the shard of `home` has kept one of its entries.
+    /// Whether the shard of `home` has kept one of its entries, which claimed a key or else wrote.
     Holds {
         tenant: Name,
         home: Hash,
         point: Point,
+        is_claim: bool,
     },
 }
 
@@ -264,7 +267,7 @@ pub enum Found {
     Code(ComponentFacts),
     Page(Page),
     Time(GroupTime),
-    Unsettled(Unsettled),
+    Unsettled(Unsettled, Point),
     CallThatWrote(CallRecord, Box<Wrote>),
     Writes(Writes),
     /// It repeats its question, as one ask may put several.
@@ -416,6 +419,9 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         Query::Writes { service, key, era } => {
             Found::Writes(Writes::find(rows, service, key, *era)?)
         }
+        &Query::Holds { home, point, is_claim: true, .. } => {
+            Found::Holds(home, point, point.is_claim_held(rows)?)
+        }
         &Query::Holds { home, point, .. } => {
             Found::Holds(home, point, Stretches::load(rows)?.hold(point))
         }
@@ -431,8 +437,8 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<Found, DiskError> {
         Query::Tenant { tenant, query } => query.query(rows, tenant)?,
         Query::Page(_) => unreachable!("the leader has turned it into another read"),
         Query::Time => Found::Time(GroupClock::load(rows)?.now),
-        Query::Unsettled { after, mark, bytes_max } => {
-            Found::Unsettled(Unsettled::read(rows, after.clone(), *mark, *bytes_max)?)
+        Query::Unsettled { after, mark, bytes_max, at } => {
+            Found::Unsettled(Unsettled::read(rows, after.clone(), *mark, *bytes_max)?, *at)
         }
         Query::Growth(change) => change.growth(rows, Rules::Current)?,
         Query::Upload(upload) => upload.query(rows)?,

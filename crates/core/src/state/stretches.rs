@@ -38,6 +38,34 @@ fn key() -> Key {
     Key::new(Space::Clock).name("log stretches")
 }
 
+/// Only a backup brings it. Every heir gets it.
+fn keys_read_key(stretch: u64) -> Key {
+    Key::new(Space::Clock).name("keys read").number(stretch)
+}
+
+impl Point {
+    /// What holds for two parts of a shard, whose keys were read at these points.
+    pub(crate) fn common_with(self, other: Point) -> Point {
+        let index = match self.stretch == other.stretch {
+            true => self.position.index.min(other.position.index),
+            false => 0,
+        };
+        Point { position: LogPosition { index, ..self.position }, ..self }
+    }
+
+    /// The row by which a backup says that it has read a shard's keys up to here, which is beyond its rows.
+    pub(crate) fn keys_read(self) -> Row {
+        let value = rows::encode(&self.position.index).into();
+        Row { key: keys_read_key(self.stretch).0.into(), value }
+    }
+
+    /// Whether a ledger had a key that was claimed here. If it has no record of it now, that has expired.
+    pub(super) fn is_claim_held(self, rows: &impl Rows) -> Result<bool, DiskError> {
+        let read: Option<u64> = keys_read_key(self.stretch).get(rows)?;
+        Ok(read >= Some(self.position.index) || Stretches::load(rows)?.hold(self))
+    }
+}
+
 impl Stretches {
     pub fn load(rows: &impl Rows) -> Result<Stretches, DiskError> {
         Ok(key().get(rows)?.unwrap_or_default())

@@ -73,6 +73,25 @@ fn a_shard_holds_what_each_log_that_it_went_on_from_had() {
 }
 
 #[test]
+fn a_restored_ledger_has_had_the_claims_that_all_its_pages_of_keys_reached() {
+    let elsewhere = Point { stretch: 5, ..point(1, 99) };
+    for (other_page, is_held) in
+        [(point(2, 30), [true, true, false]), (elsewhere, [true, false, false])]
+    {
+        let (mut group, last) = (Group::default(), point(1, 10).position);
+        let read = point(1, 20).common_with(other_page).keys_read();
+        restore_row(&read, &mut group, &(Hash(0)..=Hash(1))).unwrap();
+        group.run(Command::Rescue(RescueCommand::ReopenAfter {
+            last,
+            operator_ms: 1,
+            suspend_tokens: true,
+        }));
+        assert_eq!([10, 20, 21].map(|it| point(1, it).is_claim_held(&group).unwrap()), is_held);
+        assert!(!Stretches::load(&group).unwrap().hold(point(1, 11)), "a write there is lost");
+    }
+}
+
+#[test]
 fn a_call_that_writes_to_too_many_services_is_held_nowhere() {
     let (mut written, whole) = (Written::default(), Stretches::default());
     for (service, index) in (0..128).flat_map(|service| [(service, 2), (service, 1)]) {

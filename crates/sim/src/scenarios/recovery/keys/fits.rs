@@ -285,6 +285,41 @@ fn a_key_that_had_expired_before_a_recovery_is_new() {
 }
 
 #[test]
+fn a_key_that_began_during_a_backup_is_new_after_its_retention() {
+    let setup = |setup: &mut Setup| {
+        (setup.workload.key_retention, setup.workload.timeout) = (secs(2), secs(300));
+        setup.bounds.iter_mut().for_each(|bounds| bounds.chunk_bytes = 1);
+    };
+    play(setup, |world, cast| {
+        let (taking, mut drafts) = (backup::plan(world, ms(100)), Vec::new());
+        for _ in 0..200 {
+            let (key, service) = (world.new_key(), &cast.services[HARMED]);
+            let target = signer(&key, ms(10));
+            drafts.push(CallDraft { target, key: Some(key), ..CallDraft::plain(service) });
+            start(world, drafts.last().expect("it was just added").clone());
+            world.run_for(ms(5));
+        }
+        let backup = backup::finish(world, &taking)?;
+        let mut restored = Setup::calm(3);
+        setup(&mut restored);
+        backup::with_restored(world, &backup, restored, |new, _| {
+            backup.found(new, true_unix_ms(new.now));
+            new.wait_until_ready()?;
+            new.run_for(secs(15));
+            for draft in drafts {
+                let (service, key) =
+                    (draft.service.clone(), draft.key.clone().expect("it has one"));
+                // The record of a call that was under way lasts for its timeout.
+                if new.ask(None, &ControlRequest::Outcome { service, key })?.is_err() {
+                    assert_eq!(fate(new, &draft)?, Fate::RanAgain);
+                }
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
 fn a_key_whose_claim_was_lost_is_new_after_its_retention() {
     let setup = |setup: &mut Setup| {
         (setup.workload.key_retention, setup.workload.timeout) = (secs(2), secs(300));
