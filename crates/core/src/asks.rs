@@ -158,7 +158,7 @@ impl Asks {
         id: AskId,
         leader: NodeId,
         term: u64,
-        (map, era): (&ClusterMap, Era),
+        (map, era, key_era): (&ClusterMap, Era, Era),
         peers: &Peers,
         now: Instant,
     ) -> Option<LeaderMessage> {
@@ -185,7 +185,7 @@ impl Asks {
         }
         // A refusal is final, so it must wait until the key is vouched for.
         if let Op::Command(Command::Begin(begin), _) = &mut op {
-            begin.refusal.take_if(|_| !self.settled.has(&begin.service, map, era));
+            begin.refusal.take_if(|_| !self.settled.has(&begin.service, map, key_era));
         }
         // Its age is as of when it expires.
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut op {

@@ -102,6 +102,7 @@ pub(crate) struct Io {
     pub config: Config,
     /// Of the map in force.
     pub era: Era,
+    pub key_era: Era,
     pub peers: Peers,
     pub gossip: Gossip,
     pub wall_clocks: WallClocks,
@@ -123,6 +124,7 @@ impl Io {
         Io {
             now,
             era: config.map.era(),
+            key_era: config.map.key_era(),
             peers: Peers::new(&config),
             gossip: Gossip::new(config.map.clone()),
             asks: Asks::default(),
@@ -260,7 +262,7 @@ impl Io {
         // The first attempt rouses a leader that is merely quiet.
         let known = self.leader(group).filter(|_| self.asks.is_unsent(id));
         let Some((leader, term)) = known.or_else(|| self.seek_leader(group)) else { return };
-        let in_force = (&*self.config.map, self.era);
+        let in_force = (&*self.config.map, self.era, self.key_era);
         if let Some(message) = self.asks.attempt(id, leader, term, in_force, &self.peers, self.now)
         {
             self.send_to_leader(leader, group, message);

@@ -181,7 +181,7 @@ impl Keyed {
             refusal,
         };
         let retention = job.revision().limits.timeout.0 + OFFER_FOR + begin.retention + LEASE;
-        let (key, begun, era) = (begin.key.clone(), Point::default(), io.era);
+        let (key, begun, era) = (begin.key.clone(), Point::default(), io.key_era);
         job.write_claim = Some(Box::new(WriteClaim { key, begun, era, retention }));
         let until = job.held.earliest_arrival + job.held.deadline.timeout;
         job.held.deadline = job.held.deadline.less(RECORD_MARGIN);
@@ -242,7 +242,7 @@ impl Keyed {
     fn withdraw(&mut self, mut call: KeyedCall, outcome: Problem, io: &mut Io) {
         let Stage::Claiming(claimant) = &call.stage else { unreachable!("it has no claim") };
         let is_repeat = claimant.is_repeat;
-        let is_settled = io.asks.is_settled(&call.request.service, &io.config.map, io.era);
+        let is_settled = io.asks.is_settled(&call.request.service, &io.config.map, io.key_era);
         let outcome = if is_settled { outcome } else { unavailable() };
         let was_sent = call.ask.take().is_some_and(|ask| io.asks.cancel(ask));
         self.leave_backlog(&mut call);

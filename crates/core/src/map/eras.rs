@@ -15,7 +15,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, GroupId, NodeId, Origin, Shard, Verdict};
+use super::{ClusterMap, GroupId, Hash, NodeId, Origin, Shard, Verdict};
 use crate::disk::LogPosition;
 
 const PLACE_BITS: u32 = 20;
@@ -82,11 +82,30 @@ impl Shard {
     pub fn era(&self) -> Era {
         self.group.era().max(self.given_up.era())
     }
+
+    /// When the last recovery that it comes from began. Only that makes terms jump, and moves keep them.
+    /// A thousand elections add one.
+    fn recovered_ms(&self) -> u64 {
+        self.origin.map_or(self.group.era().began_ms, |it| it.base.term / NUMBERS_PER_MS)
+    }
 }
 
 impl ClusterMap {
     pub fn era(&self) -> Era {
         self.all().map(Shard::era).fold(self.opened_era(), Era::max)
+    }
+
+    /// The era as keys know it, which is only compared for equality. It also changes when a rival's
+    /// recovery, which is of an earlier era, wins a shard or loses it again.
+    pub(crate) fn key_era(&self) -> Era {
+        let era = self.era();
+        if era.began_ms == 0 {
+            return era;
+        }
+        let mut runs: Vec<_> = self.shards.iter().map(|it| (it.start, it.recovered_ms())).collect();
+        runs.dedup_by_key(|(_, recovered_ms)| *recovered_ms);
+        let mark = runs.iter().fold(0, |mark, (start, ms)| Hash(start.mix(mark)).mix(*ms));
+        Era { lot: era.lot ^ mark as u32, ..era }
     }
 
     /// The era in which the root names groups.
@@ -192,7 +211,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::{Hash, map_of};
+    use crate::map::map_of;
 
     const NOW_MS: u64 = 1_800_000_000_000;
 
@@ -234,6 +253,21 @@ mod tests {
         // The rival's shard loses to a move of the one that it replaced.
         assert!(both.missed_recovery_of(&moved(own.clone(), 1).shards[1]));
         assert!(!own.missed_recovery_of(&moved(moved(own.clone(), 1), 1).shards[1]));
+    }
+
+    #[test]
+    fn keys_are_in_another_era_exactly_if_a_shard_goes_on_from_another_recovery() {
+        let mut rival = map_of(3);
+        let (era, group) = (rival.next_era(NOW_MS, 7).unwrap(), rival.shards[1].group);
+        rival.replace(group, (era, 0), NodeId(1), Some(salvaged(era)));
+        let own = recovered(map_of(3), 3, NOW_MS + 9000, 1);
+        let both = own.merged(&rival);
+        assert_eq!(own.era(), both.era());
+        assert_ne!(own.key_era(), both.key_era());
+        for map in [map_of(3), own, both] {
+            assert_eq!((0..3).fold(map.clone(), moved).key_era(), map.key_era());
+        }
+        assert_eq!(map_of(3).key_era(), Era::default());
     }
 
     #[test]

@@ -137,7 +137,7 @@ impl Node {
                 io.send_large_asks();
             }
             Message::Answer { ask, term, found, at } => {
-                let vouched = io.asks.vouch((ask, term), (found, at), io.era, &io.config.map);
+                let vouched = io.asks.vouch((ask, term), (found, at), io.key_era, &io.config.map);
                 let Some((found, at)) = vouched else {
                     if io.asks.is_unsent(ask) {
                         io.send_ask(ask);

@@ -62,8 +62,8 @@ impl Cast {
         Ok(Cast { services, harmed, backup: None })
     }
 
-    /// Makes a call with a key that lies on the `ledger`'s side. Its guest writes, or else its callee.
-    fn write(&self, world: &mut World, (ledger, service, callee): Sides) -> Script<CallDraft> {
+    /// A call with a key that lies on the `ledger`'s side. Its guest writes, or else its callee.
+    fn draft(&self, world: &mut World, (ledger, service, callee): Sides) -> CallDraft {
         let service = &self.services[service];
         let key = loop {
             let key = world.new_key();
@@ -73,7 +73,11 @@ impl Cast {
         };
         let errand = callee.map(|it| format!("/sleep/2000/call/{}", self.services[it].service));
         let target = errand.unwrap_or_default() + &signer(&key, ms(200));
-        let draft = CallDraft { target, key: Some(key), ..CallDraft::plain(service) };
+        CallDraft { target, key: Some(key), ..CallDraft::plain(service) }
+    }
+
+    fn write(&self, world: &mut World, sides: Sides) -> Script<CallDraft> {
+        let draft = self.draft(world, sides);
         assert_eq!(send(world, &draft)?.outcome, OutcomeKind::Success);
         Ok(draft)
     }
@@ -271,9 +275,11 @@ fn a_key_that_has_written_is_not_recorded_as_never_started() {
 fn a_key_that_had_expired_before_a_recovery_is_new() {
     let setup = |setup: &mut Setup| {
         (setup.workload.key_retention, setup.workload.timeout) = (secs(2), secs(300));
+        setup.workload.keyed_percent = 0;
     };
     play(setup, |world, mut cast| {
-        let drafts = [SPARED, HARMED].map(|ledger| cast.write(world, (ledger, SPARED, None)));
+        let kinds = [None, Some(SPARED)].map(|it| [(SPARED, SPARED, it), (HARMED, SPARED, it)]);
+        let drafts: Vec<_> = kinds.concat().into_iter().map(|it| cast.write(world, it)).collect();
         world.run_for(secs(5));
         cast.mark(world, Source::Survivor)?;
         cast.harm(world, Source::Survivor, secs(5))?;
@@ -346,20 +352,16 @@ fn a_key_keeps_its_success_if_its_ledger_was_down_for_longer_than_its_retention(
     });
 }
 
-/// Each side takes the other for lost, and goes on without its shards. The later is the spared one.
-#[test]
-fn a_success_is_lost_with_a_write_that_an_earlier_rival_recovery_drops() {
-    let found = play(
+/// Each side takes the other for lost, and goes on without its shards. The later is the spared one, and
+/// keys run there. When the two meet, the earlier recovery replaces the spared shards.
+fn meet_a_rival(ledger: usize, service: usize) {
+    play(
         |_| {},
         |world, cast| {
             let harmed: BTreeSet<_> = cast.harmed.iter().copied().collect();
             let spared: BTreeSet<_> = world.nodes().filter(|it| !harmed.contains(it)).collect();
-            let (service, before) = (cast.services[SPARED].clone(), world.map.clone());
-            let key = std::iter::repeat_with(|| world.new_key())
-                .find(|it| {
-                    harmed.contains(&before.shard_at(Hash::of_call(&service, it)).replicas[0])
-                })
-                .expect("there is no end of keys");
+            let drafts: Vec<_> =
+                (0..16).map(|_| cast.draft(world, (ledger, service, None))).collect();
             begin(world);
             for (up, down) in [(&harmed, &spared), (&spared, &harmed)] {
                 down.iter().for_each(|node| world.stop(*node, FOR_GOOD));
@@ -368,15 +370,29 @@ fn a_success_is_lost_with_a_write_that_an_earlier_rival_recovery_drops() {
                 world.run_for(secs(5));
                 recover_amid(0, world, Refill::Empty, None)?;
             }
-            let target = signer(&key, ms(200));
-            let draft = CallDraft { target, key: Some(key.clone()), ..CallDraft::plain(&service) };
-            assert_eq!(fate(world, &draft)?, Fate::RanAgain);
+            world.deploy(&cast.services[HARMED], None)?;
+            for draft in &drafts {
+                assert_eq!(fate(world, draft)?, Fate::RanAgain);
+            }
             harmed.iter().for_each(|node| world.start(*node));
             world.shunned.clear();
             world.run_for(secs(20));
-            assert_eq!(backup::values(world, &service, &[key.as_str()]), [None]);
-            fate(world, &draft)
+            for draft in &drafts {
+                let key = draft.key.as_ref().expect("it has one").as_str();
+                let has_written = backup::values(world, &draft.service, &[key])[0].is_some();
+                assert_eq!((has_written, fate(world, draft)?), (service == HARMED, Fate::Lost));
+            }
+            Ok(())
         },
     );
-    expect_failure("the success is replayed", || assert_eq!(found, Fate::Lost));
+}
+
+#[test]
+fn a_success_is_lost_with_a_write_that_an_earlier_rival_recovery_drops() {
+    meet_a_rival(HARMED, SPARED);
+}
+
+#[test]
+fn a_key_whose_record_an_earlier_rival_recovery_drops_does_not_write_again() {
+    meet_a_rival(SPARED, HARMED);
 }
