@@ -20,7 +20,7 @@ a success without its write would have stayed.
 the survivor, or replaced one that did, and the survivor's disk looks the same either way. Where the write itself is lost, no answer is both the
 same and true. Only waiting for every replica before each reply would avoid it, and then one dead node would stop all keys.
 
-**What remains.** Writes by [a callee that has no key](unkeyed-callee-writes-again.md) leave no claim. Nor did those of build 5cd6a74.
+**What remains.** The writes of build 5cd6a74 left no claim. Those of [a callee that has no key](unkeyed-callee-writes-again.md) got one later.
 
 **Checks.** The simulator lets a key of an unharmed shard turn into `lease_lost` if it wrote to a shard that may have lost data. That excuse ends if the shard
 has kept any value that was sent after the key's last write. The comparison hides most of what the planted bug `NoEraFence` lets through, so the observer

@@ -12,6 +12,7 @@ mod vouching;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_model::host_call::HostCallId;
 use torpor_model::{CallKey, Instant, ServiceId};
 
 use self::large_outcomes::LargeOutcomes;
@@ -69,6 +70,7 @@ impl Op {
 pub(crate) enum Asker {
     Control(RequestId),
     Keyed(CallId),
+    HostCall(HostCallId),
     Collector(GroupId),
     Account,
     Firing,

@@ -64,6 +64,12 @@ impl Asks {
         let pending = self.pending.get_mut(&id)?;
         let asked = pending.attempts.filter(|it| it.term == term)?.first;
         let query = match (&mut pending.unvouched, &pending.op, found) {
+            (None, Op::Query(Query::Writes { era: asked_in, .. }), Found::Writes(writes)) => {
+                if *asked_in == era && !writes.spans_eras {
+                    self.settled.add(pending.group, map, era);
+                }
+                return Some((Found::Writes(writes), at));
+            }
             (None, op, found) => {
                 let is_in_doubt = match (op, &found) {
                     (_, Found::CallThatWrote(_, wrote)) => wrote.era != era,

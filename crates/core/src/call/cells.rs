@@ -260,8 +260,13 @@ impl Cells {
     /// The guest wants to act, and never may again.
     pub fn fence_off(&mut self, id: CallId, io: &mut Io) {
         io.note(Note::EffectFenced, None);
-        let admitted = self.take(id, io).expect("its guest has just asked");
-        self.end(admitted, Code::LeaseLost.because("a lease of the call has ended"), io);
+        self.stop(id, "a lease of the call has ended", io);
+    }
+
+    /// Ends a running call as `lease_lost`.
+    pub fn stop(&mut self, id: CallId, reason: &str, io: &mut Io) {
+        let admitted = self.take(id, io).expect("its guest is running");
+        self.end(admitted, Code::LeaseLost.because(reason), io);
     }
 
     pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {

@@ -151,8 +151,10 @@ pub(crate) struct Job {
     stops_at: Instant,
     /// Until then, a write or a callee that has not been answered may still take effect.
     acts_until: Instant,
-    /// Once its key is being claimed.
+    /// Once its key is being claimed, or else that of a caller.
     write_claim: Option<Box<WriteClaim>>,
+    /// Where the key lies, if it is a caller's.
+    inherited_ledger: Option<Hash>,
     written: Written,
 }
 

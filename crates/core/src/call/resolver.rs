@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId};
 
+use super::host_calls::Heritage;
 use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
 use super::timeouts::Changes;
@@ -256,6 +257,7 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mu
     let is_firing = held.call.request.schedule().is_some();
     let start_by = if is_firing { io.now + shrink(LEASE) } else { Instant::NEVER };
     let (record, stops_at, acts_until) = (record.clone(), held.deadline.at(), Instant(0));
+    let (inherited_ledger, write_claim) = Heritage::take(&mut held.call.request).unzip();
     let job = Job {
         held,
         lease,
@@ -265,7 +267,8 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mu
         start_by,
         stops_at,
         acts_until,
-        write_claim: None,
+        write_claim,
+        inherited_ledger,
         written: Default::default(),
     };
     io.signal(if job.is_keyed() { Signal::Claim(job) } else { Signal::Admit(job) });

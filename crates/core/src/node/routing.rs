@@ -253,6 +253,9 @@ impl Node {
             Asker::Account => accounts::answered(ask, found, io),
             Asker::Collector(group) => self.repair.collector.answered(group, found),
             Asker::Keyed(id) => self.keyed.answered(id, found, asked, io),
+            Asker::HostCall(id) => {
+                self.host_calls.answered(id, found, &mut self.cells, &self.leases, io)
+            }
             Asker::Firing => schedule::former_recorded(ask, io),
         }
     }

@@ -3,7 +3,8 @@
 //! The key's record lies in another shard, and a recovery may take either further back than the other.
 //! So each names the other's part: the writes leave a claim here with the point at which the key was
 //! claimed, and the record has the points of the writes. After a recovery or a restore, a node asks whether
-//! those points were kept (`asks/vouching.rs`). Within one era they always are.
+//! those points were kept (`asks/vouching.rs`). Within one era they always are, where an era is that of
+//! `ClusterMap::key_era`.
 
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ pub struct Wrote {
     pub written: Written,
 }
 
-/// Comes with each write of a call that has a key.
+/// Comes with each write of a call that has a key, and of its callees that have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteClaim {
     pub key: CallKey,

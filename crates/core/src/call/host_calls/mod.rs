@@ -4,12 +4,13 @@
 //! its activation has none. It is answered at most once, and is called off when the activation ends
 //! or its guest abandons it.
 
+mod heritage;
 mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::activation::{ActivationId, HostId};
-use torpor_model::call::Call;
+use torpor_model::call::{Call, Reply};
 use torpor_model::host_call::{
     HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure, HostReply,
     HostResult, Outbound,
@@ -17,18 +18,20 @@ use torpor_model::host_call::{
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
 use torpor_model::{Code, Instant, Name, Problem};
 
+use self::heritage::Doubt;
+pub(super) use self::heritage::Heritage;
 pub(crate) use self::service::is_nested;
 use super::lease::{FIRST_PATIENCE, Fence};
 use super::{Cells, Client, Job};
 use crate::accounts::key_value;
-use crate::config::TICK;
+use crate::config::{LEASE, TICK};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::lease::RouteLeases;
 use crate::map::Hash;
 use crate::note::Note;
 use crate::shares::{OfTenant, Shared};
-use crate::state::{Access, Point, Written};
+use crate::state::{Access, Found, Point, Written};
 
 #[derive(Default)]
 pub(crate) struct HostCalls {
@@ -60,6 +63,8 @@ enum Work {
         request: RequestId,
         call: Option<Box<Call>>,
         keyed: bool,
+        /// The call waits until this is resolved.
+        doubt: Option<Box<Doubt>>,
     },
     /// A request that its guest has dropped. It is answered once it can no longer act.
     Abandoned,
@@ -128,9 +133,16 @@ impl HostCalls {
                 Work::Outbound(Box::new(outbound))
             }
             HostCall::Service(call) => {
-                let (request, call) = service::prepare(call, job, io)?;
+                let (request, mut call) = service::prepare(call, job, io)?;
                 self.nested.insert(request, id);
-                Work::Service { request, keyed: call.key.is_some(), call: Some(Box::new(call)) }
+                let keyed = call.key.is_some();
+                let doubt = Heritage::of(job).filter(|_| !keyed).and_then(|heritage| {
+                    heritage.pass(&mut call.request);
+                    let wait = call.timeout.map_or(LEASE, |asked| asked.min(LEASE));
+                    let expires = service::deadline(job, io.now).min(io.now + wait);
+                    Doubt::raise(id, heritage, &call.service, expires, io).map(Box::new)
+                });
+                Work::Service { request, keyed, doubt, call: Some(Box::new(call)) }
             }
             HostCall::KeyValue(call) => {
                 call.validate()?;
@@ -167,6 +179,13 @@ impl HostCalls {
                 let problem = Code::InvalidRequest.because("the guest dropped its request");
                 io.signal(Signal::Answer(id, Err(problem.into())));
             }
+        } else if let Work::Service { doubt: Some(doubt), .. } = &pending.work {
+            if io.now < doubt.expires {
+                due = doubt.expires;
+            } else {
+                let detail = "a shard did not say in time whether the callee ran before a recovery";
+                self.refuse_callee(id, &pending, Code::ShardUnavailable.because(detail), io);
+            }
         } else if let Some((_, job)) = cells.running(id.activation)
             && !matches!(pending.work, Work::Read)
         {
@@ -197,6 +216,46 @@ impl HostCalls {
         if let Some(pending) = self.pending.remove(id) {
             self.advance(id, pending, cells, leases, io);
         }
+    }
+
+    /// A leader has answered a question of the host call's [`Doubt`].
+    pub fn answered(
+        &mut self,
+        id: HostCallId,
+        found: Found,
+        cells: &mut Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let mut pending = self.pending.remove(id).expect("an ask is cancelled with its host call");
+        let Work::Service { doubt, .. } = &mut pending.work else { unreachable!("it has asked") };
+        match doubt.as_mut().expect("it has asked").answered(id, found, io) {
+            None => {}
+            Some(Ok(true)) => *doubt = None,
+            Some(Ok(false)) => {
+                if let Some(caller) = cells.running(id.activation).map(|(_, job)| job.held.id) {
+                    cells.stop(
+                        caller,
+                        "its callee has written, and a recovery has lost its outcome",
+                        io,
+                    );
+                }
+            }
+            Some(Err(problem)) => {
+                self.refuse_callee(id, &pending, problem, io);
+                return self.pending.insert(id, Instant::NEVER, pending);
+            }
+        }
+        self.advance(id, pending, cells, leases, io);
+    }
+
+    /// Answers a call that is in doubt, as the entry would if it found no holder.
+    fn refuse_callee(&mut self, id: HostCallId, pending: &Pending, problem: Problem, io: &mut Io) {
+        let Work::Service { request, doubt: Some(doubt), .. } = &pending.work else { return };
+        doubt.cancel(io);
+        self.nested.remove(request);
+        let (reply, valid_until) = (Reply::unrecorded(problem, false), Instant::NEVER);
+        io.signal(Signal::Answer(id, Ok(HostReply::Service { reply, valid_until })));
     }
 
     /// The host call that made a request of this node's entry.
@@ -310,7 +369,8 @@ impl HostCalls {
     fn call_off(&mut self, id: HostCallId, work: Work, io: &mut Io) {
         match work {
             Work::Outbound(_) => io.effects.push(Effect::AbortOutbound(id)),
-            Work::Service { request, .. } => {
+            Work::Service { request, doubt, .. } => {
+                doubt.iter().for_each(|doubt| doubt.cancel(io));
                 self.nested.remove(&request);
                 io.signal(Signal::HangUp(request));
             }

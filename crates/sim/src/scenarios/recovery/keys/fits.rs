@@ -214,15 +214,37 @@ fn a_success_is_lost_with_the_write_of_its_callee() {
 
 #[test]
 fn a_callee_without_a_key_does_not_write_again_for_a_key_whose_record_was_lost() {
-    let fate = play(
+    let kinds = [
+        ((HARMED, SPARED, Some(SPARED)), Fate::Lost),
+        ((HARMED, HARMED, Some(SPARED)), Fate::Lost),
+        ((HARMED, SPARED, Some(HARMED)), Fate::RanAgain),
+    ];
+    SOURCES.into_iter().for_each(|source| check_fates(source, false, 0, &kinds));
+}
+
+#[test]
+fn nor_does_the_callee_of_such_a_callee() {
+    play(
         |setup| setup.workload.keyed_percent = 0,
         |world, cast| {
-            let draft = cast.write(world, (HARMED, SPARED, Some(SPARED)))?;
+            let mut draft = cast.draft(world, (HARMED, SPARED, Some(SPARED)));
+            draft
+                .target
+                .insert_str(0, &format!("/sleep/2500/call/{}", cast.services[HARMED].service));
+            let key = draft.key.clone().expect("it has one");
+            let writes = |world: &World| {
+                let is_its =
+                    |it: &&Record| matches!(it, Record::Access(it) if it.key == key.as_str());
+                world.history.iter().filter(is_its).count()
+            };
+            let (first, before) = (fate(world, &draft)?, writes(world));
+            assert!(first == Fate::RanAgain && before > 0);
             cast.harm(world, Source::Nothing, secs(5))?;
-            fate(world, &draft)
+            fate(world, &draft)?;
+            assert_eq!(writes(world), before);
+            Ok(())
         },
     );
-    expect_failure("the key runs again, and so does its callee", || assert_eq!(fate, Fate::Lost));
 }
 
 /// Sends keys that have written, and whose records were lost, first as `hinder` does and then as they were.
