@@ -7,6 +7,8 @@
 // - It frees or moves what is still in use: a URL's query, bytes given to `crypto.subtle`, a combined signal.
 // - It reads a form only when it sends it, and gives each file of a received form as decimal digits.
 // - Its `set` mishandles a header or a form's field that has several values.
+// - It keeps a text's byte order mark, throws on bytes that are no UTF-8, and slices a blob by 32-bit bounds.
+// - It keeps a `Content-Length` when its body is replaced, and cannot iterate over a stream.
 
 /** @type {WeakSet<ReadableStream>} */
 const checkedStreams = new WeakSet();
@@ -22,13 +24,33 @@ const engineFormData = Response.prototype.formData;
 const EngineDecompression = DecompressionStream;
 
 // Nothing public tells whether a stream has been read from.
-for (const name of ["getReader", "cancel", "pipeTo", "pipeThrough", "values", Symbol.asyncIterator]) {
-  if (name in ReadableStream.prototype) {
-    wrapMethod(ReadableStream.prototype, name, (own, stream, given) => {
-      touchedStreams.add(stream);
-      return Reflect.apply(own, stream, given);
-    });
+for (const name of ["getReader", "cancel", "pipeTo", "pipeThrough"]) {
+  wrapMethod(ReadableStream.prototype, name, (own, stream, given) => {
+    touchedStreams.add(stream);
+    return Reflect.apply(own, stream, given);
+  });
+}
+
+/**
+ * @this {ReadableStream}
+ * @param {{preventCancel?: boolean}} [options]
+ * @returns {AsyncGenerator<unknown>}
+ */
+async function* values(options) {
+  const reader = this.getReader();
+  try {
+    for (let read = await reader.read(); !read.done; read = await reader.read()) {
+      yield read.value;
+    }
+  } finally {
+    const cancelled = options?.preventCancel || reader.cancel();
+    reader.releaseLock();
+    await cancelled;
   }
+}
+
+for (const name of ["values", Symbol.asyncIterator]) {
+  Object.defineProperty(ReadableStream.prototype, name, { value: values, writable: true, configurable: true });
 }
 
 for (const name of ["ReadableStreamDefaultReader", "ReadableStreamBYOBReader"]) {
@@ -119,28 +141,60 @@ function checked(body) {
 }
 
 /**
- * @param {RequestInit | undefined} options
- * @returns {RequestInit | undefined}
+ * The same headers. Beside a body whose length the engine knows, they lose a length that may be another body's.
+ * @param {HeadersInit | undefined} headers
+ * @param {BodyInit | null | undefined} body
+ * @returns {HeadersInit | undefined}
  */
-function withCheckedBody(options) {
-  const body = checked(options?.body);
-  if (!options || body === options.body) {
-    return options;
+function fitted(headers, body) {
+  if (!(headers instanceof Headers) || !body || body instanceof ReadableStream || !headers.has("content-length")) {
+    return headers;
   }
-  // The options may be a `Request`, whose getters work on no other object.
-  return new Proxy(
-    {},
-    {
-      get: (_, name) => (name === "body" ? body : Reflect.get(options, name)),
-      has: (_, name) => name in options,
-    },
-  );
+  return [...headers].filter(([name]) => name !== "content-length");
 }
 
-wrapConstructor("Response", ([body, options]) => [checked(body), options]);
-wrapConstructor("Request", ([input, options]) => [input, withCheckedBody(options)]);
+/**
+ * @template {object} Options
+ * @param {Options | undefined} options
+ * @param {{body?: BodyInit | null, headers?: HeadersInit}} changes
+ * @returns {Options | undefined}
+ */
+function changed(options, changes) {
+  // The options may be a `Request` or a `Response`, whose getters work on no other object.
+  const get = (/** @type {object} */ _, /** @type {string} */ name) => Reflect.get(changes, name) ?? Reflect.get(options ?? {}, name);
+  const has = (/** @type {object} */ _, /** @type {string} */ name) => get(_, name) !== undefined;
+  return options && /** @type {Options} */ (new Proxy({}, { get, has }));
+}
 
-wrapMethod(globalThis, "fetch", (own, self, [input, options]) => own.call(self, input, withCheckedBody(options)));
+/**
+ * The arguments of `fetch` and of `Request`.
+ * @param {any[]} given
+ * @returns {unknown[]}
+ */
+function checkedRequest([input, options]) {
+  const { body, headers = input instanceof Request ? input.headers : undefined } = options ?? {};
+  return [input, body ? changed(options, { body: checked(body), headers: fitted(headers, body) }) : options];
+}
+
+wrapConstructor("Response", ([body, options]) => [checked(body), changed(options, { headers: fitted(options?.headers, body) })]);
+wrapConstructor("Request", checkedRequest);
+wrapMethod(globalThis, "fetch", (own, self, given) => Reflect.apply(own, self, checkedRequest(given)));
+wrapMethod(Response, "json", (own, self, [value, options]) =>
+  own.call(self, value, changed(options, { headers: fitted(options?.headers, "any text") })),
+);
+
+for (const { prototype } of [Request, Response, Blob]) {
+  wrapMethod(prototype, "text", async (_, /** @type {Blob} */ whole) => new TextDecoder().decode(await whole.arrayBuffer()));
+}
+
+for (const { prototype } of [Request, Response]) {
+  wrapMethod(prototype, "json", async (_, /** @type {Response} */ message) => JSON.parse(await message.text()));
+}
+
+wrapMethod(Blob.prototype, "slice", (own, /** @type {Blob} */ blob, [start = 0, end = blob.size, type = ""]) => {
+  const within = (/** @type {number} */ bound) => Math.max(-blob.size, Math.min(blob.size, bound));
+  return own.call(blob, within(start), within(end), type);
+});
 
 const searchParams = Object.getOwnPropertyDescriptor(URL.prototype, "searchParams") ?? {};
 wrapMethod(searchParams, "get", (own, url) => {

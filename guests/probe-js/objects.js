@@ -81,6 +81,25 @@ export const objects = {
     return new Response((await crypto.subtle.importKey("jwk", { kty: "EC", crv: "P-256", x, y }, curve, false, ["verify"])).type);
   },
   "clones-a-response": () => new Response("copied").clone(),
+  "reads-text": async ({ request }) => new Response(await request.text()),
+  "reads-json": async ({ request }) => Response.json(await request.json()),
+  slices: async () => new Response(await new Blob(["abcd"]).slice(1, Infinity).text()),
+  iterates: async ({ request }) => {
+    let length = 0;
+    for await (const chunk of /** @type {any} */ (request.body)) {
+      length += chunk.length;
+    }
+    return new Response(String(length));
+  },
+  "replaces-bodies": async (_, url) => {
+    const echo = await fetch(new Request(url, { method: "POST", body: "short" }), { method: "PUT", body: "a longer one" });
+    const first = new Response("short");
+    return new Response(await Response.json(await echo.text(), first).text(), first);
+  },
+  "zips-its-response": () => {
+    const first = new Response("short");
+    return new Response(first.body?.pipeThrough(new CompressionStream("gzip")), first);
+  },
   sets: () => {
     const pairs = /** @type {[string, string][]} */ ([["a", "1"], ["x", "2"], ["a", "3"]]);
     const [headers, form] = [new Headers(pairs), new FormData()];

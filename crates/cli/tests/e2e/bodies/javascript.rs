@@ -62,7 +62,7 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
 type Case = fn(&Cluster, &Origin);
 
 /// What only `guard.js` puts right.
-const GUARDED: [(&str, Case); 13] = [
+const GUARDED: [(&str, Case); 19] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
         for path in ["/gives-a-view", "/gives-a-view-by-constructor"] {
             assert_eq!(cluster.call(0, "js", path).send().text(), "the first half, public");
@@ -112,6 +112,26 @@ const GUARDED: [(&str, Case); 13] = [
     }),
     ("`set` mishandles several values", |cluster, _| {
         assert_eq!(cluster.call(0, "js", "/sets").send().text(), "a,4,x,2 a,4,x,2 named");
+    }),
+    ("text keeps its byte order mark", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/reads-text").post("\u{feff}name").send().text(), "name");
+    }),
+    ("JSON with a byte order mark throws", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/reads-json").post("\u{feff}[1]").send().text(), "[1]");
+    }),
+    ("text in Latin-1 throws", |cluster, _| {
+        let read = cluster.call(0, "js", "/reads-text").post(b"caf\xe9".to_vec()).send();
+        assert_eq!(read.text(), "caf\u{fffd}");
+    }),
+    ("a slice to infinity is empty", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/slices").send().text(), "bcd");
+    }),
+    ("a body cannot be iterated over", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/iterates").post("body").send().text(), "4");
+    }),
+    ("a new body gets the length of the old one", |cluster, origin| {
+        let answer = cluster.call(0, "js", &format!("/replaces-bodies?{}", origin.url)).send();
+        assert_eq!(answer.text(), r#""a longer one""#);
     }),
 ];
 
@@ -202,6 +222,15 @@ fn known_issue_the_engine_cannot_import_a_public_key_or_clone_a_response() {
         let answer = cluster.call(0, "js", path).send();
         expect_failure(path, || assert_eq!(answer.text(), expected));
     }
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_a_stream_gets_the_length_of_the_body_that_it_replaces() {
+    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+    assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
+    let answer = cluster.call(0, "js", "/zips-its-response").send();
+    expect_failure("it is `guest_trapped`", || assert_eq!(answer.status, 200));
 }
 
 #[test]
