@@ -13,6 +13,6 @@ count found missing later was fetched beside that table.
 **Passed over.** A flag in the report to the leader. It would have left out recoveries, and `cluster status` could not have named the code that a move waits for.
 
 **Cost.** Damaged code of which no whole copy is left now holds up a node's moves until it counts as lost, which takes a minute. It then keeps its shard on its nodes,
-as other lost code does. It is asked for every 10 s, where the pauses grew to ten minutes. Damage that nothing has read yet still counts as a copy.
+as other lost code does. It is asked for every 10 s, where the pauses grew to ten minutes. Damage that nothing has read yet still counts as a copy, [unless too few replicas stay](unread-damage-in-a-move.md).
 
 **Tests.** `a_move_does_not_count_on_code_that_was_found_damaged` and `a_recovery_does_not_count_on_code_that_was_found_damaged` in the simulator.

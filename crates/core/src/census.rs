@@ -36,9 +36,15 @@ impl Census {
         (self.due, self.pause) = (Some(now), TICK);
     }
 
-    pub fn damaged(&mut self, now: Instant) {
+    /// The node counts as lacking code until a count has shown otherwise.
+    pub fn suspect(&mut self, now: Instant) {
         self.count_soon(now);
-        (self.unready_until, self.has_uncounted_damage) = (Some(now + UNREADY_MAX), true);
+        self.has_uncounted_damage = true;
+    }
+
+    pub fn damaged(&mut self, now: Instant) {
+        self.suspect(now);
+        self.unready_until = Some(now + UNREADY_MAX);
     }
 
     pub fn is_unready(&self, now: Instant) -> bool {

@@ -146,7 +146,7 @@ impl Group {
             applied: self.replica.applied(),
             wanted: repair.awaited(),
             has_lost_code: repair.has_lost(self.id),
-            copying,
+            copying: copying || repair.read_back.holds_up(planned, io),
         };
         if planned.nodes().any(|node| node == io.config.node)
             && self.replica.is_ready()

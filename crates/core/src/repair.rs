@@ -6,6 +6,7 @@
 //! All of it is in the store's table of wanted code, by which moves and recoveries tell what a node has.
 
 mod lost;
+mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,6 +14,7 @@ use torpor_model::api::LostCode;
 use torpor_model::{Digest, Instant};
 
 use self::lost::Lost;
+use self::read_back::ReadBack;
 use crate::arrears::{self, Arrears};
 use crate::census::Census;
 use crate::collector::Collector;
@@ -46,6 +48,8 @@ pub enum CodeEffect {
     Collect,
     /// Looks for code that rows name and that is not here. Gets `CodeEvent::Counted`.
     Count,
+    /// Reads all rows and all code, so that any damage is found. Gets `CodeEvent::ReadBack`.
+    ReadBack,
 }
 
 #[derive(Debug)]
@@ -67,6 +71,7 @@ pub enum CodeEvent {
     Counted {
         missing: Vec<Naming>,
     },
+    ReadBack,
     /// A scrub or a read found that some code is not usable.
     Damaged,
     /// Whether the disk refuses code. It is told when that changes.
@@ -90,6 +95,7 @@ pub(crate) struct Repair {
     is_adding: bool,
     pub collector: Collector,
     pub census: Census,
+    pub read_back: ReadBack,
     /// How many passes over that table have begun. Each begins once the last has ended.
     pub passes: u64,
     arrears: Arrears,
@@ -156,6 +162,7 @@ impl Repair {
             is_adding: false,
             collector: Collector::new(io),
             census: Census::default(),
+            read_back: ReadBack::default(),
             passes: 0,
             arrears: Arrears::new(io.now),
             lost: Lost::default(),
@@ -229,6 +236,7 @@ impl Repair {
     /// Starts a pass. What the last one could not get is tried again.
     pub fn tick(&mut self, is_catching_up: bool, io: &mut Io) {
         self.census.tick(io);
+        self.read_back.tick(io);
         let learned = |it: &Batch| io.config.map.learners(it.group).any(|it| it == io.config.node);
         let is_fetching = self.met.0 && !self.batches.values().all(learned);
         self.arrears.tick(self.wanted_count, is_catching_up, is_fetching);
@@ -267,6 +275,11 @@ impl Repair {
                 let components: BTreeSet<_> = missing.iter().map(|it| it.component).collect();
                 self.census.counted(components.len() as u64, io.now);
                 self.missing = missing;
+            }
+            CodeEvent::ReadBack => {
+                self.read_back.end(io.now);
+                // Word of the damage that it has found may come later.
+                self.census.suspect(io.now);
             }
             CodeEvent::Damaged => self.census.damaged(io.now),
             CodeEvent::Refused => self.failures.iter_mut().for_each(|it| it.had_no_room = true),

@@ -29,4 +29,4 @@ pub use self::put::PutError;
 pub use self::reader::{Found, ReadError, Reader, Run, Wait};
 pub use self::record::{Damaged, Draft, HEADER_BYTES, Header, NEEDS_MAX, Record};
 pub use self::remains::Strays;
-pub use self::scrub::Scrubbed;
+pub use self::scrub::{ScrubPlace, Scrubbed};

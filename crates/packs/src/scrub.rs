@@ -23,15 +23,28 @@ pub struct Scrubbed {
     pub finished: bool,
 }
 
+/// The pack and the offset at which a pass goes on. It begins at the default.
+pub type ScrubPlace = (u32, u64);
+
 impl Packs {
     /// Checks about `budget_bytes` more. The place is kept across restarts.
     pub fn scrub(&self, budget_bytes: u64) -> io::Result<Scrubbed> {
-        let (at, offset) = lock(&self.notes).scrubbed;
+        let place = lock(&self.notes).scrubbed;
+        let (scrubbed, next) = self.scrub_from(place, budget_bytes)?;
+        lock(&self.notes).scrubbed = next;
+        Ok(scrubbed)
+    }
+
+    /// The same, for a pass that keeps its own place. Returns the next.
+    pub fn scrub_from(
+        &self,
+        (at, offset): ScrubPlace,
+        budget_bytes: u64,
+    ) -> io::Result<(Scrubbed, ScrubPlace)> {
         let next =
             self.write(|it| Ok(it.packs.range(at..).next().map(|(pack, end)| (*pack, *end))));
         let Some((pack, length)) = next? else {
-            lock(&self.notes).scrubbed = (0, 0);
-            return Ok(Scrubbed { damaged: 0, finished: true });
+            return Ok((Scrubbed { damaged: 0, finished: true }, (0, 0)));
         };
         let start = if pack == at { offset } else { 0 };
         let file = self.pack(pack);
@@ -51,8 +64,8 @@ impl Packs {
             // Dormant code must not fill the page cache, and the next pass must reach the disk.
             fadvise(file, start, Some(bytes), Advice::DontNeed)?;
         }
-        lock(&self.notes).scrubbed = if end < length { (pack, end) } else { (pack + 1, 0) };
-        Ok(Scrubbed { damaged, finished: false })
+        let next = if end < length { (pack, end) } else { (pack + 1, 0) };
+        Ok((Scrubbed { damaged, finished: false }, next))
     }
 
     /// Gives a test of whether a record must be obtained again. For each shared record that is unusable,

@@ -65,6 +65,14 @@ impl World {
                 });
                 world.tell_after(node, after, Event::Code(CodeEvent::Counted { missing }));
             }),
+            CodeEffect::ReadBack => self.after_in(node, before, move |world| {
+                let store = &world.process(node).store;
+                store.scrub_again();
+                match store.scrub(u64::MAX) {
+                    Ok(()) => world.tell_after(node, after, Event::Code(CodeEvent::ReadBack)),
+                    Err(error) => world.disk_failed(node, &error),
+                }
+            }),
             CodeEffect::Collect => self.after_in(node, before, move |world| world.mark(node)),
         }
     }

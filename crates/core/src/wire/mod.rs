@@ -315,7 +315,7 @@ pub struct HeirReport {
     pub wanted: u64,
     /// Beside those, the group may name code of which it can get no whole copy.
     pub has_lost_code: bool,
-    /// Its store is still copying rows to the heirs of a split.
+    /// Its store is still copying rows to the heirs of a split, or its disk is still being read back.
     pub copying: bool,
 }
 

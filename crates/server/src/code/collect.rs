@@ -40,6 +40,10 @@ impl CodeService {
                 };
                 CodeEvent::Counted { missing: counted.inspect_err(warn).unwrap_or_default() }
             }
+            CodeEffect::ReadBack => {
+                self.read_back(store).await;
+                CodeEvent::ReadBack
+            }
             CodeEffect::Collect => {
                 let mut missing = Vec::new();
                 let collect = move || {

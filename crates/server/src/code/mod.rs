@@ -12,6 +12,7 @@ mod foreign;
 pub(crate) mod line;
 mod loads;
 mod read_ahead;
+mod read_back;
 mod released;
 mod remains;
 mod sharing;

@@ -4,6 +4,8 @@ use std::io;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
+use torpor_packs::Scrubbed;
+
 use super::CodeFiles;
 
 const STEP: Duration = Duration::from_secs(2);
@@ -23,7 +25,7 @@ pub(super) fn start(files: Weak<CodeFiles>) -> io::Result<()> {
             if let Err(error) = &done
                 && !failed
             {
-                tracing::warn!(event = "CodeUpkeepFailed", cause = %error, "cannot look after code");
+                log_failure(error);
             }
             failed = done.is_err();
             drop(files);
@@ -36,13 +38,20 @@ pub(super) fn start(files: Weak<CodeFiles>) -> io::Result<()> {
 fn step(files: &CodeFiles, scrub_due: &mut Instant) -> io::Result<()> {
     if Instant::now() >= *scrub_due {
         let scrubbed = files.scrub(SCRUB_BYTES)?;
-        if scrubbed.damaged > 0 {
-            let records = scrubbed.damaged;
-            tracing::warn!(event = "CodeDamaged", records, "code is damaged, and will be replaced");
-        }
+        log_damage(scrubbed);
         if scrubbed.finished {
             *scrub_due = Instant::now() + SCRUB_PAUSE;
         }
     }
     files.checkpoint()
+}
+
+pub(super) fn log_damage(Scrubbed { damaged: records, .. }: Scrubbed) {
+    if records > 0 {
+        tracing::warn!(event = "CodeDamaged", records, "code is damaged, and will be replaced");
+    }
+}
+
+pub(super) fn log_failure(error: &io::Error) {
+    tracing::warn!(event = "CodeUpkeepFailed", cause = %error, "cannot look after code");
 }

@@ -284,7 +284,7 @@ impl Worker {
     }
 }
 
-fn or_exit<T>(action: &str, result: Result<T, DiskError>) -> T {
+pub(crate) fn or_exit<T>(action: &str, result: Result<T, DiskError>) -> T {
     result.unwrap_or_else(|error| {
         let advice = match error {
             DiskError::Damaged(_) => "Start it again, and it rebuilds from its peers",

@@ -44,6 +44,21 @@ fn code_behind_a_destroyed_header_outlives_its_index() {
     assert_serves(&cluster, 0, &TENANTS[1..]);
 }
 
+#[test]
+fn the_last_member_mends_unread_damage_before_the_other_leaves() {
+    let mut cluster = deployed_on(2);
+    let name = Digest::of(&upload_of(TENANTS[0]));
+    // It is then covered by a checkpoint, so that a start does not read it.
+    cluster.power_cut();
+    spoil(&cluster, name, |bytes, source| bytes[source + 100] ^= 1);
+    cluster.restart(0);
+    cluster.wait_ready(0);
+    cluster.cli(&["node", "remove", "n2"]).ok();
+    cluster.kill(1);
+    wait_served(&cluster, 0, &TENANTS);
+    assert_serves(&cluster, 0, &TENANTS);
+}
+
 /// A bit of the engine's source is flipped on the only node, and then another joins.
 fn grown_after_damage() -> (Cluster, usize) {
     let mut cluster = deployed_on(1);

@@ -103,6 +103,20 @@ fn last_copy_leaves(world: &mut World) -> Script {
     Ok(())
 }
 
+/// The cluster shrinks to one node, whose code has damage that nothing has read.
+fn unread_damage_stays(world: &mut World) -> Script {
+    prepare(world)?;
+    let (damaged, whole) = (NodeId(1), Vec::from_iter(world.nodes().skip(1)));
+    world.run_for(secs(1));
+    world.machines[damaged].disk.contents().code.present.clear();
+    whole.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
+    world.wait_for("the removals", secs(120), |world| {
+        whole.iter().all(|node| world.map.is_removed(*node)).then_some(())
+    })?;
+    assert!(has_all_code(world, damaged), "the last copy is gone");
+    Ok(())
+}
+
 /// A recovery goes on from a survivor whose code is damaged, and another survivor has it whole.
 fn damaged_survivor(world: &mut World) -> Script {
     prepare(world)?;
@@ -122,6 +136,11 @@ fn damaged_survivor(world: &mut World) -> Script {
 #[test]
 fn a_move_does_not_count_on_code_that_was_found_damaged() {
     (0..4).for_each(|seed| run(seed, 3, last_copy_leaves));
+}
+
+#[test]
+fn a_move_to_fewer_replicas_than_a_quorum_does_not_count_on_unread_code() {
+    (0..20).for_each(|seed| run(seed, 2 + seed as u16 % 3, unread_damage_stays));
 }
 
 #[test]

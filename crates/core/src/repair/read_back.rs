@@ -1,0 +1,57 @@
+//! Reading a whole disk before a move leans on it.
+//!
+//! Damage that nothing has read counts as a copy, and a group outlives that on fewer than a quorum of its
+//! disks. A move that keeps fewer replicas than that could drop the last whole copy. So those that stay
+//! first read all their rows and code, while the others can still mend them.
+
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+use super::CodeEffect;
+use crate::event::Effect;
+use crate::io::Io;
+use crate::map::Move;
+
+/// One reading serves for moves that follow each other this closely.
+const LASTS: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) enum ReadBack {
+    #[default]
+    Unread,
+    Reading,
+    Read {
+        until: Instant,
+    },
+}
+
+fn leans_on_this_disk(planned: &Move, io: &Io) -> bool {
+    let (map, node) = (&io.config.map, io.config.node);
+    let mut own = planned.heirs.iter().filter(|heir| heir.replicas.contains(&node));
+    own.any(|heir| heir.replicas.len() < map.quorum(planned.from))
+        && map.replicas(planned.from).contains(&node)
+}
+
+impl ReadBack {
+    pub fn holds_up(&self, planned: &Move, io: &Io) -> bool {
+        !matches!(self, ReadBack::Read { .. }) && leans_on_this_disk(planned, io)
+    }
+
+    pub(super) fn tick(&mut self, io: &mut Io) {
+        let is_needed = io.config.map.open_moves().any(|it| leans_on_this_disk(it, io));
+        match self {
+            ReadBack::Unread if is_needed => {
+                io.effects.push(Effect::Code(CodeEffect::ReadBack));
+                *self = ReadBack::Reading;
+            }
+            ReadBack::Read { until } if is_needed => *until = io.now + LASTS,
+            ReadBack::Read { until } if io.now >= *until => *self = ReadBack::Unread,
+            _ => {}
+        }
+    }
+
+    pub(super) fn end(&mut self, now: Instant) {
+        *self = ReadBack::Read { until: now + LASTS };
+    }
+}
