@@ -1,13 +1,15 @@
 //! A small node among larger ones stays within its memory, whatever they and its guests hand it.
 
-use std::io::Read;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use torpor_model::Digest;
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 
 use crate::compilers::begin_upload;
-use crate::harness::{Cluster, PROBE, process};
+use crate::harness::{Cluster, HELLO, PROBE, process, repo, wait_until};
 use crate::keys::first_run;
+use crate::overload::{level, upload};
 
 const MEMORY_MIB: u64 = 512;
 const CLIENTS: usize = 60;
@@ -75,4 +77,35 @@ fn an_upload_that_can_never_fit_is_told_so_at_once() {
     let mut status = [0; 12];
     socket.read_exact(&mut status).unwrap();
     assert_eq!(&status, b"HTTP/1.1 413");
+}
+
+#[test]
+fn a_silent_upload_gives_way_to_its_tenants_next_and_anothers_stays() {
+    const MIB: usize = 1 << 20;
+    let mut cluster = Cluster::start(1);
+    cluster.configure(0, "memory", format!("{MEMORY_MIB}MiB"));
+    cluster.power_cut();
+    let metric = |name| level(&cluster, "upload_bytes", name) as usize;
+    let begin = |tenant, component: &[u8]| {
+        let held = metric("depth");
+        let mut socket = begin_upload(&cluster, tenant, Digest::of(component), component.len());
+        socket.write_all(&component[..component.len() - 1]).unwrap();
+        wait_until("the body to be read", || metric("depth") >= held + component.len() - 1);
+        socket
+    };
+    let status_of = |mut socket: TcpStream| {
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        status
+    };
+    let hello = std::fs::read(repo(HELLO)).unwrap();
+    let mut others = begin("other", &hello);
+    let silent = begin("default", &vec![0; metric("bound") / 3 * 2 - 3 * MIB / 2]);
+
+    // With a custom section of 2^21 bytes, which has the name `x`.
+    let padded = [&hello[..], &[0, 0x80, 0x80, 0x80, 1, 1, b'x'], &vec![0; 2 * MIB - 2]].concat();
+    assert_eq!(upload(&cluster, "default", &padded).send().status, 201);
+    assert_eq!(&status_of(silent), b"HTTP/1.1 503");
+    others.write_all(&hello[hello.len() - 1..]).unwrap();
+    assert_eq!(&status_of(others), b"HTTP/1.1 201");
 }

@@ -44,12 +44,15 @@ use crate::budget::tie;
 use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
 use crate::pool::Pool;
+use crate::responses::Wanted;
 use crate::setup::keyring::Keyring;
 use crate::shares::{Shares, Tenant, no_room_for};
 
 const LARGE_ANSWER_BYTES: usize = 1 << 20;
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
 const COMPONENT_TIME_MAX: Duration = Duration::from_secs(600);
+/// How long a body may stand still while its tenant lacks room.
+const STALL_MAX: Duration = Duration::from_secs(2);
 
 /// The body of `/healthz` and `/readyz`. It tells a client where to send calls.
 #[derive(Serialize)]
@@ -131,7 +134,7 @@ impl ControlEdge {
                     let read = self.inputs.reads.in_turn(tenant.clone(), shard, Box::pin(ask));
                     read.await.and_then(|answer| self.with_room(tenant, answer))
                 } else {
-                    ask.await
+                    ask.await.inspect_err(|problem| reclaim_for(tenant, problem, occupant))
                 }
             }
         };
@@ -257,6 +260,7 @@ impl ControlEdge {
         bytes_max: usize,
         time_max: Duration,
     ) -> Result<Bytes, Problem> {
+        seat.tenant().iter().for_each(|tenant| body.count_for(tenant));
         let bytes = body.read(bytes_max, time_max, self.uploads.open(seat.tenant())).await?;
         self.confirm(seat.bearer.as_ref().expect("only a token gets a body read")).await?;
         Ok(bytes)
@@ -301,6 +305,14 @@ impl ControlEdge {
         let map = self.watched.links.map();
         health["removed"] = map.removed.iter().map(|member| member.name.as_str()).collect();
         render::json(StatusCode::OK, &health)
+    }
+}
+
+/// A body that found no room ends its tenant's stalled ones, whose clients may be gone, so that a repeat
+/// gets through. The transfers of no tenant stay, since every download is among them.
+fn reclaim_for(tenant: Tenant, refusal: &Problem, occupant: &Occupant) {
+    if tenant.is_some() && *refusal == no_room_for("bodies") {
+        occupant.occupancy.reclaim(Wanted { tenant, bytes: usize::MAX, stalled_for: STALL_MAX });
     }
 }
 
