@@ -15,6 +15,10 @@ The first version still stopped work after the response when its success had not
 The simulator's check of leases took a result's lease as it stood when the guest ended. It now follows a keyed result's lease until that result reaches the ledger,
 as the promise says, and stops at the first gap.
 
+A developer who had not written that check found it right, and planted five bugs. The ledger ignored the fence, or the claim as well; the first fence or a later one was 2 s too long; the fence moved over a gap.
+Only the last was caught, in 8 seeds of `held-outcome`, and none of the others in 12 of `paused-holder` or 60 random ones. The fault was the scenario's: its repeat closed the claim before the late result came.
+It now also lets a result arrive just after its lease, and the checker catches all five in every seed tried.
+
 **What is left.** An outcome that takes over 30 s to reach its ledger is still lost. New claims wait in the same lane and are given up after 3.5 s, which limits such a queue to
 the calls that were running.
 

@@ -84,17 +84,18 @@ pub fn slow(world: &mut World) -> Script {
 }
 
 /// A guest ends, and its outcome takes 12 s to reach the ledger. A repeat of its key gets that outcome,
-/// unless the holder's route lease has had a gap meanwhile.
+/// unless the holder's route lease has had a gap meanwhile. The last outcome comes soon after its lease has
+/// ended, while its claim lasts, so that only the ledger's check of the fence can stop it.
 pub fn held_outcome(world: &mut World) -> Script {
     let (service, holder, ledger) = far_ledger(world)?;
     let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
-    for has_gap in [false, true] {
+    for (held_for, has_gap) in [(secs(12), false), (secs(12), true), (ms(3700), true)] {
         let draft = writer(world, &service, ledger);
         world.call(holder, draft.clone(), Box::new(|_, _| {}));
         world.run_for(ms(500));
         let (from, to) = ([holder].into(), world.map.replicas(ledger).iter().copied().collect());
         let lane = Some(Lane::Log);
-        world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, secs(12));
+        world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, held_for);
         world.run_for(secs(1));
         if has_gap {
             // No word of the shard's quorum reaches the holder, whose claim is still renewed.
