@@ -7,4 +7,7 @@ the cap is rightly answered with `overloaded`. The test took that for the verdic
 
 **Fix.** It asks again after that answer, as a client would, and wants the same verdict as before.
 
+**Review.** A developer who had not written the change found the old test wrong, and the new one too loose: it also asked again for the small job that follows. A compiler that stayed stuck
+after the cap would have passed, since giving a job up replaces it. That job must work at once again.
+
 **Test.** `compiler::a_job_past_the_time_cap_fails_alone`.

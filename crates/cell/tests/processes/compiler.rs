@@ -112,7 +112,7 @@ impl Marked {
     }
 
     async fn assert_works(&self) {
-        assert_eq!(self.verdict(component_with("").into(), Allowance::most()).await, Ok(()));
+        assert_eq!(self.compiler.compile(component_with("").into()).await.map(drop), Ok(()));
     }
 
     /// The process that will take the next job.
