@@ -2,11 +2,16 @@
 //! Needs `torpor` beside `torpor-bench`, which `cargo test --workspace` builds.
 
 use std::process::Command;
+use std::sync::Mutex;
 
 use tempfile::TempDir;
 
+/// Each command is meant for a machine that does nothing else, and `waits` ends at the first refusal.
+static MACHINE: Mutex<()> = Mutex::new(());
+
 /// Requires that it succeeds, and leaves no file behind.
 fn printed_by(arguments: &[&str]) -> String {
+    let _alone = MACHINE.lock();
     let scratch = TempDir::new().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_torpor-bench"));
     let output = command.args(arguments).env("TMPDIR", scratch.path()).output().unwrap();

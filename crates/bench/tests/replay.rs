@@ -106,7 +106,8 @@ fn each_kind_of_guest_ends_as_it_should() {
     let mut lines = services(KINDS.len() as u64);
     let order = ["echo", "json", "cpu", "sleep", "big", "trap", "hog", "spin", "missing"];
     lines.extend((0..).zip(order).map(|(index, kind)| call(index * 100, kind, 30_000)));
-    let (output, history) = replay(&lines, &["--nodes=1"]);
+    // The spinner must reach its limit before its deadline, also with a small part of a core.
+    let (output, history) = replay(&lines, &["--nodes=1", "--cpu-limit=500ms"]);
     let outcomes = json!({"success": 5, "guest_trapped": 1, "memory_exceeded": 1,
                           "cpu_exceeded": 1, "service_not_found": 1});
     assert_eq!(report(&output)["outcomes"], outcomes);

@@ -100,6 +100,9 @@ async fn observe(
         changer.limits = Some(Limits { key_retention, ..Limits::default() });
         cluster.collect_after(key_retention)?;
     }
+    if let Some(cpu) = options.cpu_limit {
+        changer.limits.get_or_insert_default().cpu = cpu;
+    }
     let restarted = !cluster.nodes.is_empty();
     let (domain, protocol) = (options.domain.clone(), options.protocol);
     let dialect = Dialect { domain, protocol, salts_keys: borrowed, shares_clock: restarted };

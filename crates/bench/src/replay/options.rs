@@ -79,6 +79,9 @@ pub struct Options {
     /// Keep keys, unused code and deleted services only this long, so that a soak levels off sooner
     #[arg(long, value_name = "SPAN", conflicts_with = "cluster")]
     pub(super) retention: Option<Span>,
+    /// The CPU that each call may use, in place of the default limit
+    #[arg(long, value_name = "SPAN")]
+    pub(super) cpu_limit: Option<Span>,
     /// The cluster's domain
     #[arg(long, default_value = "localhost", value_parser = domain, conflicts_with = "nodes")]
     pub(super) domain: String,
