@@ -24,4 +24,4 @@ one name the earlier is removed.
 **Cost.** Numbers last for about 250 recoveries of the root.
 
 **Tests.** The scenario `forgotten-member`, the checker `NumberReused`, the planted bug `NumbersGoBack`, the tests of `map/roster.rs`,
-and `a_link_ends_when_the_map_gives_its_peers_number_to_another_member`.
+`a_link_ends_when_the_map_gives_its_peers_number_to_another_member` and `the_member_that_the_map_gives_a_peers_number_is_dialled_in_its_place`.

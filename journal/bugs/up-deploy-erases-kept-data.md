@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `ways_back::up_starts_and_leaves_a_deleted_service_with_data_alone`. The same path in `dev` has none.
+**Tests.** `ways_back::up_starts_and_leaves_a_deleted_service_with_data_alone` and `authoring::dev_starts_and_leaves_a_deleted_service_with_data_alone`.

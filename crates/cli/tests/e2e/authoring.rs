@@ -182,6 +182,25 @@ fn dev_gives_a_url_that_answers_and_shows_the_logs() {
     dev.wait_for("out.log", "from the guest");
 }
 
+#[test]
+fn dev_starts_and_leaves_a_deleted_service_with_data_alone() {
+    let folder = Cluster::unfounded(1);
+    folder.manifest("app", "guests/capable.wasm", "capabilities.key_value_stores = ['default']");
+    let kv =
+        |order: &str| folder.cli(&["call", "app", "--body", &format!("kv default {order}")]).ok();
+    let mut dev = Dev::start(&folder, &[]);
+    dev.wait_for("err.log", "Ctrl-C stops it");
+    assert_eq!(kv("set k\nkept"), "done");
+    folder.change(&["delete"]);
+    assert!(dev.process.stop(Signal::INT).success());
+
+    let mut dev = Dev::start(&folder, &[]);
+    let said = dev.wait_for("err.log", "Ctrl-C stops it");
+    assert!(said.contains("rollback") && said.contains("--purge"), "{said}");
+    folder.change(&["rollback"]);
+    assert_eq!(kv("get k"), "kept");
+}
+
 fn a_new_project_serves(language: &str, prepare: impl Fn(&mut Command)) {
     let cluster = Cluster::start(1);
     cluster.cli(&["new", "2-fresh", "--language", language]).ok();

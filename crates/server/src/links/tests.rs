@@ -244,6 +244,27 @@ async fn a_link_ends_when_the_map_gives_its_peers_number_to_another_member() {
 }
 
 #[tokio::test]
+async fn the_member_that_the_map_gives_a_peers_number_is_dialled_in_its_place() {
+    let dir = issue(&charter_of(3));
+    let (dialer, _answerer) = pair(dir.path()).await;
+    let (listener, peer) = listener().await;
+    let mut map = ClusterMap::clone(&dialer.links.map());
+    map.members[0] = Member { id: ANSWERER, peer, ..map.members.pop().unwrap() };
+    dialer.links.follow(Arc::new(map.clone()));
+    let other = Credentials { node: ANSWERER, ..credentials(dir.path(), NodeId(3)) };
+    // An inquiry comes there too, and opens no link.
+    let offered = async {
+        loop {
+            let socket = listener.accept().await.unwrap().0;
+            if let Ok((from, ..)) = handshake::receive(&other, &map, socket).await {
+                return from;
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(WAIT_MAX, offered).await.unwrap(), DIALER);
+}
+
+#[tokio::test]
 async fn an_overflow_is_reported_at_both_ends() {
     let dir = issue(&charter_of(2));
     let (dialer, mut answerer) = pair(dir.path()).await;
