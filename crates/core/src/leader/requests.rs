@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use torpor_model::{CallKey, Code, Instant, Name, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Instant, Name, OutcomeKind, Problem, ServiceId};
 
 use super::barrier::{Answer, Scope};
 use super::storage::Promise;
@@ -388,8 +388,11 @@ impl Leader {
         if let Some(claim) = *claim {
             self.claims.close(Claim::Key(claim));
         }
-        if record.recorded.is_some() {
-            self.claims.close(Claim::Key(token));
+        if let Some(recorded) = &record.recorded {
+            // A guest may go on after a success, and needs its claim until its holder has this answer.
+            if recorded.outcome.kind() != OutcomeKind::Success {
+                self.claims.close(Claim::Key(token));
+            }
         } else if *claim == Some(token) {
             self.claims.open(Claim::Key(token), now);
         } else if !self.claims.is_alive(Claim::Key(token), now) {

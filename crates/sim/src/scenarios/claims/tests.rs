@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_check::history::Answer;
+use torpor_core::map::Hash;
 use torpor_core::wire::Lane;
 use torpor_model::Executed;
 
@@ -177,6 +178,28 @@ fn work_after_the_response_goes_on_while_its_outcome_is_on_its_way() {
         world.run_for(secs(9));
         assert!(world.hosts(holder).any(|host| world.host(holder, host).is_busy()));
         assert_eq!(answer(world, holder, &draft)?.outcome, OutcomeKind::Success);
+        Ok(())
+    });
+}
+
+#[test]
+fn work_after_the_response_goes_on_while_word_of_its_success_is_on_its_way() {
+    run(10, |world| {
+        world.setup.workload.timeout = secs(20);
+        // A new leader renews any claim.
+        world.wait_until_ready()?;
+        world.run_for(LEASE * 2);
+        let (holder, draft) = hold_outcome(world, "/sleep/10000/after", ms(500))?;
+        world.run_for(ms(300));
+        let ledger = world.map.shard_of(Hash::of_call(&draft.service, draft.key.as_ref().unwrap()));
+        let (from, to) = (world.map.replicas(ledger).iter().copied().collect(), [holder].into());
+        let lane = Some(Lane::Log);
+        world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, secs(7));
+        // A duplicate finds the success long before the holder hears of it.
+        let other = world.map.replicas(world.shard_of(&draft.service))[1];
+        assert_eq!(answer(world, other, &draft)?.outcome, OutcomeKind::Success);
+        world.run_for(secs(8));
+        assert!(world.hosts(holder).any(|host| world.host(holder, host).is_busy()));
         Ok(())
     });
 }
