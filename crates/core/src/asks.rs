@@ -93,6 +93,8 @@ struct Pending {
     expires: Instant,
     attempts: Option<Attempts>,
     unvouched: Option<Box<Unvouched>>,
+    /// Of a large record, its asker needs only the size.
+    forgoes_outcome: bool,
 }
 
 /// Those in the latest term.
@@ -107,8 +109,11 @@ struct Attempts {
 
 impl Asks {
     pub fn insert(&mut self, id: AskId, group: GroupId, op: Op, asker: Asker, expires: Instant) {
-        self.pending
-            .insert(id, Pending { group, op, asker, expires, attempts: None, unvouched: None });
+        let (attempts, unvouched, forgoes_outcome) = (None, None, withdrawn(&op).is_some());
+        self.pending.insert(
+            id,
+            Pending { group, op, asker, expires, attempts, unvouched, forgoes_outcome },
+        );
     }
 
     pub fn len(&self) -> usize {
@@ -234,18 +239,25 @@ impl Asks {
 
     /// Ends an ask whose answer came from `term`, if that answer counts. Also returns when that
     /// term's leader was first asked.
-    pub fn answer(&mut self, id: AskId, term: u64) -> Option<(Asker, Instant)> {
+    pub fn answer(&mut self, id: AskId, term: u64, now: Instant) -> Option<(Asker, Instant)> {
         let attempts = self.pending.get(&id)?.attempts.filter(|it| it.term == term)?;
+        self.large_outcomes.arrived(id, now);
         let pending = self.remove(id)?;
         Some((pending.asker, pending.unvouched.map_or(attempts.first, |it| it.asked)))
     }
 
-    /// Takes a leader's word that the record of a key has `bytes`. Returns false for any other ask.
-    pub fn ask_for_large_outcome(&mut self, id: AskId, term: u64, bytes: usize) -> bool {
+    /// Takes a leader's word that the record of a key has `bytes`. Returns false if that is the ask's answer.
+    pub fn ask_for_large_outcome(
+        &mut self,
+        id: AskId,
+        (leader, term): (NodeId, u64),
+        bytes: usize,
+    ) -> bool {
         let Some(pending) = self.pending.get_mut(&id) else { return false };
-        let Some((service, key)) = pending.op.call() else { return false };
+        let call = pending.op.call().filter(|_| !pending.forgoes_outcome);
+        let Some((service, key)) = call else { return false };
         if let Some(attempts) = pending.attempts.as_mut().filter(|it| it.term == term)
-            && self.large_outcomes.want(id, &service.tenant, bytes)
+            && self.large_outcomes.want((pending.expires, id), &service.tenant, leader, bytes)
         {
             let (service, key) = (service.clone(), key.clone());
             pending.op = Op::Query(Query::LargeCall { service, key, bytes_max: bytes });
@@ -254,9 +266,14 @@ impl Asks {
         true
     }
 
+    /// Nobody would read the outcome of the ask's key, so a large one is not fetched.
+    pub fn forgo_outcome(&mut self, id: AskId) {
+        self.pending.get_mut(&id).expect("it is pending").forgoes_outcome = true;
+    }
+
     /// The next ask that has found room for its answer, and can be sent.
-    pub fn admit_large_outcome(&mut self) -> Option<AskId> {
-        self.large_outcomes.admit()
+    pub fn admit_large_outcome(&mut self, now: Instant) -> Option<AskId> {
+        self.large_outcomes.admit(now)
     }
 
     fn remove(&mut self, id: AskId) -> Option<Pending> {

@@ -252,7 +252,7 @@ impl Io {
 
     /// Sends the asks for large outcomes that this node has room for by now.
     pub fn send_large_asks(&mut self) {
-        while let Some(id) = self.asks.admit_large_outcome() {
+        while let Some(id) = self.asks.admit_large_outcome(self.now) {
             self.send_ask(id);
         }
     }

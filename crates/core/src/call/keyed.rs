@@ -408,7 +408,14 @@ impl Keyed {
         let Some(mut call) = self.calls.remove(id) else { return };
         call.awaited = false;
         match &mut call.stage {
-            Stage::Claiming(claimant) => claimant.job.orphan(io.now),
+            Stage::Claiming(claimant) => {
+                let ask = call.ask.expect("it is being claimed");
+                if io.asks.awaits_large_outcome(ask) {
+                    return self.withdraw(call, unavailable(), io);
+                }
+                io.asks.forgo_outcome(ask);
+                claimant.job.orphan(io.now);
+            }
             Stage::Running { .. } | Stage::Recording { .. } => {}
             Stage::Watching | Stage::Recalling(_) => return call.cancel_ask(io),
         }

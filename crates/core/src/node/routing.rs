@@ -132,7 +132,7 @@ impl Node {
             Message::NotBegun { heir, asked } => self.leases.interim.not_begun(from, heir, asked),
             Message::Grant { group, asked, index } => self.leases.granted(group, asked, index, io),
             Message::Answer { ask, term, found: Found::Larger { bytes }, .. }
-                if io.asks.ask_for_large_outcome(ask, term, bytes) =>
+                if io.asks.ask_for_large_outcome(ask, (from, term), bytes) =>
             {
                 io.send_large_asks();
             }
@@ -144,7 +144,7 @@ impl Node {
                     }
                     return;
                 };
-                if let Some((asker, asked)) = io.asks.answer(ask, term) {
+                if let Some((asker, asked)) = io.asks.answer(ask, term, io.now) {
                     io.send_large_asks();
                     self.answered_at(asker, ask, &found, at);
                     self.answered(asker, ask, found, asked);

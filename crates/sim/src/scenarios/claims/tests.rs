@@ -1,5 +1,7 @@
 //! A claim that is given up costs its key nothing, whatever held it up.
 
+mod replays;
+
 use std::time::Duration;
 
 use torpor_check::history::Answer;
@@ -228,26 +230,6 @@ fn an_outcome_is_recorded_however_long_it_is_on_its_way() {
             assert_eq!(again.outcome, OutcomeKind::Success)
         });
         Ok(())
-    });
-}
-
-#[test]
-fn large_replays_wait_their_turn_for_a_narrow_link() {
-    const BYTES: u64 = 64 << 10;
-    run(10, |world| {
-        let (service, holder, ledger) = far_ledger(world)?;
-        let mut drafts = Vec::new();
-        for _ in 0..8 {
-            let (key, target) = (Some(key_in(world, &service, ledger)), format!("/bytes/{BYTES}"));
-            drafts.push(CallDraft { key, target, ..CallDraft::plain(&service) });
-        }
-        drafts.iter().try_for_each(|it| answer(world, holder, it).map(drop))?;
-        let since = world.now;
-        world.network.inlets.insert(holder, Narrows::new(BYTES));
-        drafts.into_iter().for_each(|it| _ = world.call(holder, it, Box::new(|_, _| {})));
-        world.run_for(secs(12));
-        world.network.inlets.remove(&holder);
-        forbid(world, "a replay failed", |call| call.start >= since && !succeeded(call))
     });
 }
 
