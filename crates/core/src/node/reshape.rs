@@ -180,7 +180,8 @@ impl Node {
 
     /// Brings the map of a finished write into force, if it changed the groups.
     pub(super) fn map_written(&mut self) {
-        self.reshape.stored = self.reshape.storing.take();
+        // A write of splits alone has no map.
+        self.reshape.stored = self.reshape.storing.take().or(self.reshape.stored.take());
         let Some((map, handovers)) = self.reshape.writing.take() else { return };
         let earlier = self.io.config.map.clone();
         self.adopt(map.clone());

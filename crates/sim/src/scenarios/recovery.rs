@@ -11,6 +11,8 @@ mod members;
 #[cfg(test)]
 mod returns;
 #[cfg(test)]
+mod splits;
+#[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
