@@ -7,11 +7,12 @@
 //! - a new claim. If the key has written under an earlier claim, the ledger is asked whether it ever had
 //!   that. If so the key has expired. Otherwise its record was lost, and it must not run again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::{Code, Instant, ServiceId};
 
 use super::Asks;
+use crate::disk::LogPosition;
 use crate::map::{ClusterMap, Era, GroupId, Hash};
 use crate::state::{CallRecord, Command, Found, Point, Query, Wrote};
 use crate::wire::{AskId, Op};
@@ -23,26 +24,59 @@ pub(super) struct Unvouched {
     wrote: Option<Box<Wrote>>,
     ledger: Hash,
     at: Point,
-    /// The points that have yet to be asked about.
+    /// The one in which the ledger answered.
+    era: Era,
+    /// The points that have yet to be asked about, with the latest last.
     left: Vec<(Hash, Point)>,
     /// When the ledger's leader was first asked.
     pub asked: Instant,
 }
 
-/// The shards that have no claim from another era than this one left, so that new keys need not ask.
+/// What the map's shards have said in one era, so that they need not be asked again.
 #[derive(Default)]
-pub(super) struct Settled(Era, BTreeSet<GroupId>);
+pub(super) struct Settled {
+    era: Era,
+    /// Those that have no claim from another era left.
+    shards: BTreeSet<GroupId>,
+    /// For a shard and a stretch, the latest write that it has said it holds.
+    held: BTreeMap<(GroupId, u64), LogPosition>,
+}
 
 impl Settled {
     pub fn has(&self, service: &ServiceId, map: &ClusterMap, era: Era) -> bool {
         era == Era::default()
-            || (self.0 == era && self.1.contains(&map.shard_of(Hash::of_service(service))))
+            || (self.era == era && self.shards.contains(&map.shard_of(Hash::of_service(service))))
     }
 
     fn add(&mut self, group: GroupId, map: &ClusterMap, era: Era) {
-        self.1.retain(|group| self.0 == era && map.group(*group).is_some());
-        self.1.insert(group);
-        self.0 = era;
+        self.follow(map, era);
+        self.shards.insert(group);
+    }
+
+    fn add_held(&mut self, group: GroupId, point: Point, map: &ClusterMap, era: Era) {
+        self.follow(map, era);
+        let held = self.held.entry((group, point.stretch)).or_default();
+        *held = point.position.max(*held);
+    }
+
+    fn follow(&mut self, map: &ClusterMap, era: Era) {
+        let counts = |group: GroupId| self.era == era && map.group(group).is_some();
+        self.shards.retain(|group| counts(*group));
+        self.held.retain(|(group, _), _| counts(*group));
+        self.era = era;
+    }
+
+    /// Takes the next of `left` that its shard is not known to hold.
+    fn next_in_doubt(
+        &self,
+        left: &mut Vec<(Hash, Point)>,
+        map: &ClusterMap,
+        era: Era,
+    ) -> Option<(Hash, Point)> {
+        std::iter::from_fn(|| left.pop()).find(|(home, point)| {
+            let held = self.held.get(&(map.shard_of(*home), point.stretch));
+            self.era != era || !held.is_some_and(|last| point.is_within(*last))
+        })
     }
 }
 
@@ -86,18 +120,24 @@ impl Asks {
                 };
                 let (service, key) = op.call().expect("only an ask about a key finds a record");
                 let mut left = wrote.clone().map(|it| it.written.0).unwrap_or_default();
-                let query = match left.pop() {
-                    Some((home, point)) => Query::Holds {
+                left.sort_by_key(|(_, point)| point.position);
+                let query = match (self.settled.next_in_doubt(&mut left, map, era), &wrote) {
+                    (Some((home, point)), _) => Query::Holds {
                         tenant: service.tenant.clone(),
                         home,
                         point,
                         is_claim: false,
                     },
-                    None => Query::Writes { service: service.clone(), key: key.clone(), era },
+                    (None, Some(wrote)) => {
+                        return Some((Found::CallThatWrote(record, wrote.clone()), at));
+                    }
+                    (None, None) => {
+                        Query::Writes { service: service.clone(), key: key.clone(), era }
+                    }
                 };
                 let ledger = Hash::of_call(service, key);
                 pending.unvouched =
-                    Some(Box::new(Unvouched { record, wrote, ledger, at, left, asked }));
+                    Some(Box::new(Unvouched { record, wrote, ledger, at, era, left, asked }));
                 query
             }
             (
@@ -118,14 +158,16 @@ impl Asks {
             }
             (
                 Some(it),
-                Op::Query(Query::Holds { tenant, home, point, .. }),
+                Op::Query(Query::Holds { tenant, home, point, is_claim }),
                 Found::Holds(of, about, is_held),
-            ) if (of, about) == (*home, *point) => match it.left.pop().filter(|_| is_held) {
-                Some((home, point)) => {
-                    Query::Holds { tenant: tenant.clone(), home, point, is_claim: false }
+            ) if (of, about) == (*home, *point) => {
+                if is_held && !is_claim && it.era == era {
+                    self.settled.add_held(pending.group, *point, map, era);
                 }
-                None => return Some(it.judge(is_held)),
-            },
+                let next = self.settled.next_in_doubt(&mut it.left, map, era).filter(|_| is_held);
+                let Some((home, point)) = next else { return Some(it.judge(is_held)) };
+                Query::Holds { tenant: tenant.clone(), home, point, is_claim: false }
+            }
             // An earlier question was answered twice, or a leader is busy and will be asked again.
             _ => return None,
         };
@@ -150,5 +192,64 @@ impl Unvouched {
             }
         };
         (found, self.at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use torpor_model::{Digest, Generation};
+
+    use super::*;
+    use crate::asks::{Asker, Attempts};
+    use crate::config::Boot;
+    use crate::map::map_of;
+    use crate::state::{GroupTime, Token, Written};
+
+    /// Looks up a key that wrote to 120 services, at the indices up to `last`. The shards have kept those
+    /// up to 200. Returns how often they were asked, and whether the response stands.
+    fn look_up(asks: &mut Asks, last: u64, era: Era) -> (usize, bool) {
+        let (map, id, now) = (map_of(3), AskId(0), Instant(0));
+        let point = |index| Point { stretch: 0, position: LogPosition { term: 1, index } };
+        let write = |step: u64| (Hash(7).mix(step), point(last - step * 7 % 120));
+        let written = Written((0..120).map(write).map(|(hash, at)| (Hash(hash), at)).collect());
+        let record = CallRecord {
+            request: Digest::of(b"request").into(),
+            token: Token { boot: Boot(1), number: 1 },
+            generation: Generation(1),
+            retention: Duration::ZERO,
+            kept_until: GroupTime(0),
+            recorded: None,
+        };
+        let [tenant, service] = ["acme", "shop"].map(|name| name.parse().unwrap());
+        let query =
+            Query::Call { service: ServiceId { tenant, service }, key: "k".parse().unwrap() };
+        asks.insert(id, GroupId(1), Op::Query(query), Asker::Account, Instant::NEVER);
+        let mut found =
+            Found::CallThatWrote(record, Box::new(Wrote { era: Era::default(), written }));
+        let mut questions = 0;
+        loop {
+            let attempts = Attempts { term: 1, first: now, count: 1, inquire_at: None };
+            asks.pending.get_mut(&id).unwrap().attempts = Some(attempts);
+            if let Some((found, _)) = asks.vouch((id, 1), (found, point(0)), era, &map) {
+                return (questions, matches!(found, Found::CallThatWrote(..)));
+            }
+            let Op::Query(Query::Holds { home, point, .. }) = asks.pending[&id].op else {
+                panic!()
+            };
+            (questions, found) =
+                (questions + 1, Found::Holds(home, point, point.position.index <= 200));
+        }
+    }
+
+    #[test]
+    fn a_shard_is_asked_once_in_an_era_about_the_writes_that_it_has_kept() {
+        let mut asks = Asks::default();
+        let [era, next] = [1, 2].map(|lot| map_of(3).next_era(0, lot).unwrap());
+        assert_eq!(look_up(&mut asks, 200, era), (3, true));
+        assert_eq!(look_up(&mut asks, 200, era), (0, true));
+        assert_eq!([(); 2].map(|()| look_up(&mut asks, 201, era)), [(1, false); 2]);
+        assert_eq!(look_up(&mut asks, 200, next), (3, true));
     }
 }

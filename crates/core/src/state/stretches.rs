@@ -44,6 +44,11 @@ fn keys_read_key(stretch: u64) -> Key {
 }
 
 impl Point {
+    /// Whether a log of its stretch that has `last` has it too.
+    pub(crate) fn is_within(self, last: LogPosition) -> bool {
+        self.position.term <= last.term && self.position.index <= last.index
+    }
+
     /// What holds for two parts of a shard, whose keys were read at these points.
     pub(crate) fn common_with(self, other: Point) -> Point {
         let index = match self.stretch == other.stretch {
@@ -86,10 +91,8 @@ impl Stretches {
 
     /// A log's last entry may never have been committed. But the leader that wrote it had all that was
     /// committed in earlier terms, so the log holds exactly those entries, and those of its term up to it.
-    pub fn hold(&self, Point { stretch, position }: Point) -> bool {
-        let reaches =
-            |last: LogPosition| position.term <= last.term && position.index <= last.index;
-        stretch == self.current
-            || self.ended.iter().any(|end| end.stretch == stretch && reaches(end.position))
+    pub fn hold(&self, point: Point) -> bool {
+        let reaches = |end: &Point| end.stretch == point.stretch && point.is_within(end.position);
+        point.stretch == self.current || self.ended.iter().any(reaches)
     }
 }
