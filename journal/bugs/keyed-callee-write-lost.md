@@ -14,3 +14,7 @@ A tester of this fix showed that the writes of a callee that then failed are not
 A key that wrote to more gets `lease_lost` after any recovery or restore.
 
 **Test.** `a_success_is_lost_with_the_write_of_its_callee`, in the simulator.
+
+**Review.** The scenario `recover` now excuses a spared key's `lease_lost` for a callee's write too. A developer who had not written that found the old rule wrong, as it forbade the promised answer.
+The new one excuses only a write to a shard that may lose, later than the newest value that it kept, and so is stricter for a guest's own writes. A planted bug that loses every key that wrote was caught within 16 seeds.
+One that loses only keys whose callees wrote was not caught in over 70. The test above is what requires those keys to replay.
