@@ -51,7 +51,7 @@ fn download(service: &ServiceId, seconds: u64) -> CallDraft {
 #[test]
 fn a_response_may_take_longer_than_a_lease() {
     torpor_check::expect_failure("its fence is as old as it is", || {
-        run(5, |world| {
+        run(10, |world| {
             let (service, entry) = far_entry(world)?;
             world.network.inlets.insert(entry, Narrows::new(RATE));
             assert_eq!(answer(world, entry, download(&service, 5))?.code, None);
@@ -63,7 +63,7 @@ fn a_response_may_take_longer_than_a_lease() {
 #[test]
 fn a_request_may_take_longer_than_a_second() {
     torpor_check::expect_failure("its holder takes it for given up", || {
-        run(5, |world| {
+        run(10, |world| {
             let (service, entry) = far_entry(world)?;
             world.network.outlets.insert(entry, Narrows::new(RATE));
             for key in [None, Some(world.new_key())] {
