@@ -10,8 +10,10 @@ use std::time::Duration;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::{Code, Instant, Name, Problem};
 
+use super::large_reads::{LargeReads, Way};
 use super::{Purpose, Silence, meter, standing};
 use crate::io::{Io, Signal};
+use crate::map::NodeId;
 use crate::planted::Bug;
 use crate::shares::may_take;
 use crate::state::{Access, Command, Found, KeyValueCommand, Query, WriteClaim};
@@ -32,6 +34,7 @@ pub(super) struct InFlight {
     bytes: usize,
     /// Each write's latest fence, and its ask once its quota is known.
     writes: BTreeMap<HostCallId, (Instant, Option<AskId>)>,
+    large_reads: LargeReads<Operation>,
 }
 
 pub(super) struct Operation {
@@ -44,10 +47,17 @@ pub(super) struct Operation {
 }
 
 enum Kind {
-    /// Kept so that it can be asked again, with room for a larger answer.
-    Read(Box<Access>),
+    Read(Box<Read>),
     /// Kept so that it can be sent again, if a stale quota refuses it.
     Write(Box<(Access, Option<WriteClaim>)>, Basis),
+}
+
+/// Kept so that it can be asked again, with room for a larger answer.
+struct Read {
+    access: Access,
+    bytes_max: usize,
+    /// The other node that has said how large the answer is. The read takes its turn there.
+    leader: Option<NodeId>,
 }
 
 /// What the node knew of the quota under which it sent a write.
@@ -62,7 +72,8 @@ pub(super) enum Basis {
 pub(super) struct Write(Operation);
 
 pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut Io) {
-    query(id, access, ANSWER_BYTES_USUAL, deadline.min(io.now + ASK_FOR), io);
+    let read = Read { access, bytes_max: ANSWER_BYTES_USUAL, leader: None };
+    query(id, read, deadline.min(io.now + ASK_FOR), io);
 }
 
 pub(crate) fn write(
@@ -94,12 +105,36 @@ pub(crate) fn refence(id: HostCallId, later: Instant, io: &mut Io) {
     }
 }
 
-fn query(id: HostCallId, access: Access, bytes_max: usize, expires: Instant, io: &mut Io) {
-    let kind = Kind::Read(Box::new(access.clone()));
-    if let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) {
-        let (hash, op) = (access.hash(), Op::Query(Query::KeyValue { access, bytes_max }));
-        super::ask(hash, op, Purpose::Operation(operation), expires, io);
+fn query(id: HostCallId, read: Read, expires: Instant, io: &mut Io) {
+    let (access, bytes_max, leader) = (read.access.clone(), read.bytes_max, read.leader);
+    let kind = Kind::Read(Box::new(read));
+    let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) else {
+        return;
+    };
+    let Some(leader) = leader else { return operation.ask_read(io) };
+    let way = (access.service.tenant, leader);
+    io.accounts.in_flight.large_reads.push(way.clone(), bytes_max, operation);
+    ask_large_reads(&way, io);
+}
+
+fn ask_large_reads(way: &Way, io: &mut Io) {
+    while let Some(operation) = io.accounts.in_flight.large_reads.next(way) {
+        operation.ask_read(io);
     }
+}
+
+/// Ends the large reads whose turn did not come in time.
+pub(super) fn expire_waiting(io: &mut Io) {
+    let now = io.now;
+    for operation in io.accounts.in_flight.large_reads.take_waiting(|it| now >= it.expires) {
+        operation.give_room_back(io);
+        refuse(operation.id, io);
+    }
+}
+
+fn refuse(id: HostCallId, io: &mut Io) {
+    let problem = Code::Overloaded.because("too many key-value operations are under way");
+    io.signal(Signal::Answer(id, Err(problem.into())));
 }
 
 impl Write {
@@ -135,13 +170,30 @@ impl Operation {
         let held = in_flight.bytes_by_tenant.get(&tenant).copied().unwrap_or(0);
         let bytes = OPERATION_BYTES_MIN + wire::size_of(access) + answer_bytes;
         if !may_take(held, IN_FLIGHT_BYTES_MAX.saturating_sub(in_flight.bytes + bytes)) {
-            let problem = Code::Overloaded.because("too many key-value operations are under way");
-            io.signal(Signal::Answer(id, Err(problem.into())));
+            refuse(id, io);
             return None;
         }
         in_flight.bytes_by_tenant.insert(tenant.clone(), held + bytes);
         in_flight.bytes += bytes;
         Some(Operation { id, tenant, bytes, began: io.now, expires, kind })
+    }
+
+    fn ask_read(self, io: &mut Io) {
+        let Kind::Read(read) = &self.kind else { unreachable!("it is one") };
+        let (hash, expires) = (read.access.hash(), self.expires);
+        let query = Query::KeyValue { access: read.access.clone(), bytes_max: read.bytes_max };
+        super::ask(hash, Op::Query(query), Purpose::Operation(self), expires, io);
+    }
+
+    fn give_room_back(&self, io: &mut Io) {
+        let in_flight = &mut io.accounts.in_flight;
+        in_flight.writes.remove(&self.id);
+        in_flight.bytes -= self.bytes;
+        let held = in_flight.bytes_by_tenant.get_mut(&self.tenant).expect("it was added");
+        *held -= self.bytes;
+        if *held == 0 {
+            in_flight.bytes_by_tenant.remove(&self.tenant);
+        }
     }
 
     pub fn end(self, answer: Result<Found, Silence>, io: &mut Io) {
@@ -151,13 +203,13 @@ impl Operation {
             io.accounts.in_flight.writes.entry(self.id).and_modify(|(_, ask)| *ask = None);
             return standing::send_under_quota(Write(self), true, io);
         }
-        let in_flight = &mut io.accounts.in_flight;
-        in_flight.writes.remove(&self.id);
-        in_flight.bytes -= self.bytes;
-        let held = in_flight.bytes_by_tenant.get_mut(&self.tenant).expect("it was added");
-        *held -= self.bytes;
-        if *held == 0 {
-            in_flight.bytes_by_tenant.remove(&self.tenant);
+        self.give_room_back(io);
+        if let Kind::Read(read) = &self.kind
+            && let Some(leader) = read.leader
+        {
+            let way = (self.tenant.clone(), leader);
+            io.accounts.in_flight.large_reads.ended(&way, read.bytes_max);
+            ask_large_reads(&way, io);
         }
         let result = match answer {
             Ok(Found::KeyValue(accessed)) => {
@@ -165,8 +217,11 @@ impl Operation {
                 Ok(HostReply::KeyValue(accessed.reply))
             }
             Ok(Found::Larger { bytes }) => {
-                let Kind::Read(access) = self.kind else { unreachable!("only a read is bounded") };
-                return query(self.id, *access, bytes + ANSWER_BYTES_USUAL, self.expires, io);
+                let Kind::Read(read) = self.kind else { unreachable!("only a read is bounded") };
+                let leader = io.leader(io.shard_of(&read.access.service)).map(|(node, _)| node);
+                let leader = leader.filter(|node| *node != io.config.node);
+                let read = Read { bytes_max: bytes + ANSWER_BYTES_USUAL, leader, ..*read };
+                return query(self.id, read, self.expires, io);
             }
             _ if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Unknown)) => {
                 let detail =

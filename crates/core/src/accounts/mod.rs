@@ -4,6 +4,7 @@
 //! A call waits for none of this, unless it would pass its node's share of a quota. Nothing is kept for a tenant that has had no call for a minute.
 
 pub(crate) mod key_value;
+mod large_reads;
 pub(crate) mod meter;
 pub(crate) mod share;
 pub(crate) mod standing;
@@ -80,6 +81,7 @@ fn end(purpose: Purpose, answer: Result<Found, Silence>, io: &mut Io) {
 }
 
 pub(crate) fn tick(io: &mut Io) {
+    key_value::expire_waiting(io);
     while let Some((id, purpose)) = io.accounts.asks.pop_due(io.now) {
         if matches!(&purpose, Purpose::Standing(tenant) if standing::may_be_answered(tenant, io)) {
             io.accounts.asks.insert(id, io.now + TICK / 2, purpose);

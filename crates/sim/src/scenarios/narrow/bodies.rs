@@ -79,37 +79,31 @@ fn a_request_may_take_longer_than_a_second() {
 
 #[test]
 fn calls_with_keys_succeed_beside_another_tenants_large_reads() {
-    torpor_check::expect_failure("their answers wait behind those", || {
-        run(3, |world| {
-            world.wait_until_ready()?;
-            let (big, modest) = (add_tenant(world, "big", 1)?, add_tenant(world, "modest", 1)?);
-            let shard = world.shard_of(&big[0]);
-            let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
-            let entry = world.nodes().find(|node| *node != leader).expect("there are several");
-            let draft =
-                |target: &str| CallDraft { target: target.into(), ..CallDraft::plain(&big[0]) };
-            answer(world, leader, draft("/sleep/200/fills-500000/data"))?;
-            world.call_until_success(entry, &modest[0])?;
-            world.run_for(secs(1));
+    run(3, |world| {
+        world.wait_until_ready()?;
+        let (big, modest) = (add_tenant(world, "big", 1)?, add_tenant(world, "modest", 1)?);
+        let shard = world.shard_of(&big[0]);
+        let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
+        let entry = world.nodes().find(|node| *node != leader).expect("there are several");
+        let draft = |target: &str| CallDraft { target: target.into(), ..CallDraft::plain(&big[0]) };
+        answer(world, leader, draft("/sleep/200/fills-500000/data"))?;
+        world.call_until_success(entry, &modest[0])?;
+        world.run_for(secs(1));
 
-            let since = world.now;
-            world.network.inlets.insert(entry, Narrows::new(6 << 20));
-            for _ in 0..50 {
-                world.call(entry, draft("/sleep/300/all/data"), Box::new(|_, _| {}));
-            }
-            for _ in 0..20 {
-                world.run_for(ms(100));
-                let (key, timeout) = (Some(key_in(world, &modest[0], shard)), Some(secs(2)));
-                let draft = CallDraft { key, timeout, ..CallDraft::plain(&modest[0]) };
-                world.call(entry, draft, Box::new(|_, _| {}));
-            }
-            world.run_for(secs(6));
-            assert!(
-                world.network.inlets[&entry].bytes > 50 * 500_000,
-                "some reads were not answered"
-            );
-            assert_eq!(calls(world).filter(|it| it.start >= since && !succeeded(it)).count(), 0);
-            Ok(())
-        })
+        let since = world.now;
+        world.network.inlets.insert(entry, Narrows::new(6 << 20));
+        for _ in 0..50 {
+            world.call(entry, draft("/sleep/300/all/data"), Box::new(|_, _| {}));
+        }
+        for _ in 0..20 {
+            world.run_for(ms(100));
+            let (key, timeout) = (Some(key_in(world, &modest[0], shard)), Some(secs(2)));
+            let draft = CallDraft { key, timeout, ..CallDraft::plain(&modest[0]) };
+            world.call(entry, draft, Box::new(|_, _| {}));
+        }
+        world.run_for(secs(6));
+        assert!(world.network.inlets[&entry].bytes > 50 * 500_000, "some reads were not answered");
+        assert_eq!(calls(world).filter(|it| it.start >= since && !succeeded(it)).count(), 0);
+        Ok(())
     });
 }
