@@ -63,6 +63,8 @@ the call ran. The same function fences everything else that can go stale:
 | `Finish` | The end of the route lease | The ledger's leader, before it proposes |
 | Any ask | When the asker gives up | The leader, on arrival |
 
+A large body can outlast its fence on a narrow link. The receiver of a dispatch or a result then asks its sender for a later one.
+
 What no protocol can do is recall a result that passed its last check and was then delayed on the way
 to the client. We say so in the promises.
 

@@ -5,4 +5,13 @@
 
 **Cause.** A holder accepts a dispatch only for 1 s after it was sent, since its entry may have given it up later. It checks that once the whole body has come.
 
-**Test.** `a_request_may_take_longer_than_a_second` in `sim/src/scenarios/narrow/bodies.rs` is expected to fail.
+**Fix.** A holder that gets a body of over 16 KiB late keeps it for up to a second, and asks the entry. An entry that still waits for that holder answers with the limit that a dispatch would have now.
+Otherwise the call is refused as before.
+
+**Not taken.** A longer limit for large bodies. The second is tied to the lease: with more, a node that thaws could start a call that was given up.
+
+**Cost.** One round trip for a large body that is late.
+
+**Left.** A request that waits for a second behind other bodies is still shed, with `overloaded`.
+
+**Tests.** In `sim/src/scenarios/narrow/bodies.rs`: `a_request_may_take_longer_than_a_second`, and for the promise `a_slow_request_is_not_run_if_its_entry_has_given_it_up`.

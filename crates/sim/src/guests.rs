@@ -181,6 +181,9 @@ fn model(activation: &Activation, work: Duration, time_left: Duration) -> (Endin
     };
     let (ending, took) = match behaviour_of(&activation.request) {
         (Some("work"), Some(span)) => (answered("worked".into()), us(span)),
+        (Some("sleep"), Some(span)) if activation.request.target.ends_with("/mirror") => {
+            (answered(activation.request.body.clone()), work + ms(span))
+        }
         (Some("sleep"), Some(span)) => (answered("slept".into()), work + ms(span)),
         (Some("bytes"), Some(len)) => (answered(vec![b'x'; len as usize].into()), work),
         (Some("trap"), _) => (failed(Code::GuestTrapped), work),

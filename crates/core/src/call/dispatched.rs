@@ -15,7 +15,7 @@ use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem,
 use super::host_calls::is_nested;
 use super::lease::FIRST_PATIENCE;
 use super::timeouts::LastTimeouts;
-use super::{Deadline, home, never_started, rejection};
+use super::{Conclusion, Deadline, home, never_started, rejection};
 use crate::config::{LEASE, TICK};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::io::{Io, Signal};
@@ -85,6 +85,8 @@ pub(super) struct Dispatched {
     pub patience: Instant,
     /// Its result may never come, so it gets no more patience.
     pub is_lost: bool,
+    /// A large result, while its holder is asked for a later fence.
+    pub late: Option<Box<Conclusion>>,
 }
 
 impl OfTenant for Dispatched {
@@ -108,6 +110,7 @@ impl Dispatched {
             questions: 0,
             patience: if client.keyed { Instant(0) } else { patience },
             is_lost: false,
+            late: None,
         }
     }
 

@@ -17,19 +17,21 @@ use super::{Cells, Conclusion, Deadline, ROUTE_WAIT, is_nested};
 use crate::config::stretch;
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
-use crate::lease::RouteLeases;
+use crate::lease::{LeaseRun, RouteLeases};
 use crate::map::{GroupId, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::schedule::is_firing;
 use crate::shares::{OfTenant, Shared};
-use crate::wire::{Load, Message, Terms};
+use crate::wire::{LateBody, Load, Message, Terms};
 
 /// A call without a holder looks again after half the time that it has waited, within these bounds.
 const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
 const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
 pub(crate) const TRANSIT_MAX: Duration = Duration::from_secs(1);
+/// A large result whose fence is nearer than this might not reach its last check.
+const FENCE_LEFT_MIN: Duration = Duration::from_millis(250);
 /// With the pauses between them, enough for a heir to get its lease or an advert to arrive.
 const REDIRECTS_MAX: u8 = 12;
 /// Clocks differ in rate, which would hide the transit of a call that was at its holder for longer.
@@ -93,6 +95,11 @@ fn fellow_in_stop(group: GroupId, lot: u64, io: &Io) -> Option<NodeId> {
         |it: &NodeId| io.peers.is_stopping(*it, io.now) && io.peers.is_responsive(*it, io.now);
     let replicas = io.stopping.has_begun().then(|| io.config.map.replicas(group))?;
     replicas.iter().copied().filter(stays).max_by_key(|it| Hash(lot).mix(it.0.into()))
+}
+
+/// On the holder's clock, for a call that its entry waits for just now.
+fn accept_by(deadline: Deadline, holder: NodeId, io: &Io) -> Instant {
+    io.peers.translate(holder, deadline.at().min(io.now + TRANSIT_MAX), io.now)
 }
 
 impl Entry {
@@ -169,8 +176,7 @@ impl Entry {
         let (id, deadline) = (client.id, client.deadline);
         call.timeout = call.timeout.and(Some(deadline.timeout));
         let dispatched = Dispatched::new(client, &call, holder, io);
-        let accept_by = deadline.at().min(io.now + TRANSIT_MAX);
-        let accept_by = io.peers.translate(holder, accept_by, io.now);
+        let accept_by = accept_by(deadline, holder, io);
         let waited = io.now - deadline.arrived;
         let patience = io.peers.translate(holder, dispatched.patience, io.now);
         let arrived = io.peers.translate(holder, io.now + Duration::from_nanos(1), io.now) - waited;
@@ -246,7 +252,47 @@ impl Entry {
         }
     }
 
-    pub fn result(&mut self, from: NodeId, id: RequestId, conclusion: Conclusion, io: &mut Io) {
+    /// The call, unless this entry has stopped waiting for that holder.
+    fn awaited_from(&mut self, holder: NodeId, id: RequestId) -> Option<&mut Dispatched> {
+        self.dispatched.get_mut(id).filter(|it| it.holder == holder && !it.is_lost)
+    }
+
+    /// The call's body has reached its holder late. The answer counts as a dispatch that is sent now.
+    pub fn renew_accept_by(&mut self, holder: NodeId, id: RequestId, io: &mut Io) {
+        if let Some(dispatched) = self.awaited_from(holder, id) {
+            let accept_by = accept_by(dispatched.client.deadline, holder, io);
+            io.send(holder, Message::LateBody(id, LateBody::AcceptBy(accept_by)));
+        }
+    }
+
+    /// A result that names its `lease` may have a later fence by now. Until the holder has said so, it
+    /// counts as still on its way.
+    pub fn result(
+        &mut self,
+        from: NodeId,
+        id: RequestId,
+        conclusion: Conclusion,
+        lease: Option<LeaseRun>,
+        io: &mut Io,
+    ) {
+        let lease = lease.filter(|_| io.now + FENCE_LEFT_MIN >= conclusion.valid_until);
+        let Some((lease, dispatched)) =
+            lease.and_then(|it| Some((it, self.awaited_from(from, id)?)))
+        else {
+            return self.fence(from, id, conclusion, io);
+        };
+        dispatched.late = Some(Box::new(conclusion));
+        io.send(from, Message::LateBody(id, LateBody::AskValidUntil(lease)));
+    }
+
+    pub fn refence(&mut self, from: NodeId, id: RequestId, valid_until: Instant, io: &mut Io) {
+        if let Some(late) = self.awaited_from(from, id).and_then(|it| it.late.take()) {
+            let valid_until = valid_until.max(late.valid_until);
+            self.fence(from, id, Conclusion { valid_until, ..*late }, io);
+        }
+    }
+
+    fn fence(&mut self, from: NodeId, id: RequestId, conclusion: Conclusion, io: &mut Io) {
         let Conclusion { reply, valid_until, goes_on } = conclusion;
         let valid_until =
             if io.planted(Bug::NoReceiverFence) { Instant::NEVER } else { valid_until };

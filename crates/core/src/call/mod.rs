@@ -51,7 +51,7 @@ use crate::map::Hash;
 use crate::map::NodeId;
 use crate::shares::OfTenant;
 use crate::state::{WriteClaim, Written, Wrote};
-use crate::wire::{Message, Terms};
+use crate::wire::{Lane, Message, Terms};
 
 /// The longest that a call waits for a holder, or for its route to be read.
 const ROUTE_WAIT: Duration = Duration::from_millis(500);
@@ -220,8 +220,16 @@ pub(crate) struct Conclusion {
 
 impl CallId {
     /// Sends the entry the holder's last word, unless that entry is gone.
-    fn conclude(self, conclusion: Conclusion, written: &Written, arrival: Arrival, io: &mut Io) {
+    fn conclude(
+        self,
+        conclusion: Conclusion,
+        lease: Option<LeaseRun>,
+        written: &Written,
+        arrival: Arrival,
+        io: &mut Io,
+    ) {
         let Conclusion { reply, valid_until, goes_on } = conclusion;
+        let lease = lease.filter(|_| self.may_be_slow(&reply, io));
         let is_told = is_nested(self.request) && matches!(reply.outcome, Outcome::Success(_));
         let written = if is_told { written.clone() } else { Written::default() };
         let valid_until = io.peers.translate(self.entry, valid_until, io.now);
@@ -232,6 +240,7 @@ impl CallId {
                 id,
                 reply,
                 valid_until,
+                lease,
                 goes_on,
                 sent,
                 held,
@@ -241,6 +250,12 @@ impl CallId {
             },
             io,
         );
+    }
+
+    /// Whether the reply takes the lane for bodies to its entry.
+    fn may_be_slow(self, reply: &Reply, io: &Io) -> bool {
+        self.entry != io.config.node
+            && matches!(&reply.outcome, Outcome::Success(it) if Lane::for_body(&it.body) == Lane::Bodies)
     }
 
     /// Tells the entry that no result will come, in case it has not given up itself.
@@ -259,6 +274,7 @@ impl CallId {
     fn reply(self, reply: Reply, written: &Written, arrival: Arrival, io: &mut Io) {
         self.conclude(
             Conclusion { reply, valid_until: Instant::NEVER, goes_on: false },
+            None,
             written,
             arrival,
             io,

@@ -12,7 +12,7 @@ use super::host_calls::Heritage;
 use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
 use super::timeouts::Changes;
-use super::{BEHIND_CALLS, CallId, Held, Job, ROUTE_WAIT};
+use super::{BEHIND_CALLS, CallId, Held, Job, ROUTE_WAIT, TRANSIT_MAX};
 use crate::config::{LEASE, shrink, stretch};
 use crate::disk::ReadId;
 use crate::event::Effect;
@@ -23,7 +23,7 @@ use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
 use crate::state::{self, Found};
-use crate::wire::Message;
+use crate::wire::{Lane, LateBody, Message};
 
 #[derive(Default)]
 pub(crate) struct Resolver {
@@ -31,29 +31,53 @@ pub(crate) struct Resolver {
     lookups: Lookups,
     changes: Changes,
     waiting: Shared<CallId, Held>,
+    /// Calls whose large bodies came late, while their entries are asked whether they still wait.
+    late: Shared<CallId, Held>,
     /// Calls of this tick whose entries do not know how soon they end.
     pub short_timeouts: Vec<CallId>,
 }
 
 impl Resolver {
     pub fn len(&self) -> usize {
-        self.waiting.len()
+        self.waiting.len() + self.late.len()
     }
 
     pub fn has_call_from_before(&self, time: Instant) -> bool {
-        self.waiting.any(|held| held.deadline.arrived <= time)
+        [&self.waiting, &self.late].iter().any(|it| it.any(|held| held.deadline.arrived <= time))
     }
 
     pub fn next_due(&self) -> Instant {
-        self.waiting.next_due()
+        self.waiting.next_due().min(self.late.next_due())
     }
 
     pub fn dispatch(&mut self, held: Held, leases: &RouteLeases, io: &mut Io) {
+        let asks = io.now >= held.accept_by
+            && Lane::for_body(&held.call.request.body) == Lane::Bodies
+            && io.now < held.deadline.refuse_by()
+            && self.late.has_room(held.tenant(), io.config.bounds.calls);
+        if !asks {
+            return self.accept(held, leases, io);
+        }
+        held.id.tell(Message::LateBody(held.id.request, LateBody::AskAcceptBy), io);
+        self.late.insert(held.id, held.deadline.refuse_by().min(io.now + TRANSIT_MAX), held);
+    }
+
+    pub fn renew_accept_by(
+        &mut self,
+        id: CallId,
+        accept_by: Instant,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        if let Some(held) = self.late.remove(id) {
+            self.accept(Held { accept_by, ..held }, leases, io);
+        }
+    }
+
+    fn accept(&mut self, held: Held, leases: &RouteLeases, io: &mut Io) {
         let id = held.id;
         if io.now >= held.accept_by && !io.planted(Bug::RunAbandoned) {
-            io.note(Note::DispatchTooOld, None);
-            let problem = Code::RouteUnavailable.because("the call reached its holder too late");
-            return held.reject(problem, io);
+            return too_late(held, io);
         }
         let service = &held.call.service;
         let Some(lease) = leases.current(io.shard_of(service), io.now) else {
@@ -192,18 +216,23 @@ impl Resolver {
     }
 
     pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {
-        self.waiting.keys_where(|id, _| id.entry == entry)
+        [&self.waiting, &self.late].map(|it| it.keys_where(|id, _| id.entry == entry)).concat()
     }
 
     pub fn extend(&mut self, id: CallId, timeout: Duration) {
-        self.waiting.get_mut(id).into_iter().for_each(|held| held.deadline.extend(timeout));
+        let held = self.waiting.get_mut(id).or(self.late.get_mut(id));
+        held.into_iter().for_each(|held| held.deadline.extend(timeout));
     }
 
     pub fn abandon(&mut self, id: CallId) {
         self.waiting.remove(id);
+        self.late.remove(id);
     }
 
     pub fn poll(&mut self, io: &mut Io) {
+        while let Some((_, held)) = self.late.pop_due(io.now) {
+            too_late(held, io);
+        }
         while let Some((_, held)) = self.waiting.pop_due(io.now) {
             // Calls keep coming while a read is stuck, and their IDs must not pile up behind it.
             if let Some(lookup) = self.lookups.get(&held.call.service)
@@ -214,6 +243,11 @@ impl Resolver {
             held.reject(Code::Overloaded.because("the route could not be read in time"), io);
         }
     }
+}
+
+fn too_late(held: Held, io: &mut Io) {
+    io.note(Note::DispatchTooOld, None);
+    held.reject(Code::RouteUnavailable.because("the call reached its holder too late"), io);
 }
 
 fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mut Io) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use torpor_model::Instant;
 use torpor_model::limits::TIMEOUT_MAX;
 
@@ -24,8 +25,8 @@ const WAITING_GRANTS_MAX: usize = 32;
 const APPLY_WAIT: Duration = Duration::from_millis(300);
 
 /// One stretch of a route lease without a gap. A call's activation lease ends with it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct LeaseRun {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaseRun {
     pub group: GroupId,
     number: u64,
     sublet: bool,

@@ -20,7 +20,8 @@ use std::time::Duration;
 pub use claims::Claim;
 pub(crate) use claims::{HeldClaims, renew_claims};
 pub(crate) use grantor::Grantor;
-pub(crate) use holder::{LeaseRun, RouteLeases};
+pub use holder::LeaseRun;
+pub(crate) use holder::RouteLeases;
 pub(crate) use sublessor::Stay;
 use torpor_model::ServiceId;
 

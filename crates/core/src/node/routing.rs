@@ -17,7 +17,7 @@ use crate::map::NodeId;
 use crate::note::Note;
 use crate::schedule::{self, Firings, is_firing};
 use crate::state::{Found, Point};
-use crate::wire::{AskId, Envelope, Message};
+use crate::wire::{AskId, Envelope, LateBody, Message};
 
 impl Node {
     /// These tenants' large recorded outcomes are not fetched until the next call of this, as the
@@ -173,6 +173,7 @@ impl Node {
                 id,
                 reply,
                 valid_until,
+                lease,
                 goes_on,
                 sent,
                 held,
@@ -187,8 +188,20 @@ impl Node {
                     self.entry.observe(from, &reply, sent, held, io.now);
                     timeout.into_iter().for_each(|it| self.entry.remember_timeout(id, it));
                 }
-                self.entry.result(from, id, Conclusion { reply, valid_until, goes_on }, io);
+                self.entry.result(from, id, Conclusion { reply, valid_until, goes_on }, lease, io);
             }
+            Message::LateBody(id, message) => match message {
+                LateBody::AskAcceptBy => self.entry.renew_accept_by(from, id, io),
+                LateBody::AcceptBy(at) => {
+                    self.resolver.renew_accept_by(call_id(id), at, &self.leases, io)
+                }
+                LateBody::AskValidUntil(lease) => {
+                    let ends = self.leases.ends(lease, io.now);
+                    let until = ends.map_or(Instant(0), |it| io.peers.translate(from, it, io.now));
+                    io.send(from, Message::LateBody(id, LateBody::ValidUntil(until)));
+                }
+                LateBody::ValidUntil(until) => self.entry.refence(from, id, until, io),
+            },
             Message::Responded { id, reply, valid_until } => {
                 self.with_firing(id, |firings, io| firings.responded(id, reply, valid_until, io))
             }

@@ -1,4 +1,4 @@
-//! What a driver needs to share [`Lane::Bodies`](super::Lane::Bodies) between tenants.
+//! What [`Lane::Bodies`](super::Lane::Bodies) needs: a driver shares it between tenants, and it can be slow.
 //!
 //! Each envelope of that lane has one message. A driver may send them in any order that keeps
 //! the order of each call's messages, if it gives them their sequence numbers in that order.
@@ -6,13 +6,27 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use torpor_model::call::{Reply, Standing};
 use torpor_model::{Code, Instant};
 
 use super::Message;
 use crate::call::TRANSIT_MAX;
 use crate::event::RequestId;
+use crate::lease::LeaseRun;
 use crate::map::Hash;
+
+/// A large body can take longer than its fence lasts. Its receiver then keeps it, and asks for another.
+/// The instants are on the asker's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LateBody {
+    /// Gets `AcceptBy`, if the entry still waits for this holder.
+    AskAcceptBy,
+    AcceptBy(Instant),
+    /// Gets `ValidUntil`, which has passed if the lease has had a gap.
+    AskValidUntil(LeaseRun),
+    ValidUntil(Instant),
+}
 
 impl Message {
     /// Whose body it carries.

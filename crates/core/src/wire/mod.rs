@@ -12,6 +12,7 @@ use torpor_model::api::Membership;
 use torpor_model::call::{Call, Reply};
 use torpor_model::{Digest, Generation, GenerationRecord, Instant, Outcome, ServiceId, limits};
 
+pub use self::bodies::LateBody;
 pub use self::raft::RaftMessage;
 pub(crate) use self::raft::conf_state;
 use crate::activity::ActivityMessage;
@@ -19,7 +20,7 @@ use crate::config::Boot;
 pub use crate::consensus::{PieceRequest, SnapshotMessage};
 use crate::disk::LogPosition;
 use crate::event::RequestId;
-use crate::lease::Claim;
+use crate::lease::{Claim, LeaseRun};
 use crate::logs::LogMessage;
 use crate::map::{ClusterMap, Era, GroupId, Hash, MapVersion, NodeId};
 use crate::recovery::{Order, Report, Round};
@@ -116,6 +117,8 @@ pub enum Message {
         id: RequestId,
         reply: Reply,
         valid_until: Instant,
+        /// Only with a large response, which may outlast that on its way.
+        lease: Option<LeaseRun>,
         goes_on: bool,
         /// The dispatch's own `sent`, and how long the call was at its holder.
         sent: Instant,
@@ -216,6 +219,7 @@ pub enum Message {
         reply: Reply,
         valid_until: Instant,
     },
+    LateBody(RequestId, LateBody),
 }
 
 /// What an entry says of a call's time. Only `sent` is on its own clock.

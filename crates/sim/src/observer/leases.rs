@@ -14,6 +14,7 @@ use torpor_core::map::{GroupId, Hash, NodeId};
 use torpor_core::state::{Command, Found, Query};
 use torpor_core::wire::{Ask, GroupMessage, Guard, LeaderMessage, Message, Op};
 use torpor_model::activation::{Activation, Ending, Finished, Responded};
+use torpor_model::call::Reply;
 use torpor_model::host_call::FromGuest;
 use torpor_model::limits::KEYED_BODY_BYTES_MAX;
 use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
@@ -39,7 +40,8 @@ pub(super) struct Fenced {
     offered_in_time: bool,
 }
 
-/// The result of a call with a key, which has yet to reach its ledger.
+/// A result that may get later fences: with a key until it reaches its ledger, and without one if it
+/// goes to its entry on the lane for bodies.
 pub(super) struct Offer {
     nonce: u64,
     service: ServiceId,
@@ -157,9 +159,7 @@ impl World {
                 let run = self.fenced(guest.nonce);
                 (run.good_until, run.taken_in_time) = (bound, now <= bound);
                 if run.is_keyed {
-                    let (nonce, boot) = (guest.nonce, self.process(node).node.boot());
-                    let offer = Offer { nonce, service: guest.service, boot };
-                    self.observer.offers.entry(node).or_default().push(offer);
+                    self.offer(node, guest.nonce, guest.service);
                 }
             }
             Event::Guest(_, FromGuest::Call(id, _)) => {
@@ -183,6 +183,19 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn observe_large_result(&mut self, holder: NodeId, reply: &Reply) {
+        let Outcome::Success(response) = &reply.outcome else { return };
+        let guest = guests::reply_of(response).expect("every response names its run");
+        if !self.fenced(guest.nonce).is_keyed {
+            self.offer(holder, guest.nonce, guest.service);
+        }
+    }
+
+    fn offer(&mut self, holder: NodeId, nonce: u64, service: ServiceId) {
+        let boot = self.process(holder).node.boot();
+        self.observer.offers.entry(holder).or_default().push(Offer { nonce, service, boot });
     }
 
     /// At an acknowledgment, no node that may answer for the service is behind it.

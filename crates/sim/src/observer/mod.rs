@@ -244,6 +244,7 @@ impl World {
                     dispatch.returned = Some(self.now);
                 }
             }
+            Message::Result { reply, lease: Some(_), .. } => self.observe_large_result(from, reply),
             Message::Abandon { id, .. } => {
                 self.observer.abandoning.insert(self.observer.call_of(from, *id), from);
             }

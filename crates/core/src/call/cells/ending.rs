@@ -130,6 +130,8 @@ pub(super) fn conclude(job: &Job, reply: Reply, valid_until: Instant, goes_on: b
     let conclusion = Conclusion { reply, valid_until, goes_on };
     match job.is_keyed() {
         true => io.signal(Signal::Record(job.held.id, conclusion, job.wrote())),
-        false => job.held.id.conclude(conclusion, &job.written, job.held.arrival, io),
+        false => {
+            job.held.id.conclude(conclusion, Some(job.lease), &job.written, job.held.arrival, io)
+        }
     }
 }

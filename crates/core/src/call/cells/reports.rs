@@ -79,10 +79,14 @@ impl Cells {
             job.stops_at
         } else {
             io.note(Note::GuestWentOn, None);
-            conclude(job, reply(job, Outcome::Success(it.response), timing), lease_ends, true, io);
+            let reply = reply(job, Outcome::Success(it.response), timing);
+            // The entry waits for a large response until the deadline.
+            let is_slow = !job.is_keyed() && id.may_be_slow(&reply, io);
+            let arrives_by = if is_slow { job.held.deadline.at() } else { io.now };
+            conclude(job, reply, lease_ends, true, io);
             admitted.answer = Answer::Given;
             job.stops_at = since + job.revision().limits.timeout.0;
-            job.stops_at.min(io.now + CONFIRMATION_WAIT)
+            job.stops_at.min(arrives_by + CONFIRMATION_WAIT)
         };
         self.jobs.insert(id, due, admitted);
     }

@@ -46,6 +46,7 @@ fn result(id: u64, tenant: u64, bytes: usize) -> Message {
         id: RequestId(id),
         reply: Reply { outcome, generation: None, standing, timing: Default::default() },
         valid_until: Instant::NEVER,
+        lease: None,
         goes_on: id % 2 == 1,
         sent: Instant(0),
         held: Duration::ZERO,

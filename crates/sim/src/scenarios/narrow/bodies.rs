@@ -1,10 +1,13 @@
 //! Bodies and values that take seconds on a link between healthy nodes.
 
-use torpor_check::history::Answer;
+use torpor_check::history::{Answer, Record};
+use torpor_core::wire::Lane;
+use torpor_model::Code;
 
 use super::*;
 use crate::Plan;
 use crate::dice::Dice;
+use crate::network::Barrier;
 use crate::scenarios::calls;
 use crate::scenarios::far_faults::key_in;
 use crate::scenarios::load::add_tenant;
@@ -50,30 +53,111 @@ fn download(service: &ServiceId, seconds: u64) -> CallDraft {
 
 #[test]
 fn a_response_may_take_longer_than_a_lease() {
-    torpor_check::expect_failure("its fence is as old as it is", || {
-        run(10, |world| {
-            let (service, entry) = far_entry(world)?;
-            world.network.inlets.insert(entry, Narrows::new(RATE));
-            assert_eq!(answer(world, entry, download(&service, 5))?.code, None);
-            Ok(())
-        })
+    run(10, |world| {
+        let (service, entry) = far_entry(world)?;
+        world.network.inlets.insert(entry, Narrows::new(RATE));
+        assert_eq!(answer(world, entry, download(&service, 5))?.code, None);
+        Ok(())
+    });
+}
+
+fn runs(world: &World) -> impl Iterator<Item = &torpor_check::history::Run> {
+    world.history.iter().filter_map(|it| if let Record::Run(run) = it { Some(run) } else { None })
+}
+
+#[test]
+fn a_slow_response_is_lost_if_its_lease_had_a_gap() {
+    run(10, |world| {
+        let (service, entry) = far_entry(world)?;
+        world.network.inlets.insert(entry, Narrows::new(RATE));
+        // Each replica has a new lease by the time that the response arrives, and the entry hears them all.
+        let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
+        world.after(secs(1), move |world| {
+            for node in &replicas {
+                let to = replicas.iter().copied().filter(|it| it != node).collect();
+                let from = [*node].into();
+                world.raise(
+                    Barrier { from, to, both_ways: false, lane: None, holds: true },
+                    secs(3),
+                );
+            }
+        });
+        let since = world.now;
+        assert_eq!(answer(world, entry, download(&service, 10))?.code, Some(Code::LeaseLost));
+        assert!(world.now - since > secs(9), "the response did not arrive");
+        Ok(())
+    });
+}
+
+#[test]
+fn work_goes_on_after_a_slow_response() {
+    run(10, |world| {
+        let (service, entry) = far_entry(world)?;
+        world.network.inlets.insert(entry, Narrows::new(RATE));
+        let draft = CallDraft { target: "/sleep/10000/after/mirror".into(), ..upload(&service, 7) };
+        assert_eq!(answer(world, entry, draft)?.code, None);
+        world.run_for(secs(1));
+        let mut nodes = world.nodes();
+        let is_busy = |node| world.hosts(node).any(|host| world.host(node, host).is_busy());
+        assert!(nodes.any(is_busy));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_callees_response_may_take_longer_than_a_lease() {
+    run(10, |world| {
+        world.wait_until_ready()?;
+        (world.clients.errands.granted_percent, world.setup.workload.keyed_percent) = (100, 0);
+        let callee = add_tenant(world, "app", 1)?.remove(0);
+        let callers = add_tenant(world, "app", 12)?;
+        let replicas = |it: &ServiceId| world.map.replicas(world.shard_of(it));
+        let far = |it| replicas(it).iter().find(|node| !replicas(&callee).contains(node));
+        let found = callers.iter().find_map(|it| Some((it, *far(it)?)));
+        let (caller, entry) = found.expect("one lies on other nodes");
+        world.call_until_success(entry, caller)?;
+        world.call_until_success(entry, &callee)?;
+
+        let since = world.now;
+        world.network.inlets.insert(entry, Narrows::new(RATE));
+        let target = format!("/sleep/9000/call/{}/bytes/{}", callee.service, 5 * RATE);
+        answer(world, entry, CallDraft { target, ..CallDraft::plain(caller) })?;
+        let inner = calls(world).filter(|it| it.start >= since && it.service == callee);
+        assert_eq!(inner.map(|it| it.answer().map(|it| it.code)).collect::<Vec<_>>(), [Some(None)]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_request_is_not_run_if_its_entry_has_given_it_up() {
+    run(10, |world| {
+        let (service, entry) = far_entry(world)?;
+        let before = runs(world).count();
+        // Its word of that follows the body, and is held up for longer.
+        world.network.outlets.insert(entry, Narrows::new(RATE));
+        world.after(secs(1), move |world| {
+            world.nodes().filter(|it| *it != entry).for_each(|peer| world.break_link(entry, peer));
+            world
+                .network
+                .lags
+                .insert((entry, Lane::Bodies), Lag { by: secs(10), until: world.now + secs(5) });
+        });
+        assert_eq!(answer(world, entry, upload(&service, 5))?.code, Some(Code::LeaseLost));
+        world.run_for(secs(20));
+        assert_eq!((runs(world).count(), count(world, Note::DispatchTooOld)), (before, 1));
+        Ok(())
     });
 }
 
 #[test]
 fn a_request_may_take_longer_than_a_second() {
-    torpor_check::expect_failure("its holder takes it for given up", || {
-        run(10, |world| {
-            let (service, entry) = far_entry(world)?;
-            world.network.outlets.insert(entry, Narrows::new(RATE));
-            for key in [None, Some(world.new_key())] {
-                assert_eq!(
-                    answer(world, entry, CallDraft { key, ..upload(&service, 5) })?.code,
-                    None
-                );
-            }
-            Ok(())
-        })
+    run(10, |world| {
+        let (service, entry) = far_entry(world)?;
+        world.network.outlets.insert(entry, Narrows::new(RATE));
+        for key in [None, Some(world.new_key())] {
+            assert_eq!(answer(world, entry, CallDraft { key, ..upload(&service, 5) })?.code, None);
+        }
+        Ok(())
     });
 }
 
