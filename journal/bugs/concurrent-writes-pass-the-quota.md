@@ -1,10 +1,16 @@
-# Key-value writes that come together pass the storage quota (open)
+# Key-value writes that come together pass the storage quota (partly open)
 
 **Found by** an independent tester of the fixes for quotas. With room for 30 values of 500 KB in three shards, 24 writers stored up to 13 more, and 60 writers up to 19. One writer stored none.
 
-**Cause.** A write uses its shard's [portion](storage-quota-per-shard.md) only when it is applied. All that reach the leader before then, or that waited for the same standing, go into the log. Only the whole quota stops them there.
+**Cause.** A write used its shard's [portion](storage-quota-per-shard.md) only when it was applied. All that reached the leader before then, or that waited for the same standing, went into the log. Only the whole quota stopped them there.
 
-**Not tried.** A leader could count a write's size when it proposes it. It does not know then whether the write adds anything, so writes that only replace a value would wait in line too. Earlier changes to that line
-[held up replays](light-tenants-keys-refused.md). `concurrent_calls` bounds the excess.
+**Fix.** A leader counts what the writes in its log may add. Once that is over 64 KiB and over the rest of the portion, the next write waits for them.
 
-**Test.** `writes_that_come_together_stop_at_what_the_quota_leaves` is an expected failure.
+**What failed.** A wait with no bound kept 60 writers within three values of the quota. But the leader cannot know whether a write only replaces a value. With 60 such writers near the quota the line
+overflowed, and about one write in 1,500 was dropped until it timed out. So a write waits for 200 ms at most, and only while it has time and its line has room.
+
+**Left.** Writes whose wait has ended go on together. On an overloaded machine 60 writers stored 1 to 13 values too many, where it was 2 to 40.
+
+**Cost.** Near the quota, large writes that come together take up to 300 ms longer, and so can claims in line behind them. A node that does not know a tenant's quota asks before it lets more than 64 KiB of writes into a log at once.
+
+**Tests.** `writes_that_come_together_stop_at_what_the_quota_leaves` and `a_write_that_may_add_nothing_is_neither_held_for_long_nor_dropped`. `writes_that_waited_long_still_stop_at_what_the_quota_leaves` is an expected failure.

@@ -404,6 +404,17 @@ pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
     true
 }
 
+/// Whether a write must wait for earlier ones that may add `bytes`, as those may use up the portion.
+pub(crate) fn awaits_writes(tenant: &Name, bytes: u64, io: &mut Io) -> bool {
+    let known = io.accounts.standings.known.get(tenant);
+    let has_no_quota = known.is_some_and(|it| it.answered && it.standing.storage_bytes.is_none());
+    if bytes <= SMALL_ITEM_BYTES || has_no_quota {
+        return false;
+    }
+    let may_use_up = |portion| io.accounts.standings.known[tenant].grown_bytes + bytes > portion;
+    portion(tenant, io).is_some_and(may_use_up) || awaits_fresh(tenant, io)
+}
+
 pub(crate) fn use_portion(tenant: &Name, bytes: u64, io: &mut Io) {
     if let Some(known) = io.accounts.standings.known.get_mut(tenant) {
         known.grown_bytes += bytes;

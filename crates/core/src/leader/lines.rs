@@ -12,9 +12,14 @@ use crate::shares::may_take;
 use crate::state::{Command, Token};
 use crate::wire::{self, Ask, Op};
 
-const BYTES_MAX: usize = 16 << 20;
+pub(super) const BYTES_MAX: usize = 16 << 20;
 /// What an ask takes in memory beyond its size on the wire.
 const ASK_BYTES_MIN: usize = 1 << 10;
+
+/// What an ask counts as in a line.
+pub(super) fn bytes_of(ask: &impl serde::Serialize) -> usize {
+    ASK_BYTES_MIN + wire::size_of(ask)
+}
 
 #[derive(Default)]
 pub(super) struct Lines {
@@ -46,7 +51,7 @@ impl Lines {
         if let Some((earlier, _)) = self.asks.get_mut(&requester) {
             return *earlier = ask;
         }
-        let bytes = ASK_BYTES_MIN + wire::size_of(&ask);
+        let bytes = bytes_of(&ask);
         let held = self.lines.get(&tenant).map_or(0, |line| line.bytes);
         if !may_take(held, BYTES_MAX.saturating_sub(self.bytes + bytes)) {
             return;

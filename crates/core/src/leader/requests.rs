@@ -44,6 +44,8 @@ pub(super) struct Requests {
     accesses: Tally,
     /// The fences of the writes among those.
     fences: BTreeSet<(Instant, Requester)>,
+    /// What those writes may add, for each tenant with any that may add something.
+    growth_bytes: BTreeMap<Name, u64>,
     /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
     /// long as one can come.
     rejected: Shared<Requester, Rejection>,
@@ -73,6 +75,7 @@ enum Subject {
     Access {
         tenant: Name,
         fence: Instant,
+        growth_bytes: u64,
     },
     Standing {
         tenant: Name,
@@ -98,7 +101,10 @@ impl Requests {
         let subject = Subject::of(ask);
         match &subject {
             Subject::Call { service, .. } => self.calls.add(&service.tenant),
-            Subject::Access { tenant, fence } => {
+            Subject::Access { tenant, fence, growth_bytes } => {
+                if *growth_bytes > 0 {
+                    *self.growth_bytes.entry(tenant.clone()).or_default() += growth_bytes;
+                }
                 self.accesses.add(tenant);
                 self.fences.insert((*fence, requester));
             }
@@ -110,7 +116,11 @@ impl Requests {
     pub fn forget(&mut self, requester: Requester) {
         match self.open.remove(&requester).map(|(subject, ..)| subject) {
             Some(Subject::Call { service, .. }) => self.calls.remove(&service.tenant),
-            Some(Subject::Access { tenant, fence }) => {
+            Some(Subject::Access { tenant, fence, growth_bytes }) => {
+                match self.growth_bytes.get_mut(&tenant) {
+                    Some(sum) if *sum > growth_bytes => *sum -= growth_bytes,
+                    _ => _ = self.growth_bytes.remove(&tenant),
+                }
                 self.accesses.remove(&tenant);
                 self.fences.remove(&(fence, requester));
             }
@@ -146,6 +156,10 @@ impl Subject {
             _ => accessor(op).map_or(Subject::Other, |tenant| Subject::Access {
                 tenant: tenant.clone(),
                 fence: write_fence(ask),
+                growth_bytes: match op {
+                    Op::Command(Command::KeyValue(write), _) => write.access.growth_bytes_max(),
+                    _ => 0,
+                },
             }),
         }
     }
@@ -180,9 +194,9 @@ fn skips_barrier(found: &Found, io: &Io) -> bool {
 impl Leader {
     /// Takes the asks whose wait is over.
     pub(super) fn take_waiting(&mut self, io: &mut Io) {
-        while let Some((requester, ask)) =
-            self.awaiting_standing.pop(io.now, |ask| self.storage.holds_back(ask, io).is_none())
-        {
+        while let Some((requester, ask)) = self.awaiting_standing.pop(io.now, |ask| {
+            self.storage.holds_back(ask, &self.requests.growth_bytes, io).is_none()
+        }) {
             self.take(requester, ask, io);
         }
         let now = io.now;
@@ -209,7 +223,7 @@ impl Leader {
         if let Some(standing) = self.demands.foresee(&ask.op) {
             return self.send_answer(requester, Found::Standing(standing), io);
         }
-        if let Some(tenant) = self.storage.holds_back(&ask, io) {
+        if let Some(tenant) = self.storage.holds_back(&ask, &self.requests.growth_bytes, io) {
             return self.awaiting_standing.join(tenant.clone(), requester, ask);
         }
         let turn = turns::weigh(&ask.op).map(|(tenant, weight)| (tenant.clone(), weight));

@@ -11,13 +11,15 @@ use torpor_model::api::Change;
 use torpor_model::limits::KEYED_BODY_BYTES_MAX;
 use torpor_model::{Digest, Instant, Name, ServiceId};
 
+use super::lines;
 use crate::accounts::{meter, standing};
 use crate::config::{LEASE, UPLOAD_TIMEOUT};
 use crate::io::Io;
 use crate::map::{GroupId, Hash};
 use crate::planted::Bug;
 use crate::room;
-use crate::state::{Applied, Begin, CodeCommand, Command, Found, Limit, Query, Token, UploadQuery};
+use crate::state::{Applied, Begin, CodeCommand, Command, Found, KeyValueCommand, Limit};
+use crate::state::{Query, Token, UploadQuery};
 use crate::timed::Timed;
 use crate::wire::{Ask, Op};
 
@@ -27,6 +29,8 @@ const CODE_FACTOR: u64 = 4;
 /// only briefly: it may be a replay, and they may be long.
 const FEW_CALLS: u64 = 8;
 const ROOM_WAIT: Duration = Duration::from_millis(200);
+/// A write waits as long for earlier ones, or until so much has come after it that its line would overflow.
+const HELD_BYTES_MAX: u64 = lines::BYTES_MAX as u64 * 3 / 4;
 
 /// Names a promise by what it is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,6 +68,11 @@ fn is_unchecked_change(command: &Command) -> bool {
         if !matches!(it.change, Change::Deploy { .. } | Change::Delete | Change::Purge))
 }
 
+/// A wait ends at the next tick, and the ask must have time left then.
+fn has_time_to_wait(expires: Instant, now: Instant) -> bool {
+    expires - now > 4 * ROOM_WAIT
+}
+
 /// The bounds on calls and on control requests bound it, and so do the allowances.
 pub(super) struct Storage {
     group: GroupId,
@@ -72,17 +81,27 @@ pub(super) struct Storage {
     promised_bytes: u64,
     /// Until when each claim that has lately waited for room may do so.
     waits: Timed<Promise, Instant>,
+    /// The same for each write that was lately held back, by its token, with `held_bytes` as it came.
+    held_writes: Timed<(u64, u64), (Instant, u64)>,
+    /// Of all writes that were ever held back.
+    held_bytes: u64,
 }
 
 impl Storage {
     pub fn new(group: GroupId) -> Storage {
         let (promises, promised, promised_bytes, waits) = Default::default();
-        Storage { group, promises, promised, promised_bytes, waits }
+        let (held_writes, held_bytes) = Default::default();
+        Storage { group, promises, promised, promised_bytes, waits, held_writes, held_bytes }
     }
 
     /// The tenant in whose line this ask must wait: for a fresh standing, which has then been asked
-    /// for, or for room that is only promised.
-    pub fn holds_back<'a>(&mut self, ask: &'a Ask, io: &mut Io) -> Option<&'a Name> {
+    /// for, for room that is only promised, or for the writes in the log, which may add `in_log` bytes.
+    pub fn holds_back<'a>(
+        &mut self,
+        ask: &'a Ask,
+        in_log: &BTreeMap<Name, u64>,
+        io: &mut Io,
+    ) -> Option<&'a Name> {
         let Op::Command(command, _) = &ask.op else { return None };
         let tenant = command.growing_tenant()?;
         let waits = match command {
@@ -91,15 +110,41 @@ impl Storage {
             }
             _ => is_unchecked_change(command) && standing::awaits_fresh(tenant, io),
         };
-        let waits = waits
-            || matches!(command, Command::Begin(begin) if self.awaits_room(begin, ask.expires, io));
+        let waits = match command {
+            Command::Begin(begin) => waits || self.awaits_room(begin, ask.expires, io),
+            Command::KeyValue(write) => {
+                let may_overrun = in_log.get(tenant).is_some_and(|bytes| {
+                    write.access.growth_bytes_max() > 0
+                        && standing::awaits_writes(tenant, *bytes, io)
+                });
+                // The time that it waits for anything else counts too.
+                let is_patient =
+                    (waits || may_overrun) && self.has_patience(write, ask.expires, io.now);
+                waits || is_patient
+            }
+            _ => waits,
+        };
         waits.then_some(tenant)
+    }
+
+    /// Whether a write that is held back may wait on for others. It may add nothing, and must not fail.
+    fn has_patience(&mut self, write: &KeyValueCommand, expires: Instant, now: Instant) -> bool {
+        let name = (write.token.boot.0, write.token.number);
+        let (until, ahead_bytes) = self.held_writes.get(name).copied().unwrap_or_else(|| {
+            let wait = (
+                if has_time_to_wait(expires, now) { now + ROOM_WAIT } else { now },
+                self.held_bytes,
+            );
+            self.held_bytes += lines::bytes_of(write) as u64;
+            self.held_writes.insert(name, now + LEASE, wait);
+            wait
+        });
+        now < until && self.held_bytes - ahead_bytes < HELD_BYTES_MAX
     }
 
     fn awaits_room(&mut self, begin: &Begin, expires: Instant, io: &Io) -> bool {
         let (tenant, call_bytes) = (&begin.service.tenant, KEYED_BODY_BYTES_MAX as u64);
-        // A wait ends at the next tick, and the claim must have time left then.
-        let is_worth_it = expires - io.now > 4 * ROOM_WAIT
+        let is_worth_it = has_time_to_wait(expires, io.now)
             && self.promised.get(tenant).is_some_and(|bytes| *bytes <= FEW_CALLS * call_bytes)
             && self.allowance(tenant, io).bytes() < call_bytes;
         let claim = Promise::of_claim(begin.token);
@@ -203,6 +248,7 @@ impl Storage {
 
     pub fn tick(&mut self, now: Instant) {
         while self.waits.pop_due(now).is_some() {}
+        while self.held_writes.pop_due(now).is_some() {}
         while let Some((_, held)) = self.promises.pop_due(now) {
             self.refund(held);
         }

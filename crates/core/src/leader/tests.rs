@@ -111,25 +111,63 @@ fn a_burst_of_prunes_enters_the_log_one_at_a_time_and_not_after_it_has_expired()
     assert_eq!((lone.commit(lasts, 0), lone.leader.awaiting_turn.len()), (0, 0));
 }
 
+const VALUE_BYTES: u64 = 100_000;
+
+impl Lone {
+    /// Its tenant's quota has room for so many values. Other shards hold the rest.
+    fn with_room_for(values: u64) -> Lone {
+        let mut lone = Lone::new();
+        standing::grew(&service_of("hoarder").tenant, &mut lone.io);
+        let (storage_bytes, storage_left_bytes) = (Some(1000 * VALUE_BYTES), values * VALUE_BYTES);
+        tell(Standing { storage_bytes, storage_left_bytes, ..Standing::USUAL }, &mut lone.io);
+        lone
+    }
+
+    fn write(&mut self, op: KeyValueOp) {
+        let call = KeyValueCall { store: "default".into(), op };
+        let access = Access { service: service_of("hoarder"), generation: Generation(1), call };
+        let (token, quota_bytes) = (self.io.token(), u64::MAX);
+        let write = KeyValueCommand { access, token, quota_bytes, claim: None };
+        self.ask(Command::KeyValue(write), Duration::from_secs(5));
+    }
+
+    fn set_values(&mut self, count: usize) {
+        for key in 0..count {
+            let value = vec![0; VALUE_BYTES as usize].into();
+            self.write(KeyValueOp::Set(vec![(key.to_string(), value)]));
+        }
+    }
+}
+
 #[test]
 fn writes_that_come_together_stop_at_what_the_quota_leaves() {
-    const VALUE_BYTES: u64 = 100_000;
-    let (mut lone, service) = (Lone::new(), service_of("hoarder"));
-    standing::grew(&service.tenant, &mut lone.io);
-    // Other shards hold the rest.
-    let (storage_bytes, storage_left_bytes) = (Some(100 * VALUE_BYTES), 2 * VALUE_BYTES);
-    tell(Standing { storage_bytes, storage_left_bytes, ..Standing::USUAL }, &mut lone.io);
-    for key in 0..20 {
-        let op = KeyValueOp::Set(vec![(key.to_string(), vec![0; VALUE_BYTES as usize].into())]);
-        let call = KeyValueCall { store: "default".into(), op };
-        let access = Access { service: service.clone(), generation: Generation(1), call };
-        let (token, quota_bytes) = (lone.io.token(), u64::MAX);
-        let write = KeyValueCommand { access, token, quota_bytes, claim: None };
-        lone.ask(Command::KeyValue(write), Duration::from_secs(5));
+    for (room, together) in [(2, 1), (9, 5), (100, 20)] {
+        let mut lone = Lone::with_room_for(room);
+        lone.set_values(20);
+        assert_eq!(lone.commit(Duration::ZERO, 0), together);
     }
-    let proposed = lone.commit(Duration::ZERO, 0);
-    assert!(proposed > 0);
-    torpor_check::expect_failure("a write counts only once it is applied", || {
+}
+
+#[test]
+fn a_write_that_may_add_nothing_is_neither_held_for_long_nor_dropped() {
+    let mut lone = Lone::with_room_for(2);
+    lone.set_values(20);
+    lone.write(KeyValueOp::Delete(vec!["0".into()]));
+    assert_eq!([0, 0, 2].map(|ticks| lone.commit(TICK * ticks, 0)), [2, 1, 18]);
+
+    for _ in 0..300 {
+        lone.set_values(1);
+        lone.leader.take_waiting(&mut lone.io);
+    }
+    assert_eq!(lone.commit(2 * TICK, 0), 300);
+}
+
+#[test]
+fn writes_that_waited_long_still_stop_at_what_the_quota_leaves() {
+    let mut lone = Lone::with_room_for(2);
+    lone.set_values(20);
+    let proposed = lone.commit(3 * TICK, 0);
+    torpor_check::expect_failure("they go on together, as they may only replace values", || {
         assert!(proposed <= 4, "{proposed}");
     });
 }

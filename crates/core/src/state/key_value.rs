@@ -88,6 +88,16 @@ impl Access {
         Hash::of_service(&self.service)
     }
 
+    /// About the most that it can add to what its tenant stores.
+    pub(crate) fn growth_bytes_max(&self) -> u64 {
+        let rows = match &self.call.op {
+            KeyValueOp::Set(pairs) => pairs.len() as u64,
+            KeyValueOp::Delete(_) => return 0,
+            _ => 1,
+        };
+        crate::wire::size_of(&self.call.op) as u64 + rows * ROW_OVERHEAD_BYTES
+    }
+
     /// The service's account, and the start of every key of the store.
     fn open(&self, rows: &impl Rows) -> Result<(Account, Key), Stop> {
         let account = account(rows, &self.service)?;

@@ -1,5 +1,6 @@
 //! Quotas hold after a recovery or a restore, and while a shard that a count needs is down.
 
+use torpor_check::expect_failure;
 use torpor_core::control::ControlReply;
 use torpor_core::disk::{Read, ReadResult};
 use torpor_core::map::{GroupId, Hash};
@@ -108,6 +109,18 @@ fn a_full_tenant_stays_full_if_its_quotas_change_while_a_shard_is_down() {
         let stored = halves.fill(&service);
         assert!((6..=12).contains(&stored), "seed {seed}: {stored} more");
     }
+}
+
+#[test]
+fn a_first_quota_holds_while_a_shard_is_down() {
+    let mut halves = Halves::new(0);
+    let service = halves.name_services(true, 1).remove(0);
+    halves.world.deploy(&service, None).unwrap();
+    lose(&mut halves.world, &halves.away);
+    limit_storage(&mut halves.world, &service.tenant, 10 * ITEM_BYTES);
+    let stored = halves.fill(&service);
+    assert!((10..=5 * 12).contains(&stored), "{stored}");
+    expect_failure("until it is counted, each shard allows all of it", || assert!(stored <= 12));
 }
 
 #[test]
