@@ -20,7 +20,8 @@ Only the last was caught, in 8 seeds of `held-outcome`, and none of the others i
 It now also lets a result arrive just after its lease, and the checker catches all five in every seed tried.
 
 **What is left.** An outcome that takes over 30 s to reach its ledger is still lost. New claims wait in the same lane and are given up after 3.5 s, which limits such a queue to
-the calls that were running.
+the calls that were running. A longer offer would only move the bound: the claim's row, its promised room and what its writes leave in their shard
+get their lifetimes before the guest runs, and a result that came after them would find a key that may have run again. An offer without end needs a log entry that prolongs all three.
 
 **Cost.** A few small messages a second for each result that is late. A stop waits for such results too. What a key's writes leave in their shard is kept 26 s longer.
 

@@ -8,9 +8,17 @@ shard. So the row expired first, and the key was new. The room that the leader h
 
 **Fix.** The holder adds those 30 s to the timeout in its claim, from which both are counted. Stored entries apply as they did.
 
-**What it does not change.** The tester's case still runs keys twice, 13 s apart and more. No open claim can expire that soon, so those outcomes were recorded, and their 5 s passed
-while replays of 1 MB could not cross the links. Retention counts from the recording, whether or not a client has read it. Of 30 keys with small answers behind such a burst, 7 ran twice before the fix, and none after it.
+Of 30 keys with small answers behind such a burst, 7 ran twice before the fix, and none after it.
+
+**Still open.** The tester's case can still run a key twice, after its retention. That counts from the recording, whether or not a client has read it. Asking each ledger's own leader
+showed this for all 17 keys that ran twice in eight runs: each had been recorded over 5 s before its second run. Two things kept its client from the outcome:
+
+- Replays [starved each other](replays-collapse.md). That is fixed. Three runs before that fix had 3, 13 and 2 such keys, and eight after it had 6, 2 and otherwise none.
+- The burst itself fills the lane to the log for longer than the retention, and each answer of the ledger waits in that lane. This is open.
+
+To keep an outcome while somebody asks for it would take a new log entry for each such ask. To let answers overtake the burst would take a lane that tenants share fairly. Neither was tried.
 
 **Cost.** The claim of a holder that has died keeps its row 30 s longer, and its 1 MiB of promised room.
 
-**Test.** `a_claim_is_kept_while_its_outcome_is_on_its_way_however_short_its_retention` in the simulator.
+**Tests.** `a_claim_is_kept_while_its_outcome_is_on_its_way_however_short_its_retention` in the simulator.
+`a_client_that_repeats_all_along_gets_an_outcome_before_it_expires` is expected to fail.

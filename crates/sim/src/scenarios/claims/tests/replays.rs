@@ -1,6 +1,9 @@
 //! Large recorded outcomes cross a narrow link only for calls that can get them.
 
+use torpor_check::history::Record;
+use torpor_core::disk::{Read, ReadResult};
 use torpor_core::event::RequestId;
+use torpor_core::state::{Found, Query};
 
 use super::*;
 
@@ -96,4 +99,46 @@ fn no_large_outcome_is_fetched_for_a_call_whose_deadline_has_passed() {
 #[test]
 fn no_large_outcome_is_fetched_for_a_client_that_has_hung_up() {
     expect_nothing_fetched(secs(10), World::hang_up);
+}
+
+#[test]
+fn a_client_that_repeats_all_along_gets_an_outcome_before_it_expires() {
+    const RETENTION: Duration = Duration::from_secs(5);
+    run(10, |world| {
+        (world.setup.workload.timeout, world.setup.workload.key_retention) = (secs(3), RETENTION);
+        let (service, holder, ledger) = far_ledger(world)?;
+        let leader = world.wait_for("a leader", LEASE, |world| world.leader_of(ledger))?;
+        let since = world.now;
+        // The ledger's answers to the burst take 10 s, and all later answers wait behind them.
+        world.network.inlets.insert(holder, Narrows::new(BYTES));
+        // Each key is claimed before any guest answers.
+        let (from, to, lane) = ([leader].into(), [holder].into(), Some(Lane::Log));
+        world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, ms(200));
+        let keys: Vec<_> = (0..10).map(|_| key_in(world, &service, ledger)).collect();
+        for key in keys.clone() {
+            let (key, target) = (Some(key), format!("/bytes/{BYTES}"));
+            let timeout = Some(secs(3));
+            repeat(world, holder, CallDraft { key, target, timeout, ..CallDraft::plain(&service) });
+        }
+        let runs = |world: &World| {
+            let is_run = |it: &&Record| matches!(it, Record::Run(run) if run.start >= since);
+            world.history.iter().filter(is_run).count()
+        };
+        world.run_for(RETENTION);
+        for key in keys.clone() {
+            let query = Query::Call { service: service.clone(), key };
+            let found = world.process(leader).store.read(&Read::Query { group: ledger, query });
+            assert!(matches!(found, Ok(ReadResult::Query(Found::Larger { .. }))), "{found:?}");
+        }
+        assert_eq!(runs(world), keys.len());
+        world.run_for(secs(15));
+        world.network.inlets.remove(&holder);
+        // What the link has taken is still on its way.
+        world.run_for(secs(60));
+        let successes = calls(world).filter(|it| it.start >= since && succeeded(it)).count();
+        torpor_check::expect_failure("its retention passes behind the burst", || {
+            assert_eq!((runs(world), successes), (keys.len(), keys.len()))
+        });
+        Ok(())
+    });
 }
