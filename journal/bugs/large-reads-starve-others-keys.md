@@ -6,13 +6,14 @@
 **Cause.** A leader's answers share one lane, first come, first served. A node could ask for 28 MiB of one tenant's values at once, and each small answer waited behind those.
 
 **Fix.** A leader already said how large an answer is before it sent one of over 8 KiB. A node now asks each other leader for at most 2 MiB of one tenant's such answers, and the
-rest wait in `core/src/accounts/large_reads.rs`. The line is for one leader, so that a dead one holds up no read of another.
+rest wait in `core/src/accounts/large_reads.rs`. The line is for one leader, so that a dead one holds up no read of another. A read that has waited for four fifths of its time gets `overloaded`,
+as it would run out of time with its answer on the link.
 
 **Not taken.** Large answers on the lane for bodies. The leader's word that it no longer has an ask would overtake the answer, which would then be sent twice.
 
 **Cost.** One tenant reads at most 2 MiB of large values in each round trip from one node to one leader.
 
-**Left.** Each tenant that reads adds its 2 MiB to the wait. A read that runs out of time frees its turn though its answer is still on the link, so a link that cannot
-carry a tenant's waiting reads within their deadlines still fills.
+**Left.** Each tenant that reads adds its 2 MiB to the wait. A read that runs out of time frees its turn though its answer is still on the link, so reads with short
+deadlines can still fill it. In the tester's case no call fails now, but the slowest took 2.6 and 4.0 s in two runs.
 
 **Tests.** `calls_with_keys_succeed_beside_another_tenants_large_reads` in `sim/src/scenarios/narrow/bodies.rs`, in which 20 calls of 20 failed without the fix, and the unit test of the lines.

@@ -27,6 +27,8 @@ const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
 const OPERATION_BYTES_MIN: usize = 1 << 10;
 /// A read first takes room for this much. One whose answer is larger takes room for that, and asks again.
 const ANSWER_BYTES_USUAL: usize = 8 << 10;
+/// A large read that waits for its turn leaves this part of its time for the answer.
+const ANSWER_TIME_PARTS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct InFlight {
@@ -123,10 +125,11 @@ fn ask_large_reads(way: &Way, io: &mut Io) {
     }
 }
 
-/// Ends the large reads whose turn did not come in time.
+/// Ends the large reads whose turn comes too late. Each would free its turn with its answer on the way.
 pub(super) fn expire_waiting(io: &mut Io) {
     let now = io.now;
-    for operation in io.accounts.in_flight.large_reads.take_waiting(|it| now >= it.expires) {
+    let is_late = |it: &Operation| now >= it.expires - (it.expires - it.began) / ANSWER_TIME_PARTS;
+    for operation in io.accounts.in_flight.large_reads.take_waiting(is_late) {
         operation.give_room_back(io);
         refuse(operation.id, io);
     }
