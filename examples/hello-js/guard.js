@@ -8,7 +8,7 @@
 // - It reads a form only when it sends it, and gives each file of a received form as decimal digits.
 // - Its `set` mishandles a header or a form's field that has several values.
 // - It keeps a text's byte order mark, throws on bytes that are no UTF-8, and slices a blob by 32-bit bounds.
-// - It keeps a `Content-Length` when its body is replaced, and cannot iterate over a stream.
+// - It adds a `Content-Length` that is then copied to other bodies, ignores an upload's signal, and cannot iterate over a stream.
 
 /** @type {WeakSet<ReadableStream>} */
 const checkedStreams = new WeakSet();
@@ -54,11 +54,11 @@ for (const name of ["values", Symbol.asyncIterator]) {
 }
 
 for (const name of ["ReadableStreamDefaultReader", "ReadableStreamBYOBReader"]) {
-  wrapConstructor(name, (given) => {
+  wrapConstructor(name, (given, make) => {
     if (given[0] instanceof ReadableStream) {
       touchedStreams.add(given[0]);
     }
-    return given;
+    return make(...given);
   });
 }
 
@@ -74,14 +74,14 @@ function wrapMethod(holder, name, apply) {
 }
 
 /**
- * Makes a global class pass its arguments through `change`, also when it is reached from an instance.
+ * Has `construct` make the instances of a global class, also when it is reached from an instance.
  * @param {string} name
- * @param {(given: any[]) => unknown[]} change
+ * @param {(given: any[], make: (...given: unknown[]) => any) => object} construct
  * @returns {void}
  */
-function wrapConstructor(name, change) {
+function wrapConstructor(name, construct) {
   const wrapped = new Proxy(Reflect.get(globalThis, name), {
-    construct: (own, given, made) => Reflect.construct(own, change(given), made),
+    construct: (own, given, made) => construct(given, (...changed) => Reflect.construct(own, changed, made)),
   });
   wrapped.prototype.constructor = wrapped;
   Reflect.set(globalThis, name, wrapped);
@@ -141,54 +141,59 @@ function checked(body) {
 }
 
 /**
- * The same headers. Beside a body whose length the engine knows, they lose a length that may be another body's.
- * @param {HeadersInit | undefined} headers
- * @param {BodyInit | null | undefined} body
- * @returns {HeadersInit | undefined}
+ * @param {RequestInit | undefined} options
+ * @returns {RequestInit | undefined}
  */
-function fitted(headers, body) {
-  if (!(headers instanceof Headers) || !body || body instanceof ReadableStream || !headers.has("content-length")) {
-    return headers;
+function withCheckedBody(options) {
+  const body = checked(options?.body);
+  if (!options || body === options.body) {
+    return options;
   }
-  return [...headers].filter(([name]) => name !== "content-length");
+  // The options may be a `Request`, whose getters work on no other object.
+  return new Proxy(
+    {},
+    {
+      get: (_, name) => (name === "body" ? body : Reflect.get(options, name)),
+      has: (_, name) => name in options,
+    },
+  );
 }
 
 /**
- * @template {object} Options
- * @param {Options | undefined} options
- * @param {{body?: BodyInit | null, headers?: HeadersInit}} changes
- * @returns {Options | undefined}
+ * Takes the length from a message with a fixed body, or it would be copied to other bodies. The node sets its own.
+ * @param {Request | Response} message
+ * @param {unknown} body
+ * @returns {Request | Response}
  */
-function changed(options, changes) {
-  // The options may be a `Request` or a `Response`, whose getters work on no other object.
-  const get = (/** @type {object} */ _, /** @type {string} */ name) => Reflect.get(changes, name) ?? Reflect.get(options ?? {}, name);
-  const has = (/** @type {object} */ _, /** @type {string} */ name) => get(_, name) !== undefined;
-  return options && /** @type {Options} */ (new Proxy({}, { get, has }));
+function withoutLength(message, body) {
+  // Beside an empty body, a length that the guest gave may be for a `HEAD`.
+  if (body ? !(body instanceof ReadableStream) : body === "" && message.headers.get("content-length") === "0") {
+    message.headers.delete("content-length");
+  }
+  return message;
 }
 
-/**
- * The arguments of `fetch` and of `Request`.
- * @param {any[]} given
- * @returns {unknown[]}
- */
-function checkedRequest([input, options]) {
-  const { body, headers = input instanceof Request ? input.headers : undefined } = options ?? {};
-  return [input, body ? changed(options, { body: checked(body), headers: fitted(headers, body) }) : options];
-}
+wrapConstructor("Response", ([body, options], make) => withoutLength(make(checked(body), options), body));
+wrapConstructor("Request", ([input, options], make) => withoutLength(make(input, withCheckedBody(options)), options?.body));
+wrapMethod(Response, "json", (own, self, given) => withoutLength(Reflect.apply(own, self, given), "any text"));
 
-wrapConstructor("Response", ([body, options]) => [checked(body), changed(options, { headers: fitted(options?.headers, body) })]);
-wrapConstructor("Request", checkedRequest);
-wrapMethod(globalThis, "fetch", (own, self, given) => Reflect.apply(own, self, checkedRequest(given)));
-wrapMethod(Response, "json", (own, self, [value, options]) =>
-  own.call(self, value, changed(options, { headers: fitted(options?.headers, "any text") })),
-);
+wrapMethod(globalThis, "fetch", (own, self, [input, options]) => {
+  /** @type {AbortSignal | null | undefined} */
+  const signal = options?.signal === undefined ? input?.signal : options.signal;
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", () => reject(signal.reason));
+    own.call(self, input, withCheckedBody(options)).then(resolve, reject);
+  });
+});
 
 for (const { prototype } of [Request, Response, Blob]) {
-  wrapMethod(prototype, "text", async (_, /** @type {Blob} */ whole) => new TextDecoder().decode(await whole.arrayBuffer()));
-}
-
-for (const { prototype } of [Request, Response]) {
-  wrapMethod(prototype, "json", async (_, /** @type {Response} */ message) => JSON.parse(await message.text()));
+  const { arrayBuffer } = prototype;
+  const read = async (/** @type {unknown} */ whole) => new TextDecoder().decode(await arrayBuffer.call(whole));
+  wrapMethod(prototype, "text", (_, whole) => read(whole));
+  if ("json" in prototype) {
+    wrapMethod(prototype, "json", async (_, whole) => JSON.parse(await read(whole)));
+  }
 }
 
 wrapMethod(Blob.prototype, "slice", (own, /** @type {Blob} */ blob, [start = 0, end = blob.size, type = ""]) => {

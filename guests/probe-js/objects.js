@@ -96,9 +96,23 @@ export const objects = {
     const first = new Response("short");
     return new Response(await Response.json(await echo.text(), first).text(), first);
   },
-  "zips-its-response": () => {
-    const first = new Response("short");
-    return new Response(first.body?.pipeThrough(new CompressionStream("gzip")), first);
+  "copies-each-header": () => {
+    const later = new Response("a longer one");
+    new Response("short").headers.forEach((value, name) => later.headers.set(name, value));
+    return later;
+  },
+  "aborts-an-upload": (_, url) => {
+    const source = new AbortController();
+    const answer = fetch(url, { method: "POST", body: "any", signal: source.signal });
+    source.abort();
+    return answer.then(() => new Response("answered"), () => new Response("aborted"));
+  },
+  "leaves-a-piped-body": async (_, url) => {
+    const { body } = await fetch(url, { method: "POST", body: "any" });
+    for await (const chunk of /** @type {any} */ (body).pipeThrough(new TransformStream())) {
+      return new Response(chunk);
+    }
+    return new Response("empty");
   },
   sets: () => {
     const pairs = /** @type {[string, string][]} */ ([["a", "1"], ["x", "2"], ["a", "3"]]);

@@ -7,9 +7,15 @@
 
 **Cause.** All are the engine's. The traps come from the `Content-Length` that it puts among a message's own headers, which are then copied to another body.
 
-**Fix.** `guard.js` decodes with `TextDecoder`, which is right, clamps the bounds and adds the iterator. Beside a body whose length the engine knows, it drops the length from copied headers.
+**Fix.** `guard.js` decodes with `TextDecoder`, which is right, clamps the bounds and adds the iterator. It takes the length from each message that the guest makes with a fixed body.
 
-**What is left.** A stream keeps a copied length, and the call fails with a `detail` that names it. The guard cannot tell that length from a fetched answer's, to which the host holds a proxied body.
-`javascript::known_issue_a_stream_gets_the_length_of_the_body_that_it_replaces` is expected to fail.
+**First attempt.** It dropped the length only where a `Headers` was given beside a new body. An independent tester of that fix showed that Hono copies headers one by one, so any error after `next()` still trapped.
+That tester also found that a `fetch` with a body ignores its signal. The guard now rejects its promise, though the request goes on.
 
-**Test.** Six cases of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, each an expected failure without the guard.
+**Cost.** `text()` leaves more garbage: a call that reads pages of 1 MB fits 50 in the default limit, and no longer 80. Freeing each buffer at once made that 60, and was left out.
+Hono's answers to `HEAD` have no `Content-Length`.
+
+**What is left.** The engine traps if a body is cancelled while its end is being read, as by a `break` from a piped one. We tried no fix.
+`javascript::known_issue_the_engine_cannot_cancel_a_body_while_its_end_is_read` is expected to fail.
+
+**Test.** Eight cases of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, each an expected failure without the guard.

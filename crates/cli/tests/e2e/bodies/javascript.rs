@@ -62,7 +62,7 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
 type Case = fn(&Cluster, &Origin);
 
 /// What only `guard.js` puts right.
-const GUARDED: [(&str, Case); 19] = [
+const GUARDED: [(&str, Case); 21] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
         for path in ["/gives-a-view", "/gives-a-view-by-constructor"] {
             assert_eq!(cluster.call(0, "js", path).send().text(), "the first half, public");
@@ -132,6 +132,13 @@ const GUARDED: [(&str, Case); 19] = [
     ("a new body gets the length of the old one", |cluster, origin| {
         let answer = cluster.call(0, "js", &format!("/replaces-bodies?{}", origin.url)).send();
         assert_eq!(answer.text(), r#""a longer one""#);
+    }),
+    ("the engine's own length is copied with the other headers", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/copies-each-header").send().text(), "a longer one");
+    }),
+    ("an upload ignores its signal", |cluster, origin| {
+        let answer = cluster.call(0, "js", &format!("/aborts-an-upload?{}", origin.url)).send();
+        assert_eq!(answer.text(), "aborted");
     }),
 ];
 
@@ -226,10 +233,10 @@ fn known_issue_the_engine_cannot_import_a_public_key_or_clone_a_response() {
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn known_issue_a_stream_gets_the_length_of_the_body_that_it_replaces() {
-    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+fn known_issue_the_engine_cannot_cancel_a_body_while_its_end_is_read() {
+    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
     assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
-    let answer = cluster.call(0, "js", "/zips-its-response").send();
+    let answer = cluster.call(0, "js", &format!("/leaves-a-piped-body?{}", origin.url)).send();
     expect_failure("it is `guest_trapped`", || assert_eq!(answer.status, 200));
 }
 
