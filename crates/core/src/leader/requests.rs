@@ -369,8 +369,13 @@ impl Leader {
                 io.note(Note::ChangeReplayed, self.group);
             }
             (Subject::Standing { tenant, calls }, Found::Book(book)) => {
-                let standing =
-                    self.demands.standing(tenant, (requester.node, *calls), book, io.era, io.now);
+                let standing = self.demands.standing(
+                    tenant,
+                    (requester.node, *calls),
+                    book,
+                    io.key_era,
+                    io.now,
+                );
                 return self.answer(requester, Found::Standing(standing), io);
             }
             (Subject::Call { .. }, Found::Rejected(_)) => io.note(Note::LedgerFull, self.group),

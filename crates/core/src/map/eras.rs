@@ -95,7 +95,7 @@ impl ClusterMap {
         self.all().map(Shard::era).fold(self.opened_era(), Era::max)
     }
 
-    /// The era as keys know it, which is only compared for equality. It also changes when a rival's
+    /// The era as keys and quotas know it, which is only compared for equality. It also changes when a rival's
     /// recovery, which is of an earlier era, wins a shard or loses it again.
     pub(crate) fn key_era(&self) -> Era {
         let era = self.era();

@@ -174,7 +174,7 @@ pub(super) fn recover(
 }
 
 /// The same, with a fault during each of the first `faults` attempts.
-fn recover_amid(
+pub(super) fn recover_amid(
     mut faults: u32,
     world: &mut World,
     refill: Refill,

@@ -206,7 +206,7 @@ impl Errands {
             (_, Work::Outlasting { .. } | Work::Paused(_)) => unreachable!("it has no ask open"),
             (_, Work::Releasing) => Step::End(Ok(Ending::Own)),
             (heard, Work::Serving(serving)) => serving.hear(heard),
-            (heard, Work::Admission(admission)) => admission.hear(heard, io.era),
+            (heard, Work::Admission(admission)) => admission.hear(heard, io.key_era),
         };
         self.take(id, errand, step, io)
     }

@@ -6,14 +6,14 @@ use torpor_core::disk::{Read, ReadResult};
 use torpor_core::map::{GroupId, Hash};
 use torpor_core::state::{Found, Query, TenantQuery};
 use torpor_model::api::Change;
-use torpor_model::recovery::RecoverBody;
+use torpor_model::recovery::{RecoverBody, Refill};
 
 use super::storage::{started, store_in};
 use super::tests::{limit_storage, status};
 use super::*;
 use crate::clock::true_unix_ms;
 use crate::scenarios::backup;
-use crate::scenarios::recovery::{FOR_GOOD, ask, begin};
+use crate::scenarios::recovery::{FOR_GOOD, ask, begin, recover_amid};
 use crate::setup::Setup;
 
 const ITEM_BYTES: u64 = 200_000;
@@ -154,6 +154,35 @@ fn services_that_a_recovery_of_another_shard_brings_back_count_toward_the_quota(
         let answer = answer.unwrap().map(drop).map_err(|problem| problem.code);
         assert_eq!(answer, Err(Code::QuotaExceeded), "seed {seed}");
     }
+}
+
+#[test]
+fn services_that_an_earlier_rival_recovery_brings_count_toward_the_quota() {
+    let mut halves = Halves::new(0);
+    let (brought, own) = (halves.name_services(false, 3), halves.name_services(true, 2));
+    let (Halves { mut world, home, away }, tenant) = (halves, own[0].tenant.clone());
+    lose(&mut world, &away);
+    begin(&mut world);
+    recover_amid(0, &mut world, Refill::Empty, None).unwrap();
+    brought.iter().for_each(|service| world.deploy(service, None).unwrap());
+    world.shunned.clear();
+    away.iter().for_each(|node| world.start(*node));
+    lose(&mut world, &home);
+    begin(&mut world);
+    recover_amid(0, &mut world, Refill::Empty, None).unwrap();
+    world.deploy(&own[0], None).unwrap();
+    world.set_quotas(tenant.clone(), [(Quota::Services, Some(4))].into()).unwrap();
+    world.deploy(&own[0], None).unwrap();
+    world.shunned.clear();
+    home.iter().for_each(|node| world.start(*node));
+    world.run_for(secs(20));
+
+    assert_eq!(status(&mut world, &tenant).holdings.services, 4);
+    let (upload, change) = world.draft_deploy(&own[1], 100);
+    world.ask(None, &upload).unwrap().unwrap();
+    let deploy = world.keyed_change(own[1].clone(), change);
+    let answer = world.wait_on(secs(10), |world, then| world.control(away[0], deploy, then));
+    assert_eq!(answer.unwrap().map(drop).map_err(|it| it.code), Err(Code::QuotaExceeded));
 }
 
 fn censuses(world: &mut World, service: &ServiceId) -> u64 {
