@@ -14,6 +14,6 @@ first asks the callee's shard for an earlier claim, and then the ledger whether 
 as it would that of a callee with a key.
 
 **Cost.** Such a call carries about 120 more bytes. If the callee writes, its shard keeps two small rows for the key's retention, which the tenant is not charged for, and each write reads one more row.
-After a recovery or a restore, each such call costs a read at the callee's leader until the earlier claims have expired, and is refused if that takes over 2 s.
+After a recovery or a restore, each such call costs a read at the callee's leader until the earlier claims have expired, and gets `lease_lost` if that takes over 2 s.
 
 **Tests.** `a_callee_without_a_key_does_not_write_again_for_a_key_whose_record_was_lost` and `nor_does_the_callee_of_such_a_callee` in the simulator. `a_key_that_had_expired_before_a_recovery_is_new` now has callees too.

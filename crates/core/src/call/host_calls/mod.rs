@@ -183,8 +183,7 @@ impl HostCalls {
             if io.now < doubt.expires {
                 due = doubt.expires;
             } else {
-                let detail = "a shard did not say in time whether the callee ran before a recovery";
-                self.refuse_callee(id, &pending, Code::ShardUnavailable.because(detail), io);
+                self.give_up_callee(id, &pending, io);
             }
         } else if let Some((_, job)) = cells.running(id.activation)
             && !matches!(pending.work, Work::Read)
@@ -241,19 +240,21 @@ impl HostCalls {
                     );
                 }
             }
-            Some(Err(problem)) => {
-                self.refuse_callee(id, &pending, problem, io);
+            Some(Err(_)) => {
+                self.give_up_callee(id, &pending, io);
                 return self.pending.insert(id, Instant::NEVER, pending);
             }
         }
         self.advance(id, pending, cells, leases, io);
     }
 
-    /// Answers a call that is in doubt, as the entry would if it found no holder.
-    fn refuse_callee(&mut self, id: HostCallId, pending: &Pending, problem: Problem, io: &mut Io) {
+    /// Answers a call that stays in doubt. A refusal would hide that it may have written in an earlier run.
+    fn give_up_callee(&mut self, id: HostCallId, pending: &Pending, io: &mut Io) {
         let Work::Service { request, doubt: Some(doubt), .. } = &pending.work else { return };
         doubt.cancel(io);
         self.nested.remove(request);
+        let problem = Code::LeaseLost
+            .because("no shard said in time whether the callee ran before a recovery");
         let (reply, valid_until) = (Reply::unrecorded(problem, false), Instant::NEVER);
         io.signal(Signal::Answer(id, Ok(HostReply::Service { reply, valid_until })));
     }

@@ -247,6 +247,43 @@ fn nor_does_the_callee_of_such_a_callee() {
     );
 }
 
+#[test]
+fn nor_does_a_callee_that_gets_a_new_key_in_each_run() {
+    let fate = play(
+        |setup| setup.workload.keyed_percent = 100,
+        |world, cast| {
+            let draft = cast.write(world, (HARMED, SPARED, Some(SPARED)))?;
+            cast.harm(world, Source::Nothing, secs(5))?;
+            fate(world, &draft)
+        },
+    );
+    expect_failure("the key runs again, and so does its callee", || assert_eq!(fate, Fate::Lost));
+}
+
+#[test]
+fn a_callee_whose_shard_cannot_vouch_for_it_is_not_said_never_to_have_run() {
+    play(
+        |_| {},
+        |world, cast| {
+            let (backup, mut setup) = (back_up(world)?, Setup::calm(10));
+            setup.workload.keyed_percent = 0;
+            backup::with_restored(world, &backup, setup, |new, _| {
+                backup.found(new, true_unix_ms(new.now));
+                new.wait_until_ready()?;
+                cast.harmed.iter().for_each(|node| new.stop(*node, FOR_GOOD));
+                new.shunned.extend(&cast.harmed);
+                new.run_for(secs(3));
+                let mut draft = cast.draft(new, (SPARED, SPARED, Some(HARMED)));
+                draft.target = draft.target.replacen("/2000/", "/2500/", 1);
+                send(new, &draft)?;
+                let callee = calls(new).find(|it| it.service == cast.services[HARMED]);
+                assert_eq!(callee.and_then(|it| it.answer()?.code), Some(Code::LeaseLost));
+                Ok(())
+            })
+        },
+    );
+}
+
 /// Sends keys that have written, and whose records were lost, first as `hinder` does and then as they were.
 fn hindered(hinder: fn(&mut World, &[CallDraft])) {
     play(
