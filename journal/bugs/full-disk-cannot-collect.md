@@ -20,4 +20,4 @@ end, 4 MiB at a time, and cut shorter after each step, which takes a checkpoint 
 no longer restored. A pack with several links is now never cut, as `a_pack_that_a_copy_links_to_is_never_cut` shows.
 
 **Still open.** A record must be whole somewhere at every moment, so one that is larger than the loan cannot move. Deleting a pack with another link would free nothing.
-The collection stops at such a pack. That test ends in an expected failure, and so does `a_full_disk_frees_a_pack_with_a_record_that_is_larger_than_the_loan`.
+The collection [passes over](stuck-pack-stops-collection.md) such a pack. That test ends in an expected failure, and so does `a_full_disk_frees_a_pack_with_a_record_that_is_larger_than_the_loan`.

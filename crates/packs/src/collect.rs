@@ -153,7 +153,8 @@ impl Packs {
         })
     }
 
-    /// Moves what is in use out of the packs that are wasteful or broken, and deletes those.
+    /// Moves what is in use out of the packs that are wasteful or broken, and deletes those. It tries them
+    /// all before it reports a failure.
     fn compact(&self, marks: &Marks, lend: Lender) -> io::Result<u64> {
         let (lengths, broken, pack_bytes) = self.write(|writer| {
             Ok((writer.packs.clone(), writer.broken.clone(), u64::from(writer.options.pack_bytes)))
@@ -185,54 +186,57 @@ impl Packs {
         let with_gaps = self.rescue(&due, |key| marks.has(key), lacks_named)?;
         let lacks_any = lacks_named || lacks_shared;
         due.retain(|pack| !(lacks_any && with_gaps.contains(pack)));
-        let (mut freed_bytes, mut batch, mut batch_slots) = (0, Vec::new(), 0);
-        for pack in due {
-            let (count, bytes) = of(&pack);
-            batch.push(pack);
-            batch_slots += count;
-            freed_bytes += lengths[&pack].saturating_sub(bytes);
-            if batch_slots >= MOVE_SLOTS_MAX {
-                self.empty(&std::mem::take(&mut batch), lend)?;
-                batch_slots = 0;
+        // The emptiest first, because a full disk has room for nothing else.
+        due.sort_by_key(|pack| of(pack).1);
+        let (mut due, mut freed_bytes, mut failure) = (due.into_iter().peekable(), 0, None);
+        while due.peek().is_some() {
+            let (mut batch, mut batch_slots) = (Vec::new(), 0);
+            while let Some(pack) = due.next_if(|_| batch_slots < MOVE_SLOTS_MAX) {
+                batch.push(pack);
+                batch_slots += of(&pack).0;
+            }
+            for (&pack, slots) in batch.iter().zip(self.slots_in(&batch)?) {
+                match self.empty(pack, slots, lend) {
+                    Ok(true) => freed_bytes += lengths[&pack].saturating_sub(of(&pack).1),
+                    Ok(false) => {}
+                    // The others may free the room that this one needs.
+                    Err(error) => failure = failure.or(Some(error)),
+                }
             }
         }
-        self.empty(&batch, lend).map(|()| freed_bytes)
+        failure.map_or(Ok(freed_bytes), Err)
     }
 
-    /// `packs` take no more records.
-    fn empty(&self, packs: &[u32], lend: Lender) -> io::Result<()> {
-        if packs.is_empty() {
-            return Ok(());
-        }
+    /// The slots of each of `packs`.
+    fn slots_in(&self, packs: &[u32]) -> io::Result<Vec<Vec<Slot>>> {
         let mut held: BTreeMap<_, _> = packs.iter().map(|pack| (*pack, Vec::new())).collect();
         self.index().walk(|slots| {
             slots.iter().for_each(|slot| _ = held.get_mut(&slot.pack).map(|it| it.push(*slot)));
             Ok(())
         })?;
-        // The emptiest first, because a full disk has room for nothing else.
-        let mut held: Vec<_> = held.into_iter().collect();
-        held.sort_by_key(|(_, slots)| bytes(slots));
-        for (pack, mut slots) in held {
-            slots.sort_by_key(|slot| (slot.is(Slot::SHAPE), slot.offset));
-            let is_emptied = match self.move_out(pack, &slots) {
-                Err(error) if layout::is_full(&error) => self.cut_down(pack, slots, lend)?,
-                done => done?,
-            };
-            if !is_emptied {
-                continue;
-            }
-            let length = self.write(|writer| {
-                writer.changed = true;
-                writer.broken.remove(&pack);
-                Ok(writer.packs.remove(&pack))
-            })?;
-            with_room(lend, 0, || self.checkpoint()).inspect_err(|_| {
-                // The next collection must find it again, or its room would be lost until a restart.
-                _ = self.write(|writer| Ok(length.map(|it| writer.packs.insert(pack, it))));
-            })?;
-            fs::remove_file(layout::pack_path(&self.dir, pack))?;
+        Ok(packs.iter().filter_map(|pack| held.remove(pack)).collect())
+    }
+
+    /// Returns whether the pack is gone. It takes no more records, and `slots` are all that it has.
+    fn empty(&self, pack: u32, mut slots: Vec<Slot>, lend: Lender) -> io::Result<bool> {
+        slots.sort_by_key(|slot| (slot.is(Slot::SHAPE), slot.offset));
+        let is_emptied = match self.move_out(pack, &slots) {
+            Err(error) if layout::is_full(&error) => self.cut_down(pack, slots, lend)?,
+            done => done?,
+        };
+        if !is_emptied {
+            return Ok(false);
         }
-        Ok(())
+        let length = self.write(|writer| {
+            writer.changed = true;
+            writer.broken.remove(&pack);
+            Ok(writer.packs.remove(&pack))
+        })?;
+        with_room(lend, 0, || self.checkpoint()).inspect_err(|_| {
+            // The next collection must find it again, or its room would be lost until a restart.
+            _ = self.write(|writer| Ok(length.map(|it| writer.packs.insert(pack, it))));
+        })?;
+        fs::remove_file(layout::pack_path(&self.dir, pack)).map(|()| true)
     }
 
     /// Like [`Packs::move_out`], with little room: it moves the last few records, and cuts them off the pack.

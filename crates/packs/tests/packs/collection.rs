@@ -1,10 +1,12 @@
 //! A collection drops exactly what nobody names, and gives the room back.
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use torpor_packs::{Collected, Packs};
+use torpor_packs::{Collected, Packs, Record};
 
 use crate::fixture::*;
 
@@ -122,26 +124,49 @@ fn a_full_disk_frees_a_pack_with_a_record_that_is_larger_than_the_loan() {
     torpor_check::expect_failure("it waits for the operator", || assert!(is_freed));
 }
 
+#[test]
+fn a_pack_that_cannot_be_emptied_holds_up_no_other() {
+    let dir = tempfile::tempdir().unwrap();
+    [0..4, 4..12].into_iter().for_each(|numbers| put_large(dir.path(), numbers));
+    let (packs, [linked, other]) = (open(dir.path()), pack_files(dir.path()).try_into().unwrap());
+    fs::hard_link(&linked, dir.path().join("copy")).unwrap();
+    refuse_packs(dir.path(), [3, 4]);
+    let (mut marks, kept) = (packs.begin_collection().unwrap(), [0, 4, 8]);
+    kept.into_iter().for_each(|number| marks.add(name(number)));
+    assert_eq!(packs.collect(marks).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    assert_eq!((linked.exists(), other.exists()), (true, false));
+    assert!(kept.into_iter().all(|it| packs.get(name(it)) == Some(large(it))));
+}
+
+const RUN_BYTES: usize = 1 << 20;
+
+fn large(number: u64) -> Record {
+    let (name, run, run_codec) = (name(number), &vec![7; RUN_BYTES], torpor_packs::Codec::Raw);
+    let (engine, shared, shape, needs, rest) = (None, false, None, &[], &[]);
+    torpor_packs::Draft { name, engine, shared, shape, needs, run, run_codec, rest }.seal()
+}
+
+/// They share one pack. When they move, each gets a pack of its own.
+fn put_large(dir: &Path, numbers: Range<u64>) {
+    let options = torpor_packs::Options { spare_bytes: 0, ..torpor_packs::Options::new(ENGINE) };
+    let packs = Packs::open(dir, options).unwrap();
+    packs.put(&numbers.map(large).collect::<Vec<_>>()).unwrap();
+    packs.checkpoint().unwrap();
+}
+
+/// The writes that begin these packs find the disk full.
+fn refuse_packs(dir: &Path, numbers: [u32; 2]) {
+    for number in numbers {
+        std::os::unix::fs::symlink("/dev/full", dir.join(format!("packs/{number:08x}"))).unwrap();
+    }
+}
+
 /// Returns whether the pack is gone. Less than `loan_bytes` can be borrowed.
 fn collect_on_a_full_disk(is_linked: bool, loan_bytes: u64) -> bool {
-    const RUN_BYTES: usize = 1 << 20;
-    let (dir, run) = (tempfile::tempdir().unwrap(), vec![7; RUN_BYTES]);
-    let record = |number| {
-        let (name, run, run_codec) = (name(number), &run, torpor_packs::Codec::Raw);
-        let (engine, shared, shape, needs, rest) = (None, false, None, &[], &[]);
-        torpor_packs::Draft { name, engine, shared, shape, needs, run, run_codec, rest }.seal()
-    };
-    let options = torpor_packs::Options { spare_bytes: 0, ..torpor_packs::Options::new(ENGINE) };
-    let large = Packs::open(dir.path(), options).unwrap();
-    large.put(&(0..24).map(record).collect::<Vec<_>>()).unwrap();
-    large.checkpoint().unwrap();
-
-    // From now on each record gets a pack of its own, and every write to this device finds it full.
+    let dir = tempfile::tempdir().unwrap();
+    put_large(dir.path(), 0..24);
     let (packs, pack) = (open(dir.path()), pack_files(dir.path()).remove(0));
-    for full in [2, 10] {
-        std::os::unix::fs::symlink("/dev/full", pack.with_file_name(format!("{full:08x}")))
-            .unwrap();
-    }
+    refuse_packs(dir.path(), [2, 10]);
     let (mut marks, kept) = (packs.begin_collection().unwrap(), || (0..24).step_by(2));
     kept().for_each(|number| marks.add(name(number)));
     let has_shrunk = || pack.metadata().unwrap().len() < 16 * RUN_BYTES as u64;
@@ -155,6 +180,6 @@ fn collect_on_a_full_disk(is_linked: bool, loan_bytes: u64) -> bool {
     let devices = pack_files(dir.path()).into_iter().filter(|it| it.is_symlink());
     devices.for_each(|it| fs::remove_file(it).unwrap());
     let packs = open(dir.path());
-    assert!(kept().all(|it| packs.get(name(it)) == Some(record(it))));
+    assert!(kept().all(|it| packs.get(name(it)) == Some(large(it))));
     collected.is_ok()
 }
