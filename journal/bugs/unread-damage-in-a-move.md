@@ -8,7 +8,7 @@
 replicas than that, as from two or three to one, or from five to two. Rows had the same hole.
 
 **Fix.** A replica that stays in such a move first reads all its rows and code, and then counts what it lacks. The leader does not pause for the handover until then. Damaged code is
-fetched from the replicas that leave. Damaged rows stop the node, as at any read, and it rebuilds from them at its next start.
+fetched from the replicas that leave. Damaged rows stop the node, as at any read, and it rebuilds from them at its next start. At first that reading [had two gaps](read-back-misses-damage.md).
 
 **Passed over.** Waiting for the background scrub, which takes six days for a terabyte. Reading before every move: one that keeps a quorum's worth of replicas is within the promise.
 

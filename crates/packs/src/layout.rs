@@ -82,14 +82,14 @@ pub(crate) fn aligned(end: u64) -> u64 {
     (end + HEADER_BYTES as u64).next_multiple_of(PAGE_BYTES as u64) - HEADER_BYTES as u64
 }
 
-pub(crate) fn read_header(pack: &File, offset: u64) -> Option<Header> {
+pub(crate) fn read_header(pack: &impl FileExt, offset: u64) -> Option<Header> {
     let mut bytes = [0; HEADER_BYTES];
     pack.read_exact_at(&mut bytes, offset).ok()?;
     Header::parse(&bytes).ok()
 }
 
 /// The record that follows one that ends at `end`, and its offset.
-pub(crate) fn next_header(pack: &File, end: u64) -> Option<(u64, Header)> {
+pub(crate) fn next_header(pack: &impl FileExt, end: u64) -> Option<(u64, Header)> {
     let mut first = [0];
     pack.read_exact_at(&mut first, end).ok()?;
     let offset = if first == [0] { aligned(end) } else { end };
@@ -97,7 +97,7 @@ pub(crate) fn next_header(pack: &File, end: u64) -> Option<(u64, Header)> {
 }
 
 /// What cannot be read is no different from what is damaged: both get replaced.
-pub(crate) fn read_record(pack: &File, offset: u64, bytes: usize) -> Option<Record> {
+pub(crate) fn read_record(pack: &impl FileExt, offset: u64, bytes: usize) -> Option<Record> {
     let mut record = vec![0; bytes];
     pack.read_exact_at(&mut record, offset).ok()?;
     Record::take(&mut record.into()).ok()

@@ -20,6 +20,7 @@ mod remains;
 mod scrub;
 mod search;
 mod walk;
+mod window;
 mod writer;
 
 pub use self::codec::Codec;

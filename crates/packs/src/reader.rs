@@ -104,7 +104,7 @@ impl Reader {
     pub fn record(&self, name: Digest) -> Result<Record, ReadError> {
         let slot = self.slot(name, Wait::Yes)?;
         let pack = self.pack(slot.pack, Wait::Yes)?;
-        let record = layout::read_record(&pack, slot.offset.into(), slot.record_bytes as usize);
+        let record = layout::read_record(&*pack, slot.offset.into(), slot.record_bytes as usize);
         Ok(record.filter(|it| it.name() == name && it.verify().is_ok()).ok_or(Damaged)?)
     }
 

@@ -1,4 +1,4 @@
-//! Reading every record again, a little at a time, to find damage before a call does.
+//! Reading every record from the disk again, a little at a time, to find damage before a call does.
 
 use std::collections::HashSet;
 use std::io;
@@ -11,6 +11,7 @@ use crate::index::Slot;
 use crate::layout;
 use crate::packs::{Packs, lock};
 use crate::record::{Header, Record};
+use crate::window::Window;
 
 /// What a record counts for at least, because a small one costs more than its bytes.
 const RECORD_COST_BYTES_MIN: u64 = 16 << 10;
@@ -47,7 +48,7 @@ impl Packs {
             return Ok((Scrubbed { damaged: 0, finished: true }, (0, 0)));
         };
         let start = if pack == at { offset } else { 0 };
-        let file = self.pack(pack);
+        let file = self.window(pack, length);
         let (mut end, mut spent, mut damaged) = (start, 0, 0);
         while end < length && spent < budget_bytes {
             let Some((offset, header)) = file.as_ref().and_then(|it| layout::next_header(it, end))
@@ -56,12 +57,14 @@ impl Packs {
                 end = length;
                 break;
             };
-            damaged += u64::from(self.scrub_record(&header, pack, offset));
+            damaged += u64::from(self.scrub_record(&header, pack, offset, file.as_ref()));
             end = offset + header.record_bytes() as u64;
             spent += RECORD_COST_BYTES_MIN.max(header.record_bytes() as u64);
         }
-        if let (Some(file), Some(bytes)) = (file, NonZero::new(end.saturating_sub(start))) {
-            // Dormant code must not fill the page cache, and the next pass must reach the disk.
+        if let (Some(file), Some(bytes)) =
+            (self.pack(pack), NonZero::new(end.saturating_sub(start)))
+        {
+            // Dormant code must not fill the page cache, which some file systems use for every read.
             fadvise(file, start, Some(bytes), Advice::DontNeed)?;
         }
         let next = if end < length { (pack, end) } else { (pack + 1, 0) };
@@ -92,16 +95,20 @@ impl Packs {
         })
     }
 
+    fn window(&self, pack: u32, ahead_to: u64) -> Option<Window> {
+        Window::open(&layout::pack_path(&self.dir, pack), ahead_to).ok()
+    }
+
     /// Whether it found new damage.
-    fn scrub_record(&self, header: &Header, pack: u32, offset: u64) -> bool {
+    fn scrub_record(&self, header: &Header, pack: u32, offset: u64, file: Option<&Window>) -> bool {
         let index = self.index();
         let slot = index.get(index.table.key(header.name));
         let here = slot.filter(|slot| (slot.pack, u64::from(slot.offset)) == (pack, offset));
-        here.is_some_and(|slot| self.scrub_slot(slot))
+        here.is_some_and(|slot| self.scrub_slot(slot, file))
     }
 
     /// Shared code for another engine is replaced once, and not for each record that needs it.
-    fn scrub_slot(&self, slot: Slot) -> bool {
+    fn scrub_slot(&self, slot: Slot, file: Option<&Window>) -> bool {
         let is_foreign = |need| {
             self.slot(need).and_then(|it| self.header(it)).is_some_and(|it| !self.options.runs(&it))
         };
@@ -109,7 +116,8 @@ impl Packs {
             let mut needs = record.header().needs.iter();
             record.verify().is_ok() && needs.all(|it| self.has(*it) || is_foreign(*it))
         };
-        !self.record(slot).is_some_and(is_sound) && self.condemn(slot)
+        let read = |file| layout::read_record(file, slot.offset.into(), slot.record_bytes as usize);
+        !file.and_then(read).is_some_and(is_sound) && self.condemn(slot)
     }
 
     /// After a header that is damaged, only the index knows where the pack's records are.
@@ -119,7 +127,7 @@ impl Packs {
         self.index().walk(|slots| {
             for slot in slots.iter().filter(after).filter(|slot| !slot.is(Slot::SHAPE)) {
                 hides_records = true;
-                damaged += u64::from(self.scrub_slot(*slot));
+                damaged += u64::from(self.scrub_slot(*slot, self.window(pack, 0).as_ref()));
             }
             Ok(())
         })?;

@@ -67,9 +67,9 @@ impl World {
             }),
             CodeEffect::ReadBack => self.after_in(node, before, move |world| {
                 let store = &world.process(node).store;
-                store.scrub_again();
-                match store.scrub(u64::MAX) {
-                    Ok(()) => world.tell_after(node, after, Event::Code(CodeEvent::ReadBack)),
+                match store.scrub_again().and_then(|room| store.scrub(u64::MAX).map(|()| room)) {
+                    Ok(true) => world.tell_after(node, after, Event::Code(CodeEvent::ReadBack)),
+                    Ok(false) => world.code_effect(node, CodeEffect::ReadBack),
                     Err(error) => world.disk_failed(node, &error),
                 }
             }),

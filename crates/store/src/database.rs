@@ -21,10 +21,11 @@ use crate::label::{Label, TWIN_ROOTS_FORMAT};
 use crate::open::Options;
 use crate::root::Roots;
 use crate::scrub::Scrub;
+use crate::space::Span;
 use crate::state::{State, Step};
 use crate::table::Tables;
 use crate::upkeep::Upkeep;
-use crate::volume::{FIXED_BYTES, Volume};
+use crate::volume::{FIXED_BYTES, Source, Volume};
 
 /// What [`Options::memory_bytes`] comes to in each of these.
 const JOURNAL_EXTENTS: u64 = 16;
@@ -148,8 +149,20 @@ impl Database {
         })
     }
 
-    pub fn scrub(&self) -> Scrub {
-        Scrub::of(&lock(&self.upkeep).saved)
+    pub fn scrub(&self, source: Source) -> Scrub {
+        Scrub::of(&lock(&self.upkeep).saved, source)
+    }
+
+    /// Leaves a start nothing to rely on that was written earlier, but for the blobs that a scrub checks.
+    /// Memory has all the rest, so damage to the label, the roots or the journal is mended unseen.
+    pub fn renew(&self) -> Result<(), DiskError> {
+        self.volume.restore_size()?;
+        self.volume.relabel()?;
+        self.checkpoint()?;
+        // A start reads these whole, and would fail on a bad sector.
+        let journal = lock(&self.upkeep).saved.checkpoint.journal.extent();
+        let spans = [Span { offset: 0, bytes: FIXED_BYTES }, journal];
+        spans.into_iter().try_for_each(|span| self.volume.read_from(Source::Disk, span).map(drop))
     }
 
     /// Readers see all of the change or none. It is durable from the next [`Database::commit`] on.

@@ -66,6 +66,10 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     fn resize(&self, bytes: u64) -> io::Result<()>;
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()>;
+    /// Reads what a start after a reboot would, where a cache could hide that.
+    fn read_uncached(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        self.read(offset, out)
+    }
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Makes these bytes durable, without waiting for any others.
     fn write_durably(&self, offset: u64, data: &[u8]) -> io::Result<()>;

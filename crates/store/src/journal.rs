@@ -39,6 +39,10 @@ pub(crate) struct Position {
 }
 
 impl Position {
+    pub fn extent(self) -> Span {
+        self.extent
+    }
+
     /// Whether a new database's journal starts here.
     pub fn is_first(self) -> bool {
         (self.extent.offset, self.used) == (FIXED_BYTES, 0)

@@ -54,11 +54,11 @@ impl Label {
         Ok(Label::read(file, 0)?.or(Label::read(file, LABEL_BYTES as u64)?))
     }
 
-    /// Gives a database this label, unless it has it, so that earlier releases refuse the file.
+    /// Gives a database this label, unless it has it whole. Earlier releases then refuse the file.
     /// A spare is made durable first, beside the old label.
     pub fn upgrade(&self, file: &dyn File) -> Result<(), DiskError> {
         let (mut old, new) = (vec![0; LABEL_BYTES], self.sealed());
-        file.read(0, &mut old).map_err(failed)?;
+        file.read_uncached(0, &mut old).map_err(failed)?;
         if old == new {
             return Ok(());
         }

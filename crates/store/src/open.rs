@@ -20,6 +20,7 @@ use crate::disk::{Disk, File, Part, damaged, failed};
 use crate::label::{FORMAT, Label, REMEMBERING_FORMAT};
 use crate::state::Step;
 use crate::store::Store;
+use crate::volume::Source;
 use crate::witness::Witness;
 use crate::{released, wanted};
 
@@ -161,7 +162,7 @@ impl Store {
                 (_, Some(format)) => {
                     let database = Database::open(file, format, options)?;
                     // Only now do both pages have the root, as the new label says.
-                    database.volume.relabel(Label::new(options))?;
+                    database.volume.relabel()?;
                     database
                 }
             };
@@ -184,7 +185,8 @@ impl Store {
         witness: Witness,
         options: &Options,
     ) -> Result<Opened, DiskError> {
-        let mut scrub = database.scrub();
+        // Opening has emptied the page cache, and this pass fills it for the first calls.
+        let mut scrub = database.scrub(Source::Cache);
         scrub.verify(options.verify_bytes)?;
         let commits = database.inspect(|state| state.facts.commits);
         let remembered = disk.remembered().map_err(failed)?;

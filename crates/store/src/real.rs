@@ -1,7 +1,7 @@
 //! The store's files on a real file system.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
@@ -11,6 +11,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 use torpor_model::Digest;
+use torpor_uncached::Uncached;
 
 use crate::disk::{self, Blocks, Disk, Part, failed, lock};
 use crate::memory::{Memory, memory_path};
@@ -170,6 +171,7 @@ fn at(path: &Path, error: io::Error) -> io::Error {
 
 struct RealFile {
     file: File,
+    uncached: Uncached,
     path: PathBuf,
     /// Apart, so that a commit does not wait for the sync of a merge.
     for_ranges: Syncer,
@@ -196,9 +198,9 @@ impl Syncer {
 
 impl RealFile {
     fn open(path: &Path, persist: Persist) -> io::Result<RealFile> {
-        let file = open_durable(path)?;
+        let (file, uncached) = (open_durable(path)?, Uncached::open(path)?);
         let (for_ranges, for_all) = (Syncer::open(path)?, Syncer::open(path)?);
-        Ok(RealFile { file, path: path.to_owned(), for_ranges, for_all, persist })
+        Ok(RealFile { file, uncached, path: path.to_owned(), for_ranges, for_all, persist })
     }
 
     fn named<T>(&self, result: io::Result<T>) -> io::Result<T> {
@@ -217,6 +219,14 @@ impl disk::File for RealFile {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         self.named(self.file.read_exact_at(out, offset))
+    }
+
+    fn read_uncached(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        if self.named(self.file.metadata())?.nlink() == 0 {
+            return self.named(Err(io::Error::other("it was deleted or replaced")));
+        }
+        let read = self.uncached.read(offset, out.len());
+        self.named(read.and_then(|bytes| bytes.as_slice().read_exact(out)))
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -279,7 +289,9 @@ mod tests {
         let path = Path::new("/dev/full");
         let [for_ranges, for_all] = [(); 2].map(|()| Syncer::open(path).unwrap());
         let file = File::options().write(true).open(path).unwrap();
-        let full = RealFile { file, path: path.into(), for_ranges, for_all, persist: twice };
+        let uncached = Uncached::open(path).unwrap();
+        let full =
+            RealFile { file, uncached, path: path.into(), for_ranges, for_all, persist: twice };
         full.write(0, b"data").unwrap();
         (0..2).for_each(|_| full.write_durably(0, b"data").unwrap());
     }

@@ -1,6 +1,6 @@
 //! One pass over the blobs of a checkpoint, to find damage while the peers can still repair it.
 //!
-//! Safety does not rest on it, because every read is checked. It keeps no blob alive: a merge checks
+//! No answer rests on it, because every read is checked. It keeps no blob alive: a merge checks
 //! what it replaces.
 
 use std::sync::{Arc, Weak};
@@ -9,23 +9,24 @@ use torpor_core::state::DiskError;
 
 use crate::checkpoint::Saved;
 use crate::tree::Segment;
-use crate::volume::Blob;
+use crate::volume::{Blob, Source};
 
 /// Both lists are worked off from their ends.
 pub(crate) struct Scrub {
     /// Their summaries are loaded first, lowest space first, so that lookups soon take one read.
     cold: Vec<Weak<Segment>>,
     unread: Vec<Weak<Blob>>,
+    source: Source,
 }
 
 impl Scrub {
-    pub fn of(saved: &Saved) -> Scrub {
+    pub fn of(saved: &Saved, source: Source) -> Scrub {
         let mut trees: Vec<_> = saved.checkpoint.trees.iter().collect();
         trees.sort_by_key(|tree| std::cmp::Reverse(tree.place.1));
         let segments = trees.iter().flat_map(|tree| &tree.runs).flat_map(|run| &run.segments);
         let blobs = saved.outline().chain(segments.clone().map(|segment| &segment.blob));
         let unread = blobs.map(Arc::downgrade).collect();
-        Scrub { cold: segments.map(Arc::downgrade).collect(), unread }
+        Scrub { cold: segments.map(Arc::downgrade).collect(), unread, source }
     }
 
     pub fn is_done(&self) -> bool {
@@ -38,7 +39,9 @@ impl Scrub {
             && let Some(blob) = self.unread.last()
         {
             if let Some(blob) = blob.upgrade() {
-                bytes = bytes.saturating_sub(blob.read()?.len() as u64);
+                let (volume, address) = (blob.volume(), blob.address);
+                volume.verify(address, &volume.read_from(self.source, address.span)?)?;
+                bytes = bytes.saturating_sub(address.span.bytes);
             }
             self.unread.pop();
         }

@@ -17,6 +17,7 @@ use crate::snapshot::Pins;
 use crate::split;
 use crate::state::State;
 use crate::table::{Name, Reader};
+use crate::volume::Source;
 use crate::wanted;
 use crate::witness::Witness;
 
@@ -160,8 +161,12 @@ impl Store {
         lock(&self.scrub).is_done()
     }
 
-    pub fn scrub_again(&self) {
-        *lock(&self.scrub) = self.database.scrub();
+    /// Writes a checkpoint, and begins a pass over it that reads from the disk itself. Together they vouch
+    /// for all that a start needs. Returns whether the checkpoint had room; if not, the pass checks the last one.
+    pub fn scrub_again(&self) -> Result<bool, DiskError> {
+        let renewed = self.guarded(|| if_room(self.database.renew()))?;
+        *lock(&self.scrub) = self.database.scrub(Source::Disk);
+        Ok(renewed.is_some())
     }
 
     /// Without a verdict on the disk, the node would meet the same damage after every restart.

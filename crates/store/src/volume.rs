@@ -38,6 +38,7 @@ const SPARE_PIECES: u64 = 32;
 
 pub(crate) struct Volume {
     file: Box<dyn File>,
+    label: Label,
     layout: Mutex<Layout>,
     failure: OnceLock<String>,
     damage: OnceLock<String>,
@@ -51,6 +52,13 @@ struct Layout {
     size: u64,
     spare: Vec<Span>,
     spare_piece_bytes: u64,
+}
+
+/// Whether the kernel's page cache may answer a read.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    Cache,
+    Disk,
 }
 
 /// Where some bytes lie, and what they must be.
@@ -83,11 +91,20 @@ impl Volume {
         let layout = Mutex::new(Layout { space, size, spare: Vec::new(), spare_piece_bytes: 0 });
         let (failure, damage) = Default::default();
         let summaries = SummaryCache::new(options.cache_bytes);
-        Ok(Arc::new(Volume { file, layout, failure, damage, summaries, planted: options.planted }))
+        let (label, planted) = (Label::new(options), options.planted);
+        Ok(Arc::new(Volume { file, label, layout, failure, damage, summaries, planted }))
     }
 
-    pub fn relabel(&self, label: Label) -> Result<(), DiskError> {
-        label.upgrade(&*self.file)
+    pub fn relabel(&self) -> Result<(), DiskError> {
+        self.check_running()?;
+        self.label.upgrade(&*self.file).inspect_err(|error| self.stop(error))
+    }
+
+    /// Undoes a cut of the file. Whatever of value that took fails its checksum.
+    pub fn restore_size(&self) -> Result<(), DiskError> {
+        let layout = &mut *lock(&self.layout);
+        let is_cut = self.file.size().map_err(failed)? < layout.size;
+        if is_cut { self.grow(layout, layout.size) } else { Ok(()) }
     }
 
     pub fn check_running(&self) -> Result<(), DiskError> {
@@ -137,9 +154,17 @@ impl Volume {
     }
 
     pub fn read_unchecked(&self, span: Span) -> Result<Bytes, DiskError> {
+        self.read_from(Source::Cache, span)
+    }
+
+    pub fn read_from(&self, source: Source, span: Span) -> Result<Bytes, DiskError> {
         self.check_running()?;
         let mut bytes = vec![0; span.bytes as usize];
-        self.file.read(span.offset, &mut bytes).map_err(failed)?;
+        let read = match source {
+            Source::Cache => self.file.read(span.offset, &mut bytes),
+            Source::Disk => self.file.read_uncached(span.offset, &mut bytes),
+        };
+        read.map_err(failed)?;
         Ok(bytes.into())
     }
 

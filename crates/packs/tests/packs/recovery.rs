@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::fs::{Advice, fadvise};
 use torpor_packs::{HEADER_BYTES, Packs, PutError, Reader, Wait};
 
 use crate::fixture::*;
@@ -111,6 +112,30 @@ fn a_folder_that_is_deleted_under_its_writer_is_made_again() {
         [0, 1, 2].map(|it| (packs.has(name(it)), loads(&code, it))),
         [(false, false), (true, true), (true, true)]
     );
+}
+
+#[test]
+fn the_scrub_reads_from_the_disk_what_the_kernel_has_cached() {
+    let fetched = || -> u64 {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    put(&packs, 0..2000);
+    // The first pass may fetch this program too.
+    let [_, cold, cached] = [false, false, true].map(|is_cached| {
+        for path in pack_files(dir.path()) {
+            match is_cached {
+                true => drop(fs::read(path).unwrap()),
+                false => fadvise(fs::File::open(path).unwrap(), 0, None, Advice::DontNeed).unwrap(),
+            }
+        }
+        let before = fetched();
+        while !packs.scrub(u64::MAX).unwrap().finished {}
+        fetched() - before
+    });
+    assert!(cached >= cold / 2, "it fetched {cached} bytes of {cold}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Reading all of a node's rows and code at once, for a move that waits for it.
+//! Reading all of a node's store and code from its disk at once, for a move that waits for it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +18,11 @@ impl CodeService {
     /// Damaged code counts as absent afterwards. Damaged rows stop the node, as at any read.
     pub(super) async fn read_back(&self, store: Arc<Store>) {
         tracing::info!(event = "ReadingBack", "reading the whole disk, as a move will lean on it");
-        let rows = store.clone();
-        self.pool.run(move || rows.scrub_again()).await;
+        let begin = |rows: Arc<Store>| move || or_exit("read", rows.scrub_again());
+        while !self.pool.run(begin(store.clone())).await {
+            tracing::error!(event = "DiskFull", "the disk is full, and a move waits for room");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
         let step = |rows: Arc<Store>| {
             or_exit("read", rows.scrub(STEP_BYTES));
             rows.is_scrubbed()

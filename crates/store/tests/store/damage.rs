@@ -202,6 +202,43 @@ fn a_scrub_finds_all_damage_that_opening_left() {
 }
 
 #[test]
+fn a_second_scrub_finds_or_mends_all_damage_that_the_next_start_would_meet() {
+    let (disk, _) = FaultyDisk::founded();
+    let roomy = Options { verify_bytes: 0, ..options() };
+    let right = run_script(&Store::open(disk.shared(), &roomy).unwrap().store);
+    // The label, both roots, each later page, and the file's end.
+    let fixed = [vec![9], vec![PAGE_BYTES + 1, 2 * PAGE_BYTES + 1], Vec::new()];
+    let (mut found, mut mended) = (0, 0);
+    for (disk, right) in [(disk, right), filled()] {
+        let pages: Vec<_> =
+            used_pages(&disk.copy_database().bytes).map(|it| vec![it + 9]).collect();
+        for offsets in fixed.iter().chain(&pages) {
+            let disk = disk.fork();
+            let store = Store::open(disk.shared(), &roomy).unwrap().store;
+            {
+                let bytes = &mut disk.state().database.bytes;
+                offsets.iter().for_each(|offset| bytes[*offset] ^= 1);
+                if offsets.is_empty() {
+                    bytes.truncate(used_pages(bytes).last().unwrap());
+                }
+            }
+            let is_harmful = disk.fork().reopen().condition != Condition::Intact;
+            match store.scrub_again().and_then(|_| store.scrub(u64::MAX)) {
+                Ok(()) => {
+                    assert!(!is_lost_or_right(&disk.reopen(), &right), "{offsets:?}");
+                    mended += usize::from(is_harmful);
+                }
+                Err(error) => {
+                    assert!(matches!(error, DiskError::Damaged(_)), "{offsets:?}: {error}");
+                    found += 1;
+                }
+            }
+        }
+    }
+    assert!(found > 10 && mended > 10, "{found} were found, and {mended} mended");
+}
+
+#[test]
 fn an_entry_that_this_build_cannot_read_is_no_reason_to_give_the_store_up() {
     let (disk, right) = filled();
     let mut apply = entries(4, 44..45);

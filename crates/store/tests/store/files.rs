@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use rustix::fs::{Advice, fadvise};
 use tempfile::TempDir;
 use torpor_core::map::NodeId;
 use torpor_core::state::DiskError;
@@ -86,6 +87,36 @@ fn a_folder_serves_one_store_at_a_time() {
     drop(first);
     let second = home.open(options()).unwrap();
     assert_eq!((&second.condition, content(&second)), (&Condition::Intact, right));
+}
+
+#[test]
+fn a_second_scrub_reads_from_the_disk_what_the_kernel_has_cached() {
+    let fetched = || -> u64 {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
+    };
+    let (home, _) = Home::founded();
+    let (store, path) = (home.open(options()).unwrap().store, home.path("data/store"));
+    // The first pass may fetch this program too.
+    let [_, cold, cached] = [false, false, true].map(|is_cached| {
+        assert!(store.scrub_again().unwrap());
+        match is_cached {
+            true => drop(fs::read(&path).unwrap()),
+            false => fadvise(fs::File::open(&path).unwrap(), 0, None, Advice::DontNeed).unwrap(),
+        }
+        let before = fetched();
+        store.scrub(u64::MAX).unwrap();
+        fetched() - before
+    });
+    assert!(cached >= cold / 2, "it fetched {cached} bytes of {cold}");
+}
+
+#[test]
+fn a_second_scrub_does_not_vouch_for_a_file_that_was_deleted() {
+    let (home, _) = Home::founded();
+    let store = home.open(options()).unwrap().store;
+    fs::remove_file(home.path("data/store")).unwrap();
+    assert!(store.scrub_again().unwrap_err().to_string().contains("deleted"));
 }
 
 #[test]

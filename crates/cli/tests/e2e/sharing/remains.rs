@@ -1,5 +1,7 @@
 //! Damage to the only copy of some code costs no more than what it has destroyed.
 
+use std::os::unix::fs::FileExt;
+
 use torpor_packs::HEADER_BYTES;
 
 use super::*;
@@ -57,6 +59,19 @@ fn the_last_member_mends_unread_damage_before_the_other_leaves() {
     cluster.kill(1);
     wait_served(&cluster, 0, &TENANTS);
     assert_serves(&cluster, 0, &TENANTS);
+}
+
+#[test]
+fn the_last_member_mends_what_only_a_start_reads_before_the_other_leaves() {
+    let mut cluster = deployed_on(2);
+    cluster.nodes().for_each(|node| wait_served(&cluster, node, &TENANTS));
+    // The label and both roots.
+    let store = fs::File::options().write(true).open(cluster.data(0).join("store")).unwrap();
+    [0, 4096, 8192].into_iter().for_each(|offset| store.write_all_at(b"rot", offset).unwrap());
+    cluster.cli(&["node", "remove", "n2"]).ok();
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.restart(0);
+    wait_served(&cluster, 0, &TENANTS);
 }
 
 /// A bit of the engine's source is flipped on the only node, and then another joins.

@@ -49,7 +49,7 @@ pub(super) fn run(store: &Store) -> Result<std::convert::Infallible, DiskError> 
             store.scrub(SCRUB_STEP_BYTES)?;
             thread::park_timeout(SCRUB_PAUSE);
         } else if now() - scrub_began >= SCRUB_INTERVAL {
-            store.scrub_again();
+            store.scrub_again()?;
             scrub_began = now();
         } else {
             thread::park_timeout(REST_AFTER);
