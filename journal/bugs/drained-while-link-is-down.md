@@ -12,11 +12,12 @@ alone did not hear was removed, and its calls failed.
 that its sender hears and that are not active, with the order that each has carried out. A node that does not hear the member goes by that, for a drain and for a removal. If nobody
 hears the member, its drain ends only at a node that hears a quorum of the root's replicas.
 
+Beyond 17 members the root's leader hears only some peers, so it missed the others' word, and a removal still ended early. It now greets the member's neighbours, and gives them 400 ms to answer.
+
 **Passed over.** Listing only the members that are finishing. The sender may not know of the order yet, as when a drained member is removed.
 
-**Limits.** A member that no other hears is taken for dead, as a drain of a dead member must end. Beyond 17 members, the root's leader hears only some peers at any time, so
-it misses the word of the others.
+**Limits.** A member that no other hears is taken for dead, as a drain of a dead member must end. For a removal beyond 17 members, so is one that neither its 16 neighbours nor the leader's peers hear.
 
-**Cost.** A drain or removal of a member that has just died takes up to 2 s more, and up to 5 s beyond 17 members. A heartbeat grows by a byte, and by up to five for each such member.
+**Cost.** A drain or removal of a member that has just died takes up to 2 s more, and up to 5.5 s beyond 17 members. A heartbeat grows by a byte, and by up to five for each such member.
 
-**Tests.** In the simulator's `scenarios/recovery/members.rs`: `a_member_is_not_drained_because_its_link_broke`, and the four tests about a node that is cut off.
+**Tests.** In the simulator's `scenarios/recovery/members.rs`: `a_member_is_not_drained_because_its_link_broke`, and the five tests about a node that is cut off.

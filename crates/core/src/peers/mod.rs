@@ -181,6 +181,11 @@ impl Peers {
         silent && !self.is_present(node, now)
     }
 
+    /// Like [`Peers::greet`], for the peers that beat with `node` even while it has no work.
+    pub fn greet_neighbours(&mut self, node: NodeId, map: &ClusterMap, now: Instant) -> bool {
+        neighbours(node, map).into_iter().fold(false, |silent, it| self.greet(it, now) | silent)
+    }
+
     fn want_until(&mut self, node: NodeId, until: Instant, now: Instant) {
         let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.shares_group) else {
             return;

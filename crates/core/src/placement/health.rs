@@ -9,6 +9,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_model::api::Membership;
 
+use crate::control::GREETING_WAIT;
 use crate::io::Io;
 use crate::map::{ClusterMap, NodeId};
 use crate::note::Note;
@@ -30,6 +31,8 @@ pub(super) struct Health {
     silent: BTreeMap<NodeId, (Instant, Instant)>,
     /// The first again, which the brake leaves alone.
     silent_since: BTreeMap<NodeId, Instant>,
+    /// For each leaving member that it does not hear, when that one's neighbours have had time to answer.
+    told_by: BTreeMap<NodeId, Instant>,
     braking: bool,
 }
 
@@ -92,22 +95,31 @@ impl Health {
 
     /// The leaving members that hold nothing, run no call that shutting them out would fail, and no
     /// longer invite any.
-    pub fn done_leaving(&self, map: &ClusterMap, io: &mut Io) -> Vec<NodeId> {
+    pub fn done_leaving(&mut self, map: &ClusterMap, io: &mut Io) -> Vec<NodeId> {
         let leaving = map.seats.iter().filter(|(_, seat)| seat.membership == Membership::Leaving);
         let mut leaving: Vec<_> = leaving.map(|(node, _)| *node).collect();
         if !leaving.is_empty() {
             let in_use = map.nodes_in_use();
             leaving.retain(|node| !in_use.contains(node));
         }
+        self.told_by
+            .retain(|node, _| leaving.contains(node) && !io.peers.is_present(*node, io.now));
         leaving.retain(|node| {
             io.peers.greet(*node, io.now);
             let invites_none = match io.peers.advert(*node, io.now) {
                 Some(advert) => !advert.ready || io.planted(Bug::ReadyWhenRemoved),
-                None => self.silent.contains_key(node),
+                None => self.has_asked_about(*node, map, io) && self.silent.contains_key(node),
             };
             invites_none && io.peers.is_finishing(*node, Membership::Leaving, io.now) != Some(true)
         });
         leaving
+    }
+
+    /// In a large cluster, those that still hear a member may be peers that this node has to greet.
+    fn has_asked_about(&mut self, node: NodeId, map: &ClusterMap, io: &mut Io) -> bool {
+        let are_silent = io.peers.greet_neighbours(node, map, io.now);
+        let wait = if are_silent { GREETING_WAIT } else { Duration::ZERO };
+        *self.told_by.entry(node).or_insert(io.now + wait) <= io.now
     }
 
     fn silence(&self, node: NodeId) -> Duration {

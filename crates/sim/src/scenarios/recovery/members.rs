@@ -107,31 +107,27 @@ fn wait_for_drain(world: &mut World, viewer: NodeId, node: NodeId, bound: Durati
         .wait_for("the drain", bound, |world| view(world, viewer, node)?.is_drained().then_some(()))
 }
 
+/// The first node is cut off from `others` while it is asked about the drain of the fourth.
+fn drain_outlasts_calls(world: &mut World, others: &[NodeId], cut_for: Duration) -> Script {
+    let (viewer, drained) = (NodeId(1), NodeId(4));
+    let ends = order_during_call(world, drained, churn::drain(drained))?;
+    cut(world, viewer, others, cut_for);
+    wait_for_drain(world, viewer, drained, RECOVERY * 2)?;
+    assert!(world.now >= ends, "seed {}: {:?} early", world.plan.seed, ends - world.now);
+    Ok(())
+}
+
 #[test]
 fn a_drain_waits_for_the_calls_that_outlast_a_cut_from_the_answering_node() {
     for seed in 0..SEEDS {
-        run(seed, 4, |world| {
-            let (viewer, drained) = (NodeId(1), NodeId(4));
-            let ends = order_during_call(world, drained, churn::drain(drained))?;
-            cut(world, viewer, &[drained], FOR_GOOD);
-            wait_for_drain(world, viewer, drained, RECOVERY * 2)?;
-            assert!(world.now >= ends, "seed {}: {:?} early", world.plan.seed, ends - world.now);
-            Ok(())
-        });
+        run(seed, 4, |world| drain_outlasts_calls(world, &[NodeId(4)], FOR_GOOD));
     }
 }
 
 #[test]
 fn a_member_is_not_drained_because_the_answering_node_is_cut_off_from_all() {
     for seed in 0..SEEDS {
-        run(seed, 4, |world| {
-            let (viewer, drained) = (NodeId(1), NodeId(4));
-            let ends = order_during_call(world, drained, churn::drain(drained))?;
-            cut(world, viewer, &[NodeId(2), NodeId(3), drained], secs(4));
-            wait_for_drain(world, viewer, drained, RECOVERY * 2)?;
-            assert!(world.now >= ends, "seed {}: {:?} early", world.plan.seed, ends - world.now);
-            Ok(())
-        });
+        run(seed, 4, |world| drain_outlasts_calls(world, &[2, 3, 4].map(NodeId), secs(4)));
     }
 }
 
@@ -151,6 +147,32 @@ fn a_member_is_not_removed_because_the_root_s_leader_is_cut_off_from_it() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn nor_in_a_large_cluster_where_that_leader_is_not_in_touch_with_those_that_hear_it() {
+    run(0, 100, |world| {
+        let (removed, neighbour) = (NodeId(90), NodeId(91));
+        world.setup.workload.services = 1;
+        let service = prepare(world)?.remove(0);
+        change_members(world, churn::drain(removed))?;
+        wait_for_drain(world, removed, removed, RECOVERY * 2)?;
+        world.call_until_success(removed, &service)?;
+        let draft = CallDraft { target: "/sleep/9000".into(), ..CallDraft::plain(&service) };
+        world.call(removed, draft, Box::new(|_, _| {}));
+        change_members(world, churn::remove(removed))?;
+        world.run_for(secs(1));
+
+        let holders = world.map.replicas(world.shard_of(&service));
+        let is_cut = |it: &NodeId| ![removed, neighbour].contains(it) && !holders.contains(it);
+        let others: Vec<_> = world.nodes().filter(is_cut).collect();
+        assert!(others.contains(&world.leader_of(world.map.root.group).unwrap()));
+        cut(world, removed, &others, FOR_GOOD);
+        world.run_for(ms(7500));
+        assert!(!world.map.is_removed(removed));
+        world.stop(removed, FOR_GOOD);
+        world.wait_for("the removal", RECOVERY, |it| it.map.is_removed(removed).then_some(()))
+    });
 }
 
 #[test]
