@@ -17,3 +17,4 @@ as it would run out of time with its answer on the link.
 deadlines can still fill it. In the tester's case no call fails now, but the slowest took 2.6 and 4.0 s in two runs.
 
 **Tests.** `calls_with_keys_succeed_beside_another_tenants_large_reads` in `sim/src/scenarios/narrow/bodies.rs`, in which 20 calls of 20 failed without the fix, and the unit test of the lines.
+`calls_with_keys_succeed_beside_many_tenants_large_reads` is expected to fail.

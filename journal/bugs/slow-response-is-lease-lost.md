@@ -6,16 +6,20 @@ all its bytes had reached the entry. So did 9 of another tenant's 180 responses 
 **Cause.** A result's fence was the end of the route lease as of the guest's end, so at most 2 s ahead. It travelled with the body, and later renewals did not count.
 
 **Fix.** A result with a body of over 16 KiB names the run of the lease under which its guest ran. If its fence has under 250 ms left on arrival, the entry keeps it and asks the holder
-when that run ends now. A run that has had a gap has no end to give. The last check stays where it was, so the holder still held its lease from the call's start until then. The holder keeps nothing for this.
+when that run ends now. A run that has had a gap has no end to give. The last check stays where it was, so the holder still held its lease from the call's start until then. The holder keeps nothing of the call for this.
 A callee's response takes the same way. A guest that goes on after such a response was stopped 4 s later without word of its success, and now has until 4 s after the deadline.
+
+At first the lease of a shard that was moved or split ended with the holder's last call, so a slow response was still lost then. It now lasts until the deadline of the last such response.
 
 The simulator's observer took a result's last possible fence as of its guest's end. For these results it now follows the holder's lease for as long as that can have lasted without a gap, as it does with keys.
 
 **Not taken.** A small message ahead of the body, fenced on its own arrival. That would move the last check to seconds before the client's first byte.
 
 **Cost.** One byte in each result, and one round trip for a large one that is late. A holder that dies during that round trip loses a result that had up to 250 ms left.
+After a move, a holder may go on renewing the old lease until such a deadline.
 
-**Left.** The lease of a shard that was moved or split ends with the holder's last call, so a slow response that is on its way just then is still lost.
+**Left.** A member that is being removed does not wait for such a response. It cannot know that one has yet to arrive, and waiting for every deadline would hold a removal up for up to 15 minutes.
+`a_removal_waits_for_a_slow_response` is expected to fail.
 
-**Tests.** In `sim/src/scenarios/narrow/bodies.rs`: `a_response_may_take_longer_than_a_lease`, `a_callees_response_may_take_longer_than_a_lease`, `work_goes_on_after_a_slow_response`, and for the promise
+**Tests.** In `sim/src/scenarios/narrow/bodies.rs`: `a_response_may_take_longer_than_a_lease`, `a_callees_response_may_take_longer_than_a_lease`, `work_goes_on_after_a_slow_response`, `a_slow_response_outlasts_a_move_of_its_shard`, and for the promise
 `a_slow_response_is_lost_if_its_lease_had_a_gap`.

@@ -113,6 +113,8 @@ pub(crate) struct Io {
     pub accounts: Accounts,
     pub exports: Exports,
     pub stopping: Stopping,
+    /// Until when an entry may ask for a later fence for a large response from here.
+    pub slow_results_until: Instant,
     pub effects: Vec<Effect>,
     pub signals: VecDeque<Signal>,
     pub reads: BTreeMap<ReadId, Reader>,
@@ -136,6 +138,7 @@ impl Io {
             accounts: Accounts::default(),
             exports: Exports::default(),
             stopping: Stopping::default(),
+            slow_results_until: Instant(0),
             effects: Vec::new(),
             signals: VecDeque::new(),
             reads: BTreeMap::new(),

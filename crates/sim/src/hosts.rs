@@ -65,6 +65,12 @@ impl World {
         &mut self.process(node).hosts[usize::from(host.0)]
     }
 
+    /// One that runs a guest, while all are up.
+    #[cfg(test)]
+    pub fn busy_node(&mut self) -> Option<NodeId> {
+        self.nodes().find(|node| self.hosts(*node).any(|host| self.host(*node, host).is_busy()))
+    }
+
     pub fn start_hosts(&mut self, node: NodeId) {
         self.hosts(node).for_each(|host| self.spawn_host(node, host));
         self.beat(node);

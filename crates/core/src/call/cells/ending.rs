@@ -131,6 +131,9 @@ pub(super) fn conclude(job: &Job, reply: Reply, valid_until: Instant, goes_on: b
     match job.is_keyed() {
         true => io.signal(Signal::Record(job.held.id, conclusion, job.wrote())),
         false => {
+            if job.held.id.may_be_slow(&conclusion.reply, io) {
+                io.slow_results_until = io.slow_results_until.max(job.held.deadline.at());
+            }
             job.held.id.conclude(conclusion, Some(job.lease), &job.written, job.held.arrival, io)
         }
     }

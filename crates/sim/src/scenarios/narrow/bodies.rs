@@ -1,28 +1,34 @@
 //! Bodies and values that take seconds on a link between healthy nodes.
 
+use torpor_check::expect_failure;
 use torpor_check::history::{Answer, Record};
+use torpor_core::control::ControlRequest;
 use torpor_core::wire::Lane;
 use torpor_model::Code;
 
 use super::*;
-use crate::Plan;
 use crate::dice::Dice;
 use crate::network::Barrier;
 use crate::scenarios::calls;
 use crate::scenarios::far_faults::key_in;
 use crate::scenarios::load::add_tenant;
+use crate::scenarios::placement::change_members;
+use crate::{Plan, churn};
 
 /// The bytes that a narrow link carries in a second.
 const RATE: u64 = 64 * KIB;
 
 fn run(nodes: u16, script: impl Fn(&mut World) -> Script) {
-    for seed in 0..20 {
-        let mut world = World::new(Plan::default(), Setup::calm(nodes), Dice::new(seed), None);
-        world.nodes().for_each(|node| world.start(node));
-        world.setup.workload.timeout = secs(20);
-        script(&mut world).unwrap();
-        assert_eq!(world.report.failures, []);
-    }
+    (0..20).for_each(|seed| run_once(seed, nodes, &script));
+}
+
+fn run_once<T>(seed: u64, nodes: u16, script: impl Fn(&mut World) -> Script<T>) -> T {
+    let mut world = World::new(Plan::default(), Setup::calm(nodes), Dice::new(seed), None);
+    world.nodes().for_each(|node| world.start(node));
+    world.setup.workload.timeout = secs(20);
+    let result = script(&mut world).unwrap();
+    assert_eq!(world.report.failures, []);
+    result
 }
 
 /// A service, and a node that must forward its calls.
@@ -61,6 +67,34 @@ fn a_response_may_take_longer_than_a_lease() {
     });
 }
 
+/// Gives `order` to a response's holder while that response is on its way. Returns the call's code.
+fn download_during(world: &mut World, order: fn(NodeId) -> ControlRequest) -> Script<Option<Code>> {
+    let (service, entry) = far_entry(world)?;
+    let (shard, since) = (world.shard_of(&service), world.now);
+    let draft = CallDraft { target: "/sleep/500/mirror".into(), ..upload(&service, 1) };
+    world.call(entry, draft, Box::new(|_, _| {}));
+    let holder = world.wait_for("its guest", secs(1), |world| world.busy_node())?;
+    let slow = Lag { by: secs(15), until: world.now + secs(15) };
+    world.network.lags.insert((entry, Lane::Bodies), slow);
+    world.run_for(secs(1));
+    change_members(world, order(holder))?;
+    world.wait_for("the move", secs(8), |it| (it.shard_of(&service) != shard).then_some(()))?;
+    world.wait_for_answers()?;
+    let call = calls(world).find(|it| it.start >= since);
+    Ok(call.and_then(|it| it.answer()).expect("its entry is up").code)
+}
+
+#[test]
+fn a_slow_response_outlasts_a_move_of_its_shard() {
+    run(10, |world| download_during(world, churn::drain).map(|code| assert_eq!(code, None)));
+}
+
+#[test]
+fn a_removal_waits_for_a_slow_response() {
+    let code = run_once(0, 10, |world| download_during(world, churn::remove));
+    expect_failure("its holder cannot know that it has yet to arrive", || assert_eq!(code, None));
+}
+
 fn runs(world: &World) -> impl Iterator<Item = &torpor_check::history::Run> {
     world.history.iter().filter_map(|it| if let Record::Run(run) = it { Some(run) } else { None })
 }
@@ -97,9 +131,7 @@ fn work_goes_on_after_a_slow_response() {
         let draft = CallDraft { target: "/sleep/10000/after/mirror".into(), ..upload(&service, 7) };
         assert_eq!(answer(world, entry, draft)?.code, None);
         world.run_for(secs(1));
-        let mut nodes = world.nodes();
-        let is_busy = |node| world.hosts(node).any(|host| world.host(node, host).is_busy());
-        assert!(nodes.any(is_busy));
+        assert!(world.busy_node().is_some());
         Ok(())
     });
 }
@@ -161,33 +193,48 @@ fn a_request_may_take_longer_than_a_second() {
     });
 }
 
+/// So many tenants make 50 large reads in all. Returns how many calls failed, theirs or another's with keys.
+fn failures_beside_large_reads(world: &mut World, tenants: usize) -> Script<usize> {
+    world.wait_until_ready()?;
+    let modest = add_tenant(world, "modest", 1)?.remove(0);
+    let shard = world.shard_of(&modest);
+    let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
+    let entry = world.nodes().find(|node| *node != leader).expect("there are several");
+    let draft = |of, target: &str| CallDraft { target: target.into(), ..CallDraft::plain(&of) };
+    let mut readers = Vec::new();
+    for tenant in 0..tenants {
+        let names = world.name_services_of(&format!("big-{tenant}"), 30);
+        let reader = names.into_iter().find(|it| world.shard_of(it) == shard).expect("one is");
+        world.deploy(&reader, None)?;
+        answer(world, leader, draft(reader.clone(), "/sleep/200/fills-500000/data"))?;
+        readers.push(reader);
+    }
+    world.call_until_success(entry, &modest)?;
+    world.run_for(secs(1));
+
+    let since = world.now;
+    world.network.inlets.insert(entry, Narrows::new(6 << 20));
+    for reader in readers.iter().cycle().take(50) {
+        world.call(entry, draft(reader.clone(), "/sleep/300/all/data"), Box::new(|_, _| {}));
+    }
+    for _ in 0..20 {
+        world.run_for(ms(100));
+        let (key, timeout) = (Some(key_in(world, &modest, shard)), Some(secs(2)));
+        let draft = CallDraft { key, timeout, ..CallDraft::plain(&modest) };
+        world.call(entry, draft, Box::new(|_, _| {}));
+    }
+    world.run_for(secs(6));
+    assert!(world.network.inlets[&entry].bytes > 50 * 500_000, "some reads were not answered");
+    Ok(calls(world).filter(|it| it.start >= since && !succeeded(it)).count())
+}
+
 #[test]
 fn calls_with_keys_succeed_beside_another_tenants_large_reads() {
-    run(3, |world| {
-        world.wait_until_ready()?;
-        let (big, modest) = (add_tenant(world, "big", 1)?, add_tenant(world, "modest", 1)?);
-        let shard = world.shard_of(&big[0]);
-        let leader = world.wait_for("a leader", RECOVERY, |world| world.leader_of(shard))?;
-        let entry = world.nodes().find(|node| *node != leader).expect("there are several");
-        let draft = |target: &str| CallDraft { target: target.into(), ..CallDraft::plain(&big[0]) };
-        answer(world, leader, draft("/sleep/200/fills-500000/data"))?;
-        world.call_until_success(entry, &modest[0])?;
-        world.run_for(secs(1));
+    run(3, |world| failures_beside_large_reads(world, 1).map(|failed| assert_eq!(failed, 0)));
+}
 
-        let since = world.now;
-        world.network.inlets.insert(entry, Narrows::new(6 << 20));
-        for _ in 0..50 {
-            world.call(entry, draft("/sleep/300/all/data"), Box::new(|_, _| {}));
-        }
-        for _ in 0..20 {
-            world.run_for(ms(100));
-            let (key, timeout) = (Some(key_in(world, &modest[0], shard)), Some(secs(2)));
-            let draft = CallDraft { key, timeout, ..CallDraft::plain(&modest[0]) };
-            world.call(entry, draft, Box::new(|_, _| {}));
-        }
-        world.run_for(secs(6));
-        assert!(world.network.inlets[&entry].bytes > 50 * 500_000, "some reads were not answered");
-        assert_eq!(calls(world).filter(|it| it.start >= since && !succeeded(it)).count(), 0);
-        Ok(())
-    });
+#[test]
+fn calls_with_keys_succeed_beside_many_tenants_large_reads() {
+    let failed = run_once(0, 3, |world| failures_beside_large_reads(world, 10));
+    expect_failure("each tenant adds its share to the wait", || assert_eq!(failed, 0));
 }

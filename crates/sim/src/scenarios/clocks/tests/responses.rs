@@ -5,10 +5,6 @@ use torpor_core::wire::Lane;
 use super::*;
 use crate::network::Barrier;
 
-fn busy_node(world: &mut World) -> Option<NodeId> {
-    world.nodes().find(|node| world.hosts(*node).any(|host| world.host(*node, host).is_busy()))
-}
-
 /// The guest responds at once, writes, and sleeps for nearly all its `timeout`. Its holder, which is not its
 /// leader, has `trouble` meanwhile.
 fn succeeds_despite(timeout: Duration, trouble: fn(&mut World, NodeId)) {
@@ -22,7 +18,7 @@ fn succeeds_despite(timeout: Duration, trouble: fn(&mut World, NodeId)) {
             made(world, leader, &change)?;
             let (tick_ms, leader) = before_tick(world, &service, ms(0))?;
             world.run_for(ms(700));
-            let holder = busy_node(world).expect("the guest has begun");
+            let holder = world.busy_node().expect("the guest has begun");
             if holder != leader {
                 trouble(world, holder);
                 expect_success(world, &service, tick_ms, "its guest went on")?;
@@ -54,5 +50,24 @@ fn a_firing_that_has_responded_succeeds_if_its_holders_lease_lapses() {
         let (from, to) = (world.nodes().filter(|it| *it != holder).collect(), [holder].into());
         let lane = Some(Lane::Control);
         world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, secs(3));
+    });
+}
+
+#[test]
+fn a_firing_that_has_responded_succeeds_if_its_leader_dies() {
+    holds(3, |world| {
+        prepare(world)?;
+        let (service, leader) = new_service(world)?;
+        let limit = |it: &mut Revision| it.limits.timeout = Span(secs(5));
+        let change = uploaded(world, &service, (RARELY, "/sleep/4000/after/data"), limit)?;
+        made(world, leader, &change)?;
+        let (tick_ms, leader) = before_tick(world, &service, ms(0))?;
+        world.run_for(ms(700));
+        assert!(world.busy_node().is_some());
+        world.stop(leader, secs(1));
+        let fired = expect_success(world, &service, tick_ms, "its guest went on");
+        assert!(fired.as_ref().err().is_none_or(|it| it.detail.contains("LeaseLost")));
+        torpor_check::expect_failure("nothing is recorded before the end", || fired.unwrap());
+        Ok(())
     });
 }
