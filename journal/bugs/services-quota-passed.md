@@ -11,10 +11,12 @@ is now only checked before its compile, and charged after it.
 
 We first meant to release before the client's answer and to refuse at once. A release that is lost would then refuse a client who makes one change after another.
 
-**Left.** A commit that takes over 10 s can outlast its reservation, and so can an upload whose node is frozen for over 20 s.
+**A sibling.** An upload whose node froze after its code was stored was recorded at the thaw, however long ago its reservation had ended. It can now be proposed only until 10 s before that end.
+
+**What we could not show.** That a commit of over 10 s outlasts its reservation. With hung disks, and with a slow lane to the log, its shard answered no count either, so nothing else was admitted.
 
 **Cost.** One more read for each upload. For a tenant with such a quota, one more commit for each deploy, after its answer, and two for each upload.
 At the quota, a deploy waits up to 20 s for one whose node has died, and 80 s for an upload.
 
-**Tests.** `a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services` and 
+**Tests.** `a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services`, `an_upload_that_stalls_for_longer_than_its_reservation_is_not_stored` and
 `an_upload_that_stalls_after_its_charge_still_counts_toward_the_storage` in the simulator.

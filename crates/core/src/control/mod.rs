@@ -39,8 +39,9 @@ pub(crate) struct Control {
     uploads: Timed<RequestId, Upload>,
     asking: Timed<RequestId, Asking>,
     errands: Errands,
-    /// Those of `uploads`, `asking` and `greeting` that their tenants' quotas have admitted.
-    admitted: BTreeMap<RequestId, Option<Reserved>>,
+    /// Those of `uploads`, `asking` and `greeting` that their tenants' quotas have admitted. Any
+    /// reservation comes with the last moment at which its request may be proposed.
+    admitted: BTreeMap<RequestId, Option<(Reserved, Instant)>>,
     /// Requests that wait to hear from peers with which this node was not in touch.
     greeting: Timed<RequestId, Greeting>,
     /// Each with its reply, once it only waits for warrants to end.
@@ -165,7 +166,7 @@ impl Control {
     /// Ends a request that may have a reservation. That stays if the request may still take effect.
     fn finish(&mut self, id: RequestId, result: Result<ControlReply, Problem>, io: &mut Io) {
         let is_open = result.as_ref().is_err_and(|it| it.code == Code::OutcomeUnavailable);
-        if let Some(reserved) = self.admitted.remove(&id).flatten().filter(|_| !is_open) {
+        if let Some((reserved, _)) = self.admitted.remove(&id).flatten().filter(|_| !is_open) {
             self.errands.release(reserved, io);
         }
         reply(id, result, io);
@@ -181,11 +182,11 @@ impl Control {
     fn errand_ended(&mut self, (id, ending, expires): Ended, io: &mut Io) {
         match ending {
             Ok(Ending::Upload(request, reserved)) => {
-                self.admitted.insert(id, reserved);
+                self.admitted.insert(id, reserved.map(|it| (it, expires + UPLOAD_TIMEOUT)));
                 self.greet(id, *request, io);
             }
             Ok(Ending::Change(change, reserved)) => {
-                self.admitted.insert(id, reserved);
+                self.admitted.insert(id, reserved.map(|it| (it, expires)));
                 let (request, command) = *change;
                 let shard = io.config.map.shard_of(Hash::of_service(&command.service));
                 let op = Op::Command(Command::Change(command), Guard::None);
@@ -237,7 +238,8 @@ impl Control {
     fn end_upload(&mut self, id: RequestId, upload: Upload, durable: bool, io: &mut Io) {
         if durable {
             let (request, op) = upload.record(io.now);
-            return self.ask(id, request, vec![op], Instant::NEVER, io);
+            let latest = self.admitted[&id].as_ref().map_or(Instant::NEVER, |(_, latest)| *latest);
+            return self.ask(id, request, vec![op], latest, io);
         }
         self.finish(id, Err(upload.failure(io)), io);
     }

@@ -47,11 +47,20 @@ fn a_deploy_that_stalls_after_its_charge_still_counts_toward_the_services() {
 
 /// Only one of them fits. The first one's node stalls after its charge.
 fn race(world: &mut World, tenant: &Name, [first, second]: [ControlRequest; 2], stall: Duration) {
+    let (leader, slow) = charge(world, tenant, first);
+    world.freeze(slow, stall, true);
+    let answer = world.wait_on(secs(10), |world, then| world.control(leader, second, then));
+    assert_eq!(answer.unwrap().unwrap_err().code, Code::QuotaExceeded);
+    world.wait_for_answers().unwrap();
+}
+
+/// Runs until `request` is charged. Returns the leader of the tenant's shard, and the other node that took it.
+fn charge(world: &mut World, tenant: &Name, request: ControlRequest) -> (NodeId, NodeId) {
     let group = world.map.shard_of(Hash::of_tenant(tenant));
     let leader = world.leader_of(group).unwrap();
     let slow = world.nodes().find(|node| *node != leader).unwrap();
 
-    world.control(slow, first, Box::new(|_, _| {}));
+    world.control(slow, request, Box::new(|_, _| {}));
     let query = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Book };
     let book = Read::Query { group, query };
     let is_charged = (0..1_000_000).any(|_| {
@@ -60,22 +69,40 @@ fn race(world: &mut World, tenant: &Name, [first, second]: [ControlRequest; 2], 
         matches!(found, ReadResult::Query(Found::Book(book)) if book.charged != Default::default())
     });
     assert!(is_charged);
-    world.freeze(slow, stall, true);
-    let answer = world.wait_on(secs(10), |world, then| world.control(leader, second, then));
-    assert_eq!(answer.unwrap().unwrap_err().code, Code::QuotaExceeded);
-    world.wait_for_answers().unwrap();
+    (leader, slow)
+}
+
+/// Two uploads, and their tenant's quota, which has room for one.
+fn rival_uploads(world: &mut World) -> (Name, [ControlRequest; 2], u64) {
+    let services = world.name_services_of("frugal", 2);
+    let tenant = services[0].tenant.clone();
+    let uploads = [0, 1].map(|place| world.draft_deploy(&services[place], 100).0);
+    let ControlRequest::Upload { facts, .. } = uploads[0] else { unreachable!() };
+    limit_storage(world, &tenant, facts.size_bytes);
+    (tenant, uploads, facts.size_bytes)
 }
 
 #[test]
 fn an_upload_that_stalls_after_its_charge_still_counts_toward_the_storage() {
     let mut world = started(Setup::calm(3));
-    let services = world.name_services_of("frugal", 2);
-    let tenant = services[0].tenant.clone();
-    let [first, second] = [0, 1].map(|place| world.draft_deploy(&services[place], 100).0);
-    let ControlRequest::Upload { facts, .. } = first else { unreachable!() };
-    limit_storage(&mut world, &tenant, facts.size_bytes);
-    race(&mut world, &tenant, [first, second], ms(200));
-    assert_eq!(status(&mut world, &tenant).holdings.storage_bytes, facts.size_bytes);
+    let (tenant, uploads, quota) = rival_uploads(&mut world);
+    race(&mut world, &tenant, uploads, ms(200));
+    assert_eq!(status(&mut world, &tenant).holdings.storage_bytes, quota);
+}
+
+#[test]
+fn an_upload_that_stalls_for_longer_than_its_reservation_is_not_stored() {
+    for step in 0..12 {
+        let mut world = started(Setup::calm(3));
+        let (tenant, [first, second], quota) = rival_uploads(&mut world);
+        let (leader, slow) = charge(&mut world, &tenant, first);
+        world.run_for(us(500) * step);
+        world.freeze(slow, secs(90), true);
+        world.run_for(secs(85));
+        world.control(leader, second, Box::new(|_, _| {}));
+        world.run_for(secs(15));
+        assert_eq!(status(&mut world, &tenant).holdings.storage_bytes, quota, "step {step}");
+    }
 }
 
 #[test]
