@@ -47,6 +47,13 @@ export const endings = {
   "gives-text": () => new Response(halves((controller) => controller.enqueue("no bytes"))),
   "gives-long-text": () => new Response(halves((controller) => controller.enqueue("x".repeat(400_000)))),
   "gives-a-view": () => new Response(halves((controller) => last(controller, encoder.encode("SECRET, public").subarray(6)))),
+  "prints-the-warning-last": () =>
+    new Response(
+      halves((controller) => {
+        console.error(STOPPED);
+        controller.close();
+      }),
+    ),
   "prints-the-warning-midway": () =>
     new Response(
       halves((controller) => {

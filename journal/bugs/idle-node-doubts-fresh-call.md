@@ -11,7 +11,7 @@ coarse ticks. A request that came between the two was dated back to the handshak
 
 **Not chosen.** Taking a first read that finds nothing as proof. Tokio reports that for a new socket without looking, so calls that lay in the accept queue would count as fresh.
 
-**What is left.** A socket that already holds a PROXY header when it is accepted is not empty, so the narrow gap should remain for it. That was not tried.
+**A sibling.** A socket that already holds a PROXY header when it is accepted is not empty, so the gap [remained for it](proxy-header-dates-a-request.md) until a later fix.
 
 **Cost.** One more system call for a connection whose first bytes are there when it is accepted.
 

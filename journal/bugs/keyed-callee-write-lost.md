@@ -7,7 +7,7 @@
 **Fix.** A callee's response brings the [points](expired-key-lost-after-recovery.md) of its writes to its caller, with or without a key, and the caller's record keeps them with its own.
 Naming the callees' keys would not have done: they may expire long before the caller's, and many callees have none.
 
-**Left.** If the caller's record is lost and only a callee wrote, the key is new. A callee without a key then [wrote again](unkeyed-callee-writes-again.md), until a later fix.
+**Later.** If the caller's record is lost and only a callee wrote, the key is new. A callee without a key then [wrote again](unkeyed-callee-writes-again.md), until a later fix.
 A tester of this fix showed that the writes of a callee that then failed are not counted. Its caller was told only that it may have run, so we corrected the page and not the rule.
 
 **Cost.** About 15 bytes in a record for each service that was written to, and one read for each of those when a key from before a recovery is replayed. A record names at most 128 services.

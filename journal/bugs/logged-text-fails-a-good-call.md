@@ -9,5 +9,6 @@
 **Wrong guess.** Marking at the write is not enough: chunks from before it may still be in the body's channel, and would clear the mark. So that write ends the turn first.
 
 **What is left.** A guest that logs this very line, and then closes its stream with no chunk or wait between, does exactly what the engine does.
+`javascript::known_issue_a_guest_that_prints_the_engines_warning_as_its_body_ends_fails` is expected to fail.
 
 **Test.** `javascript::javascript_gives_a_whole_body_or_a_failure` (`prints-the-warning-midway`, `stalls`, `timer-throws`).

@@ -11,4 +11,4 @@ It forgets a shard that has moved, and all of them in a new era.
 
 **Cost.** A few dozen bytes of memory for each shard that was asked.
 
-**Test.** `a_shard_is_asked_once_in_an_era_about_the_writes_that_it_has_kept`.
+**Tests.** `a_shard_is_asked_once_in_an_era_about_the_writes_that_it_has_kept`. `a_key_that_wrote_in_very_many_shards_is_vouched_for_while_its_call_waits` is expected to fail.

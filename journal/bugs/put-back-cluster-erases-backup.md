@@ -23,3 +23,4 @@ The copy of an older backup takes its room until it is deleted.
 **Tests.** `backup::a_cluster_that_was_put_back_in_time_does_not_replace_a_later_backup`,
 `backup::a_backup_is_replaced_after_a_split_and_not_after_the_split_is_undone`,
 `released::a_backup_of_store_3_is_kept_by_the_next_one`, and `a_shard_knows_the_backups_of_a_rare_folder_beside_those_of_a_busy_one` in the core.
+`a_shard_that_was_put_back_while_a_backup_ran_does_not_note_it` is expected to fail.

@@ -16,3 +16,4 @@ or a count, first has it marked. So it does not matter which shard was recovered
 An estimate that is too high refuses calls until a count has ended. A book's row has two more fields.
 
 **Tests.** The simulator's `quotas::losses`, and `a_book_from_before_an_upgrade_or_a_recovery_is_counted_again_and_holds_calls_until_then` in the core.
+`a_first_quota_holds_while_a_shard_is_down` and `a_count_that_began_before_a_recovery_is_not_taken_for_a_new_one` are expected to fail.

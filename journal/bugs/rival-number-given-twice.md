@@ -14,4 +14,4 @@ Nodes that know nothing of each other cannot share 65,536 numbers without some s
 
 **Cost.** A recovery of the root skips about 512 numbers, so they last for about 125 recoveries.
 
-**Test.** `two_recoveries_that_know_nothing_of_each_other_give_different_numbers`.
+**Tests.** `two_recoveries_that_know_nothing_of_each_other_give_different_numbers`. `they_do_also_if_one_admits_many_members` is expected to fail.

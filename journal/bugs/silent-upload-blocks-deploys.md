@@ -11,4 +11,4 @@ A large download waits behind its own tenant's silent upload, and does not end i
 
 **Cost.** A live upload that stalls for 2 s, while another of its tenant finds no room, gets `overloaded` and starts again.
 
-**Test.** `memory::a_silent_upload_gives_way_to_its_tenants_next_and_anothers_stays`.
+**Tests.** `memory::a_silent_upload_gives_way_to_its_tenants_next_and_anothers_stays`. The two tests named `known_issue_other_tenants_*` beside it are expected to fail.

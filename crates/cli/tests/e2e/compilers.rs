@@ -25,9 +25,19 @@ fn hello_with(functions: usize, loops: usize, mark: usize) -> Vec<u8> {
 
 /// Sends the head of an upload, which lasts as long as the connection.
 pub fn begin_upload(cluster: &Cluster, tenant: &str, digest: Digest, bytes: usize) -> TcpStream {
+    begin_transfer(cluster, "PUT", tenant, digest, bytes)
+}
+
+pub fn begin_transfer(
+    cluster: &Cluster,
+    method: &str,
+    tenant: &str,
+    digest: Digest,
+    bytes: usize,
+) -> TcpStream {
     let (node, token) = (&cluster.file.nodes[0], &cluster.file.token);
     let head = format!(
-        "PUT /v1/tenants/{tenant}/services/app/components/{digest} HTTP/1.1\r\nhost: node\r\n\
+        "{method} /v1/tenants/{tenant}/services/app/components/{digest} HTTP/1.1\r\nhost: node\r\n\
          authorization: Bearer {token}\r\ncontent-length: {bytes}\r\n\r\n"
     );
     let mut socket = TcpStream::connect(&node.control).unwrap();

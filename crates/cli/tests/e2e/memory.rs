@@ -2,15 +2,18 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
+use torpor_check::expect_failure;
 use torpor_model::Digest;
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 
-use crate::compilers::begin_upload;
+use crate::compilers::{begin_transfer, begin_upload};
 use crate::harness::{Cluster, HELLO, PROBE, process, repo, wait_until};
 use crate::keys::first_run;
 use crate::overload::{level, upload};
 
+const MIB: usize = 1 << 20;
 const MEMORY_MIB: u64 = 512;
 const CLIENTS: usize = 60;
 
@@ -70,42 +73,88 @@ fn a_replica_catches_up_with_many_replays_of_a_large_outcome() {
 
 #[test]
 fn an_upload_that_can_never_fit_is_told_so_at_once() {
+    let cluster = small_node();
+    let mut socket = begin_upload(&cluster, "default", Digest::of(b""), 100 << 20);
+    assert_eq!(&status_of(&mut socket), b"HTTP/1.1 413");
+}
+
+fn small_node() -> Cluster {
     let mut cluster = Cluster::start(1);
     cluster.configure(0, "memory", format!("{MEMORY_MIB}MiB"));
     cluster.power_cut();
-    let mut socket = begin_upload(&cluster, "default", Digest::of(b""), 100 << 20);
+    cluster
+}
+
+fn upload_bytes(cluster: &Cluster, measure: &str) -> usize {
+    level(cluster, "upload_bytes", measure) as usize
+}
+
+/// Sends all but the last byte.
+fn silent_upload(cluster: &Cluster, tenant: &str, component: &[u8]) -> TcpStream {
+    let held = upload_bytes(cluster, "depth") + component.len() - 1;
+    let mut socket = begin_upload(cluster, tenant, Digest::of(component), component.len());
+    socket.write_all(&component[..component.len() - 1]).unwrap();
+    wait_until("the body to be read", || upload_bytes(cluster, "depth") >= held);
+    socket
+}
+
+fn status_of(socket: &mut TcpStream) -> [u8; 12] {
     let mut status = [0; 12];
     socket.read_exact(&mut status).unwrap();
-    assert_eq!(&status, b"HTTP/1.1 413");
+    status
+}
+
+/// A component with a custom section of so many MiB, which has the name `x`.
+fn padded(mib: usize) -> Vec<u8> {
+    let length = [0x80, 0x80, 0x80 | (mib as u8 & 1) << 6, mib as u8 >> 1];
+    let hello = std::fs::read(repo(HELLO)).unwrap();
+    [&hello[..], &[0], &length, &[1, b'x'], &vec![0; mib * MIB - 2]].concat()
 }
 
 #[test]
 fn a_silent_upload_gives_way_to_its_tenants_next_and_anothers_stays() {
-    const MIB: usize = 1 << 20;
-    let mut cluster = Cluster::start(1);
-    cluster.configure(0, "memory", format!("{MEMORY_MIB}MiB"));
-    cluster.power_cut();
-    let metric = |name| level(&cluster, "upload_bytes", name) as usize;
-    let begin = |tenant, component: &[u8]| {
-        let held = metric("depth");
-        let mut socket = begin_upload(&cluster, tenant, Digest::of(component), component.len());
-        socket.write_all(&component[..component.len() - 1]).unwrap();
-        wait_until("the body to be read", || metric("depth") >= held + component.len() - 1);
-        socket
-    };
-    let status_of = |mut socket: TcpStream| {
-        let mut status = [0; 12];
-        socket.read_exact(&mut status).unwrap();
-        status
-    };
-    let hello = std::fs::read(repo(HELLO)).unwrap();
-    let mut others = begin("other", &hello);
-    let silent = begin("default", &vec![0; metric("bound") / 3 * 2 - 3 * MIB / 2]);
+    let (cluster, hello) = (small_node(), std::fs::read(repo(HELLO)).unwrap());
+    let mut others = silent_upload(&cluster, "other", &hello);
+    let large = vec![0; upload_bytes(&cluster, "bound") / 3 * 2 - 3 * MIB / 2];
+    let mut silent = silent_upload(&cluster, "default", &large);
 
-    // With a custom section of 2^21 bytes, which has the name `x`.
-    let padded = [&hello[..], &[0, 0x80, 0x80, 0x80, 1, 1, b'x'], &vec![0; 2 * MIB - 2]].concat();
-    assert_eq!(upload(&cluster, "default", &padded).send().status, 201);
-    assert_eq!(&status_of(silent), b"HTTP/1.1 503");
+    assert_eq!(upload(&cluster, "default", &padded(2)).send().status, 201);
+    assert_eq!(&status_of(&mut silent), b"HTTP/1.1 503");
     others.write_all(&hello[hello.len() - 1..]).unwrap();
-    assert_eq!(&status_of(others), b"HTTP/1.1 201");
+    assert_eq!(&status_of(&mut others), b"HTTP/1.1 201");
+}
+
+/// Two tenants `stall` a transfer each, of a component that a third then uploads.
+fn upload_beside_stalled_transfers(stall: fn(&Cluster, &str, &[u8]) -> TcpStream) {
+    let cluster = small_node();
+    let component = padded(upload_bytes(&cluster, "bound") * 3 / 8 / MIB);
+    let tenants = ["first", "second"];
+    for tenant in tenants {
+        assert_eq!(upload(&cluster, tenant, &component).send().status, 201);
+    }
+    wait_until("their room to be free", || upload_bytes(&cluster, "depth") == 0);
+    let _stalled = tenants.map(|tenant| stall(&cluster, tenant, &component));
+    // By now a tenant's own would count as stalled, and its refused upload would end them.
+    std::thread::sleep(Duration::from_secs(3));
+    let is_stored = (0..3).any(|_| {
+        let answer = upload(&cluster, "default", &component).once();
+        answer
+            .inspect(|it| assert!([201, 503].contains(&it.status)))
+            .is_ok_and(|it| it.status == 201)
+    });
+    expect_failure("they keep their room", || assert!(is_stored));
+}
+
+#[test]
+fn known_issue_other_tenants_silent_uploads_keep_a_large_one_out() {
+    upload_beside_stalled_transfers(silent_upload);
+}
+
+#[test]
+fn known_issue_other_tenants_unread_downloads_keep_a_large_upload_out() {
+    upload_beside_stalled_transfers(|cluster, tenant, component| {
+        let mut socket = begin_transfer(cluster, "GET", tenant, Digest::of(component), 0);
+        assert_eq!(&status_of(&mut socket), b"HTTP/1.1 200");
+        socket
+    });
 }

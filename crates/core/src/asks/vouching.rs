@@ -209,8 +209,8 @@ mod tests {
 
     /// Looks up a key that wrote to 120 services, at the indices up to `last`. The shards have kept those
     /// up to 200. Returns how often they were asked, and whether the response stands.
-    fn look_up(asks: &mut Asks, last: u64, era: Era) -> (usize, bool) {
-        let (map, id, now) = (map_of(3), AskId(0), Instant(0));
+    fn look_up(asks: &mut Asks, map: &ClusterMap, last: u64, era: Era) -> (usize, bool) {
+        let (id, now) = (AskId(0), Instant(0));
         let point = |index| Point { stretch: 0, position: LogPosition { term: 1, index } };
         let write = |step: u64| (Hash(7).mix(step), point(last - step * 7 % 120));
         let written = Written((0..120).map(write).map(|(hash, at)| (Hash(hash), at)).collect());
@@ -232,7 +232,7 @@ mod tests {
         loop {
             let attempts = Attempts { term: 1, first: now, count: 1, inquire_at: None };
             asks.pending.get_mut(&id).unwrap().attempts = Some(attempts);
-            if let Some((found, _)) = asks.vouch((id, 1), (found, point(0)), era, &map) {
+            if let Some((found, _)) = asks.vouch((id, 1), (found, point(0)), era, map) {
                 return (questions, matches!(found, Found::CallThatWrote(..)));
             }
             let Op::Query(Query::Holds { home, point, .. }) = asks.pending[&id].op else {
@@ -245,11 +245,24 @@ mod tests {
 
     #[test]
     fn a_shard_is_asked_once_in_an_era_about_the_writes_that_it_has_kept() {
-        let mut asks = Asks::default();
-        let [era, next] = [1, 2].map(|lot| map_of(3).next_era(0, lot).unwrap());
-        assert_eq!(look_up(&mut asks, 200, era), (3, true));
-        assert_eq!(look_up(&mut asks, 200, era), (0, true));
-        assert_eq!([(); 2].map(|()| look_up(&mut asks, 201, era)), [(1, false); 2]);
-        assert_eq!(look_up(&mut asks, 200, next), (3, true));
+        let (mut asks, map) = (Asks::default(), map_of(3));
+        let [era, next] = [1, 2].map(|lot| map.next_era(0, lot).unwrap());
+        assert_eq!(look_up(&mut asks, &map, 200, era), (3, true));
+        assert_eq!(look_up(&mut asks, &map, 200, era), (0, true));
+        assert_eq!([(); 2].map(|()| look_up(&mut asks, &map, 201, era)), [(1, false); 2]);
+        assert_eq!(look_up(&mut asks, &map, 200, next), (3, true));
+    }
+
+    #[test]
+    fn a_key_that_wrote_in_very_many_shards_is_vouched_for_while_its_call_waits() {
+        let map = map_of(400);
+        let era = map.next_era(0, 1).unwrap();
+        let (questions, stands) = look_up(&mut Asks::default(), &map, 200, era);
+        assert!(stands);
+        // Each takes two round trips, here of 20 ms.
+        let took = Duration::from_millis(40) * questions as u32;
+        torpor_check::expect_failure("the shards are asked one after another", || {
+            assert!(took < Duration::from_millis(3500));
+        });
     }
 }

@@ -195,6 +195,18 @@ mod tests {
     }
 
     #[test]
+    fn they_do_also_if_one_admits_many_members() {
+        let (mut busy, mut other) = (map_of(4), map_of(4));
+        busy.skip_numbers(NodeId(3));
+        other.skip_numbers(NodeId(4));
+        let theirs = admit(&mut other, "theirs");
+        let given: Vec<_> = (0..40).map(|it| admit(&mut busy, &format!("j{it}"))).collect();
+        torpor_check::expect_failure("it runs into the other's block", || {
+            assert!(!given.contains(&theirs));
+        });
+    }
+
+    #[test]
     fn a_member_that_knew_it_was_leaving_still_is_after_a_recovery() {
         let (mut own, new) = (map_of(3), recovered());
         own.seats.get_mut(&NodeId(2)).unwrap().membership = Membership::Leaving;

@@ -210,6 +210,16 @@ fn known_issue_the_engine_keeps_the_fetches_that_were_aborted() {
     expect_failure("the next fetch waits for them", || assert_eq!(answer.status, 200));
 }
 
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_a_guest_that_prints_the_engines_warning_as_its_body_ends_fails() {
+    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+    assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
+    let answer = cluster.call(0, "js", "/prints-the-warning-last").send();
+    wait_logged(&cluster, "js", "event loop terminated");
+    expect_failure("it does just what the engine does", || assert_eq!(answer.status, 200));
+}
+
 /// The bare engine fails this only by chance, so it is no case of [`GUARDED`].
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]

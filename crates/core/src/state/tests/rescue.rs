@@ -106,6 +106,22 @@ fn a_shard_knows_the_backups_of_a_rare_folder_beside_those_of_a_busy_one() {
 }
 
 #[test]
+fn a_shard_that_was_put_back_while_a_backup_ran_does_not_note_it() {
+    let logged = |codes: &[&str]| {
+        let mut group = Group::default();
+        codes.iter().for_each(|code| group.upload("s", code, 0));
+        group
+    };
+    let (read, mut put_back) = (logged(&["kept", "lost"]), logged(&["kept", "later"]));
+    let note = BackupNote { backup: 1, replaces: None, index: read.index };
+    put_back.run(Command::Rescue(RescueCommand::NoteBackup(note)));
+    let rows = put_back.scan(&[], &[u8::MAX], usize::MAX).unwrap();
+    torpor_check::expect_failure("its log is as long again as the one that was read", || {
+        assert!(!rows.iter().any(|row| row.notes_backup(1)));
+    });
+}
+
+#[test]
 fn a_restored_shard_has_given_up_none_of_the_old_clusters_moves() {
     use crate::state::placement::{Learned, PlacementCommand};
 

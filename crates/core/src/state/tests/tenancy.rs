@@ -296,6 +296,16 @@ fn a_book_from_before_an_upgrade_or_a_recovery_is_counted_again_and_holds_calls_
 }
 
 #[test]
+fn a_count_that_began_before_a_recovery_is_not_taken_for_a_new_one() {
+    let (mut group, quotas) = (Group::default(), [(Quota::Services, Some(1))].into());
+    group.act(TenantAction::Put { quotas, unix_ms: 0 });
+    let (census, growth) = (Some(Census::default()), Holdings { services: 1, storage_bytes: 0 });
+    group.act(TenantAction::Enter(crate::map::map_of(1).next_era(0, 0).unwrap()));
+    let found = group.act(TenantAction::Charge(Charge { is_deploy: true, growth, census }));
+    torpor_check::expect_failure("it names no era", || assert_eq!(found, Found::Nothing));
+}
+
+#[test]
 fn a_minutes_deploys_may_come_at_once_and_then_at_the_rate() {
     let mut group = Group::default();
     group
