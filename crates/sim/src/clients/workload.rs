@@ -55,7 +55,7 @@ impl World {
         self.dice.choose(&keyed[skipped..])
     }
 
-    fn make_calls(&mut self) {
+    pub fn make_calls(&mut self) {
         let burst = self.dice.percent(self.setup.workload.burst_percent);
         let Some(entry) = self.workload_entry() else { return };
         for _ in 0..if burst { self.dice.number(3..=12) } else { 1 } {

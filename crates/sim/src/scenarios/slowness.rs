@@ -176,35 +176,44 @@ pub fn late_peers(world: &mut World) -> Script {
     (workload.services, workload.call_gap, workload.keyed_percent) = (40, us(400), 0);
     workload.timeout = ms(600);
     let services = prepare(world)?;
-    let end = world.now + secs(3);
-    world.start_workload(end + secs(3));
+    let delay_calls = |world: &mut World| {
+        let lag = Lag { by: ms(150), until: world.now + secs(2) };
+        world.nodes().for_each(|node| _ = world.network.lags.insert((node, Lane::Calls), lag));
+    };
+    // Operators wait until envelopes have been counted, as each of their lists asks every shard.
+    let (gap, end) = (world.setup.workload.call_gap, world.now + secs(9));
+    world.recur(gap, end, World::make_calls);
     world.run_for(secs(1));
-    for node in world.nodes() {
-        world.network.lags.insert((node, Lane::Calls), Lag { by: ms(150), until: end });
-    }
+    delay_calls(world);
     let sent = |world: &World| world.observer.work.call_envelopes;
-    // These lanes carry a wave of usage reports every two seconds, so they are judged over as long.
     let others = |world: &World| world.observer.work.envelopes - sent(world);
-    let others_before = others(world);
-    world.run_for(secs(1));
-    let (before, slept) = (sent(world), world.now);
-    let entries: Vec<_> = world.nodes().collect();
-    for (service, &entry) in services.iter().cycle().zip(entries.iter().cycle()).take(400) {
-        let draft = CallDraft { target: "/sleep/2000".into(), ..CallDraft::plain(service) };
-        world.call(entry, draft, Box::new(|_, _| {}));
-    }
-    world.run_for(secs(1));
-    let (late, late_others) = (sent(world) - before, others(world) - others_before);
-    world.run_for(secs(1));
-    let others_before = others(world);
-    world.run_for(secs(1));
+    // Two seconds, as the other lanes carry a wave of usage reports that often. Sleepers come in the
+    // second. Returns when they did, the envelopes of calls since then, and all the others.
+    let add_sleepers = |world: &mut World| {
+        let others_before = others(world);
+        world.run_for(secs(1));
+        let (before, slept) = (sent(world), world.now);
+        let entries: Vec<_> = world.nodes().collect();
+        for (service, &entry) in services.iter().cycle().zip(entries.iter().cycle()).take(400) {
+            let draft = CallDraft { target: "/sleep/2000".into(), ..CallDraft::plain(service) };
+            world.call(entry, draft, Box::new(|_, _| {}));
+        }
+        world.run_for(secs(1));
+        (slept, sent(world) - before, others(world) - others_before)
+    };
+    let (slept, late, late_others) = add_sleepers(world);
+    world.run_for(secs(2));
     let before = sent(world);
     world.run_for(secs(1));
     // Questions have a budget of 4%, and the sleepers add three messages each.
     measure(world, "envelopes in a late second", late, (sent(world) - before) * 21 / 20 + 3 * 400)?;
-    let calm_others = others(world) - others_before;
-    measure(world, "other envelopes in two late seconds", late_others, calm_others * 21 / 20)?;
+    // Late or not, sleepers make their holders ask for their tenants' quotas, at most every 5 s.
     world.run_for(secs(1));
+    let (_, _, calm_others) = add_sleepers(world);
+    measure(world, "other envelopes in two late seconds", late_others, calm_others * 21 / 20)?;
+    world.start_workload(world.now + secs(2));
+    delay_calls(world);
+    world.run_for(secs(3));
 
     let slowest = calls(world).filter(|it| it.start == slept).map(|it| it.end - slept).max();
     measure_ms(world, "for a sleeper's timeout", slowest.expect("they have ended"), ms(650))?;
