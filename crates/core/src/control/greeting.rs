@@ -12,13 +12,18 @@ pub const GREETING_WAIT: Duration = Duration::from_millis(400);
 
 pub(super) struct Greeting {
     request: ControlRequest,
-    unheard: Vec<NodeId>,
+    /// With those that were present at first, as a quiet one may stop being so during the wait.
+    awaited: Vec<NodeId>,
+}
+
+fn are_present(nodes: &[NodeId], io: &Io) -> bool {
+    nodes.iter().all(|node| io.peers.is_present(*node, io.now))
 }
 
 impl Control {
     pub(super) fn greet(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
         let map = &io.config.map;
-        let mut unheard = match &request {
+        let mut awaited = match &request {
             ControlRequest::Upload { service, .. } => {
                 map.shard_at(Hash::of_service(service)).replicas.clone()
             }
@@ -27,18 +32,17 @@ impl Control {
             | ControlRequest::Activity { .. } => map.members.iter().map(|it| it.id).collect(),
             _ => Vec::new(),
         };
-        unheard.retain(|node| io.peers.greet(*node, io.now));
-        match unheard.is_empty() {
+        awaited.retain(|node| io.peers.greet(*node, io.now) || io.peers.is_present(*node, io.now));
+        match are_present(&awaited, io) {
             true => self.start(id, request, io),
             false => {
-                self.greeting.insert(id, io.now + GREETING_WAIT, Greeting { request, unheard })
+                self.greeting.insert(id, io.now + GREETING_WAIT, Greeting { request, awaited })
             }
         }
     }
 
     pub(super) fn end_greetings(&mut self, io: &mut Io) {
-        let heard = |node: &NodeId| io.peers.is_present(*node, io.now);
-        for id in self.greeting.keys_where(|_, greeting| greeting.unheard.iter().all(heard)) {
+        for id in self.greeting.keys_where(|_, greeting| are_present(&greeting.awaited, io)) {
             let greeting = self.greeting.remove(id).expect("just found");
             self.start(id, greeting.request, io);
         }

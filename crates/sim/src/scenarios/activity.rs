@@ -139,3 +139,32 @@ fn read(world: &mut World, reader: NodeId, frozen: Option<NodeId>) -> Script {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_core::wire::Lane;
+
+    use super::*;
+    use crate::dice::{Dice, ms};
+    use crate::machine::Lag;
+    use crate::setup::Setup;
+
+    /// Each reading comes about when the members that answered the last are taken for quiet again.
+    #[test]
+    fn a_member_that_falls_quiet_while_others_are_greeted_is_not_named_as_silent() {
+        let world = &mut World::new(Default::default(), Setup::calm(25), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        for node in world.nodes() {
+            let lag = Lag { by: ms(3) * node.0.into(), until: world.now + secs(600) };
+            world.network.lags.insert((node, Lane::Control), lag);
+        }
+        let service = ServiceId { tenant: name("t"), service: name("s") };
+        for gap_ms in (4000..4600).step_by(25) {
+            world.run_for(ms(gap_ms));
+            let logs = ControlRequest::Logs { service: service.clone(), after: None, limit: 1 };
+            let Ok(ControlReply::Logs(page)) = ask(world, NodeId(1), logs) else { panic!() };
+            assert_eq!(page.silent, [], "after {gap_ms} ms");
+        }
+    }
+}
