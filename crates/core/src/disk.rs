@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::{Digest, ServiceId};
 
 use crate::map::{ClusterMap, Era, GroupId, Hash, NodeId};
+use crate::room::DiskSpace;
 use crate::state::{self, Applied, Command, Found, Query, Row};
 
 /// Ordered as Raft orders logs: by term, then by index.
@@ -229,6 +230,8 @@ pub struct Written {
     pub wanted_count: u64,
     /// The heirs of a [`Split`] that have all their rows. A snapshot makes their copy begin again.
     pub copied: BTreeSet<GroupId>,
+    /// After a write that staged rows. Those can fill a disk before the driver next tells its space.
+    pub space: Option<DiskSpace>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

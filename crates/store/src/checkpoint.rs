@@ -96,7 +96,7 @@ impl Frozen {
             let mut log = earlier.map_or(Vec::new(), |group| group.log.clone());
             log.retain(|(last_index, _)| *last_index > record.compacted.index);
             if !entries.is_empty() {
-                log.push((record.last_index, Blob::write(volume, compress(&encode(entries)))?));
+                log.push((record.last_index, write_part(volume, entries)?));
             }
             after.groups.insert(*id, SavedGroup { record: *record, log });
         }
@@ -124,14 +124,6 @@ impl<B, R> Checkpoint<B, R> {
         self.trees.iter().map(|tree| (tree.id, &tree.runs[..])).collect()
     }
 
-    /// Drops the entries that were applied. The journal after it has no use for them.
-    pub fn drop_applied_entries(&mut self) {
-        for SavedGroup { record, log } in self.groups.values_mut() {
-            record.compacted = record.applied;
-            log.retain(|(last_index, _)| *last_index > record.compacted.index);
-        }
-    }
-
     fn convert<C, S>(
         &self,
         blob: impl Fn(&B) -> Result<C, DiskError>,
@@ -149,6 +141,32 @@ impl<B, R> Checkpoint<B, R> {
         }
         Ok(other)
     }
+}
+
+impl Checkpoint {
+    /// Drops the entries that were applied, for which the journal after it has no use. The last ones stay,
+    /// up to `kept_bytes` in all, so that a replica which is a little behind needs no snapshot.
+    pub fn drop_applied_entries(
+        &mut self,
+        volume: &Arc<Volume>,
+        kept_bytes: usize,
+    ) -> Result<(), DiskError> {
+        let each_bytes = kept_bytes / self.groups.len().max(1);
+        for saved in self.groups.values_mut() {
+            let mut group = saved.load()?;
+            let (kept, applied) = (group.keep_applied(each_bytes), group.record.applied.index);
+            saved.record = group.record;
+            saved.log.retain(|(last_index, _)| *last_index > applied);
+            if !kept.is_empty() {
+                saved.log.push((applied, write_part(volume, &kept)?));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn write_part(volume: &Arc<Volume>, entries: &[LogEntry]) -> Result<Arc<Blob>, DiskError> {
+    Blob::write(volume, compress(&encode(&entries)))
 }
 
 impl Saved {

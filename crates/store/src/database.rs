@@ -251,10 +251,10 @@ impl Database {
     }
 
     /// For a database that was just opened, and is dropped next: its groups still have the entries.
-    pub fn drop_applied_entries(&self) -> Result<(), DiskError> {
+    pub fn drop_applied_entries(&self, kept_bytes: usize) -> Result<(), DiskError> {
         let upkeep = &mut *lock(&self.upkeep);
         let mut checkpoint = upkeep.current.clone();
-        checkpoint.drop_applied_entries();
+        checkpoint.drop_applied_entries(&self.volume, kept_bytes)?;
         upkeep.save(checkpoint)
     }
 

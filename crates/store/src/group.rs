@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use torpor_core::disk::{LogEntry, LogPosition, RecoveredGroup, Trust, Vote};
+use torpor_core::wire::size_of;
 
 /// Each checkpoint saves the entries since the last as one part. With this many, it saves them all.
 const SAVED_PARTS_MAX: usize = 16;
@@ -92,6 +93,18 @@ impl Group {
             self.log.drain(..self.count_to(position.index));
             self.record.compacted = position;
         }
+    }
+
+    /// Drops the applied entries but for the last that fit in `bytes`, and returns those.
+    pub fn keep_applied(&mut self, bytes: usize) -> Vec<LogEntry> {
+        let mut total = 0;
+        let applied = self.log.range(..self.count_to(self.record.applied.index));
+        let last_dropped = applied.rev().find(|entry| {
+            total += size_of(entry);
+            total > bytes
+        });
+        self.compact(last_dropped.map_or(self.record.compacted, |entry| entry.position));
+        self.log.range(..self.count_to(self.record.applied.index)).cloned().collect()
     }
 
     pub fn take_unsaved(&mut self) -> Unsaved {

@@ -21,6 +21,8 @@ const WORKING_FACTOR: u64 = 4;
 /// That is half of a node's reserve.
 const DISK_PARTS: u64 = 16 * WORKING_FACTOR;
 const MEMORY_BYTES_MIN: u64 = 1 << 20;
+/// On a full disk, a start keeps applied entries up to this part of [`Options::memory_bytes`].
+const KEPT_LOG_PARTS: usize = 8;
 /// A staged row takes this many times its size in the journal at most, with the note that its code is wanted.
 const STAGED_FACTOR: usize = 3;
 /// For the small steps of one group or handover.
@@ -50,7 +52,10 @@ impl Store {
         let logs =
             database.recovered().groups.into_values().map(|group| size_of(&group.log) as u64);
         if !is_enough(database.volume.free_bytes()?.saturating_sub(logs.sum())) {
-            if_room(database.drop_applied_entries())?;
+            let kept_bytes = options.memory_bytes / KEPT_LOG_PARTS;
+            if if_room(database.drop_applied_entries(kept_bytes))?.is_none() {
+                if_room(database.drop_applied_entries(0))?;
+            }
         }
         Ok(database.volume.discard_gaps(0)?)
     }

@@ -59,7 +59,9 @@ impl Store {
         if write.must_sync() {
             self.guarded(|| self.make_way(write))?;
         }
-        self.change(write.must_sync(), |state| state.write(write, &*self.disk))
+        let written = self.change(write.must_sync(), |state| state.write(write, &*self.disk))?;
+        let stages = write.groups.values().any(|group| group.stage.is_some());
+        Ok(Written { space: stages.then(|| self.space()).transpose()?, ..written })
     }
 
     pub(crate) fn change<T>(

@@ -126,7 +126,75 @@ fn fill_and_restart(world: &mut World, greedy: ServiceId) -> Script {
 mod tests {
     use super::*;
     use crate::dice::Dice;
+    use crate::scenarios::far_faults::key_in;
     use crate::scenarios::load::add_tenant;
+    use crate::{Plan, Scenario};
+
+    /// The last node misses one outcome of so many words. Then all start on full disks. Returns a
+    /// service of another shard.
+    fn start_behind(seed: u64, words: usize) -> Script<(World, ServiceId)> {
+        let plan = Plan { seed, scenario: Scenario::FullDisks, ..Plan::default() };
+        let mut setup = Setup::calm(3);
+        // A snapshot comes in a few large pieces, or in many within one tick.
+        setup.bounds.iter_mut().for_each(|bounds| bounds.chunk_bytes >>= seed % 2 * 6);
+        let mut world = World::new(plan, setup, Dice::new(seed), None);
+        for node in world.nodes() {
+            world.machines[node].disk.contents().small_bytes = Some(DISK_BYTES);
+            world.start(node);
+        }
+        world.wait_until_ready()?;
+        let mut services = add_tenant(&mut world, "app", 8)?;
+        let ledger = world.shard_of(&services[0]);
+        let record = |world: &mut World, words| {
+            let body: Vec<u8> = (0..words).flat_map(|_| world.dice.any().to_le_bytes()).collect();
+            let key = Some(key_in(world, &services[0], ledger));
+            let draft = CallDraft { key, body: body.into(), ..CallDraft::plain(&services[0]) };
+            world.call(NodeId(1), draft, Box::new(|_, _| {}));
+            world.wait_for_answers()
+        };
+        (0..256).try_for_each(|_| record(&mut world, OUTCOME_WORDS / 8))?;
+        world.run_for(secs(1));
+        let settle = |world: &mut World, node| {
+            let store = &world.process(node).store;
+            store
+                .reclaim()
+                .and_then(|()| store.reclaim())
+                .and_then(|()| store.hold_spare())
+                .unwrap();
+            world.machines[node].disk.contents().fill();
+        };
+        settle(&mut world, NodeId(3));
+        world.stop(NodeId(3), secs(6));
+        world.run_for(secs(4));
+        record(&mut world, words)?;
+        forbid(&world, "an outcome was not recorded", |call| !succeeded(call))?;
+        world.run_for(secs(1));
+        for node in [NodeId(1), NodeId(2)] {
+            settle(&mut world, node);
+            world.stop(node, ms(100));
+        }
+        services.retain(|it| world.shard_of(it) != ledger);
+        Ok((world, services.remove(0)))
+    }
+
+    #[test]
+    fn a_replica_that_is_a_little_behind_needs_no_snapshot_after_a_start_on_full_disks() {
+        for seed in 0..4 {
+            start_behind(seed, 1).and_then(|(mut world, _)| world.wait_until_ready()).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_snapshot_that_does_not_fit_holds_up_no_other_shard() {
+        for seed in 0..4 {
+            let (mut world, other) = start_behind(seed, OUTCOME_WORDS).unwrap();
+            world.run_for(secs(20));
+            assert!(!world.is_ready(NodeId(3)), "seed {seed}: the snapshot fitted");
+            world.stop(NodeId(2), secs(600));
+            let delete = world.keyed_change(other, Change::Delete);
+            world.ask(Some(NodeId(1)), &delete).unwrap().unwrap();
+        }
+    }
 
     #[test]
     fn a_light_tenant_has_room_beside_long_calls_of_its_own() {

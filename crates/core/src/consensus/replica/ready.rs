@@ -128,7 +128,7 @@ impl Replica {
         self.durable_term = write.term.unwrap_or(self.durable_term);
         self.release(write.held, io);
         if write.staged
-            && let Some(offer) = self.pull.as_mut().and_then(|pull| pull.written(io))
+            && let Some(offer) = self.pull.as_mut().and_then(|pull| pull.written(written.space, io))
         {
             self.step_raft(offer);
         }

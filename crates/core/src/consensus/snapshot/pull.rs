@@ -9,11 +9,14 @@ use crate::disk::{Changes, LogPosition, Stage};
 use crate::io::Io;
 use crate::map::{GroupId, NodeId};
 use crate::note::Note;
+use crate::room::DiskSpace;
 use crate::wire;
 
 const REPEAT_TICKS: u32 = 4;
 /// The most that one piece may take to come and be written. The leader's pin holds room on its disk.
 const PIECE_TICKS_MAX: u32 = 1200;
+/// A piece takes up to four times its size in the journal and a checkpoint, and as much must be left.
+const PIECE_ROOM_FACTOR: u64 = 8;
 
 pub(in crate::consensus) struct Pull {
     group: GroupId,
@@ -26,6 +29,8 @@ pub(in crate::consensus) struct Pull {
     request_ticks: u32,
     silent_ticks: u32,
     staged_bytes: u64,
+    /// What the disk had left after the last piece.
+    space: Option<DiskSpace>,
 }
 
 #[derive(PartialEq)]
@@ -54,6 +59,7 @@ impl Pull {
             request_ticks,
             silent_ticks,
             staged_bytes,
+            space: None,
         };
         pull.ask(io);
         pull
@@ -125,20 +131,23 @@ impl Pull {
     fn take(&mut self, changes: Changes, outrun: bool, io: &Io) -> Option<Stage> {
         let Changes { position, rows, removed, next } = changes;
         // Rows that filled the disk would hold up the write that drops them.
-        let lacks_room = io.disk.stops_copy(self.staged_bytes);
+        let piece_bytes = wire::size_of(&rows) as u64;
+        let needed_bytes = self.staged_bytes + PIECE_ROOM_FACTOR * piece_bytes;
+        let lacks_room = self.space.iter().chain([&io.disk]).any(|it| it.stops_copy(needed_bytes));
         let is_other_state = *self.position.get_or_insert(position) != position;
         if lacks_room || is_other_state || position.term > self.offer.term {
             self.phase = Phase::Failed;
             return None;
         }
         self.phase = Phase::Writing { next, outrun };
-        self.staged_bytes += wire::size_of(&rows) as u64;
+        self.staged_bytes += piece_bytes;
         let first = self.request.since.is_none() && self.request.after.is_none();
         Some(Stage { first, rows, removed })
     }
 
     /// Returns the offer for Raft once the last piece is written.
-    pub fn written(&mut self, io: &mut Io) -> Option<eraftpb::Message> {
+    pub fn written(&mut self, space: Option<DiskSpace>, io: &mut Io) -> Option<eraftpb::Message> {
+        self.space = space;
         let Phase::Writing { next, outrun } = std::mem::replace(&mut self.phase, Phase::Installing)
         else {
             unreachable!("a piece was being written")
