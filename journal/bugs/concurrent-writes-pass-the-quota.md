@@ -14,3 +14,5 @@ overflowed, and about one write in 1,500 was dropped until it timed out. So a wr
 **Cost.** Near the quota, large writes that come together take up to 300 ms longer, and so can claims in line behind them. A node that does not know a tenant's quota asks before it lets more than 64 KiB of writes into a log at once.
 
 **Tests.** `writes_that_come_together_stop_at_what_the_quota_leaves` and `a_write_that_may_add_nothing_is_neither_held_for_long_nor_dropped`. `writes_that_waited_long_still_stop_at_what_the_quota_leaves` is an expected failure.
+
+**Review.** A developer who had not written the fix found its test stricter than the one that it replaced: the same case allows one write in the log, where four were allowed. Neither applies the writes, so neither shows what is stored in the end.

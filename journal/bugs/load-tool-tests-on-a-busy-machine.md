@@ -12,3 +12,5 @@
 **What we tried.** Counting refusals, playing the trace again, and starting the flood over. A review found each looser than the test had been, so they were undone.
 
 **Left.** A starved node rightly refuses, and a test that allows no refusal then fails. None of the four has failed with the machine to itself, which is how `cargo test` runs them.
+
+**Review.** A developer who had not written the two changes found them as strict, by reading. No assertion changed, and the other guests must now end within the lower limit too. The default limit of 5 s is no longer reached in this test.

@@ -21,3 +21,5 @@ a true recovery, which must not serve. They lose nothing, and can be started aga
 
 **Tests.** `a_removed_node_stops_no_member_that_has_yet_to_learn_of_its_removal`, `a_removed_node_stops_no_members_that_hear_only_each_other` and
 `old_replicas_that_a_member_disowns_stop_before_they_serve` in the simulator.
+
+**Review.** A developer who had not written the fix found its test stricter than the expected failure that it replaced. It has that case, adds members that are cut off or wiped, and wants all ready in the end.

@@ -23,3 +23,5 @@ After a move, a holder may go on renewing the old lease until such a deadline.
 
 **Tests.** In `sim/src/scenarios/narrow/bodies.rs`: `a_response_may_take_longer_than_a_lease`, `a_callees_response_may_take_longer_than_a_lease`, `work_goes_on_after_a_slow_response`, `a_slow_response_outlasts_a_move_of_its_shard`, and for the promise
 `a_slow_response_is_lost_if_its_lease_had_a_gap`.
+
+**Review.** A developer who had not written the observer's change found it right. With an entry that ignores fences, it caught a slow response in 10 of 10 seeds once the holder had heard nobody for 2.3 s. It cannot see a gap while word of the quorum reaches the holder through other nodes, so `a_slow_response_is_lost_if_its_lease_had_a_gap` checks the answer itself.
