@@ -16,7 +16,7 @@ use torpor_model::cron::UNIX_SECONDS_MAX;
 
 use crate::config::{LEASE, TICK, stretch};
 use crate::io::Io;
-use crate::map::{Era, GroupId, NodeId};
+use crate::map::{GroupId, NodeId};
 use crate::wire::Message;
 
 /// Clocks that are further apart than this disagree.
@@ -71,7 +71,8 @@ impl fmt::Display for Doubt {
 /// The nodes whose clocks count for a group.
 enum Voters {
     Replicas(Vec<NodeId>),
-    /// After a recovery there is one replica, whose clock others must be able to outvote.
+    /// A recovery or a drain can leave one replica, whose clock others must be able to outvote. So every
+    /// member sends it its own.
     Members(Vec<NodeId>),
 }
 
@@ -158,9 +159,6 @@ impl Io {
     pub fn share_wall_clock(&mut self) {
         let Some(unix) = self.wall_clocks.read(self.config.node, self.now) else { return };
         self.peers.send_within_groups(&Message::WallClock(unix));
-        if self.era == Era::default() {
-            return;
-        }
         let few =
             self.config.map.shards.iter().filter(|it| it.replicas.len() < REPLICAS_TO_OUTVOTE);
         let nodes: BTreeSet<_> = few.flat_map(|shard| shard.replicas.iter().copied()).collect();

@@ -1,6 +1,8 @@
 //! One wrong clock where too few others are up to outvote it, and faults at the moment of a tick.
 
 #[cfg(test)]
+mod drained;
+#[cfg(test)]
 mod inherited;
 #[cfg(test)]
 mod tests;
