@@ -1,11 +1,19 @@
 //! Changes to the cluster's members. Each can be repeated without harm.
 
 use http::Method;
+use serde::Deserialize;
 use torpor_model::Name;
 use torpor_model::api::{Admission, JoinBody};
 use torpor_server::SignedUpdate;
 
 use super::{Ask, Client, HARMLESS, parse};
+
+/// The answer to an order that a member is to leave.
+#[derive(Deserialize)]
+pub struct Ordered {
+    /// An earlier map may lack the order, or the member.
+    pub map_epoch: u64,
+}
 
 fn ask(method: Method, name: &Name, rest: &str) -> Ask {
     Ask::new(method, format!("/v1/cluster/members/{name}{rest}")).changing(HARMLESS)
@@ -25,11 +33,11 @@ impl Client {
             .map(drop)?)
     }
 
-    pub async fn drain_member(&self, name: &Name) -> anyhow::Result<()> {
-        Ok(self.send(ask(Method::POST, name, "/drain")).await.map(drop)?)
+    pub async fn drain_member(&self, name: &Name) -> anyhow::Result<Ordered> {
+        parse(&self.send(ask(Method::POST, name, "/drain")).await?)
     }
 
-    pub async fn remove_member(&self, name: &Name) -> anyhow::Result<()> {
-        Ok(self.send(ask(Method::DELETE, name, "")).await.map(drop)?)
+    pub async fn remove_member(&self, name: &Name) -> anyhow::Result<Ordered> {
+        parse(&self.send(ask(Method::DELETE, name, "")).await?)
     }
 }

@@ -131,7 +131,7 @@ fn a_closed_pipe_is_no_error() {
 
 #[test]
 fn a_command_that_has_taken_effect_exits_5_if_its_result_cannot_be_written() {
-    let answer = json!({"generation": 7, "items": [], "token": "t"});
+    let answer = json!({"generation": 7, "items": [], "token": "t", "map_epoch": 1});
     for (arguments, code) in [
         (&["delete", "a"][..], 5),
         (&["prune", "a"], 5),
@@ -176,9 +176,22 @@ fn a_removal_that_was_ordered_and_cannot_be_watched_exits_5() {
     let members = [member("n1", true), member("n2", false)];
     let alone = Some((200, json!({"map_epoch": 1, "members": members, "groups": [], "moves": 0})));
     for (answer, cause) in [(problem(401, "unauthorized", "no"), "harmless"), (alone, "--server")] {
-        let script = [vec![Some((200, json!({})))], vec![answer; 100]].concat();
+        let script = [vec![Some((200, json!({"map_epoch": 1})))], vec![answer; 100]].concat();
         scripted(&["node", "remove", "n1"], script).0.fails(5, cause);
     }
+}
+
+#[test]
+fn a_map_from_before_the_order_does_not_show_that_a_member_has_left() {
+    let map =
+        |epoch| Some((200, json!({"map_epoch": epoch, "members": [], "groups": [], "moves": 0})));
+    for verb in ["drain", "remove"] {
+        let (ran, requests) = scripted(&["node", verb, "n4"], vec![map(7), map(1), map(7)]);
+        ran.ok();
+        assert_eq!(requests.len(), 3);
+    }
+    let script = [vec![map(7)], vec![map(1); 100]].concat();
+    scripted(&["node", "remove", "n4"], script).0.fails(5, "has not heard of the order");
 }
 
 #[test]

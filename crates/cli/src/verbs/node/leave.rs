@@ -13,7 +13,8 @@ use crate::verbs::cluster::status::obstacles;
 use crate::{exit, output};
 
 const LOOK_AFTER: Duration = Duration::from_millis(250);
-/// For how long the member that leaves may be the one to answer, while it hears no other.
+/// For how long the answers may come from a node that cannot know: the member that leaves, while it hears
+/// no other, or one that has not heard of the order.
 const ALONE_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -27,11 +28,11 @@ pub struct Arguments {
 
 pub async fn drain(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let (client, Arguments { node, no_wait }) = (settings.client()?, arguments);
-    client.drain_member(&node).await?;
+    let epoch = client.drain_member(&node).await?.map_epoch;
     if no_wait {
         return report(&node, "draining", settings);
     }
-    wait(&client, &node, MemberStatus::is_drained).await?;
+    wait(&client, &node, epoch, MemberStatus::is_drained).await?;
     report(&node, "drained", settings)
 }
 
@@ -39,7 +40,7 @@ pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result
     let (client, Arguments { node, no_wait }) = (settings.client()?, arguments);
     // The member itself may be shut out before it hears that it is removed.
     let others = settings.client_beside(&node)?;
-    client.remove_member(&node).await?;
+    let epoch = client.remove_member(&node).await?.map_epoch;
     settings.edit_cluster_file(|nodes| nodes.retain(|it| it.name != node.as_str()))?;
     output::progress(format_args!(
         "Contexts that are saved already, and clients with only ca.pem, go on trusting the certificate of {node}. \
@@ -48,12 +49,17 @@ pub async fn remove(arguments: Arguments, settings: &Settings) -> anyhow::Result
     if no_wait {
         return report(&node, "leaving", settings);
     }
-    wait(&others, &node, |_| false).await?;
+    wait(&others, &node, epoch, |_| false).await?;
     report(&node, "removed", settings)
 }
 
-/// Waits until the member is `done`, or is no member any more.
-async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> anyhow::Result<()> {
+/// Waits until the member is `done`, or is no member any more, by a map of `epoch` or later.
+async fn wait(
+    client: &Client,
+    node: &Name,
+    epoch: u64,
+    done: fn(&MemberStatus) -> bool,
+) -> anyhow::Result<()> {
     let (mut shown, mut told, mut in_company) = (None, BTreeSet::new(), Instant::now());
     loop {
         let status: ClusterStatus = match client.get("/v1/cluster".into()).await {
@@ -64,6 +70,15 @@ async fn wait(client: &Client, node: &Name, done: fn(&MemberStatus) -> bool) -> 
             }
             status => status?,
         };
+        if status.map_epoch < epoch {
+            anyhow::ensure!(
+                in_company.elapsed() < ALONE_MAX,
+                "the node that answers has not heard of the order, so it cannot tell whether \
+                 {node} has left: give another one with --server"
+            );
+            tokio::time::sleep(LOOK_AFTER).await;
+            continue;
+        }
         let member = status.members.iter().find(|member| member.name == *node);
         let Some(member) = member.filter(|member| !done(member)) else { return Ok(()) };
         if status.members.iter().any(|other| other.alive && other.name != *node) {
