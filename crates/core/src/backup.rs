@@ -17,6 +17,9 @@
 //! acknowledged before it was asked for. For rows, that leader pins its state, and later pages count only
 //! if they are of the same state. After an election, a move or a split, the walk reads that shard again.
 //! Shards never merge, so the hash after one that was read is the start of another in every later map.
+//!
+//! A shard's passes fit together only within one stretch of its log. A recovery ends that, and a meeting
+//! with a rival's recovery swaps it for another, even within an era. The walk then fails.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -67,6 +70,7 @@ pub enum Pass {
 pub struct Page {
     group: GroupId,
     range: RangeInclusive<Hash>,
+    stretch: u64,
     content: Content,
 }
 
@@ -104,6 +108,8 @@ pub struct Walk {
     pinned: Option<(GroupId, LogPosition)>,
     /// By the starts of their shards.
     marks: BTreeMap<Hash, Mark>,
+    /// The stretch that each of those was taken in.
+    stretches: BTreeMap<Hash, u64>,
     parts: Vec<Part>,
     /// The place of the part whose keys are being read, and the point that all its pages have reached.
     keys_read: Option<(usize, Point)>,
@@ -126,16 +132,24 @@ pub enum Step {
 impl Walk {
     pub fn new(backup: u64, planted: Planted) -> Walk {
         let cursor = Some(Cursor { backup, start: Hash(0), after: None, pass: Pass::Marks });
-        let (pinned, marks, parts, keys_read, replaces) = Default::default();
-        Walk { cursor, pinned, marks, parts, keys_read, replaces, planted }
+        let (pinned, marks, stretches, parts, keys_read, replaces) = Default::default();
+        Walk { cursor, pinned, marks, stretches, parts, keys_read, replaces, planted }
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
         self.cursor.as_ref()
     }
 
-    /// Takes the answer to [`Walk::cursor`].
-    pub fn take(&mut self, Page { group, range, content }: Page) -> Step {
+    /// Takes the answer to [`Walk::cursor`]. None if its shard no longer has the history that was marked.
+    pub fn take(&mut self, page: Page) -> Option<Step> {
+        let cursor = self.cursor.as_ref().expect("a page was asked for");
+        if cursor.pass == Pass::Marks {
+            self.stretches.insert(cursor.start, page.stretch);
+        }
+        (at_hash(&self.stretches, cursor.start) == page.stretch).then(|| self.step(page))
+    }
+
+    fn step(&mut self, Page { group, range, content, .. }: Page) -> Step {
         let cursor = self.cursor.as_mut().expect("a page was asked for");
         let start = cursor.start;
         match content {
@@ -161,7 +175,7 @@ impl Walk {
                     self.parts.extend(part);
                     self.pass_over(&range);
                 }
-                let Mark { time, unix_ms } = self.mark_at(start);
+                let Mark { time, unix_ms } = at_hash(&self.marks, start);
                 Step::Rows(rows.into_iter().map(|row| row.backed_up(time, unix_ms)).collect(), part)
             }
             Content::Keys { keys, at, unix_ms } => {
@@ -187,10 +201,6 @@ impl Walk {
         }
     }
 
-    fn mark_at(&self, hash: Hash) -> Mark {
-        *self.marks.range(..=hash).next_back().expect("the first is at zero").1
-    }
-
     /// Goes on to the shard after `range`. Returns whether that ended a pass.
     fn pass_over(&mut self, range: &RangeInclusive<Hash>) -> bool {
         let Cursor { backup, pass, .. } = self.cursor.take().expect("a page was asked for");
@@ -200,7 +210,7 @@ impl Walk {
             (Pass::Marks, Some(_)) => Some(Pass::Marks),
             (Pass::Marks, None) | (Pass::Rows, Some(_)) => Some(Pass::Rows),
             (Pass::Rows, None) | (Pass::Keys { .. }, Some(_)) => {
-                Some(Pass::Keys { mark: self.mark_at(start).time })
+                Some(Pass::Keys { mark: at_hash(&self.marks, start).time })
             }
             (Pass::Keys { .. }, None) | (Pass::Notes(_), Some(_)) => {
                 let index = self.parts[Part::place_of(self.parts.iter().copied(), start)].index;
@@ -212,6 +222,10 @@ impl Walk {
         self.pinned = None;
         next.is_none()
     }
+}
+
+fn at_hash<T: Copy>(by_start: &BTreeMap<Hash, T>, hash: Hash) -> T {
+    *by_start.range(..=hash).next_back().expect("the first is at zero").1
 }
 
 impl Part {
@@ -270,16 +284,16 @@ impl Io {
     }
 
     /// `group` is still led here.
-    pub fn end_page(&mut self, group: GroupId, chunk: Option<Chunk>) -> Found {
+    pub fn end_page(&mut self, group: GroupId, stretch: u64, chunk: Option<Chunk>) -> Found {
         if chunk.as_ref().is_some_and(|chunk| chunk.last) {
             self.exports.0.remove(&group);
             self.effects.push(Effect::ReleaseSnapshot { group, reader: READER });
         }
-        self.page(group, Content::Rows(chunk))
+        self.page(group, stretch, Content::Rows(chunk))
     }
 
     /// Makes a page of what a query for a backup found. Any other result stays as it is.
-    pub fn end_query(&self, group: GroupId, found: Found) -> Found {
+    pub fn end_query(&self, group: GroupId, stretch: u64, found: Found) -> Found {
         let unix_ms = || WallTime::agreed(group, self).map(WallTime::unix_ms);
         let content = match found {
             Found::Time(time) => unix_ms().map(|unix_ms| Content::Mark(Mark { time, unix_ms })),
@@ -289,7 +303,7 @@ impl Io {
             other => return other,
         };
         match content {
-            Ok(content) => self.page(group, content),
+            Ok(content) => self.page(group, stretch, content),
             Err(doubt) => Found::Rejected(
                 Code::ShardUnavailable
                     .because(format_args!("{group} does not know the time, as {doubt}")),
@@ -297,8 +311,8 @@ impl Io {
         }
     }
 
-    fn page(&self, group: GroupId, content: Content) -> Found {
-        Found::Page(Page { group, range: self.config.map.range(group), content })
+    fn page(&self, group: GroupId, stretch: u64, content: Content) -> Found {
+        Found::Page(Page { group, range: self.config.map.range(group), stretch, content })
     }
 
     pub fn tick_exports(&mut self) {

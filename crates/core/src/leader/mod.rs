@@ -401,6 +401,10 @@ impl Leader {
         self.start_reads(io);
     }
 
+    pub(crate) fn stretch(&self) -> u64 {
+        self.at.stretch
+    }
+
     fn start_reads(&mut self, io: &mut Io) {
         let (group, term) = (self.group, self.term);
         while !self.has_released()

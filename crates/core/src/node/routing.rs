@@ -343,8 +343,8 @@ impl Node {
                 let leader = self.groups.get_mut(&group).and_then(|group| group.leader.as_mut());
                 if let Some(leader) = leader.filter(|leader| leader.term == term) {
                     let found = match result {
-                        ReadResult::Query(found) => io.end_query(group, found),
-                        ReadResult::Snapshot(chunk) => io.end_page(group, chunk),
+                        ReadResult::Query(found) => io.end_query(group, leader.stretch(), found),
+                        ReadResult::Snapshot(chunk) => io.end_page(group, leader.stretch(), chunk),
                         ReadResult::Wanted(_) | ReadResult::Changes(_) => {
                             unreachable!("a leader does not read that")
                         }

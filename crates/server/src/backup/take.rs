@@ -23,6 +23,7 @@ const CODE_PATH: &str = "/v1/cluster/backup/code";
 const BATCH_COMPONENTS: usize = 1024;
 /// For one shard. Each is caused by an election or a handover.
 const RESTARTS_MAX: u32 = 20;
+const RECOVERED: &str = "the cluster is being recovered";
 const ONLY_COPY: &str = "it holds a backup from before the cluster was recovered or put back in time, \
     which may be the only copy of what was lost: give another folder, or move this one away";
 
@@ -98,7 +99,7 @@ pub async fn back_up(
     reading.walk.replaces = earlier.as_ref().filter(|it| it.is_noted()).map(|it| it.id);
     let packs = code::open_to_write(&manifest.code_dir(dir), engine)?;
     let (mut marks, mut tally) = (packs.begin_collection()?, Tally::default());
-    let (mut step, mut shared) = (reading.walk.take(page), BTreeSet::new());
+    let (mut step, mut shared) = (reading.walk.take(page).context(RECOVERED)?, BTreeSet::new());
     while matches!(step, Step::Next) {
         step = next_step(&mut reading, &post).await?;
     }
@@ -199,8 +200,8 @@ async fn note(reading: &mut Reading, post: &impl Post) -> anyhow::Result<()> {
 
 async fn next_step(reading: &mut Reading, post: &impl Post) -> anyhow::Result<Step> {
     let RowsAnswer { page, era, .. } = ask_rows(&reading.walk, post).await?;
-    ensure!(era == reading.era, "the cluster is being recovered");
-    Ok(reading.walk.take(page))
+    ensure!(era == reading.era, RECOVERED);
+    reading.walk.take(page).context(RECOVERED)
 }
 
 /// Reads an earlier backup's copy, and whatever it needs that is not among the `shared` read before.

@@ -112,7 +112,7 @@ fn ask_page(world: &mut World, taking: Taking) {
             return world.after(ms(100), |world| ask_page(world, taking));
         };
         let mut backup = taking.borrow_mut().take().expect("it has begun");
-        let step = backup.walk.take(page);
+        let step = backup.walk.take(page).expect("no scenario recovers during a backup");
         let pause = if matches!(step, Step::Pause) { PAUSE } else { ms(0) };
         match step {
             Step::Next | Step::Pause => {}

@@ -4,6 +4,7 @@ use super::*;
 use crate::Plan;
 use crate::clock::true_unix_ms;
 use torpor_check::history::Answer;
+use torpor_core::backup::{Pass, Walk};
 use torpor_core::config::Bounds;
 
 /// What the harmed shards go on from.
@@ -411,31 +412,40 @@ fn a_key_keeps_its_success_if_its_ledger_was_down_for_longer_than_its_retention(
     });
 }
 
-/// Each side takes the other for lost, and goes on without its shards. The later is the spared one, and
-/// keys run there. When the two meet, the earlier recovery replaces the spared shards.
+/// Each side takes the other for lost, and goes on without its shards. The later is the spared one.
+fn recover_apart(world: &mut World, cast: &Cast) -> Script {
+    let harmed: BTreeSet<_> = cast.harmed.iter().copied().collect();
+    let spared: BTreeSet<_> = world.nodes().filter(|it| !harmed.contains(it)).collect();
+    begin(world);
+    for (up, down) in [(&harmed, &spared), (&spared, &harmed)] {
+        down.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+        up.iter().for_each(|node| world.start(*node));
+        world.shunned.clone_from(down);
+        world.run_for(secs(5));
+        recover_amid(0, world, Refill::Empty, None)?;
+    }
+    world.deploy(&cast.services[HARMED], None)
+}
+
+/// The earlier recovery replaces the spared shards.
+fn meet(world: &mut World, cast: &Cast) {
+    cast.harmed.iter().for_each(|node| world.start(*node));
+    world.shunned.clear();
+    world.run_for(secs(20));
+}
+
+/// Keys run on the later side before the two meet.
 fn meet_a_rival(ledger: usize, service: usize) {
     play(
         |_| {},
         |world, cast| {
-            let harmed: BTreeSet<_> = cast.harmed.iter().copied().collect();
-            let spared: BTreeSet<_> = world.nodes().filter(|it| !harmed.contains(it)).collect();
             let drafts: Vec<_> =
                 (0..16).map(|_| cast.draft(world, (ledger, service, None))).collect();
-            begin(world);
-            for (up, down) in [(&harmed, &spared), (&spared, &harmed)] {
-                down.iter().for_each(|node| world.stop(*node, FOR_GOOD));
-                up.iter().for_each(|node| world.start(*node));
-                world.shunned.clone_from(down);
-                world.run_for(secs(5));
-                recover_amid(0, world, Refill::Empty, None)?;
-            }
-            world.deploy(&cast.services[HARMED], None)?;
+            recover_apart(world, &cast)?;
             for draft in &drafts {
                 assert_eq!(fate(world, draft)?, Fate::RanAgain);
             }
-            harmed.iter().for_each(|node| world.start(*node));
-            world.shunned.clear();
-            world.run_for(secs(20));
+            meet(world, &cast);
             for draft in &drafts {
                 let key = draft.key.as_ref().expect("it has one").as_str();
                 let has_written = backup::values(world, &draft.service, &[key])[0].is_some();
@@ -454,4 +464,41 @@ fn a_success_is_lost_with_a_write_that_an_earlier_rival_recovery_drops() {
 #[test]
 fn a_key_whose_record_an_earlier_rival_recovery_drops_does_not_write_again() {
     meet_a_rival(SPARED, HARMED);
+}
+
+/// Returns whether the walk got as far as a pass that `is_goal`.
+fn walk_to(world: &mut World, walk: &mut Walk, is_goal: fn(Pass) -> bool) -> Script<bool> {
+    while let Some(cursor) = walk.cursor().filter(|it| !is_goal(it.pass)).cloned() {
+        let reply = world.ask(None, &ControlRequest::Backup(cursor))?;
+        let Ok(ControlReply::Page(page)) = reply else { panic!("{reply:?}") };
+        if walk.take(page).is_none() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+#[test]
+fn a_backup_fails_if_two_recoveries_meet_between_its_passes() {
+    let [rows, keys, notes]: [fn(Pass) -> bool; 3] = [
+        |pass| pass == Pass::Rows,
+        |pass| matches!(pass, Pass::Keys { .. }),
+        |pass| matches!(pass, Pass::Notes(_)),
+    ];
+    play(
+        |_| {},
+        |world, cast| {
+            recover_apart(world, &cast)?;
+            let [mut marked, mut read, mut later] =
+                [1, 2, 3].map(|id| Walk::new(id, Default::default()));
+            assert!(walk_to(world, &mut marked, rows)? && walk_to(world, &mut read, keys)?);
+            let era = world.map.era();
+            meet(world, &cast);
+            assert_eq!(world.map.era(), era);
+            assert!(!walk_to(world, &mut read, notes)?);
+            assert!(!walk_to(world, &mut marked, keys)?);
+            assert!(walk_to(world, &mut later, notes)?);
+            Ok(())
+        },
+    );
 }
