@@ -25,7 +25,7 @@ pub(super) use self::resumption::interrupt;
 use self::resumption::{Open, Resumption};
 use self::timeline::Timeline;
 use super::rescue::Resumed;
-use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
 use super::{Found, catalog};
 use crate::planted::{Bug, Planted};
@@ -50,7 +50,8 @@ pub enum ScheduleCommand {
     Rewind0_4 {
         to_ms: u64,
     },
-    /// As `ClaimDue`, of the ticks that are due by `until_ms`.
+    /// As `ClaimDue`, of the ticks that are due by `until_ms`. Those that are too late run across barred
+    /// stretches, and still count as missed after a rewind.
     ClaimExcept {
         now_ms: u64,
         until_ms: u64,
@@ -219,7 +220,9 @@ pub(super) fn replace(
     record: &GenerationRecord,
 ) -> Result<Option<Outlook>, DiskError> {
     let all = Key::of_service(Space::Schedule, service);
-    let mut old: Vec<Progress> = all.scan(rows, &all.end(), usize::MAX)?;
+    let old = rows.scan(&all.0, &all.end().0, usize::MAX)?;
+    let mut old =
+        old.iter().map(|row| Progress::decode(&row.value)).collect::<Result<Vec<_>, _>>()?;
     let stable = record.release.as_ref().map(|release| &release.stable);
     if old.is_empty() && stable.is_none_or(|stable| stable.schedules.is_empty()) {
         return Ok(None);
@@ -260,25 +263,25 @@ impl ScheduleCommand {
             }
             ScheduleCommand::Claim { now_ms, until_ms, limit } if timeline.rewind.is_none() => {
                 let batch = index(rows, timeline.cursor.key_after(), until_ms, limit)?;
-                claimed = claim(rows, batch, now_ms, &mut timeline)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline, Rules::V0_4)?;
                 timeline.spend_0_4(&claimed);
             }
             ScheduleCommand::ClaimExcept { now_ms, until_ms, limit, sated }
                 if timeline.rewind.is_none() =>
             {
                 let batch = choose(rows, (now_ms, until_ms), limit, &sated, &timeline)?;
-                claimed = claim(rows, batch, now_ms, &mut timeline)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline, Rules::V0_4)?;
                 timeline.spend_0_4(&claimed);
             }
             ScheduleCommand::ClaimDue { id, now_ms, limit, sated } if timeline.rewind.is_none() => {
                 let (batch, after) =
                     (choose(rows, (now_ms, now_ms), limit, &sated, &timeline)?, timeline.cursor);
-                claimed = claim(rows, batch, now_ms, &mut timeline)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline, Rules::Current)?;
                 timeline.spend(&claimed, now_ms);
                 LastClaim { id, after, up_to: timeline.cursor }.store(rows)?;
             }
             ScheduleCommand::GiveBack { service, place, tick_ms } => {
-                let progress = place.id.key(&service).get::<Progress>(rows)?;
+                let progress = Progress::find(rows, &service, place.id)?;
                 let is_claimed = |it: &Progress| {
                     (it.place(), it.due().tick_ms) == (place, tick_ms) && place <= timeline.cursor
                 };
@@ -371,6 +374,7 @@ fn claim(
     batch: Vec<Due>,
     now_ms: u64,
     timeline: &mut Timeline,
+    rules: Rules,
 ) -> Result<Vec<Due>, DiskError> {
     batch.last().into_iter().for_each(|last| timeline.move_cursor(last.place, now_ms));
     let mut claimed = Vec::with_capacity(batch.len());
@@ -387,10 +391,16 @@ fn claim(
             continue;
         }
         let mut progress = Progress::load(rows, &due.service, due.place.id)?;
-        match barred {
-            Some((until_ms, cause)) => progress.miss(until_ms, cause),
-            None => progress.miss(progress.expired_until_ms(now_ms), MissCause::TooLate),
+        let (mut until_ms, cause) =
+            barred.unwrap_or_else(|| (progress.expired_until_ms(now_ms), MissCause::TooLate));
+        if rules == Rules::Current {
+            progress.note_passed();
+            // Ticks may have fired in the next barred stretch, so it gets its own cause.
+            if cause == MissCause::TooLate {
+                until_ms = until_ms.min(timeline.open_until_ms(due.tick_ms));
+            }
         }
+        progress.miss(until_ms, cause);
         progress.advance(rows, timeline)?;
     }
     Ok(claimed)
@@ -398,7 +408,7 @@ fn claim(
 
 fn record(rows: &mut impl RowsMut, ended: Ended, timeline: &Timeline) -> Result<(), DiskError> {
     // Its schedule may have been removed since the claim, and even added again.
-    let progress = ended.place.id.key(&ended.service).get::<Progress>(rows)?;
+    let progress = Progress::find(rows, &ended.service, ended.place.id)?;
     let Some(mut progress) = progress.filter(|it| it.place() == ended.place) else { return Ok(()) };
     match ended.firing {
         Some(firing) => progress.fire(firing),
@@ -423,7 +433,7 @@ fn rewind(
     let batch = rows.scan(&start, &Key::new(Space::Schedule).end().0, BATCH_MAX + 1)?;
     timeline.rewind = batch.get(BATCH_MAX).map(|next| (to_ms, next.key.to_vec()));
     for row in batch.iter().take(BATCH_MAX) {
-        let mut progress: Progress = rows::decode(&row.value)?;
+        let mut progress = Progress::decode(&row.value)?;
         if rules == Rules::Current {
             progress.uncount_missed(to_ms, timeline);
         }

@@ -20,6 +20,9 @@ pub(super) struct Progress {
     status: ScheduleStatus,
     /// A copy of its entry in the index.
     due: Due,
+    /// The earliest tick that a claim has passed over. It follows the rest of the row, once there is one.
+    #[serde(skip)]
+    first_passed_ms: Option<u64>,
 }
 
 fn ms(span: Span) -> u64 {
@@ -34,7 +37,7 @@ fn tick_after(schedule: &Schedule, unix_ms: u64) -> u64 {
 /// Returns what the backup keeps of a schedule's row, and None for any other.
 pub(in crate::state) fn doubt_firings(row: &Row, began_ms: u64) -> Option<Bytes> {
     row.key.first().filter(|space| **space == Space::Schedule as u8)?;
-    let mut progress: Progress = rows::decode(&row.value).ok()?;
+    let mut progress = Progress::decode(&row.value).ok()?;
     for event in &mut progress.status.recent {
         if let ScheduleEvent::Fired(firing @ Firing { outcome: OutcomeKind::Success, .. }) = event
             && let Some(timing) = firing.timing
@@ -45,7 +48,7 @@ pub(in crate::state) fn doubt_firings(row: &Row, began_ms: u64) -> Option<Bytes>
             firing.problem = Some(problem);
         }
     }
-    Some(rows::encode(&progress).into())
+    Some(progress.encode().into())
 }
 
 impl Progress {
@@ -77,19 +80,39 @@ impl Progress {
             due_ms: 0,
             expires_ms: 0,
         };
-        let mut progress = Progress { status, due };
+        let mut progress = Progress { status, due, first_passed_ms: None };
         progress.aim(timeline);
         progress
     }
 
+    pub fn decode(value: &[u8]) -> Result<Self, DiskError> {
+        let (progress, first_passed_ms) = rows::decode_extended(value)?;
+        Ok(Progress { first_passed_ms, ..progress })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        match self.first_passed_ms {
+            Some(first_passed_ms) => rows::encode(&(self, first_passed_ms)),
+            None => rows::encode(self),
+        }
+    }
+
+    pub fn find(
+        rows: &impl Rows,
+        service: &ServiceId,
+        id: ScheduleId,
+    ) -> Result<Option<Self>, DiskError> {
+        rows.get(&id.key(service).0)?.map(|value| Progress::decode(&value)).transpose()
+    }
+
     pub fn load(rows: &impl Rows, service: &ServiceId, id: ScheduleId) -> Result<Self, DiskError> {
         let missing = || DiskError::Damaged(format!("a schedule of {service} has no row"));
-        id.key(service).get(rows)?.ok_or_else(missing)
+        Progress::find(rows, service, id)?.ok_or_else(missing)
     }
 
     pub fn store(&self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
         self.place().key().put(rows, &self.due)?;
-        self.place().id.key(&self.due.service).put(rows, self)
+        rows.put(&self.place().id.key(&self.due.service).0, &self.encode())
     }
 
     pub fn delete(self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
@@ -178,12 +201,19 @@ impl Progress {
         }
     }
 
-    /// The ticks after `to_ms` that are not barred will be due again. None of them has fired, so those
-    /// that the schedule has passed were all counted as missed, but for any from before it was added.
+    /// A claim is about to pass over the next tick.
+    pub fn note_passed(&mut self) {
+        let first_ms = self.first_passed_ms.get_or_insert(self.due.tick_ms);
+        *first_ms = self.due.tick_ms.min(*first_ms);
+    }
+
+    /// The ticks after `to_ms` that are not barred will be due again. None of them has fired, so from the
+    /// first that was passed over up to the next, all were counted as missed.
     pub fn uncount_missed(&mut self, to_ms: u64, timeline: &Timeline) {
+        let Some(first_passed_ms) = self.first_passed_ms else { return };
         let status = &mut self.status;
         let ticks = |(first_ms, last_ms): (u64, u64)| {
-            let from_ms = first_ms.max(to_ms + 1);
+            let from_ms = first_ms.max(to_ms + 1).max(first_passed_ms);
             let before_ms = last_ms.saturating_add(1).min(status.next_tick_unix_ms);
             let seconds = from_ms.div_ceil(1000)..before_ms.div_ceil(1000);
             if seconds.is_empty() { 0 } else { status.schedule.cron.count(seconds).0 }

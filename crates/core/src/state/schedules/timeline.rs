@@ -138,6 +138,12 @@ impl Timeline {
         let stretch = self.barred.iter().find(|(first, last)| (*first..=*last).contains(&tick_ms));
         stretch.map(|(_, last)| *last)
     }
+
+    /// The last millisecond before the first barred stretch that begins after a tick.
+    pub fn open_until_ms(&self, tick_ms: u64) -> u64 {
+        let stretch = self.barred.iter().find(|(first, _)| *first > tick_ms);
+        stretch.map_or(u64::MAX, |(first, _)| first - 1)
+    }
 }
 
 fn stretch_of(claimed: &[Due]) -> Option<(u64, u64)> {

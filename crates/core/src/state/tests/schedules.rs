@@ -357,3 +357,54 @@ fn a_stored_rewind_of_build_5cd6a74_leaves_the_count_of_missed_ticks() {
     apply(&mut group, &entry, Default::default()).unwrap();
     assert_eq!((group.statuses()[0].rewinds, group.statuses()[0].missed), (1, 59));
 }
+
+#[test]
+fn ticks_that_fired_are_not_too_late_once_clocks_that_went_back_are_right() {
+    let mut group = Group::with_schedule();
+    assert_eq!([10, 11].map(|it| group.fire(it * MINUTE_MS + 1).len()), [1, 1]);
+    group.step(ScheduleCommand::Rewind { to_ms: 0 });
+    assert_eq!(group.fire(20 * MINUTE_MS + 1), [20 * MINUTE_MS]);
+    let events = [
+        missed(12 * MINUTE_MS, 19 * MINUTE_MS, MissCause::TooLate),
+        missed(10 * MINUTE_MS, 11 * MINUTE_MS, MissCause::ClockSetBack),
+        missed(MINUTE_MS, 9 * MINUTE_MS, MissCause::TooLate),
+    ];
+    assert_eq!(group.statuses()[0].recent[1..4], events);
+}
+
+#[test]
+fn a_rewind_to_before_a_schedule_began_keeps_its_misses_that_are_barred() {
+    let mut group = Group::default();
+    group.schedule("other", &[every_minute("/")], 100);
+    group.fire(30 * MINUTE_MS + 1);
+    group.schedule("s", &[every_minute("/")], 100);
+    // The shard remembers only so many pauses, and forgets the narrowest.
+    let minutes = [31, 34].into_iter().chain((1..=20).map(|hour| hour * 60));
+    minutes.for_each(|minute| _ = group.fire(minute * MINUTE_MS + 1));
+    group.schedule("s", &[every_minute("/")], 100);
+    let mut missed_after = |to_ms| {
+        group.step(ScheduleCommand::Rewind { to_ms });
+        group.statuses()[0].missed
+    };
+    let barred = missed_after(31 * MINUTE_MS + 1);
+    assert!(barred > 0);
+    assert_eq!(missed_after(0), barred);
+}
+
+#[test]
+fn a_stored_claim_of_build_5cd6a74_passes_over_barred_stretches_as_too_late() {
+    let mut group = Group::with_schedule();
+    group.fire(10 * MINUTE_MS + 1);
+    group.step(ScheduleCommand::Rewind0_4 { to_ms: 0 });
+    let now_ms = 20 * MINUTE_MS + 1;
+    group.step(ScheduleCommand::ClaimExcept {
+        now_ms,
+        until_ms: now_ms,
+        limit: 1,
+        sated: [].into(),
+    });
+    assert_eq!(
+        group.statuses()[0].recent[0],
+        missed(MINUTE_MS, 19 * MINUTE_MS, MissCause::TooLate)
+    );
+}
