@@ -1,8 +1,8 @@
 //! Reading a whole disk before a move leans on it.
 //!
 //! Damage that nothing has read counts as a copy, and a group outlives that on fewer than a quorum of its
-//! disks. A move that keeps fewer replicas than that could drop the last whole copy. So those that stay
-//! first read all their rows and code, while the others can still mend them.
+//! disks. A move that lowers the quorum could leave the damaged disks a quorum, or the only copies. So those
+//! that stay first read all their rows and code, while the others can still mend them.
 
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ pub(crate) enum ReadBack {
 fn leans_on_this_disk(planned: &Move, io: &Io) -> bool {
     let (map, node) = (&io.config.map, io.config.node);
     let mut own = planned.heirs.iter().filter(|heir| heir.replicas.contains(&node));
-    own.any(|heir| heir.replicas.len() < map.quorum(planned.from))
+    own.any(|heir| heir.replicas.len() / 2 + 1 < map.quorum(planned.from))
         && map.replicas(planned.from).contains(&node)
 }
 

@@ -103,17 +103,20 @@ fn last_copy_leaves(world: &mut World) -> Script {
     Ok(())
 }
 
-/// The cluster shrinks to one node, whose code has damage that nothing has read.
-fn unread_damage_stays(world: &mut World) -> Script {
+/// The cluster shrinks to `LEFT` nodes, and the code of a quorum of them has damage that nothing has read.
+fn unread_damage_stays<const LEFT: usize>(world: &mut World) -> Script {
     prepare(world)?;
-    let (damaged, whole) = (NodeId(1), Vec::from_iter(world.nodes().skip(1)));
+    let (quorum, whole) = (LEFT / 2 + 1, Vec::from_iter(world.nodes().skip(LEFT)));
     world.run_for(secs(1));
-    world.machines[damaged].disk.contents().code.present.clear();
+    for damaged in world.nodes().take(quorum) {
+        world.machines[damaged].disk.contents().code.present.clear();
+    }
     whole.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
     world.wait_for("the removals", secs(120), |world| {
         whole.iter().all(|node| world.map.is_removed(*node)).then_some(())
     })?;
-    assert!(has_all_code(world, damaged), "the last copy is gone");
+    let mended = world.nodes().take(LEFT).filter(|node| has_all_code(world, *node));
+    assert!(mended.count() >= quorum, "too few whole copies are left");
     Ok(())
 }
 
@@ -140,7 +143,12 @@ fn a_move_does_not_count_on_code_that_was_found_damaged() {
 
 #[test]
 fn a_move_to_fewer_replicas_than_a_quorum_does_not_count_on_unread_code() {
-    (0..20).for_each(|seed| run(seed, 2 + seed as u16 % 3, unread_damage_stays));
+    (0..20).for_each(|seed| run(seed, 2 + seed as u16 % 3, unread_damage_stays::<1>));
+}
+
+#[test]
+fn a_move_that_lowers_the_quorum_does_not_count_on_unread_code() {
+    (0..8).for_each(|seed| run(seed, 5, unread_damage_stays::<3>));
 }
 
 #[test]
