@@ -10,10 +10,10 @@ Any change of the tenant's quotas dropped the estimate too, and so did its first
 **Fix.** An estimate is kept, and marked as outdated. It then admits no change, but calls go by it. A book remembers an era. Whoever reads it in another one, for a change
 or a count, first has it marked. So it does not matter which shard was recovered, and a restore is one more case.
 
-**Left.** A tenant's first quota on storage has no estimate until all shards have answered. A count that began before a loss, and commits only after the recovery, is taken for a new one.
+**Left.** A tenant's first quota on storage has no estimate until all shards have answered.
 
 **Cost.** After any recovery, the first deploy or upload of each tenant with a quota on services or storage takes one more commit, and needs all shards.
 An estimate that is too high refuses calls until a count has ended. A book's row has two more fields.
 
 **Tests.** The simulator's `quotas::losses`, and `a_book_from_before_an_upgrade_or_a_recovery_is_counted_again_and_holds_calls_until_then` in the core.
-`a_first_quota_holds_while_a_shard_is_down` and `a_count_that_began_before_a_recovery_is_not_taken_for_a_new_one` are expected to fail.
+`a_first_quota_holds_while_a_shard_is_down` is expected to fail.

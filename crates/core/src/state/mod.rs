@@ -70,8 +70,8 @@ use self::stretches::Stretches;
 pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
-    Book, Census, Charge, Growth, LISTED_BOOKS_MAX, Reservation, TenantAction, TenantCommand,
-    TenantQuery,
+    Book, Census, CensusBasis, Charge, Growth, LISTED_BOOKS_MAX, Reservation, TenantAction,
+    TenantCommand, TenantQuery,
 };
 pub use self::unsettled::Unsettled;
 pub(crate) use self::unsettled::without_outcome;

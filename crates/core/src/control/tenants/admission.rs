@@ -24,7 +24,7 @@ use crate::control::{ControlReply, ControlRequest};
 use crate::io::Io;
 use crate::map::{Era, Hash};
 use crate::state::{Book, Census, ChangeCommand, Charge, Found, Query, TenantAction, TenantQuery};
-use crate::state::{Limit, Reservation, Token, UploadQuery};
+use crate::state::{CensusBasis, Limit, Reservation, Token, UploadQuery};
 
 /// Each later pause is twice as long.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -38,6 +38,7 @@ pub(super) struct Admission {
     stage: Stage,
     charge: Charge,
     census: Census,
+    basis: CensusBasis,
     /// Names its reservation.
     id: Token,
     shards: u64,
@@ -64,7 +65,7 @@ enum Stage {
 
 impl Admission {
     pub fn begin(tenant: Name, subject: Option<Subject>, io: &mut Io) -> (Self, Step) {
-        let (charge, census, limits_holdings, pauses) = Default::default();
+        let (charge, census, basis, limits_holdings, pauses) = Default::default();
         let (stage, id, shards) = (Stage::Opening, io.token(), io.config.map.shards.len() as u64);
         let mut admission = Admission {
             tenant,
@@ -72,6 +73,7 @@ impl Admission {
             stage,
             charge,
             census,
+            basis,
             id,
             shards,
             limits_holdings,
@@ -115,6 +117,7 @@ impl Admission {
             }
             Heard::Found(Found::Book(book)) if self.stage == Stage::Counting => {
                 self.census = Census { counted: Holdings::default(), charged: book.charged };
+                self.basis = book.census_basis();
                 count(&self.tenant, Bytes::new())
             }
             Heard::Found(Found::Book(book)) => self.open(&book),
@@ -171,6 +174,10 @@ impl Admission {
             (_, Some(reservation)) => TenantAction::Reserve(self.charge, reservation),
             (Some(Subject::Room(_)), _) => TenantAction::Check(self.charge),
             _ => TenantAction::Charge(self.charge),
+        };
+        let action = match self.charge.census {
+            Some(_) => TenantAction::Counted(self.basis, action.into()),
+            None => action,
         };
         Step::Act(self.tenant.clone(), action, None)
     }

@@ -10,6 +10,7 @@
 //!
 //! A restore, or a recovery of any shard, makes the estimate *outdated*, and so does a change of quotas.
 //! It then admits no change. Calls still go by it, as no census can end while a shard is down.
+//! A census that began before a recovery, or before the quota on storage, is not taken after it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -90,6 +91,14 @@ pub struct Census {
     pub charged: Holdings,
 }
 
+/// A census counts only if the book still has the one that it began with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CensusBasis {
+    era: Era,
+    /// Without a quota on storage, `charged` does not show what a census has missed of it.
+    follows_storage: bool,
+}
+
 impl Book {
     pub(super) fn load(rows: &impl Rows, tenant: &Name) -> Result<Book, DiskError> {
         let stored = rows.get(&Key::of_tenant(Space::Book, tenant).0)?.unwrap_or_default();
@@ -151,6 +160,11 @@ impl Book {
     /// The number of the last census, or 0.
     pub fn last_census(&self) -> u64 {
         self.since.number
+    }
+
+    pub fn census_basis(&self) -> CensusBasis {
+        let follows_storage = self.quota(Quota::StorageBytes).is_some();
+        CensusBasis { era: self.currency.era, follows_storage }
     }
 
     /// Whether only a census can show that storage is not full.

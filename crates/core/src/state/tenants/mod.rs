@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usage};
 use torpor_model::{Code, Digest, Name, Problem};
 
-pub use self::book::{Book, Census, Charge, Growth, LISTED_BOOKS_MAX};
+pub use self::book::{Book, Census, CensusBasis, Charge, Growth, LISTED_BOOKS_MAX};
 pub use self::reservations::Reservation;
 pub(super) use self::tokens::{
     is_valid, summary as token_summary, suspend as suspend_token, token_key,
@@ -71,6 +71,8 @@ pub enum TenantAction {
     Check(Charge),
     /// Tells the book of a restore or a recovery, which may have changed what any shard holds.
     Enter(Era),
+    /// A `Charge`, `Reserve` or `Check` with a census. On another basis it asks for a new one.
+    Counted(CensusBasis, Box<TenantAction>),
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -120,6 +122,10 @@ impl TenantAction {
         asked
     }
 
+    fn without_basis(&self) -> &TenantAction {
+        if let TenantAction::Counted(_, action) = self { action } else { self }
+    }
+
     /// The time of its entry in the audit trail.
     pub(crate) fn unix_ms(&mut self) -> Option<&mut u64> {
         match self {
@@ -151,7 +157,7 @@ impl TenantCommand {
         };
         let was_done = |verdict: &_| matches!(verdict, Verdict::Done { .. });
         let verdict = once_for_client(rows, clock, (self.hash(), self.token), act, was_done)?;
-        if let TenantAction::Reserve(charge, reservation) = &self.action
+        if let TenantAction::Reserve(charge, reservation) = self.action.without_basis()
             && is_first
             && was_done(&verdict)
         {
@@ -181,7 +187,13 @@ impl TenantCommand {
         rules: Rules,
     ) -> Result<Verdict, DiskError> {
         let tenant = &self.tenant;
-        match &self.action {
+        if let TenantAction::Counted(basis, _) = &self.action
+            && *basis != Book::load(rows, tenant)?.census_basis()
+        {
+            return Ok(Verdict::Uncounted);
+        }
+        match self.action.without_basis() {
+            TenantAction::Counted(..) => unreachable!("an action has one basis at most"),
             TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, (*unix_ms, rules)),
             TenantAction::AddToken { token, label, unix_ms } => {
                 put(rows, tenant, &QuotaChanges::new(), (*unix_ms, rules))?;

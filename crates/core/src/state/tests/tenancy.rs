@@ -300,9 +300,17 @@ fn a_count_that_began_before_a_recovery_is_not_taken_for_a_new_one() {
     let (mut group, quotas) = (Group::default(), [(Quota::Services, Some(1))].into());
     group.act(TenantAction::Put { quotas, unix_ms: 0 });
     let (census, growth) = (Some(Census::default()), Holdings { services: 1, storage_bytes: 0 });
+    let basis = |group: &Group| {
+        let settled = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Settled };
+        let Ok(Found::Book(book)) = query(group, &settled) else { panic!() };
+        book.census_basis()
+    };
+    let earlier = basis(&group);
     group.act(TenantAction::Enter(crate::map::map_of(1).next_era(0, 0).unwrap()));
-    let found = group.act(TenantAction::Charge(Charge { is_deploy: true, growth, census }));
-    torpor_check::expect_failure("it names no era", || assert_eq!(found, Found::Nothing));
+    let charge = TenantAction::Charge(Charge { is_deploy: true, growth, census });
+    let counted = |basis| TenantAction::Counted(basis, charge.clone().into());
+    assert_eq!(group.act(counted(earlier)), Found::Nothing);
+    assert!(matches!(group.act(counted(basis(&group))), Found::Stored { .. }));
 }
 
 #[test]

@@ -1,17 +1,19 @@
 //! Quotas hold after a recovery or a restore, and while a shard that a count needs is down.
 
 use torpor_check::expect_failure;
-use torpor_core::control::ControlReply;
+use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::disk::{Read, ReadResult};
 use torpor_core::map::{GroupId, Hash};
 use torpor_core::state::{Found, Query, TenantQuery};
-use torpor_model::api::Change;
+use torpor_model::Problem;
+use torpor_model::api::{Change, ReplicaStatus};
 use torpor_model::recovery::{RecoverBody, Refill};
 
 use super::storage::{started, store_in};
 use super::tests::{limit_storage, status};
 use super::*;
 use crate::clock::true_unix_ms;
+use crate::network::Barrier;
 use crate::scenarios::backup;
 use crate::scenarios::recovery::{FOR_GOOD, ask, begin, recover_amid};
 use crate::setup::Setup;
@@ -63,6 +65,33 @@ impl Halves {
         self.world.run_for(secs(5));
         service
     }
+
+    /// Each half recovers the other's shards as empty. Home is the earlier, deploys `brought`, and stops.
+    fn recover_apart(&mut self, brought: &[ServiceId]) {
+        let Halves { world, home, away } = self;
+        lose(world, away);
+        begin(world);
+        recover_amid(0, world, Refill::Empty, None).unwrap();
+        brought.iter().for_each(|service| world.deploy(service, None).unwrap());
+        world.shunned.clear();
+        away.iter().for_each(|node| world.start(*node));
+        lose(world, home);
+        begin(world);
+        recover_amid(0, world, Refill::Empty, None).unwrap();
+    }
+}
+
+/// A deploy whose code is in place.
+fn uploaded(world: &mut World, service: &ServiceId) -> ControlRequest {
+    let (upload, change) = world.draft_deploy(service, 100);
+    world.ask(None, &upload).unwrap().unwrap();
+    world.keyed_change(service.clone(), change)
+}
+
+/// For nearly as long as a request at `entry` may wait.
+fn cut_off(world: &mut World, entry: NodeId, others: &[NodeId]) {
+    let (from, to) = ([entry].into(), others.iter().copied().collect());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(8));
 }
 
 fn lose(world: &mut World, nodes: &[NodeId]) {
@@ -147,9 +176,7 @@ fn services_that_a_recovery_of_another_shard_brings_back_count_toward_the_quota(
         recover(&mut world);
 
         assert_eq!(status(&mut world, &tenant).holdings.services, 4);
-        let (upload, change) = world.draft_deploy(&later[1], 100);
-        world.ask(None, &upload).unwrap().unwrap();
-        let (deploy, entry) = (world.keyed_change(later[1].clone(), change), away[4]);
+        let (deploy, entry) = (uploaded(&mut world, &later[1]), away[4]);
         let answer = world.wait_on(secs(10), |world, then| world.control(entry, deploy, then));
         let answer = answer.unwrap().map(drop).map_err(|problem| problem.code);
         assert_eq!(answer, Err(Code::QuotaExceeded), "seed {seed}");
@@ -160,16 +187,8 @@ fn services_that_a_recovery_of_another_shard_brings_back_count_toward_the_quota(
 fn services_that_an_earlier_rival_recovery_brings_count_toward_the_quota() {
     let mut halves = Halves::new(0);
     let (brought, own) = (halves.name_services(false, 3), halves.name_services(true, 2));
+    halves.recover_apart(&brought);
     let (Halves { mut world, home, away }, tenant) = (halves, own[0].tenant.clone());
-    lose(&mut world, &away);
-    begin(&mut world);
-    recover_amid(0, &mut world, Refill::Empty, None).unwrap();
-    brought.iter().for_each(|service| world.deploy(service, None).unwrap());
-    world.shunned.clear();
-    away.iter().for_each(|node| world.start(*node));
-    lose(&mut world, &home);
-    begin(&mut world);
-    recover_amid(0, &mut world, Refill::Empty, None).unwrap();
     world.deploy(&own[0], None).unwrap();
     world.set_quotas(tenant.clone(), [(Quota::Services, Some(4))].into()).unwrap();
     world.deploy(&own[0], None).unwrap();
@@ -178,11 +197,69 @@ fn services_that_an_earlier_rival_recovery_brings_count_toward_the_quota() {
     world.run_for(secs(20));
 
     assert_eq!(status(&mut world, &tenant).holdings.services, 4);
-    let (upload, change) = world.draft_deploy(&own[1], 100);
-    world.ask(None, &upload).unwrap().unwrap();
-    let deploy = world.keyed_change(own[1].clone(), change);
+    let deploy = uploaded(&mut world, &own[1]);
     let answer = world.wait_on(secs(10), |world, then| world.control(away[0], deploy, then));
     assert_eq!(answer.unwrap().map(drop).map_err(|it| it.code), Err(Code::QuotaExceeded));
+}
+
+#[test]
+fn a_count_during_which_two_recoveries_meet_is_made_again() {
+    let mut halves = Halves::new(0);
+    let [brought, own] = [false, true].map(|is_home| halves.name_services(is_home, 1).remove(0));
+    let replaced = halves.world.shard_of(&brought);
+    halves.recover_apart(&[brought]);
+    let (Halves { mut world, home, away }, tenant) = (halves, own.tenant.clone());
+    let deploy = uploaded(&mut world, &own);
+    world.set_quotas(tenant.clone(), [(Quota::Services, Some(1))].into()).unwrap();
+
+    // The count waits for a shard that the meeting leaves alone, and for no other.
+    let leader = |shard: GroupId| {
+        let leads = |it: &ReplicaStatus| it.leads && it.group == shard.number();
+        away.iter().copied().find(|node| world.status(*node).unwrap().replicas.iter().any(leads))
+    };
+    let needed = [world.map.shard_of(Hash::of_tenant(&tenant)), world.shard_of(&own), replaced];
+    let needed = needed.map(|shard| leader(shard).unwrap());
+    let mut kept = world.map.shards.iter().filter_map(|shard| leader(shard.group));
+    let (entry, slow) = (needed[0], kept.find(|node| !needed.contains(node)).unwrap());
+    cut_off(&mut world, entry, &[slow]);
+    let is_refused = |_: &mut World, answer: Result<_, Problem>| {
+        assert_eq!(answer.map(drop).map_err(|it| it.code), Err(Code::QuotaExceeded));
+    };
+    world.control(entry, deploy, Box::new(is_refused));
+    world.run_for(ms(500));
+
+    world.shunned.clear();
+    home.iter().for_each(|node| world.start(*node));
+    world.run_for(secs(3));
+    // An upload has the book told of the meeting. With no quota on storage, it needs no count.
+    let (upload, _) = world.draft_deploy(&own, 100);
+    world.ask(Some(entry), &upload).unwrap().unwrap();
+    world.run_for(secs(20));
+    assert_eq!(status(&mut world, &tenant).holdings.services, 1);
+}
+
+#[test]
+fn a_count_that_began_before_the_quota_on_storage_is_made_again() {
+    let mut halves = Halves::new(0);
+    let own = halves.name_services(true, 2);
+    let (Halves { mut world, home, away }, tenant) = (halves, own[0].tenant.clone());
+    world.deploy(&own[0], None).unwrap();
+    let deploy = uploaded(&mut world, &own[1]);
+    world.set_quotas(tenant.clone(), [(Quota::Services, Some(2))].into()).unwrap();
+    cut_off(&mut world, home[0], &away);
+    world.control(home[0], deploy, Box::new(|_, answer| _ = answer.unwrap()));
+    world.run_for(ms(100));
+
+    let [counted, other] = [0, 1].map(|place| {
+        let shards = world.map.shards.iter().filter(|it| it.replicas.contains(&home[0]));
+        shards.map(|it| it.group).nth(place).unwrap()
+    });
+    (0..8).for_each(|_| assert!(store_in(&mut world, &own[0], counted, ITEM_BYTES)));
+    world.run_for(secs(4));
+    limit_storage(&mut world, &tenant, 10 * ITEM_BYTES);
+    world.wait_for_answers().unwrap();
+    let stored = (0..20).take_while(|_| store_in(&mut world, &own[0], other, ITEM_BYTES)).count();
+    assert!((2..=4).contains(&stored), "{stored} more");
 }
 
 fn censuses(world: &mut World, service: &ServiceId) -> u64 {
