@@ -68,18 +68,17 @@ impl Cells {
         let mut admitted = self.jobs.remove(id).expect("just found");
         let timing = admitted.reported(it.waited, it.wake, it.run);
         let Stage::Running { since, .. } = admitted.stage else { unreachable!("it has a cell") };
+        let response = admitted.wanted_part(it.response);
         let job = &mut admitted.job;
         let due = if job.held.call.request.schedule().is_some() {
-            let Response { status, .. } = it.response;
-            let bare = Response { status, headers: Vec::new(), body: Default::default() };
-            let reply = reply(job, Outcome::Success(bare), timing);
+            let reply = reply(job, Outcome::Success(response.clone()), timing);
             let valid_until = io.peers.translate(id.entry, lease_ends, io.now);
             id.tell(Message::Responded { id: id.request, reply, valid_until }, io);
-            admitted.answer = Answer::Withheld(Box::new((it.response, timing)));
+            admitted.answer = Answer::Withheld(Box::new((response, timing)));
             job.stops_at
         } else {
             io.note(Note::GuestWentOn, None);
-            let reply = reply(job, Outcome::Success(it.response), timing);
+            let reply = reply(job, Outcome::Success(response), timing);
             // The entry waits for a large response until the deadline.
             let is_slow = !job.is_keyed() && id.may_be_slow(&reply, io);
             let arrives_by = if is_slow { job.held.deadline.at() } else { io.now };
@@ -131,7 +130,7 @@ impl Cells {
                 Outcome::Success(withheld.0.clone())
             }
             (Ending::Answered(response), _) if admitted.may_answer(&response) => {
-                Outcome::Success(response)
+                Outcome::Success(admitted.wanted_part(response))
             }
             (Ending::Failed(problem), Answer::Owed) => {
                 admitted.remark_on_deadline(&problem, io);
@@ -157,6 +156,14 @@ impl Cells {
 impl Admitted {
     fn may_answer(&self, response: &Response) -> bool {
         matches!(self.answer, Answer::Owed) && response.body.len() <= self.job.response_bytes_max()
+    }
+
+    /// Of a firing only the status is recorded, so the rest must not travel to its leader.
+    fn wanted_part(&self, response: Response) -> Response {
+        match self.job.held.call.request.schedule() {
+            Some(_) => Response { headers: Vec::new(), body: Default::default(), ..response },
+            None => response,
+        }
     }
 
     /// The call's timing, with its host's part within what any call can take.

@@ -1,5 +1,6 @@
 //! A leader whose disk stalls as it claims a tick loses none, whatever else happens to it.
 
+mod bodies;
 mod responses;
 
 use torpor_model::Code;
