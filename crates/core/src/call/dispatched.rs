@@ -5,6 +5,9 @@
 //! the holder has frozen, the entry also asks about slow calls: first the holder, and then the other
 //! replicas. A slow network makes all calls slow, so questions have a budget.
 //!
+//! A large body can take longer than the `timeout`, which its holder cannot enforce meanwhile. So the holder
+//! says it before a large result, and questions about a large request that stays slow need no budget.
+//!
 //! The entry never gives a call up before the end of the patience that it has promised its holder.
 
 use std::time::Duration;
@@ -144,6 +147,7 @@ impl Dispatched {
         let Some(pause) = self.pause else { return };
         // A silent holder gets no new call, so the questions about those that it has come to an end.
         let is_silent = !io.peers.is_responsive(self.holder, io.now);
+        let is_free = self.lane == Lane::Bodies && self.timeout.is_none() && pause == TICK;
         self.pause = Some(match self.questions {
             0 => ASK_OTHERS_AFTER,
             1 => ASK_AGAIN_AFTER,
@@ -158,7 +162,10 @@ impl Dispatched {
             asked.extend(home(hash, (self.questions - 1) / 2, &others));
         }
         self.questions += 1;
-        asked.retain(|node| if is_silent { *node != self.holder } else { budget.spend() });
+        asked.retain(|node| match is_silent {
+            true => *node != self.holder,
+            false => (is_free && *node == self.holder) || budget.spend(),
+        });
         for node in asked {
             let (service, age) = (self.service.clone(), io.now - self.client.deadline.arrived);
             io.send(node, Message::AskTimeout { id: self.client.id, service, age });

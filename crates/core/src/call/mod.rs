@@ -135,6 +135,8 @@ struct Arrival {
     received: Instant,
     /// The service's, once the call is pinned.
     timeout: Option<Duration>,
+    /// What that allows this call, if it is less than its client does.
+    allowed: Option<Duration>,
 }
 
 /// A call that is pinned to a generation, under the route lease that vouched for it.
@@ -229,11 +231,15 @@ impl CallId {
         io: &mut Io,
     ) {
         let Conclusion { reply, valid_until, goes_on } = conclusion;
-        let lease = lease.filter(|_| self.may_be_slow(&reply, io));
+        let Arrival { tenant, sent, received, timeout, allowed } = arrival;
+        let may_be_slow = self.may_be_slow(&reply, io);
+        if let Some(timeout) = allowed.filter(|_| may_be_slow) {
+            self.tell(Message::Timeout { id: self.request, timeout, likely: None }, io);
+        }
+        let lease = lease.filter(|_| may_be_slow);
         let is_told = is_nested(self.request) && matches!(reply.outcome, Outcome::Success(_));
         let written = if is_told { written.clone() } else { Written::default() };
         let valid_until = io.peers.translate(self.entry, valid_until, io.now);
-        let Arrival { tenant, sent, received, timeout } = arrival;
         let (id, held, tenant) = (self.request, io.now - received, Some(tenant));
         self.tell(
             Message::Result {
@@ -293,7 +299,7 @@ impl Held {
         let Terms { sent, waited, arrived, accept_by, patience, .. } = terms;
         let (deadline, lease) = (Deadline::new(&call, now - waited), CallLease::first(patience));
         let tenant = Hash::of_tenant(&call.service.tenant);
-        let arrival = Arrival { tenant, sent, received: now, timeout: None };
+        let arrival = Arrival { tenant, sent, received: now, timeout: None, allowed: None };
         Held { id, call, deadline, earliest_arrival: arrived, accept_by, lease, arrival }
     }
 

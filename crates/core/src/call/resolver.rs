@@ -279,6 +279,7 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mu
         Ok(allowed) => allowed,
         Err(problem) => return held.reject(problem, io),
     };
+    held.arrival.allowed = (timeout < held.deadline.longest).then_some(timeout);
     held.deadline = held.deadline.capped(timeout);
     let (id, is_forwarded) = (held.id, held.id.entry != io.config.node);
     if is_forwarded && changes.concern(&held.call.service, lease.group) {

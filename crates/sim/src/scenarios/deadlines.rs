@@ -108,9 +108,12 @@ fn send_sleepers(
 
 #[cfg(test)]
 mod tests {
+    use torpor_core::wire::Lane;
+
     use super::*;
     use crate::Plan;
     use crate::dice::Dice;
+    use crate::machine::Lag;
     use crate::setup::Setup;
 
     const TIMEOUT: Duration = ms(200);
@@ -131,6 +134,59 @@ mod tests {
         let (start, draft) = (world.now, CallDraft::plain(&service));
         world.wait_on(RECOVERY, |world, then| _ = world.call(entry, draft, then))?;
         Ok(world.now - start)
+    }
+
+    /// The body takes 6 s on its link, and earlier calls have drawn on the entry's budget of questions.
+    fn holds_despite_a_slow_body(draft: fn(&mut World, CallDraft, usize) -> CallDraft) {
+        for (seed, timeout) in (0..).zip([TIMEOUT, secs(1), secs(3)]) {
+            let mut world = World::new(Plan::default(), Setup::calm(10), Dice::new(seed), None);
+            world.nodes().for_each(|node| world.start(node));
+            (world.setup.workload.services, world.setup.workload.timeout) = (1, timeout);
+            let service = prepare(&mut world).unwrap().remove(0);
+            let replicas = world.map.replicas(world.shard_of(&service));
+            let entry = world.nodes().find(|node| !replicas.contains(node)).unwrap();
+            world.call_until_success(entry, &service).unwrap();
+            for _ in 0..40 {
+                let slow = CallDraft { target: "/sleep/50".into(), ..CallDraft::plain(&service) };
+                world.wait_on(RECOVERY, |world, then| _ = world.call(entry, slow, then)).unwrap();
+            }
+
+            let slow = Lag { by: secs(6), until: world.now + secs(6) };
+            world.network.lags.insert((entry, Lane::Bodies), slow);
+            let draft = draft(&mut world, CallDraft::plain(&service), 100_000);
+            let code =
+                if draft.key.is_some() { Code::OutcomeUnavailable } else { Code::DeadlineExceeded };
+            let start = world.now;
+            let answer = world.wait_on(RECOVERY, |world, then| _ = world.call(entry, draft, then));
+            let took = world.now - start;
+            assert!((timeout..=timeout + ms(700)).contains(&took), "{took:?} for {timeout:?}");
+            assert_eq!(answer.unwrap().unwrap().code, Some(code));
+            world.run_for(secs(10));
+            world.check_history();
+            assert_eq!(world.report.failures, []);
+        }
+    }
+
+    #[test]
+    fn a_timeout_holds_while_a_request_is_on_its_way() {
+        holds_despite_a_slow_body(|_, it, bytes| CallDraft { body: vec![0; bytes].into(), ..it });
+    }
+
+    #[test]
+    fn a_timeout_holds_while_a_response_is_on_its_way() {
+        holds_despite_a_slow_body(|_, it, bytes| CallDraft {
+            target: format!("/bytes/{bytes}"),
+            ..it
+        });
+    }
+
+    #[test]
+    fn a_timeout_holds_while_a_recorded_outcome_is_on_its_way() {
+        holds_despite_a_slow_body(|world, it, bytes| CallDraft {
+            key: Some(world.new_key()),
+            target: format!("/bytes/{bytes}"),
+            ..it
+        });
     }
 
     #[test]
