@@ -404,8 +404,12 @@ impl Keyed {
         self.calls.keys_where(|id, _| id.entry == entry)
     }
 
+    /// This comes at every tick while the call's entry is down, which must not put its timer off.
     pub fn abandon(&mut self, id: CallId, io: &mut Io) {
-        let Some(mut call) = self.calls.remove(id) else { return };
+        if !self.calls.get(id).is_some_and(|call| call.awaited) {
+            return;
+        }
+        let mut call = self.calls.remove(id).expect("just found");
         call.awaited = false;
         match &mut call.stage {
             Stage::Claiming(claimant) => {

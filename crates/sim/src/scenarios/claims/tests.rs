@@ -234,6 +234,32 @@ fn an_outcome_is_recorded_however_long_it_is_on_its_way() {
 }
 
 #[test]
+fn an_outcome_is_still_offered_while_its_entry_is_down() {
+    run(10, |world| {
+        let (service, other, ledger) = far_ledger(world)?;
+        let (replicas, leader) = (world.map.replicas(ledger).to_vec(), world.leader_of(ledger));
+        let entry = *replicas.iter().find(|node| Some(**node) != leader).expect("there are five");
+        world.call_until_success(entry, &service)?;
+        let draft = writer(world, &service, ledger);
+        world.call(entry, draft.clone(), Box::new(|_, _| {}));
+        world.run_for(ms(500));
+        let holder = world.observer.dispatches.last().expect("it was forwarded").holder;
+        world.stop(entry, secs(17));
+        let (from, to, lane) = ([holder].into(), replicas.into_iter().collect(), Some(Lane::Log));
+        world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, secs(7));
+        // A driver reports each beat that it drops, so no tick passes without such word.
+        let end = world.now + secs(12);
+        while world.now < end {
+            world.break_link(holder, entry);
+            world.run_for(ms(50));
+        }
+        let again = answer(world, other, &draft)?;
+        assert_eq!((again.outcome, again.replayed), (OutcomeKind::Success, true), "{again:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_key_takes_no_time_from_its_guest() {
     run(1, |world| {
         (world.setup.workload.services, world.setup.workload.timeout) = (1, secs(3));
