@@ -14,6 +14,9 @@ promises too. So the line passed one a second, and replays beside long calls tim
 **Left.** Beside calls that run for longer, such a claim is still refused. A smaller promise would lose the outcome of a call that ran, and a longer wait
 holds up replays. `a_light_tenant_has_room_beside_long_calls_of_its_own` is an expected failure.
 
+**What we tried.** Promises no longer counted against a light tenant's part. That test then passed, but nothing bounded the calls: at least 39 long ones of 40 were admitted on a disk of 16 MiB,
+and each may answer 1 MiB. The room is really missing. On that test's disk, four outcomes of 1 MB took 6 MB of the 15 that were free, so its eight would reach the reserve.
+
 **Cost.** A claim of a tenant with a few running calls works out its allowance twice. In that state a replay or a refusal takes up to 300 ms longer.
 
 **Tests.** The simulator's scenario `full-disks`, and `replays_go_through_while_long_calls_take_all_the_room`.

@@ -7,4 +7,7 @@
 **Not changed.** Without the charge, a tenant could fill the disks with such rows under any quota. Without the row, a new service would have to
 start above every purged one of its shard, and a first deploy would no longer be generation 1.
 
+We tried a cost of nothing for the generation of a delete. It is one line, and removes the only bound on these rows. The stored totals of earlier builds also include the old charge, which
+nothing would take off again without a new count of every shard.
+
 **Test.** `only_its_last_generation_is_left_of_a_service_that_is_purged_and_pruned` in the core shows that no more than this stays. Its last assertion is an expected failure.

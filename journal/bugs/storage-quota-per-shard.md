@@ -20,6 +20,9 @@ The excess had hidden [another bug](census-counts-growth-twice.md).
 count each running call as the 1 MiB that it may answer. The first loses answers. The second would let a tenant with 10 MB left run ten calls
 with keys in the whole cluster, however small their answers, and a chain of eleven would never end. We chose neither. `concurrent_calls` bounds the excess.
 
+We later tried the second, within each shard. The test failed as before, as its burst comes before any leader knows the quota. It passed only when each claim also waited for a
+standing, [which costs too much](idle-shards-pass-the-quota.md). It then passes by refusing calls for room that nothing has taken.
+
 **Cost.** A tenant with a storage quota waits for one commit and one read each time that it has used a portion, and near the quota for a read before each large item.
 
 **Tests.** The simulator's scenario `quotas` fills a quota through all shards. `calls_that_run_together_stop_at_the_quota` is an expected failure.
