@@ -1,8 +1,8 @@
 # Shrinking from five nodes to three made two damaged disks a quorum
 
-**Found by** a developer, who looked for siblings of [a bug in the reading before a move](read-back-misses-damage.md).
+**Found by** a developer, who looked for siblings of [a bug in the reading before a move](read-back-misses-damage.md), and by an independent tester of the store.
 
-**How it showed.** Two of five nodes had damage that nothing had read, which five survive. Two whole nodes were removed. Once the damaged ones restarted, the shards refused all calls, and needed a recovery.
+**How it showed.** Two of five nodes had damage that nothing had read, which five survive. Two whole nodes were removed. Once the damaged ones restarted, the shards refused all calls, and needed a recovery. After one more removal, all data was lost.
 
 **Cause.** A disk was [read back](unread-damage-in-a-move.md) only if a move kept fewer replicas than the old quorum. That keeps one whole copy, but a shard goes on only while fewer than
 its new quorum are damaged.

@@ -2,7 +2,7 @@
 //!
 //! Lookups wait for no write and no sync.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -55,6 +55,8 @@ pub struct Holding {
 pub struct Packs {
     pub(crate) dir: PathBuf,
     pub(crate) options: Options,
+    /// What scrubs took for padding in the packs that they are in: its pack and start, and its end.
+    pub(crate) paddings: Mutex<BTreeMap<(u32, u64), u64>>,
     /// Held by a collection, and by a search.
     pub(crate) collecting: Mutex<()>,
     /// As the last checkpoint has them. Held while one is written.
@@ -83,6 +85,7 @@ impl Packs {
         Ok(Packs {
             dir: dir.to_owned(),
             options,
+            paddings: Mutex::default(),
             collecting: Mutex::default(),
             stored_notes: Mutex::new(notes),
             waiting: Mutex::default(),

@@ -53,10 +53,13 @@ impl Packs {
         while end < length && spent < budget_bytes {
             let Some((offset, header)) = file.as_ref().and_then(|it| layout::next_header(it, end))
             else {
-                damaged += self.scrub_by_index(pack, end)?;
+                damaged += self.scrub_by_index(|place| (pack, end) <= place && place.0 == pack)?;
                 end = length;
                 break;
             };
+            if offset > end {
+                lock(&self.paddings).insert((pack, end), offset);
+            }
             damaged += u64::from(self.scrub_record(&header, pack, offset, file.as_ref()));
             end = offset + header.record_bytes() as u64;
             spent += RECORD_COST_BYTES_MIN.max(header.record_bytes() as u64);
@@ -67,8 +70,11 @@ impl Packs {
             // Dormant code must not fill the page cache, which some file systems use for every read.
             fadvise(file, start, Some(bytes), Advice::DontNeed)?;
         }
-        let next = if end < length { (pack, end) } else { (pack + 1, 0) };
-        Ok((Scrubbed { damaged, finished: false }, next))
+        if end < length {
+            return Ok((Scrubbed { damaged, finished: false }, (pack, end)));
+        }
+        damaged += self.scrub_paddings()?;
+        Ok((Scrubbed { damaged, finished: false }, (pack + 1, 0)))
     }
 
     /// Gives a test of whether a record must be obtained again. For each shared record that is unusable,
@@ -120,18 +126,33 @@ impl Packs {
         !file.and_then(read).is_some_and(is_sound) && self.condemn(slot)
     }
 
-    /// After a header that is damaged, only the index knows where the pack's records are.
-    fn scrub_by_index(&self, pack: u32, from: u64) -> io::Result<u64> {
-        let after = |it: &&Slot| it.pack == pack && u64::from(it.offset) >= from;
-        let (mut damaged, mut hides_records) = (0, false);
+    /// A record that was zeroed looks like padding. It takes a walk of the index to tell, so that is done
+    /// once for each pack.
+    fn scrub_paddings(&self) -> io::Result<u64> {
+        let mut paddings = lock(&self.paddings);
+        if paddings.is_empty() {
+            return Ok(0);
+        }
+        let damaged = self.scrub_by_index(|(pack, offset)| {
+            let last = paddings.range((pack, 0)..=(pack, offset)).next_back();
+            last.is_some_and(|(_, end)| offset < *end)
+        })?;
+        paddings.clear();
+        Ok(damaged)
+    }
+
+    /// Where a header is damaged, only the index knows where the records are.
+    fn scrub_by_index(&self, was_passed: impl Fn(ScrubPlace) -> bool) -> io::Result<u64> {
+        let is_hidden = |it: &&Slot| was_passed((it.pack, it.offset.into()));
+        let (mut damaged, mut broken) = (0, HashSet::new());
         self.index().walk(|slots| {
-            for slot in slots.iter().filter(after).filter(|slot| !slot.is(Slot::SHAPE)) {
-                hides_records = true;
-                damaged += u64::from(self.scrub_slot(*slot, self.window(pack, 0).as_ref()));
+            for slot in slots.iter().filter(is_hidden).filter(|slot| !slot.is(Slot::SHAPE)) {
+                broken.insert(slot.pack);
+                damaged += u64::from(self.scrub_slot(*slot, self.window(slot.pack, 0).as_ref()));
             }
             Ok(())
         })?;
-        if hides_records {
+        for pack in broken {
             self.write(|writer| Ok(writer.broken.insert(pack)))?;
         }
         Ok(damaged)

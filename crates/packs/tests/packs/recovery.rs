@@ -139,6 +139,23 @@ fn the_scrub_reads_from_the_disk_what_the_kernel_has_cached() {
 }
 
 #[test]
+fn the_scrub_takes_no_zeroed_record_for_the_padding_before_an_aligned_one() {
+    for is_wholly in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let packs = open(dir.path());
+        put(&packs, 97..103);
+        let found = Reader::new(dir.path()).find(name(98), Wait::Yes).unwrap();
+        let path = &pack_files(dir.path())[0];
+        let mut bytes = fs::read(path).unwrap();
+        let zeroed = if is_wholly { record(98).bytes().len() } else { 1 };
+        bytes[found.offset as usize..][..zeroed].fill(0);
+        fs::write(path, bytes).unwrap();
+        assert_eq!(scrub(&packs), 1);
+        assert!((97..103).all(|number| packs.has(name(number)) == (number != 98)));
+    }
+}
+
+#[test]
 fn the_scrub_finds_each_damaged_record_and_those_that_need_it() {
     let dir = tempfile::tempdir().unwrap();
     let packs = open(dir.path());
