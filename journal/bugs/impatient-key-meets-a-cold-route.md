@@ -1,0 +1,9 @@
+# The scenario `impatient-key` fails in about one seed of 500 (open)
+
+**Found by** a sweep of seeds that CI does not run.
+
+**How it showed.** With disks that are 10 ms slow, a call with a key and a deadline of 17 ms got `overloaded`, which the scenario forbids on an idle cluster. It had not run, and was told that its key is undecided.
+
+**Cause.** In the one seed that we traced, the entry forwarded the call, and that holder could not read the route from its disk in time. The scenario warms the route only at the entry.
+
+**Open.** No fix was tried, and no test shows it. Either such a refusal needs another code, or the scenario should warm the route on every replica.
