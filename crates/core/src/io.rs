@@ -103,6 +103,8 @@ pub(crate) struct Io {
     /// Of the map in force.
     pub era: Era,
     pub key_era: Era,
+    /// When this node learned of it, which is after all that a recovery has lost.
+    pub key_era_since: Instant,
     pub peers: Peers,
     pub gossip: Gossip,
     pub wall_clocks: WallClocks,
@@ -127,6 +129,7 @@ impl Io {
             now,
             era: config.map.era(),
             key_era: config.map.key_era(),
+            key_era_since: now,
             peers: Peers::new(&config),
             gossip: Gossip::new(config.map.clone()),
             asks: Asks::default(),

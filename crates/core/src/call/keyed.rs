@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
 use torpor_model::fingerprint::KeyedRequest;
-use torpor_model::{Code, GenerationRecord, Instant, Name, Outcome, OutcomeKind, Problem};
+use torpor_model::{
+    Code, Executed, GenerationRecord, Instant, Name, Outcome, OutcomeKind, Problem,
+};
 
 use super::backlog::{Backlog, Place};
 use super::parked::{PARKED_FOR, Parked};
@@ -18,7 +20,7 @@ use crate::asks::{Asker, may_be_repeat};
 use crate::config::{LEASE, TICK};
 use crate::io::{Io, Signal};
 use crate::lease::{Claim, LeaseRun, RouteLeases};
-use crate::map::{Hash, NodeId};
+use crate::map::{Era, Hash, NodeId};
 use crate::note::Note;
 use crate::planted::Bug;
 use crate::shares::{OfTenant, Shared};
@@ -70,6 +72,9 @@ struct KeyedCall {
     /// While it is claiming.
     place: Option<Place>,
     wrote: Option<Wrote>,
+    /// Callees may have written for an earlier run, whose record a recovery lost. Only a run finds out,
+    /// so no refusal is final.
+    doubts_callees: bool,
     /// What its guest was admitted under. An outpost keeps a sublease while a call holds the record.
     lease: Option<(LeaseRun, Arc<GenerationRecord>)>,
     leaderless_ticks: u8,
@@ -146,6 +151,7 @@ impl Keyed {
             ask: None,
             place: None,
             wrote: None,
+            doubts_callees: false,
             lease: None,
             leaderless_ticks: 0,
             unanswered_ticks: 0,
@@ -168,7 +174,7 @@ impl Keyed {
             false => job.revision().credential_headers.as_deref(),
             true => Some(&[][..]),
         };
-        let begin = Begin {
+        let mut begin = Begin {
             service: call.request.service.clone(),
             key: call.request.key.clone(),
             request: call.request.fingerprint(credentials, io.config.secret_key.as_ref()),
@@ -181,6 +187,10 @@ impl Keyed {
             refusal,
         };
         let retention = job.revision().limits.timeout.0 + OFFER_FOR + begin.retention + LEASE;
+        call.doubts_callees = !job.revision().capabilities.allowed_services.is_empty()
+            && io.key_era != Era::default()
+            && io.now < io.key_era_since + retention;
+        begin.refusal.take_if(|_| call.doubts_callees);
         let (key, begun, era) = (begin.key.clone(), Point::default(), io.key_era);
         job.write_claim = Some(Box::new(WriteClaim { key, begun, era, retention }));
         let until = job.held.earliest_arrival + job.held.deadline.timeout;
@@ -262,7 +272,14 @@ impl Keyed {
         self.backlog.is_behind(ledger, io.config.map.replicas(ledger).len(), io.now)
     }
 
-    fn finish(&mut self, mut call: KeyedCall, recorded: Recorded, guard: Guard, io: &mut Io) {
+    fn finish(&mut self, mut call: KeyedCall, mut recorded: Recorded, guard: Guard, io: &mut Io) {
+        if let Outcome::Problem(problem) = &recorded.outcome
+            && call.doubts_callees
+            && problem.executed == Executed::No
+        {
+            call.give_up(problem.clone(), io);
+            recorded = unavailable().into();
+        }
         let (service, key, token) =
             (call.request.service.clone(), call.request.key.clone(), call.token);
         let goes_on = matches!(guard, Guard::FenceWhileActing(_));

@@ -187,7 +187,10 @@ impl Node {
     /// among old replicas meanwhile. What it began under their leases must have no further effect.
     pub(super) fn follow_era(&mut self, earlier: &ClusterMap) {
         let (map, io) = (self.io.config.map.clone(), &mut self.io);
-        (io.era, io.key_era) = (map.era(), map.key_era());
+        io.era = map.era();
+        if io.key_era != map.key_era() {
+            (io.key_era, io.key_era_since) = (map.key_era(), io.now);
+        }
         let was_recovered = |hash| earlier.missed_recovery_of(map.shard_at(hash));
         if !map.shards.iter().any(|shard| earlier.missed_recovery_of(shard)) {
             return;

@@ -6,6 +6,7 @@ use crate::clock::true_unix_ms;
 use torpor_check::history::Answer;
 use torpor_core::backup::{Pass, Walk};
 use torpor_core::config::Bounds;
+use torpor_model::api::Change;
 
 /// What the harmed shards go on from.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -329,6 +330,57 @@ fn a_key_that_has_written_is_not_recorded_as_never_started() {
             world.run_for(ms(100));
         }
     });
+}
+
+#[test]
+fn a_key_whose_callee_has_written_is_not_refused_until_its_retention_has_passed() {
+    let setup = |setup: &mut Setup| {
+        setup.bounds.fill(Bounds { queue_calls: 0, ..Bounds::new(1, 8) });
+        (setup.workload.keyed_percent, setup.workload.key_retention) = (0, secs(60));
+    };
+    play(setup, |world, cast| {
+        let draft = cast.write(world, (HARMED, SPARED, Some(SPARED)))?;
+        cast.harm(world, Source::Nothing, secs(5))?;
+        let key = draft.key.as_ref().expect("it has one").as_str();
+        assert!(backup::values(world, &draft.service, &[key])[0].is_some());
+        let send_in_vain = |world: &mut World, draft: &CallDraft| -> Script<OutcomeKind> {
+            let sleeper =
+                CallDraft { target: "/sleep/3000".into(), ..CallDraft::plain(&draft.service) };
+            (0..200).for_each(|_| start(world, sleeper.clone()));
+            world.run_for(secs(1));
+            let answer = send(world, draft)?;
+            assert_eq!(answer.code, Some(Code::Overloaded));
+            world.run_for(secs(10));
+            Ok(answer.outcome)
+        };
+        assert_eq!(send_in_vain(world, &draft)?, OutcomeKind::Undecided);
+        assert_eq!(fate(world, &draft)?, Fate::Lost);
+        world.run_for(secs(120));
+        let new = CallDraft { key: Some(world.new_key()), ..draft };
+        assert_eq!(send_in_vain(world, &new)?, OutcomeKind::Refusal);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_refused_callee_whose_own_callee_has_written_is_not_said_never_to_have_run() {
+    let code = play(
+        |setup| setup.workload.keyed_percent = 0,
+        |world, cast| {
+            let between = cast.services[HARMED].clone();
+            let mut draft = cast.draft(world, (HARMED, SPARED, Some(SPARED)));
+            draft.target.insert_str(0, &format!("/sleep/2500/call/{}", between.service));
+            assert_eq!(fate(world, &draft)?, Fate::RanAgain);
+            cast.harm(world, Source::Nothing, secs(5))?;
+            let delete = world.keyed_change(between.clone(), Change::Delete);
+            world.ask(None, &delete)?.expect("its shard serves");
+            world.run_for(secs(3));
+            send(world, &draft)?;
+            let callee = calls(world).filter(|it| it.service == between).last();
+            Ok(callee.and_then(|it| it.answer()?.code).expect("it cannot run"))
+        },
+    );
+    expect_failure("only the direct callee's shard is asked", || assert_eq!(code, Code::LeaseLost));
 }
 
 #[test]
