@@ -18,8 +18,7 @@ The simulator's observer took a result's last possible fence as of its guest's e
 **Cost.** One byte in each result, and one round trip for a large one that is late. A holder that dies during that round trip loses a result that had up to 250 ms left.
 After a move, a holder may go on renewing the old lease until such a deadline.
 
-**Left.** A member that is being removed does not wait for such a response. It cannot know that one has yet to arrive, and waiting for every deadline would hold a removal up for up to 15 minutes.
-`a_removal_waits_for_a_slow_response` is expected to fail.
+A removal [waits for such a response](remove-cuts-bodies-in-flight.md) too.
 
 **Tests.** In `sim/src/scenarios/narrow/bodies.rs`: `a_response_may_take_longer_than_a_lease`, `a_callees_response_may_take_longer_than_a_lease`, `work_goes_on_after_a_slow_response`, `a_slow_response_outlasts_a_move_of_its_shard`, and for the promise
 `a_slow_response_is_lost_if_its_lease_had_a_gap`.

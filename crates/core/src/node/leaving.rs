@@ -5,7 +5,8 @@
 //!
 //! A drained node goes on as an entry, so its drain waits only for the calls that came before it gave up
 //! its last shard. A node that is being removed waits for those too. Then it refuses its clients' new
-//! calls, and waits for the rest, and for its reports of usage.
+//! calls, and waits for the rest, and for its reports of usage. Only its peers know of calls whose bodies
+//! are on their way to or from it, so it waits for their farewells, as in a stop.
 
 use std::time::Duration;
 
@@ -54,12 +55,18 @@ impl Node {
                 && map.followed_by(node).next().is_none()
                 && self.groups.keys().all(|id| self.leases.current(*id, now).is_none())
         });
+        let earlier = self.io.stopping.leaving.filter(|it| Some(it.order) == order);
+        if !earlier.is_some_and(|it| it.is_closed) && !self.io.stopping.has_begun() {
+            // Those of a removal that was called off no longer count.
+            self.io.stopping.farewells.clear();
+        }
         self.io.stopping.leaving = order.map(|order| {
-            let earlier = self.io.stopping.leaving.filter(|it| it.order == order);
             let (since, was_closed) = earlier.map_or((now, false), |it| (it.since, it.is_closed));
             let is_clear = !self.has_calls_from_before(since);
             let is_closed = order == Membership::Leaving && (was_closed || is_clear);
-            let is_idle = is_closed && !self.has_calls_from_before(Instant::NEVER);
+            let is_idle = is_closed
+                && !self.has_calls_from_before(Instant::NEVER)
+                && self.ask_for_farewells(|_, _| true);
             let idle_since = earlier.and_then(|it| it.idle_since).or(Some(now)).filter(|_| is_idle);
             let has_reported = |idle| self.io.accounts.are_settled() || now - idle >= REPORTS_WAIT;
             let is_done = if is_closed { idle_since.is_some_and(has_reported) } else { is_clear };

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_model::api::Membership;
 
 use super::Node;
 use super::leaving::Leaving;
@@ -68,13 +69,8 @@ impl Node {
         if !has_finished && peers().any(|peer| io.peers.is_stopping(peer, now)) {
             peers().for_each(|peer| io.peers.want(peer, now));
         }
-        let is_unheard = |peer: &NodeId| {
-            let said = io.stopping.farewells.get(peer).copied();
-            io.peers.is_linked(*peer, now) && said < Some(io.peers.is_stopping(*peer, now))
-        };
-        let unheard: Vec<_> = peers().filter(is_unheard).collect();
-        unheard.iter().for_each(|peer| io.send(*peer, Message::Leaving));
-        let is_idle = has_finished && unheard.is_empty();
+        let has_farewells = self.ask_for_farewells(|said, is_stopping| said >= is_stopping);
+        let is_idle = has_finished && has_farewells;
         let idle_since = &mut self.io.stopping.idle_since;
         *idle_since = idle_since.or(Some(now)).filter(|_| is_idle);
         if idle_since.is_some_and(|since| now - since >= COURTESY || self.owes_nothing()) {
@@ -83,9 +79,27 @@ impl Node {
         }
     }
 
+    /// Returns whether each linked peer has said one that `counts`, by whether it was stopping then and is now.
+    pub(super) fn ask_for_farewells(&mut self, counts: fn(bool, bool) -> bool) -> bool {
+        let (now, io) = (self.io.now, &mut self.io);
+        let is_unheard = |peer: &NodeId| {
+            let said = io.stopping.farewells.get(peer);
+            *peer != io.config.node
+                && io.peers.is_linked(*peer, now)
+                && !said.is_some_and(|said| counts(*said, io.peers.is_stopping(*peer, now)))
+        };
+        let peers = io.config.map.members.iter().map(|it| it.id);
+        let unheard: Vec<_> = peers.filter(is_unheard).collect();
+        unheard.iter().for_each(|peer| io.send(*peer, Message::Leaving));
+        unheard.is_empty()
+    }
+
     pub(super) fn say_farewell(&mut self, peer: NodeId) {
-        let (knows, stopping) =
-            (self.io.peers.is_stopping(peer, self.io.now), self.io.stopping.has_begun());
+        let map = self.io.gossip.known();
+        let is_let_go = map.seats.get(&peer).is_some_and(|it| it.membership == Membership::Leaving)
+            && map.followed_by(peer).next().is_none();
+        let knows = is_let_go || self.io.peers.is_stopping(peer, self.io.now);
+        let stopping = self.io.stopping.has_begun();
         let needs_quorum = stopping && !self.has_finished_calls();
         if knows && !needs_quorum && !self.entry.has_calls_at(peer) {
             self.io.send(peer, Message::Farewell { stopping });

@@ -91,8 +91,7 @@ fn a_slow_response_outlasts_a_move_of_its_shard() {
 
 #[test]
 fn a_removal_waits_for_a_slow_response() {
-    let code = run_once(0, 10, |world| download_during(world, churn::remove));
-    expect_failure("its holder cannot know that it has yet to arrive", || assert_eq!(code, None));
+    run(10, |world| download_during(world, churn::remove).map(|code| assert_eq!(code, None)));
 }
 
 fn runs(world: &World) -> impl Iterator<Item = &torpor_check::history::Run> {
