@@ -59,3 +59,26 @@ fn running_calls_outlast_a_handover_on_slow_disks() {
 fn calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks() {
     holds(|world| resize(world, ms(300), true, "/sleep/4500/data"));
 }
+
+#[test]
+fn no_call_is_refused_at_a_move_that_keeps_no_replica() {
+    let mut world = World::new(Plan::default(), Setup::calm(5), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    (world.setup.workload.services, world.setup.workload.timeout) = (24, secs(20));
+    let services = prepare(&mut world).unwrap();
+    let (since, stream) = (world.now, world.stream(&services, "/", 50));
+    world.start_stream(Stream { timeout: secs(20), ..stream }, secs(3600));
+    (6..=10).for_each(|number| change_members(&mut world, churn::join(number)).unwrap());
+    let lag = Lag { by: ms(400), until: Instant::NEVER };
+    world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+    let is_moved = |shard: &Shard| shard.replicas.iter().all(|it| it.0 > 5);
+    world
+        .wait_for("such a move", secs(300), |it| it.map.all().any(is_moved).then_some(()))
+        .unwrap();
+    world.run_for(secs(10));
+    let codes = calls(&world).filter(|it| it.start >= since).filter_map(|it| it.answer()?.code);
+    let refused = codes.filter(|code| *code == Code::RouteUnavailable).count();
+    torpor_check::expect_failure("the heir's first lease takes over 500 ms", || {
+        assert_eq!(refused, 0);
+    });
+}
