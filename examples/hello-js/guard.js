@@ -9,9 +9,13 @@
 // - Its `set` mishandles a header or a form's field that has several values.
 // - It keeps a text's byte order mark, throws on bytes that are no UTF-8, and slices a blob by 32-bit bounds.
 // - It adds a `Content-Length` that is then copied to other bodies, ignores an upload's signal, and cannot iterate over a stream.
+// - It reads a compressed answer as if it were text, and gives a message's blob no type.
 
-/** @type {WeakSet<ReadableStream>} */
-const checkedStreams = new WeakSet();
+/**
+ * For each checked stream, and each request that has one: what keeps it from going on or ending.
+ * @type {WeakMap<object, (reason: unknown) => void>}
+ */
+const stoppers = new WeakMap();
 /** @type {WeakSet<ReadableStream>} */
 const touchedStreams = new WeakSet();
 /**
@@ -113,18 +117,20 @@ function checked(body) {
     body.forEach((value, name) => copy.append(name, value));
     return copy;
   }
-  if (!(body instanceof ReadableStream) || checkedStreams.has(body)) {
+  if (!(body instanceof ReadableStream) || stoppers.has(body)) {
     return body;
   }
   unused(body);
   /** @type {ReadableStreamDefaultReader | undefined} */
   let reader;
+  let isOver = false;
   const stream = new ReadableStream(
     {
       async pull(controller) {
         reader ??= unused(body).getReader();
-        const { done, value } = await reader.read();
+        const { done, value } = await reader.read().finally(() => isOver && new Promise(() => {}));
         if (done) {
+          isOver = true;
           controller.close();
         } else if (value instanceof Uint8Array) {
           controller.enqueue(new Uint8Array(value));
@@ -136,7 +142,14 @@ function checked(body) {
     },
     { highWaterMark: 0 },
   );
-  checkedStreams.add(stream);
+  // The engine takes any end of an upload for the end of its body, or fails the call.
+  stoppers.set(stream, (reason) => {
+    if (!isOver) {
+      isOver = true;
+      reader ??= body.getReader();
+      reader.cancel(reason).catch(() => {});
+    }
+  });
   return stream;
 }
 
@@ -162,37 +175,76 @@ function withCheckedBody(options) {
 /**
  * Takes the length from a message with a fixed body, or it would be copied to other bodies. The node sets its own.
  * @param {Request | Response} message
- * @param {unknown} body
+ * @param {any} body
  * @returns {Request | Response}
  */
 function withoutLength(message, body) {
   // Beside an empty body, a length that the guest gave may be for a `HEAD`.
-  if (body ? !(body instanceof ReadableStream) : body === "" && message.headers.get("content-length") === "0") {
+  const isEmpty = body === "" || body?.byteLength === 0 || body?.size === 0;
+  if (isEmpty ? message.headers.get("content-length") === "0" : body && !(body instanceof ReadableStream)) {
     message.headers.delete("content-length");
   }
   return message;
 }
 
 wrapConstructor("Response", ([body, options], make) => withoutLength(make(checked(body), options), body));
-wrapConstructor("Request", ([input, options], make) => withoutLength(make(input, withCheckedBody(options)), options?.body));
+wrapConstructor("Request", ([input, given], make) => {
+  const options = withCheckedBody(given);
+  const request = make(input, options);
+  const stop = stoppers.get(options?.body ?? input);
+  if (stop) {
+    stoppers.set(request, stop);
+  }
+  return withoutLength(request, given?.body);
+});
 wrapMethod(Response, "json", (own, self, given) => withoutLength(Reflect.apply(own, self, given), "any text"));
 
-wrapMethod(globalThis, "fetch", (own, self, [input, options]) => {
+wrapMethod(globalThis, "fetch", (own, self, [input, given]) => {
   /** @type {AbortSignal | null | undefined} */
-  const signal = options?.signal === undefined ? input?.signal : options.signal;
+  const signal = given?.signal === undefined ? input?.signal : given.signal;
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
-    signal?.addEventListener("abort", () => reject(signal.reason));
-    own.call(self, input, withCheckedBody(options)).then(resolve, reject);
+    const options = withCheckedBody(given);
+    const stop = stoppers.get(options?.body ?? input);
+    signal?.addEventListener("abort", () => {
+      reject(signal.reason);
+      stop?.(signal.reason);
+    });
+    own.call(self, input, options).then(resolve, reject);
   });
 });
 
+/**
+ * Undoes a response's `Content-Encoding`. A name that is no coding is ignored, as browsers do.
+ * @param {Response} response
+ * @param {ArrayBuffer} bytes
+ * @returns {Promise<ArrayBuffer>}
+ */
+async function unpacked(response, bytes) {
+  const codings = (response.headers.get("content-encoding") ?? "").toLowerCase().split(",").reverse();
+  for (const coding of bytes.byteLength ? codings.map((it) => it.trim().replace(/^x-/, "")) : []) {
+    if (coding === "gzip" || coding === "deflate") {
+      const stream = new Blob([bytes]).stream().pipeThrough(new DecompressionStream(coding));
+      bytes = await new EngineResponse(stream).arrayBuffer();
+    } else if (["br", "zstd", "compress"].includes(coding)) {
+      throw new TypeError(`a body in the coding ${coding} cannot be read as text: ask for none, or for gzip`);
+    }
+  }
+  return bytes;
+}
+
 for (const { prototype } of [Request, Response, Blob]) {
   const { arrayBuffer } = prototype;
-  const read = async (/** @type {unknown} */ whole) => new TextDecoder().decode(await arrayBuffer.call(whole));
+  const read = async (/** @type {unknown} */ whole) => {
+    const bytes = await arrayBuffer.call(whole);
+    return new TextDecoder().decode(whole instanceof EngineResponse ? await unpacked(whole, bytes) : bytes);
+  };
   wrapMethod(prototype, "text", (_, whole) => read(whole));
   if ("json" in prototype) {
     wrapMethod(prototype, "json", async (_, whole) => JSON.parse(await read(whole)));
+    wrapMethod(prototype, "blob", async (_, /** @type {Response} */ message) => {
+      return new Blob([await arrayBuffer.call(message)], { type: message.headers.get("content-type") ?? "" });
+    });
   }
 }
 

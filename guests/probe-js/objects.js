@@ -15,6 +15,18 @@ async function collect() {
 }
 
 /**
+ * Has a server answer `[1]` in gzip, which it calls `coding`.
+ * @param {string} url
+ * @param {string} coding
+ * @returns {Promise<Response>}
+ */
+async function fetchPacked(url, coding) {
+  const packed = await new Response(new Blob(["[1]"]).stream().pipeThrough(new CompressionStream("gzip"))).arrayBuffer();
+  const head = `HTTP/1.1 200 OK\r\ncontent-encoding: ${coding}\r\ncontent-length: ${packed.byteLength}\r\n\r\n`;
+  return fetch(`${url}/raw`, { method: "POST", body: await new Blob([head, packed]).arrayBuffer() });
+}
+
+/**
  * @param {CryptoKey} key
  * @returns {Promise<string>}
  */
@@ -107,6 +119,31 @@ export const objects = {
     source.abort();
     return answer.then(() => new Response("answered"), () => new Response("aborted"));
   },
+  "aborts-half-an-upload": async (_, url) => {
+    const ways = /** @type {((options: RequestInit) => Promise<Response>)[]} */ ([
+      (options) => fetch(url, options),
+      (options) => fetch(new Request(url, options)),
+    ]);
+    for (const send of ways) {
+      const [source, pipe] = [new AbortController(), new TransformStream()];
+      const answer = send({ method: "PATCH", body: pipe.readable, signal: source.signal }).catch(() => {});
+      const writer = pipe.writable.getWriter();
+      await writer.write(encoder.encode("the first half"));
+      source.abort();
+      await writer.close().catch(() => {});
+      await answer;
+    }
+    return fetch(`${url}/late/1000`);
+  },
+  "reads-packed-text": async (_, url) => {
+    const unknown = await (await fetchPacked(url, "br")).text().catch(() => "refused");
+    const [text, json] = [await fetchPacked(url, "GZIP"), await fetchPacked(url, "gzip")];
+    return new Response(`${await text.text()} ${await json.json()} ${unknown}`);
+  },
+  "reads-packed-bytes": async (_, url) => new Response(String((await (await fetchPacked(url, "gzip")).arrayBuffer()).byteLength)),
+  "states-a-length": () => new Response(new ArrayBuffer(0), { headers: { "content-length": "13" } }),
+  "writes-long-json": () => Response.json("a".repeat(2_000_000)),
+  "reads-a-blob": async ({ request }) => new Response((await request.blob()).type),
   "leaves-a-piped-body": async (_, url) => {
     const { body } = await fetch(url, { method: "POST", body: "any" });
     for await (const chunk of /** @type {any} */ (body).pipeThrough(new TransformStream())) {

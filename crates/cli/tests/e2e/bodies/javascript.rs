@@ -62,7 +62,7 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
 type Case = fn(&Cluster, &Origin);
 
 /// What only `guard.js` puts right.
-const GUARDED: [(&str, Case); 21] = [
+const GUARDED: [(&str, Case); 24] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
         for path in ["/gives-a-view", "/gives-a-view-by-constructor"] {
             assert_eq!(cluster.call(0, "js", path).send().text(), "the first half, public");
@@ -139,6 +139,20 @@ const GUARDED: [(&str, Case); 21] = [
     ("an upload ignores its signal", |cluster, origin| {
         let answer = cluster.call(0, "js", &format!("/aborts-an-upload?{}", origin.url)).send();
         assert_eq!(answer.text(), "aborted");
+    }),
+    ("an aborted upload is sent as whole", |cluster, origin| {
+        let answer =
+            cluster.call(0, "js", &format!("/aborts-half-an-upload?{}", origin.url)).send();
+        assert_eq!(answer.text(), "!");
+        assert!(origin.requests().iter().all(|it| !it.starts_with("PATCH")));
+    }),
+    ("a compressed answer is read as text", |cluster, origin| {
+        let answer = cluster.call(0, "js", &format!("/reads-packed-text?{}", origin.url)).send();
+        assert_eq!(answer.text(), "[1] 1 refused");
+    }),
+    ("a message's blob has no type", |cluster, _| {
+        let call = cluster.call(0, "js", "/reads-a-blob").header("content-type", "image/png");
+        assert_eq!(call.post("any").send().text(), "image/png");
     }),
 ];
 
@@ -218,6 +232,32 @@ fn known_issue_a_guest_that_prints_the_engines_warning_as_its_body_ends_fails() 
     let answer = cluster.call(0, "js", "/prints-the-warning-last").send();
     wait_logged(&cluster, "js", "event loop terminated");
     expect_failure("it does just what the engine does", || assert_eq!(answer.status, 200));
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn the_guard_keeps_a_length_that_is_stated_for_a_head() {
+    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+    let answer = cluster.call(0, "js", "/states-a-length").method("HEAD").send();
+    assert_eq!(answer.header("content-length"), Some("13"));
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_the_engine_runs_out_of_memory_on_a_long_string_in_json() {
+    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+    assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
+    let answer = cluster.call(0, "js", "/writes-long-json").send();
+    expect_failure("2 MB do not fit in 128 MiB", || assert_eq!(answer.status, 200));
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn known_issue_the_engine_does_not_unpack_an_answers_bytes() {
+    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
+    let answer = cluster.call(0, "js", &format!("/reads-packed-bytes?{}", origin.url)).send();
+    assert_eq!(answer.status, 200);
+    expect_failure("they are still compressed", || assert_eq!(answer.text(), "3"));
 }
 
 /// The bare engine fails this only by chance, so it is no case of [`GUARDED`].

@@ -1,0 +1,11 @@
+# A message's blob had no type
+
+**Found by** an independent tester of clients and connectors.
+
+**How it showed.** `new Response(await request.blob())` had no `Content-Type`.
+
+**Cause.** The engine's `blob()` does not read that header.
+
+**Fix.** `guard.js` makes the blob itself. It costs one more copy of the body.
+
+**Test.** The case "a message's blob has no type" of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`.
