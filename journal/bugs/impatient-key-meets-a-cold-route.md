@@ -6,4 +6,6 @@
 
 **Cause.** In the one seed that we traced, the entry forwarded the call, and that holder could not read the route from its disk in time. The scenario warms the route only at the entry.
 
-**Open.** No fix was tried, and no test shows it. Either such a refusal needs another code, or the scenario should warm the route on every replica.
+**Open.** No fix was tried. Either such a refusal needs another code, or the scenario should warm the route on every replica.
+
+**Test.** `an_idle_cluster_is_not_overloaded_because_a_route_is_slow_to_read` in the simulator is expected to fail.

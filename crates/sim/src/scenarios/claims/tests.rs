@@ -274,3 +274,27 @@ fn a_key_takes_no_time_from_its_guest() {
         Ok(())
     });
 }
+
+#[test]
+fn an_idle_cluster_is_not_overloaded_because_a_route_is_slow_to_read() {
+    run(1, |world| {
+        world.setup.workload.services = 12;
+        let services = prepare(world)?;
+        world.stop(NodeId(1), ms(10));
+        world.run_for(secs(1));
+        world.wait_until_ready()?;
+        world.machines[NodeId(1)].disk_lag = Lag { by: ms(100), until: world.now + secs(10) };
+        let mut codes = Vec::new();
+        for service in &services {
+            let (key, timeout) = (Some(world.new_key()), Some(ms(20)));
+            let draft = CallDraft { key, timeout, ..CallDraft::plain(service) };
+            codes.push(answer(world, NodeId(1), &draft)?.code);
+            world.run_for(ms(500));
+        }
+        torpor_check::expect_failure("a read that is late counts as overload", || {
+            assert!(!codes.contains(&Some(Code::Overloaded)));
+        });
+        world.run_for(secs(10));
+        Ok(())
+    });
+}
