@@ -77,6 +77,9 @@ pub(super) struct Dispatched {
     pub service: ServiceId,
     pub holder: NodeId,
     pub lane: Lane,
+    sent: Instant,
+    /// What its holder adds to the `timeout`, as the call lay unread. Other replicas do not know of it.
+    unread: Duration,
     /// The service's `timeout`, by the best word so far.
     timeout: Option<Duration>,
     /// Shorter than that, if a deploy lowered it just before the call.
@@ -107,6 +110,8 @@ impl Dispatched {
             service: call.service.clone(),
             holder,
             lane: Lane::for_body(&call.request.body),
+            sent: io.now,
+            unread: call.time_allowed(Duration::ZERO).unwrap_or_default(),
             timeout: None,
             likely: None,
             pause: (!informed).then_some(ASK_FIRST_AFTER),
@@ -143,7 +148,7 @@ impl Dispatched {
 
     pub fn ask_timeout(&mut self, budget: &mut Questions, io: &mut Io) {
         // By then a silent holder is given up anyway.
-        self.pause.take_if(|_| io.now - self.client.deadline.arrived > LEASE);
+        self.pause.take_if(|_| io.now - self.sent > LEASE);
         let Some(pause) = self.pause else { return };
         // A silent holder gets no new call, so the questions about those that it has come to an end.
         let is_silent = !io.peers.is_responsive(self.holder, io.now);
@@ -187,7 +192,8 @@ impl Dispatched {
     /// have chosen.
     pub fn learn_timeout(&mut self, timeout: Duration, likely: Option<Duration>) {
         if likely.is_none() || self.pause.is_some() {
-            (self.timeout, self.likely) = (Some(timeout), likely);
+            let allowed = if likely.is_some() { timeout + self.unread } else { timeout };
+            (self.timeout, self.likely) = (Some(allowed), likely);
             self.pause = self.pause.filter(|_| likely.is_some());
         }
     }

@@ -282,8 +282,9 @@ fn pin(mut held: Held, route: Route, lease: LeaseRun, changes: &Changes, io: &mu
     held.arrival.allowed = (timeout < held.deadline.longest).then_some(timeout);
     held.deadline = held.deadline.capped(timeout);
     let (id, is_forwarded) = (held.id, held.id.entry != io.config.node);
-    if is_forwarded && changes.concern(&held.call.service, lease.group) {
-        // Its entry may have another generation's timeout from a replica.
+    if is_forwarded && (age > LEASE || changes.concern(&held.call.service, lease.group)) {
+        // Its entry may have another generation's timeout from a replica. An old call can have outlasted
+        // the memory of that change.
         id.tell(Message::Timeout { id: id.request, timeout, likely: None }, io);
     } else if is_forwarded && is_short {
         io.signal(Signal::ShortTimeout(held.id));

@@ -83,7 +83,7 @@ impl World {
         id
     }
 
-    pub(super) fn open_call(
+    pub fn open_call(
         &mut self,
         entry: NodeId,
         draft: CallDraft,

@@ -108,6 +108,8 @@ fn send_sleepers(
 
 #[cfg(test)]
 mod tests {
+    use torpor_check::history::Answer;
+    use torpor_core::event::Event;
     use torpor_core::wire::Lane;
 
     use super::*;
@@ -136,23 +138,74 @@ mod tests {
         Ok(world.now - start)
     }
 
-    /// The body takes 6 s on its link, and earlier calls have drawn on the entry's budget of questions.
+    /// Earlier calls have drawn on the entry's budget of questions, and its next body takes `lag`.
+    fn with_slow_bodies(seed: u64, timeout: Duration, lag: Duration) -> (World, NodeId, ServiceId) {
+        let mut world = World::new(Plan::default(), Setup::calm(10), Dice::new(seed), None);
+        world.nodes().for_each(|node| world.start(node));
+        (world.setup.workload.services, world.setup.workload.timeout) = (1, timeout);
+        let service = prepare(&mut world).unwrap().remove(0);
+        let replicas = world.map.replicas(world.shard_of(&service));
+        let entry = world.nodes().find(|node| !replicas.contains(node)).unwrap();
+        world.call_until_success(entry, &service).unwrap();
+        for _ in 0..40 {
+            let slow = CallDraft { target: "/sleep/50".into(), ..CallDraft::plain(&service) };
+            world.wait_on(RECOVERY, |world, then| _ = world.call(entry, slow, then)).unwrap();
+        }
+        world.network.lags.insert((entry, Lane::Bodies), Lag { by: lag, until: world.now + lag });
+        (world, entry, service)
+    }
+
+    /// A large request is dated `age` ago, but may have come up to `doubt` later.
+    fn send_dated(
+        (world, entry, service): &mut (World, NodeId, ServiceId),
+        target: &str,
+        (age, doubt): (Duration, Duration),
+    ) -> Answer {
+        let body = vec![0; 100_000].into();
+        let draft = CallDraft { target: target.into(), body, ..CallDraft::plain(service) };
+        let answer = world.wait_on(RECOVERY, |world, then| {
+            let (id, mut call) = world.open_call(*entry, draft, then);
+            call.doubt = doubt;
+            world.tell(*entry, Event::Call { id, call, arrived: world.clock(*entry) - age });
+        });
+        answer.unwrap().unwrap()
+    }
+
+    #[test]
+    fn a_timeout_holds_while_a_request_that_was_uploaded_slowly_is_on_its_way() {
+        let mut cast = with_slow_bodies(0, secs(3), secs(6));
+        let arrived = cast.0.now - ms(2200);
+        let answer = send_dated(&mut cast, "/echo", (ms(2200), Duration::ZERO));
+        let took = cast.0.now - arrived;
+        assert!((secs(3)..=ms(3700)).contains(&took), "{took:?}");
+        assert_eq!(answer.code, Some(Code::DeadlineExceeded));
+    }
+
+    #[test]
+    fn a_large_request_that_lay_unread_has_all_of_its_timeout() {
+        let mut cast = with_slow_bodies(0, secs(8), ms(500));
+        let answer = send_dated(&mut cast, "/sleep/7300", (ms(350), ms(350)));
+        assert_eq!(answer.code, None);
+    }
+
+    #[test]
+    fn a_large_request_has_the_timeout_that_was_deployed_while_it_was_on_its_way() {
+        let (mut world, entry, service) = with_slow_bodies(0, secs(7), secs(6));
+        let (target, body) = ("/sleep/2000".into(), vec![0; 100_000].into());
+        let draft = CallDraft { target, body, ..CallDraft::plain(&service) };
+        let holder = world.map.replicas(world.shard_of(&service))[0];
+        let answer = world.wait_on(RECOVERY, |world, then| {
+            world.call(entry, draft, then);
+            world.run_for(ms(700));
+            world.setup.workload.timeout = secs(30);
+            world.deploy(&service, Some(holder)).unwrap();
+        });
+        assert_eq!(answer.unwrap().unwrap().code, None);
+    }
+
     fn holds_despite_a_slow_body(draft: fn(&mut World, CallDraft, usize) -> CallDraft) {
         for (seed, timeout) in (0..).zip([TIMEOUT, secs(1), secs(3)]) {
-            let mut world = World::new(Plan::default(), Setup::calm(10), Dice::new(seed), None);
-            world.nodes().for_each(|node| world.start(node));
-            (world.setup.workload.services, world.setup.workload.timeout) = (1, timeout);
-            let service = prepare(&mut world).unwrap().remove(0);
-            let replicas = world.map.replicas(world.shard_of(&service));
-            let entry = world.nodes().find(|node| !replicas.contains(node)).unwrap();
-            world.call_until_success(entry, &service).unwrap();
-            for _ in 0..40 {
-                let slow = CallDraft { target: "/sleep/50".into(), ..CallDraft::plain(&service) };
-                world.wait_on(RECOVERY, |world, then| _ = world.call(entry, slow, then)).unwrap();
-            }
-
-            let slow = Lag { by: secs(6), until: world.now + secs(6) };
-            world.network.lags.insert((entry, Lane::Bodies), slow);
+            let (mut world, entry, service) = with_slow_bodies(seed, timeout, secs(6));
             let draft = draft(&mut world, CallDraft::plain(&service), 100_000);
             let code =
                 if draft.key.is_some() { Code::OutcomeUnavailable } else { Code::DeadlineExceeded };
