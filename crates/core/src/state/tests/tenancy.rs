@@ -295,16 +295,31 @@ fn a_book_from_before_an_upgrade_or_a_recovery_is_counted_again_and_holds_calls_
     }
 }
 
+fn basis(group: &Group) -> CensusBasis {
+    let settled = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Settled };
+    let Ok(Found::Book(book)) = query(group, &settled) else { panic!() };
+    book.census_basis()
+}
+
+#[test]
+fn a_count_during_which_the_quota_on_storage_was_lifted_is_not_taken() {
+    let mut group = Group::default();
+    let put =
+        |limit| TenantAction::Put { quotas: [(Quota::StorageBytes, limit)].into(), unix_ms: 0 };
+    group.act(put(Some(1000)));
+    let earlier = basis(&group);
+    group.act(put(None));
+    group.act(put(Some(1000)));
+    let charge = Charge { census: Some(Census::default()), ..Charge::default() };
+    let found = group.act(TenantAction::Counted(earlier, TenantAction::Charge(charge).into()));
+    torpor_check::expect_failure("its basis is the same", || assert_eq!(found, Found::Nothing));
+}
+
 #[test]
 fn a_count_that_began_before_a_recovery_is_not_taken_for_a_new_one() {
     let (mut group, quotas) = (Group::default(), [(Quota::Services, Some(1))].into());
     group.act(TenantAction::Put { quotas, unix_ms: 0 });
     let (census, growth) = (Some(Census::default()), Holdings { services: 1, storage_bytes: 0 });
-    let basis = |group: &Group| {
-        let settled = Query::Tenant { tenant: service("s").tenant, query: TenantQuery::Settled };
-        let Ok(Found::Book(book)) = query(group, &settled) else { panic!() };
-        book.census_basis()
-    };
     let earlier = basis(&group);
     group.act(TenantAction::Enter(crate::map::map_of(1).next_era(0, 0).unwrap()));
     let charge = TenantAction::Charge(Charge { is_deploy: true, growth, census });
