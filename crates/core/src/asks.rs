@@ -225,6 +225,15 @@ impl Asks {
             .for_each(|at| *at = Instant(0));
     }
 
+    /// No pending claim has its refusal recorded in its place any more, as a recovery puts that in doubt.
+    pub fn drop_refusals(&mut self) {
+        for pending in self.pending.values_mut() {
+            if let Op::Command(Command::Begin(begin), _) = &mut pending.op {
+                begin.refusal = None;
+            }
+        }
+    }
+
     /// No command that is pending is sent any more, but for word that a guest never ran.
     pub fn expire_commands(&mut self, now: Instant) {
         let is_stopped = |op: &Op| match op {

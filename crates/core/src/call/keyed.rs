@@ -8,7 +8,8 @@ use std::time::Duration;
 use torpor_model::call::{Reply, Standing};
 use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::{
-    Code, Executed, GenerationRecord, Instant, Name, Outcome, OutcomeKind, Problem,
+    Code, Executed, GenerationRecord, Instant, Name, Outcome, OutcomeKind, Problem, Release,
+    Revision,
 };
 
 use super::backlog::{Backlog, Place};
@@ -72,9 +73,8 @@ struct KeyedCall {
     /// While it is claiming.
     place: Option<Place>,
     wrote: Option<Wrote>,
-    /// Callees may have written for an earlier run, whose record a recovery lost. Only a run finds out,
-    /// so no refusal is final.
-    doubts_callees: bool,
+    /// How long callees keep what they wrote for a key of its service. Zero if that has no callees.
+    callees_keep_for: Duration,
     /// What its guest was admitted under. An outpost keeps a sublease while a call holds the record.
     lease: Option<(LeaseRun, Arc<GenerationRecord>)>,
     leaderless_ticks: u8,
@@ -151,7 +151,7 @@ impl Keyed {
             ask: None,
             place: None,
             wrote: None,
-            doubts_callees: false,
+            callees_keep_for: Duration::ZERO,
             lease: None,
             leaderless_ticks: 0,
             unanswered_ticks: 0,
@@ -186,11 +186,11 @@ impl Keyed {
             quota_bytes: io.config.bounds.ledger_bytes,
             refusal,
         };
-        let retention = job.revision().limits.timeout.0 + OFFER_FOR + begin.retention + LEASE;
-        call.doubts_callees = !job.revision().capabilities.allowed_services.is_empty()
-            && io.key_era != Era::default()
-            && io.now < io.key_era_since + retention;
-        begin.refusal.take_if(|_| call.doubts_callees);
+        let revisions = job.record.release.iter().flat_map(Release::revisions);
+        let callers = revisions.filter(|it| !it.capabilities.allowed_services.is_empty());
+        call.callees_keep_for = callers.map(write_retention).max().unwrap_or_default();
+        begin.refusal.take_if(|_| call.doubts_callees(io));
+        let retention = write_retention(job.revision());
         let (key, begun, era) = (begin.key.clone(), Point::default(), io.key_era);
         job.write_claim = Some(Box::new(WriteClaim { key, begun, era, retention }));
         let until = job.held.earliest_arrival + job.held.deadline.timeout;
@@ -274,7 +274,7 @@ impl Keyed {
 
     fn finish(&mut self, mut call: KeyedCall, mut recorded: Recorded, guard: Guard, io: &mut Io) {
         if let Outcome::Problem(problem) = &recorded.outcome
-            && call.doubts_callees
+            && call.doubts_callees(io)
             && problem.executed == Executed::No
         {
             call.give_up(problem.clone(), io);
@@ -495,6 +495,12 @@ impl KeyedCall {
         Claim::Key(self.token)
     }
 
+    /// Callees may have written for an earlier run, whose record a recovery lost. Only a run finds out,
+    /// so no refusal is final.
+    fn doubts_callees(&self, io: &Io) -> bool {
+        io.key_era != Era::default() && io.now < io.key_era_since + self.callees_keep_for
+    }
+
     /// Counts the ticks, and not the time, for which its ask has waited: a frozen node hears nobody.
     fn is_stranded(&mut self, io: &Io) -> bool {
         let leader = io.leader(io.config.map.shard_of(self.ledger));
@@ -553,6 +559,11 @@ impl KeyedCall {
         self.cancel_ask(io);
         self.reply(rejection(problem, true, self.deadline, io), io);
     }
+}
+
+/// How long a shard remembers that a key of this revision wrote there.
+fn write_retention(Revision { limits, .. }: &Revision) -> Duration {
+    limits.timeout.0 + OFFER_FOR + limits.key_retention.0 + LEASE
 }
 
 fn unavailable() -> Problem {

@@ -190,6 +190,7 @@ impl Node {
         io.era = map.era();
         if io.key_era != map.key_era() {
             (io.key_era, io.key_era_since) = (map.key_era(), io.now);
+            io.asks.drop_refusals();
         }
         let was_recovered = |hash| earlier.missed_recovery_of(map.shard_at(hash));
         if !map.shards.iter().any(|shard| earlier.missed_recovery_of(shard)) {

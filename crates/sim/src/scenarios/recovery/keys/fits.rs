@@ -332,33 +332,98 @@ fn a_key_that_has_written_is_not_recorded_as_never_started() {
     });
 }
 
+fn few_cells(setup: &mut Setup) {
+    setup.bounds.fill(Bounds { queue_calls: 0, ..Bounds::new(1, 8) });
+    (setup.workload.keyed_percent, setup.workload.key_retention) = (0, secs(60));
+}
+
+fn send_in_vain(world: &mut World, draft: &CallDraft) -> Script<OutcomeKind> {
+    let sleeper = CallDraft { target: "/sleep/3000".into(), ..CallDraft::plain(&draft.service) };
+    (0..200).for_each(|_| start(world, sleeper.clone()));
+    world.run_for(secs(1));
+    let answer = send(world, draft)?;
+    assert_eq!(answer.code, Some(Code::Overloaded));
+    world.run_for(secs(10));
+    Ok(answer.outcome)
+}
+
 #[test]
 fn a_key_whose_callee_has_written_is_not_refused_until_its_retention_has_passed() {
-    let setup = |setup: &mut Setup| {
-        setup.bounds.fill(Bounds { queue_calls: 0, ..Bounds::new(1, 8) });
-        (setup.workload.keyed_percent, setup.workload.key_retention) = (0, secs(60));
-    };
-    play(setup, |world, cast| {
+    play(few_cells, |world, cast| {
         let draft = cast.write(world, (HARMED, SPARED, Some(SPARED)))?;
         cast.harm(world, Source::Nothing, secs(5))?;
         let key = draft.key.as_ref().expect("it has one").as_str();
         assert!(backup::values(world, &draft.service, &[key])[0].is_some());
-        let send_in_vain = |world: &mut World, draft: &CallDraft| -> Script<OutcomeKind> {
-            let sleeper =
-                CallDraft { target: "/sleep/3000".into(), ..CallDraft::plain(&draft.service) };
-            (0..200).for_each(|_| start(world, sleeper.clone()));
-            world.run_for(secs(1));
-            let answer = send(world, draft)?;
-            assert_eq!(answer.code, Some(Code::Overloaded));
-            world.run_for(secs(10));
-            Ok(answer.outcome)
-        };
         assert_eq!(send_in_vain(world, &draft)?, OutcomeKind::Undecided);
         assert_eq!(fate(world, &draft)?, Fate::Lost);
         world.run_for(secs(120));
         let new = CallDraft { key: Some(world.new_key()), ..draft };
         assert_eq!(send_in_vain(world, &new)?, OutcomeKind::Refusal);
         Ok(())
+    });
+}
+
+#[test]
+fn nor_is_one_whose_holder_is_frozen_during_the_recovery() {
+    let setup = |setup: &mut Setup| {
+        (setup.workload.keyed_percent, setup.workload.timeout) = (0, secs(60));
+    };
+    play(setup, |world, cast| {
+        let write = |_| cast.write(world, (HARMED, SPARED, Some(SPARED)));
+        let drafts = (0..8).map(write).collect::<Script<Vec<_>>>()?;
+        begin(world);
+        cast.harmed.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+        world.shunned.extend(&cast.harmed);
+        world.run_for(secs(5));
+        let replicas = world.map.replicas(world.shard_of(&drafts[0].service)).to_vec();
+        let mut body = RecoverBody { without_survivor: Some(Refill::Empty), ..Default::default() };
+        let Ok(ControlReply::Recovery(plan)) = ask(world, body.clone())? else { panic!("no plan") };
+        body.confirm = Some(plan.code.clone());
+        let recover = ControlRequest::Recover { body, unix_ms: true_unix_ms(world.now) };
+        world.control(replicas[0], recover, Box::new(|_, answer| _ = answer.unwrap()));
+        // The holder has the calls just before it learns of the recovery, and loses its lease.
+        world.run_for(secs(3));
+        for draft in &drafts {
+            world.call(
+                replicas[4],
+                draft.clone(),
+                Box::new(|_, answer| {
+                    assert_eq!(answer.unwrap().code, Some(Code::RouteUnavailable))
+                }),
+            );
+        }
+        world.run_for(ms(300));
+        world.strike(Fault::Freeze, replicas[4], secs(3));
+        world.run_for(secs(40));
+        for draft in drafts {
+            assert_eq!(fate(world, &draft)?, Fate::Lost);
+        }
+        Ok(())
+    });
+}
+
+/// A key's callee has written, its record is lost, and `percent` of calls go to a revision without callees.
+fn refused_by_another_revision(percent: u8) -> OutcomeKind {
+    play(few_cells, |world, cast| {
+        let draft = cast.write(world, (HARMED, SPARED, Some(SPARED)))?;
+        cast.harm(world, Source::Nothing, secs(5))?;
+        world.clients.errands.granted_percent = 0;
+        let other = world.draft_deploy(&draft.service, percent);
+        world.deploy_draft(&draft.service, None, other)?;
+        send_in_vain(world, &draft)
+    })
+}
+
+#[test]
+fn nor_is_one_that_meets_a_canary_without_callees() {
+    assert_eq!(refused_by_another_revision(99), OutcomeKind::Undecided);
+}
+
+#[test]
+fn nor_is_one_whose_service_has_lost_its_callees_since() {
+    let outcome = refused_by_another_revision(100);
+    expect_failure("only the live revisions are looked at", || {
+        assert_eq!(outcome, OutcomeKind::Undecided)
     });
 }
 
