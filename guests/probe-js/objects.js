@@ -108,6 +108,10 @@ export const objects = {
     const first = new Response("short");
     return new Response(await Response.json(await echo.text(), first).text(), first);
   },
+  "zips-its-response": () => {
+    const first = new Response("short");
+    return new Response(first.body?.pipeThrough(new CompressionStream("gzip")), first);
+  },
   "copies-each-header": () => {
     const later = new Response("a longer one");
     new Response("short").headers.forEach((value, name) => later.headers.set(name, value));

@@ -62,7 +62,7 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
 type Case = fn(&Cluster, &Origin);
 
 /// What only `guard.js` puts right.
-const GUARDED: [(&str, Case); 24] = [
+const GUARDED: [(&str, Case); 25] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
         for path in ["/gives-a-view", "/gives-a-view-by-constructor"] {
             assert_eq!(cluster.call(0, "js", path).send().text(), "the first half, public");
@@ -132,6 +132,9 @@ const GUARDED: [(&str, Case); 24] = [
     ("a new body gets the length of the old one", |cluster, origin| {
         let answer = cluster.call(0, "js", &format!("/replaces-bodies?{}", origin.url)).send();
         assert_eq!(answer.text(), r#""a longer one""#);
+    }),
+    ("a stream gets the length of the body that it replaces", |cluster, _| {
+        assert_eq!(cluster.call(0, "js", "/zips-its-response").send().status, 200);
     }),
     ("the engine's own length is copied with the other headers", |cluster, _| {
         assert_eq!(cluster.call(0, "js", "/copies-each-header").send().text(), "a longer one");
