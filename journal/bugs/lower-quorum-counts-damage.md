@@ -7,7 +7,7 @@
 **Cause.** A disk was [read back](unread-damage-in-a-move.md) only if a move kept fewer replicas than the old quorum. That keeps one whole copy, but a shard goes on only while fewer than
 its new quorum are damaged.
 
-**Fix.** The replicas that stay read their disks before every move that lowers the quorum.
+**Fix.** The replicas that stay read their disks before a move that lowers the quorum, unless [their group cannot spare one](dead-removal-stops-shards.md).
 
 **Cost.** Moves such as from four or five replicas to three, or from seven to five, wait for one reading of the disk, at up to 128 MB/s.
 

@@ -66,6 +66,7 @@ impl World {
                 world.tell_after(node, after, Event::Code(CodeEvent::Counted { missing }));
             }),
             CodeEffect::ReadBack => self.after_in(node, before, move |world| {
+                world.observer.work.read_backs += 1;
                 let store = &world.process(node).store;
                 match store.scrub_again().and_then(|room| store.scrub(u64::MAX).map(|()| room)) {
                     Ok(true) => world.tell_after(node, after, Event::Code(CodeEvent::ReadBack)),

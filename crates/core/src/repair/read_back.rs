@@ -3,6 +3,8 @@
 //! Damage that nothing has read counts as a copy, and a group outlives that on fewer than a quorum of its
 //! disks. A move that lowers the quorum could leave the damaged disks a quorum, or the only copies. So those
 //! that stay first read all their rows and code, while the others can still mend them.
+//!
+//! A node stops at damaged rows. If its group cannot spare it, it reads only where it may hold the only copy.
 
 use std::time::Duration;
 
@@ -28,9 +30,13 @@ pub(crate) enum ReadBack {
 
 fn leans_on_this_disk(planned: &Move, io: &Io) -> bool {
     let (map, node) = (&io.config.map, io.config.node);
-    let mut own = planned.heirs.iter().filter(|heir| heir.replicas.contains(&node));
-    own.any(|heir| heir.replicas.len() / 2 + 1 < map.quorum(planned.from))
-        && map.replicas(planned.from).contains(&node)
+    let (replicas, quorum) = (map.replicas(planned.from), map.quorum(planned.from));
+    let others = replicas.iter().filter(|it| **it != node && io.peers.is_present(**it, io.now));
+    let is_spare = others.count() >= quorum;
+    let own = planned.heirs.iter().filter(|heir| heir.replicas.contains(&node));
+    let mut sizes = own.map(|heir| heir.replicas.len());
+    sizes.any(|size| size < quorum || (is_spare && size / 2 + 1 < quorum))
+        && replicas.contains(&node)
 }
 
 impl ReadBack {

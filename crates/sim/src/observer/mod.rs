@@ -36,6 +36,8 @@ pub struct Work {
     pub writes: u64,
     pub reads: u64,
     pub fetches: u64,
+    /// Readings of a whole disk for a move.
+    pub read_backs: u64,
     pub elections: u64,
 }
 

@@ -146,6 +146,30 @@ fn a_move_to_fewer_replicas_than_a_quorum_does_not_count_on_unread_code() {
     (0..20).for_each(|seed| run(seed, 2 + seed as u16 % 3, unread_damage_stays::<1>));
 }
 
+/// Returns how many disks were read back for it.
+fn remove_two<const ARE_DEAD: bool>(world: &mut World) -> Script<u64> {
+    prepare(world)?;
+    let leaving = [NodeId(4), NodeId(5)];
+    if ARE_DEAD {
+        leaving.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+        world.shunned.extend(leaving);
+        world.run_for(secs(10));
+    }
+    leaving.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
+    world.wait_for("the removals", secs(60), |world| {
+        leaving.iter().all(|node| world.map.is_removed(*node)).then_some(())
+    })?;
+    Ok(world.observer.work.read_backs)
+}
+
+#[test]
+fn a_replica_that_its_groups_cannot_spare_does_not_look_for_damage_that_would_stop_it() {
+    for seed in 0..8 {
+        assert_eq!(run(seed, 5, remove_two::<true>), 0);
+        assert!(run(seed, 5, remove_two::<false>) >= 3);
+    }
+}
+
 #[test]
 fn a_move_that_lowers_the_quorum_does_not_count_on_unread_code() {
     (0..8).for_each(|seed| run(seed, 5, unread_damage_stays::<3>));
