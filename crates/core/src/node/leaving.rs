@@ -6,7 +6,7 @@
 //! A drained node goes on as an entry, so its drain waits only for the calls that came before it gave up
 //! its last shard. A node that is being removed waits for those too. Then it refuses its clients' new
 //! calls, and waits for the rest, and for its reports of usage. Only its peers know of calls whose bodies
-//! are on their way to or from it, so it waits for their farewells, as in a stop.
+//! are on their way to or from it, so both wait for their farewells, as in a stop.
 
 use std::time::Duration;
 
@@ -56,8 +56,8 @@ impl Node {
                 && self.groups.keys().all(|id| self.leases.current(*id, now).is_none())
         });
         let earlier = self.io.stopping.leaving.filter(|it| Some(it.order) == order);
-        if !earlier.is_some_and(|it| it.is_closed) && !self.io.stopping.has_begun() {
-            // Those of a removal that was called off no longer count.
+        if earlier.is_none() && !self.io.stopping.has_begun() {
+            // Those for an earlier order no longer count.
             self.io.stopping.farewells.clear();
         }
         self.io.stopping.leaving = order.map(|order| {
@@ -69,7 +69,11 @@ impl Node {
                 && self.ask_for_farewells(|_, _| true);
             let idle_since = earlier.and_then(|it| it.idle_since).or(Some(now)).filter(|_| is_idle);
             let has_reported = |idle| self.io.accounts.are_settled() || now - idle >= REPORTS_WAIT;
-            let is_done = if is_closed { idle_since.is_some_and(has_reported) } else { is_clear };
+            let was_done = earlier.is_some_and(|it| it.is_done);
+            let is_done = match is_closed {
+                true => idle_since.is_some_and(has_reported),
+                false => is_clear && (was_done || self.ask_for_farewells(|_, _| true)),
+            };
             Leaving { order, since, is_closed, idle_since, is_done }
         });
     }

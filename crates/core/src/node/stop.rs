@@ -46,6 +46,9 @@ impl Stopping {
     }
 
     pub(super) fn advance(&mut self, to: Stop, now: Instant) {
+        if self.since.is_none() {
+            self.farewells.clear();
+        }
         self.since.get_or_insert(now);
         self.closed |= to == Stop::Closed;
     }
@@ -96,8 +99,9 @@ impl Node {
 
     pub(super) fn say_farewell(&mut self, peer: NodeId) {
         let map = self.io.gossip.known();
-        let is_let_go = map.seats.get(&peer).is_some_and(|it| it.membership == Membership::Leaving)
-            && map.followed_by(peer).next().is_none();
+        let is_let_go =
+            map.seats.get(&peer).is_some_and(|it| it.membership >= Membership::Draining)
+                && map.followed_by(peer).next().is_none();
         let knows = is_let_go || self.io.peers.is_stopping(peer, self.io.now);
         let stopping = self.io.stopping.has_begun();
         let needs_quorum = stopping && !self.has_finished_calls();

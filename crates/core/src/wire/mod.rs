@@ -188,7 +188,7 @@ pub enum Message {
     },
     /// With the number of the service's stay at the outpost.
     Sublease(ServiceId, u64, SubleaseMessage),
-    /// The sender is stopping or being removed, and repeats this until it gets a `Farewell`.
+    /// The sender is stopping, drained or being removed, and repeats this until it gets a `Farewell`.
     Leaving,
     /// The sender waits for no result from the receiver, and will send it no call. If it is `stopping`
     /// itself, it has no call left that needs the receiver's vote.

@@ -99,7 +99,7 @@ fn call_long(world: &mut World, entry: NodeId, service: &ServiceId, target: &str
     world.now + ms(sleep) * 98 / 100
 }
 
-fn is_drained(world: &mut World, entry: NodeId, node: NodeId) -> Script<bool> {
+pub fn is_drained(world: &mut World, entry: NodeId, node: NodeId) -> Script<bool> {
     let Ok(ControlReply::Cluster(status)) = world.ask(Some(entry), &ControlRequest::Cluster)?
     else {
         return Ok(false);

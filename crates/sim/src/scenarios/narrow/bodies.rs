@@ -11,6 +11,7 @@ use crate::dice::Dice;
 use crate::network::Barrier;
 use crate::scenarios::calls;
 use crate::scenarios::far_faults::key_in;
+use crate::scenarios::leaving::is_drained;
 use crate::scenarios::load::add_tenant;
 use crate::scenarios::placement::change_members;
 use crate::{Plan, churn};
@@ -67,7 +68,8 @@ fn a_response_may_take_longer_than_a_lease() {
     });
 }
 
-/// Gives `order` to a response's holder while that response is on its way. Returns the call's code.
+/// Gives `order` to a response's holder while that response is on its way. It is switched off once it is
+/// drained. Returns the call's code.
 fn download_during(world: &mut World, order: fn(NodeId) -> ControlRequest) -> Script<Option<Code>> {
     let (service, entry) = far_entry(world)?;
     let (shard, since) = (world.shard_of(&service), world.now);
@@ -79,6 +81,12 @@ fn download_during(world: &mut World, order: fn(NodeId) -> ControlRequest) -> Sc
     world.run_for(secs(1));
     change_members(world, order(holder))?;
     world.wait_for("the move", secs(8), |it| (it.shard_of(&service) != shard).then_some(()))?;
+    let given_up = world.now + secs(30);
+    while !world.map.is_removed(holder) && !is_drained(world, entry, holder)? {
+        assert!(world.now < given_up, "the drain does not end");
+        world.run_for(ms(250));
+    }
+    world.stop(holder, secs(3600));
     world.wait_for_answers()?;
     let call = calls(world).find(|it| it.start >= since);
     Ok(call.and_then(|it| it.answer()).expect("its entry is up").code)
