@@ -9,6 +9,7 @@ use super::change_members;
 use crate::clients::Stream;
 use crate::dice::{Dice, ms, secs};
 use crate::machine::Lag;
+use crate::network::Barrier;
 use crate::scenarios::{calls, forbid, measure, prepare, succeeded};
 use crate::setup::Setup;
 use crate::world::{Script, World};
@@ -80,5 +81,23 @@ fn no_call_is_refused_at_a_move_that_keeps_no_replica() {
     let refused = codes.filter(|code| *code == Code::RouteUnavailable).count();
     torpor_check::expect_failure("the heir's first lease takes over 500 ms", || {
         assert_eq!(refused, 0);
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_half_of_those_that_stay_is_removed() {
+    let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    let service = prepare(&mut world).unwrap().remove(0);
+    let shard = world.shard_of(&service);
+    let leader = world.wait_for("a leader", secs(10), |world| world.leader_of(shard)).unwrap();
+    let other = world.nodes().find(|node| *node != leader).unwrap();
+    let (from, to) = ([leader].into(), [other].into());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(3600));
+    world.run_for(secs(5));
+    change_members(&mut world, churn::remove(leader)).unwrap();
+    world.run_for(secs(60));
+    torpor_check::expect_failure("it keeps the lead, and hears no quorum of the heir", || {
+        assert!(world.map.is_removed(leader));
     });
 }
