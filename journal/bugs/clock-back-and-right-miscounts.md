@@ -12,3 +12,5 @@ Stored claims apply as they did.
 **Cost.** Six bytes in the row of a schedule that has missed a tick, and a further claim for each barred stretch that it passes. Ticks that an earlier build passed over stay counted after a rewind.
 
 **Tests.** `ticks_that_fired_are_not_too_late_once_clocks_that_went_back_are_right` and the two after it.
+
+**Formats.** The fix changes how `ClaimDue` applies, which no release has stored. A tester showed that a replica which catches up across it diverges if its log is from a development build, and not if it is from a release.

@@ -8,5 +8,6 @@ and its last reading counted as that of a node which is down.
 **Fix.** Every member sends its clock to the replicas of such shards, whatever left them so few.
 
 **Cost.** One small message a tick from each member to each such replica. None where all shards have three.
+With one active member and one drained, a wrong clock on either now stops schedules, as neither outvotes the other.
 
 **Tests.** `all_clocks_may_be_set_after_a_drain` and `a_drained_members_clock_may_be_put_right`, in the simulator.

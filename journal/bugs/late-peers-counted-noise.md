@@ -10,3 +10,5 @@ Only the late ones had sleepers, whose holders ask for their tenants' quotas. An
 **Fix.** Both now have the same sleepers and no operator. The bound is the same, on a smaller base. A second late spell follows with operators, in which nothing may be refused, as before.
 
 **Test.** `late-peers`, which held in seeds 100 to 199.
+
+**Review.** An independent tester found the old test wrong, and the bounds the same. The late spell with operators had no sleepers, which it now has again. Operators' envelopes are no longer counted.

@@ -213,9 +213,11 @@ pub fn late_peers(world: &mut World) -> Script {
     measure(world, "other envelopes in two late seconds", late_others, calm_others * 21 / 20)?;
     world.start_workload(world.now + secs(2));
     delay_calls(world);
-    world.run_for(secs(3));
+    let (slept_again, _, _) = add_sleepers(world);
+    world.run_for(secs(1));
 
-    let slowest = calls(world).filter(|it| it.start == slept).map(|it| it.end - slept).max();
+    let sleepers = calls(world).filter(|it| [slept, slept_again].contains(&it.start));
+    let slowest = sleepers.map(|it| it.end - it.start).max();
     measure_ms(world, "for a sleeper's timeout", slowest.expect("they have ended"), ms(650))?;
 
     forbid(world, "a call was refused", |call| {
