@@ -11,11 +11,13 @@
 // - It adds a `Content-Length` that is then copied to other bodies, ignores an upload's signal, and cannot iterate over a stream.
 // - It reads a compressed answer as if it were text, and gives a message's blob no type.
 
+/** @type {WeakSet<ReadableStream>} */
+const checkedStreams = new WeakSet();
 /**
- * For each checked stream, and each request that has one: what keeps it from going on or ending.
- * @type {WeakMap<object, (reason: unknown) => void>}
+ * Those whose body is a stream.
+ * @type {WeakSet<Request>}
  */
-const stoppers = new WeakMap();
+const streamedRequests = new WeakSet();
 /** @type {WeakSet<ReadableStream>} */
 const touchedStreams = new WeakSet();
 /**
@@ -117,20 +119,18 @@ function checked(body) {
     body.forEach((value, name) => copy.append(name, value));
     return copy;
   }
-  if (!(body instanceof ReadableStream) || stoppers.has(body)) {
+  if (!(body instanceof ReadableStream) || checkedStreams.has(body)) {
     return body;
   }
   unused(body);
   /** @type {ReadableStreamDefaultReader | undefined} */
   let reader;
-  let isOver = false;
   const stream = new ReadableStream(
     {
       async pull(controller) {
         reader ??= unused(body).getReader();
-        const { done, value } = await reader.read().finally(() => isOver && new Promise(() => {}));
+        const { done, value } = await reader.read();
         if (done) {
-          isOver = true;
           controller.close();
         } else if (value instanceof Uint8Array) {
           controller.enqueue(new Uint8Array(value));
@@ -142,32 +142,71 @@ function checked(body) {
     },
     { highWaterMark: 0 },
   );
-  // The engine takes any end of an upload for the end of its body, or fails the call.
-  stoppers.set(stream, (reason) => {
-    if (!isOver) {
-      isOver = true;
-      reader ??= body.getReader();
-      reader.cancel(reason).catch(() => {});
-    }
-  });
+  checkedStreams.add(stream);
   return stream;
 }
 
 /**
+ * The same chunks until the abort, after which the stream never ends: the engine would send the upload, or fail the call.
+ * @param {ReadableStream} source
+ * @param {AbortSignal} signal
+ * @returns {ReadableStream}
+ */
+function untilAborted(source, signal) {
+  unused(source);
+  /** @type {ReadableStreamDefaultReader | undefined} */
+  let reader;
+  return new ReadableStream(
+    {
+      async pull(controller) {
+        reader ??= source.getReader();
+        const read = await reader.read().catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+        if (!read || signal.aborted) {
+          discard(reader).catch(() => {});
+          await new Promise(() => {});
+        } else if (read.done) {
+          controller.close();
+        } else {
+          controller.enqueue(read.value);
+        }
+      },
+      cancel: (reason) => (reader ?? source).cancel(reason),
+    },
+    { highWaterMark: 0 },
+  );
+}
+
+/**
+ * Lets a source come to its end, as cancelling it there can trap. One that is longer than any body is cancelled.
+ * @param {ReadableStreamDefaultReader} reader
+ * @returns {Promise<void>}
+ */
+async function discard(reader) {
+  for (let left = 16 << 20; left >= 0; ) {
+    const { done, value } = await reader.read();
+    if (done) {
+      return;
+    }
+    left -= value.length;
+  }
+  await reader.cancel();
+}
+
+/**
  * @param {RequestInit | undefined} options
+ * @param {BodyInit | null | undefined} body
  * @returns {RequestInit | undefined}
  */
-function withCheckedBody(options) {
-  const body = checked(options?.body);
-  if (!options || body === options.body) {
+function withBody(options, body) {
+  if (body === options?.body) {
     return options;
   }
   // The options may be a `Request`, whose getters work on no other object.
   return new Proxy(
     {},
     {
-      get: (_, name) => (name === "body" ? body : Reflect.get(options, name)),
-      has: (_, name) => name in options,
+      get: (_, name) => (name === "body" ? body : Reflect.get(options ?? {}, name)),
+      has: (_, name) => name === "body" || name in (options ?? {}),
     },
   );
 }
@@ -188,14 +227,19 @@ function withoutLength(message, body) {
 }
 
 wrapConstructor("Response", ([body, options], make) => withoutLength(make(checked(body), options), body));
-wrapConstructor("Request", ([input, given], make) => {
-  const options = withCheckedBody(given);
-  const request = make(input, options);
-  const stop = stoppers.get(options?.body ?? input);
-  if (stop) {
-    stoppers.set(request, stop);
+wrapConstructor("Request", ([input, options], make) => {
+  const request = make(input, withBody(options, checked(options?.body)));
+  if (options?.body instanceof ReadableStream || ((options?.body ?? null) === null && streamedRequests.has(input))) {
+    streamedRequests.add(request);
   }
-  return withoutLength(request, given?.body);
+  return withoutLength(request, options?.body);
+});
+wrapMethod(Request.prototype, "clone", (own, request) => {
+  const copy = own.call(request);
+  if (streamedRequests.has(request)) {
+    streamedRequests.add(copy);
+  }
+  return copy;
 });
 wrapMethod(Response, "json", (own, self, given) => withoutLength(Reflect.apply(own, self, given), "any text"));
 
@@ -204,13 +248,11 @@ wrapMethod(globalThis, "fetch", (own, self, [input, given]) => {
   const signal = given?.signal === undefined ? input?.signal : given.signal;
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
-    const options = withCheckedBody(given);
-    const stop = stoppers.get(options?.body ?? input);
-    signal?.addEventListener("abort", () => {
-      reject(signal.reason);
-      stop?.(signal.reason);
-    });
-    own.call(self, input, options).then(resolve, reject);
+    signal?.addEventListener("abort", () => reject(signal.reason));
+    const body = checked(given?.body);
+    const source = body ?? (streamedRequests.has(input) ? input.body : undefined);
+    const sent = signal && source instanceof ReadableStream ? untilAborted(source, signal) : body;
+    own.call(self, input, withBody(given, sent)).then(resolve, reject);
   });
 });
 
@@ -237,7 +279,11 @@ for (const { prototype } of [Request, Response, Blob]) {
   const { arrayBuffer } = prototype;
   const read = async (/** @type {unknown} */ whole) => {
     const bytes = await arrayBuffer.call(whole);
-    return new TextDecoder().decode(whole instanceof EngineResponse ? await unpacked(whole, bytes) : bytes);
+    const text = new TextDecoder().decode(bytes);
+    // A response that the guest made may have a server's headers beside text that is already unpacked.
+    const mayBePacked = whole instanceof EngineResponse && (whole.url || text.includes("\ufffd"));
+    const plain = mayBePacked ? await unpacked(whole, bytes) : bytes;
+    return plain === bytes ? text : new TextDecoder().decode(plain);
   };
   wrapMethod(prototype, "text", (_, whole) => read(whole));
   if ("json" in prototype) {
@@ -382,8 +428,11 @@ function takeContents(body, boundary) {
     return at < 0 ? Infinity : at;
   };
   const [frame, contents] = /** @type {Uint8Array<ArrayBuffer>[][]} */ ([[], []]);
-  let taken = 0;
-  for (let part = find(`--${boundary}`, 0); ; ) {
+  let [taken, part] = [0, find(`--${boundary}`, 0)];
+  if (part === Infinity) {
+    throw new TypeError("the form lacks its boundary");
+  }
+  for (;;) {
     const start = find("\r\n\r\n", part) + 4;
     // A part may end with its head, and then shares that line break with the boundary.
     const end = find(`\r\n--${boundary}`, start - 2);

@@ -127,6 +127,7 @@ export const objects = {
     const ways = /** @type {((options: RequestInit) => Promise<Response>)[]} */ ([
       (options) => fetch(url, options),
       (options) => fetch(new Request(url, options)),
+      (options) => fetch(new Request(url, options).clone()),
     ]);
     for (const send of ways) {
       const [source, pipe] = [new AbortController(), new TransformStream()];
@@ -138,6 +139,28 @@ export const objects = {
       await answer;
     }
     return fetch(`${url}/late/1000`);
+  },
+  "retries-with-a-clone": async (_, url) => {
+    const [source, pipe] = [new AbortController(), new TransformStream()];
+    const first = new Request(url, { method: "POST", body: pipe.readable });
+    const spare = first.clone();
+    const aborted = fetch(first, { signal: source.signal }).catch(() => {});
+    const writer = pipe.writable.getWriter();
+    await writer.write(encoder.encode("two "));
+    source.abort();
+    await Promise.all([aborted, writer.write(encoder.encode("halves")), writer.close()]);
+    return new Response(await (await fetch(spare)).text());
+  },
+  "aborts-a-piped-upload": async ({ request }, url) => {
+    const source = new AbortController();
+    const body = request.body?.pipeThrough(new TransformStream()).pipeThrough(new TransformStream({ transform: () => source.abort() }));
+    await fetch(url, { method: "POST", body, signal: source.signal }).catch(() => {});
+    return new Response("handled");
+  },
+  "reads-unpacked-text": async (_, url) => {
+    const { body } = await fetchPacked(url, "gzip");
+    const made = new Response(body?.pipeThrough(new DecompressionStream("gzip")), { headers: { "content-encoding": "gzip" } });
+    return new Response(await made.text());
   },
   "reads-packed-text": async (_, url) => {
     const unknown = await (await fetchPacked(url, "br")).text().catch(() => "refused");

@@ -6,10 +6,12 @@
 
 **Cause.** The engine ignores an upload's signal. That fix only rejected the promise, in the wrong belief that a request which goes on is harmless.
 
-**Fix.** At the abort, `guard.js` cancels the source and never ends the stream that the engine reads. The node sends no byte of a body before its end. This holds for a `Request` that was made with a stream too.
+**Fix.** `guard.js` gives each `fetch` of a stream its own gate, which never ends after the abort. The node sends no byte of a body before its end. The source is read out, and cancelled after 16 MiB.
+
+**First attempt.** It stopped and cancelled the source itself. Another independent tester showed that this froze a clone that was kept for a retry, missed the upload of a clone, and met the engine's trap on cancelling a piped body.
 
 **Passed over.** Failing that stream, which fails the whole call.
 
-**Cost.** None. An upload that had ended before the abort may still arrive, whole, as anywhere.
+**Cost.** One more stream in each such upload. An upload that had ended before the abort may still arrive, whole, as anywhere.
 
-**Test.** The case "an aborted upload is sent as whole" of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`.
+**Test.** The case "an aborted upload is sent as whole" of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and `the_guard_spoils_no_clone_pipe_or_length`.

@@ -8,6 +8,8 @@
 
 **Fix.** In `guard.js`, a response's `text()` and `json()` undo `gzip` and `deflate`, and throw for `br`, `zstd` and `compress`.
 
+**First attempt.** It went by the header alone. Another independent tester showed that this broke a response that the guest made from unpacked text and the server's headers. Such a response is now unpacked only if it is no UTF-8.
+
 **Passed over.** Decoding `body`, `arrayBuffer()` and `blob()` too, as other runtimes do. Guests that pass those on with their headers, or unpack them, are right today and would break.
 So a proxy that drops `Content-Encoding` and keeps the bytes, as Hono's `proxy()` does, is still wrong for a server that compresses unasked. `known_issue_the_engine_does_not_unpack_an_answers_bytes` is expected to fail.
 

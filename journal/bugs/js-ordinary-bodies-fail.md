@@ -11,7 +11,7 @@
 
 **First attempt.** It dropped the length only where a `Headers` was given beside a new body. An independent tester of that fix showed that Hono copies headers one by one, so any error after `next()` still trapped.
 That tester also found that a `fetch` with a body ignores its signal. The guard now rejects its promise, and [stops the upload](js-aborted-upload-arrives-whole.md).
-The next tester saw that an empty buffer lost a length that was stated for a `HEAD`, which `the_guard_keeps_a_length_that_is_stated_for_a_head` now tests.
+The next tester saw that an empty buffer lost a length that was stated for a `HEAD`, which `the_guard_spoils_no_clone_pipe_or_length` now tests.
 
 **Cost.** `text()` leaves more garbage: a call that reads pages of 1 MB fits 50 in the default limit, and no longer 80. Freeing each buffer at once made that 60, and was left out.
 Hono's answers to `HEAD` have no `Content-Length`.

@@ -178,6 +178,7 @@ fn reads_forms(cluster: &Cluster) {
         assert_eq!(read(boundary, parts.concat() + end).text(), expected);
     }
     assert_eq!(read("edge", parts.concat()).text(), "malformed");
+    assert_eq!(read("EDGE", parts.concat() + "--edge--").text(), "malformed");
 }
 
 fn unpacks_only_whole(cluster: &Cluster, format: &str, header: &[u8], trailer: &[u8]) {
@@ -239,8 +240,16 @@ fn known_issue_a_guest_that_prints_the_engines_warning_as_its_body_ends_fails() 
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn the_guard_keeps_a_length_that_is_stated_for_a_head() {
-    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+fn the_guard_spoils_no_clone_pipe_or_length() {
+    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
+    for (path, expected) in [
+        ("retries-with-a-clone", "two halves"),
+        ("aborts-a-piped-upload", "handled"),
+        ("reads-unpacked-text", "[1]"),
+    ] {
+        let call = cluster.call(0, "js", &format!("/{path}?{}", origin.url));
+        assert_eq!(call.post("any").send().text(), expected, "{path}");
+    }
     let answer = cluster.call(0, "js", "/states-a-length").method("HEAD").send();
     assert_eq!(answer.header("content-length"), Some("13"));
 }
