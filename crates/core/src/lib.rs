@@ -24,5 +24,4 @@ pub mod wire;
 
 pub use call::refuse_by;
 pub use node::Node;
-pub use shares::may_take;
 pub use tenancy::UsageSteps;

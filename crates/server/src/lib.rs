@@ -19,7 +19,6 @@ mod process;
 mod resident;
 mod responses;
 mod setup;
-mod shares;
 mod stop;
 mod traffic;
 mod workers;

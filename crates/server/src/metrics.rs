@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 use torpor_core::telemetry::note::Note;
+use torpor_fair::Budget;
 use torpor_model::call::{Reply, Standing};
 use torpor_model::{Code, Instant, Outcome, OutcomeKind, Problem};
 use torpor_state::map::GroupId;
@@ -49,6 +50,15 @@ pub(crate) struct Level {
 impl Level {
     pub fn new(queue: &'static str, depth: usize, bound: usize) -> Level {
         Level { queue, depth, bound, wait: None }
+    }
+
+    pub fn of(queue: &'static str, budget: &Budget) -> Level {
+        Level::new(queue, budget.used(), budget.bound())
+    }
+
+    /// For a budget that anybody ever waits for.
+    pub fn of_awaited(queue: &'static str, budget: &Budget) -> Level {
+        Level::of(queue, budget).waiting_since(budget.oldest_wait())
     }
 
     pub fn of_permits(queue: &'static str, free: &Semaphore, bound: usize) -> Level {

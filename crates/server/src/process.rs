@@ -9,6 +9,7 @@ use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Heap, Hosts, HostsConfig};
 use torpor_core::config::Config;
+use torpor_fair::Budget;
 use torpor_model::secret::SecretKey;
 use torpor_state::Incarnation;
 use torpor_state::planted::Planted;
@@ -32,7 +33,6 @@ use crate::setup::credentials::Credentials;
 use crate::setup::notices::NoticeBoard;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
-use crate::shares::Shares;
 use crate::stop::{self, Serving, Signals};
 use crate::traffic::Tallies;
 use crate::workers::Workers;
@@ -185,7 +185,7 @@ fn serve(
         data: config.data.clone(),
         certificates,
     };
-    let uploads = Shares::new(sizing.memory.uploads);
+    let uploads = Budget::new(sizing.memory.uploads);
     let control_edge = ControlEdge {
         keyring,
         files: Pool::start("control-files", 1)?,
@@ -195,7 +195,7 @@ fn serve(
         inputs: inputs.clone(),
         code,
         uploads,
-        log_lines: Shares::new(LOG_LINES_MAX),
+        log_lines: Budget::new(LOG_LINES_MAX),
         watched,
     };
     let control_workers = Workers::of([control.handle().clone()]);

@@ -10,14 +10,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use torpor_fair::{Budget, Limit, Permit, Tenant};
 use torpor_model::call::{Call, Response};
 use torpor_model::host_call::{HostReply, HostResult};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 use torpor_model::{Executed, Name, Outcome, Problem, ServiceId};
 
-use crate::budget::tie;
+use crate::budget::{no_room_for, tie};
 use crate::metrics::Level;
-use crate::shares::{Claim, Limit, Shares, Tenant, no_room_for};
 
 /// A transfer that has not moved for this long gives way to its own tenant's responses, and to its calls.
 const STALL_FOR_RESPONSE: Duration = Duration::from_millis(250);
@@ -33,9 +33,9 @@ const LARGE_SERVICES_MAX: usize = 4096;
 #[derive(Clone)]
 pub(crate) struct Room {
     /// Also holds the bodies of requests.
-    pub bodies: Shares,
+    pub bodies: Budget,
     /// Only for responses that find no room among those.
-    reserve: Shares,
+    reserve: Budget,
     /// What one response costs there at most, or on a small node the largest would never fit.
     reserve_claim_max: usize,
     unsent: Arc<Unsent>,
@@ -54,7 +54,7 @@ pub(crate) enum Place {
 
 /// A response's room. It lasts as long as the body does.
 pub(crate) struct Lodging {
-    _claim: Claim,
+    _claim: Permit,
     _counted: Counted,
     is_within_share: bool,
 }
@@ -77,8 +77,8 @@ pub(crate) struct Wanted {
 
 impl Room {
     pub fn new(body_bytes: usize, seats: usize) -> Room {
-        let (bodies, reserve) = (Shares::new(body_bytes), Shares::new(body_bytes / 4));
-        let (reserve_claim_max, few_bytes) = (reserve.claim_max(), body_bytes / FEW_PARTS);
+        let (bodies, reserve) = (Budget::new(body_bytes), Budget::new(body_bytes / 4));
+        let (reserve_claim_max, few_bytes) = (reserve.permit_max(), body_bytes / FEW_PARTS);
         Room { bodies, reserve, reserve_claim_max, unsent: Arc::default(), few_bytes, seats }
     }
 
@@ -112,7 +112,7 @@ impl Room {
         let (_counted, unsent_bytes) = Counted::new(&self.unsent, tenant.clone(), service, bytes);
         for (index, (shares, bytes, limit)) in self.ways(bytes, unsent_bytes).enumerate() {
             let mut claim = shares.open(Some(tenant.clone()));
-            if claim.try_raise_within(bytes, limit) {
+            if claim.try_grow_to(bytes, limit) {
                 return Place::Held(Lodging {
                     _claim: claim,
                     _counted,
@@ -128,7 +128,7 @@ impl Room {
         &self,
         bytes: usize,
         unsent_bytes: usize,
-    ) -> impl Iterator<Item = (&Shares, usize, Limit)> {
+    ) -> impl Iterator<Item = (&Budget, usize, Limit)> {
         let reserve_bytes = bytes.min(self.reserve_claim_max);
         let within_share =
             [(&self.bodies, bytes, Limit::Share), (&self.reserve, reserve_bytes, Limit::Share)];
@@ -154,7 +154,7 @@ impl Room {
         let tenant = Some(service.tenant.clone());
         let piles_up = has_unsent && !self.bodies.has_room(&tenant, unsent_bytes, Limit::Share);
         let has_room =
-            |(shares, bytes, limit): (&Shares, _, _)| shares.has_room(&tenant, bytes, limit);
+            |(shares, bytes, limit): (&Budget, _, _)| shares.has_room(&tenant, bytes, limit);
         if !piles_up && (bytes == 0 || self.ways(bytes, unsent_bytes).any(has_room)) {
             return Ok(());
         }
@@ -173,7 +173,7 @@ impl Room {
     }
 
     pub fn levels(&self) -> [Level; 2] {
-        [self.bodies.level("body_bytes"), self.reserve.level("waiting_response_bytes")]
+        [Level::of("body_bytes", &self.bodies), Level::of("waiting_response_bytes", &self.reserve)]
     }
 }
 
@@ -269,7 +269,7 @@ mod tests {
     use torpor_model::host_call::HostFailure;
 
     use super::*;
-    use crate::shares::tests::take_all;
+    use crate::budget::tests::take_all;
 
     const MIB: usize = 1 << 20;
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use torpor_fair::Tally;
 use torpor_model::call::{Call, Reply, Request, Scheme, header};
 use torpor_model::schedule::{Firing, FiringTiming, format_tick};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, ServiceId};
@@ -21,7 +22,6 @@ use crate::config::{LEASE, TICK};
 use crate::event::{FencedReply, RequestId};
 use crate::io::{Io, Signal};
 use crate::shard::lease::Claim;
-use crate::shares::Tally;
 use crate::telemetry::note::Note;
 use crate::timed::Timed;
 

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_fair::may_take;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::map::NodeId;
@@ -17,7 +18,6 @@ use super::large_reads::{LargeReads, Way};
 use super::meter::growth;
 use super::{Purpose, Silence, quota_grant};
 use crate::io::{Io, Signal};
-use crate::shares::may_take;
 use crate::wire::{Guard, Op, RpcId};
 
 /// Outlasts an election, and leaves most guests time to answer for themselves.

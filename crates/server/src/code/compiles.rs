@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use torpor_cell::{Allowance, Compiled, Compiler, Source, now};
+use torpor_fair::{Budget, Permit, Tenant};
 use torpor_model::{Code, Problem, Span};
 
 use super::lock;
@@ -15,7 +16,6 @@ use super::queue::{Capacity, CompileQueue, Turn};
 use crate::budget::tie;
 use crate::metrics::Level;
 use crate::resident;
-use crate::shares::{Claim, Shares, Tenant};
 
 /// What a component of a megabyte takes, and the least that any job gets.
 pub(crate) const JOB_BYTES_MIN: usize = 48 << 20;
@@ -35,7 +35,7 @@ pub(crate) struct Compiles {
     bytes_max: usize,
     queue: Mutex<CompileQueue>,
     /// Code that is being packed, or is not yet stored on its replicas.
-    artifacts: Shares,
+    artifacts: Budget,
     /// Those for no tenant: after damage, or for a change of engine.
     recompiled: AtomicU64,
 }
@@ -56,7 +56,7 @@ impl Compiles {
             capacity,
             bytes_max: capacity.common_bytes.min(Allowance::most().memory_bytes),
             queue: Mutex::new(CompileQueue::new(capacity)),
-            artifacts: Shares::new(artifact_bytes),
+            artifacts: Budget::new(artifact_bytes),
             recompiled: AtomicU64::new(0),
         }
     }
@@ -88,8 +88,8 @@ impl Compiles {
     }
 
     /// Memory for the copies that are made of code of this size on its way to the disks.
-    pub async fn claim_memory(&self, tenant: Tenant, bytes: usize) -> Result<Claim, Problem> {
-        patiently(self.artifacts.claim(tenant, 3 * bytes)).await
+    pub async fn claim_memory(&self, tenant: Tenant, bytes: usize) -> Result<Permit, Problem> {
+        patiently(self.artifacts.acquire(tenant, 3 * bytes, now())).await
     }
 
     async fn run(
@@ -123,7 +123,7 @@ impl Compiles {
 
     pub fn levels(&self) -> [Level; 3] {
         let [compiles, bytes] = lock(&self.queue).levels();
-        [compiles, bytes, self.artifacts.level_with_wait("artifact_bytes")]
+        [compiles, bytes, Level::of_awaited("artifact_bytes", &self.artifacts)]
     }
 }
 

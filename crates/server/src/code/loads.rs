@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::error::Elapsed;
+use torpor_cell::now;
 use torpor_model::Digest;
 use torpor_packs::Record;
 
@@ -78,7 +79,7 @@ impl CodeService {
         };
         let (chosen, bytes) = tokio::time::timeout(wait_max, self.readers.run(choose)).await?;
         // A thread that hangs must not hold it.
-        let claim = Arc::new(self.outgoing.claim(bytes).await);
+        let claim = Arc::new(self.outgoing.acquire(None, bytes, now()).await);
         let reading = WAIT_PER_RECORD * chosen.len() as u32
             + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         let read = move |name| match copies {

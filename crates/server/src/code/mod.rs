@@ -33,6 +33,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use torpor_cell::Source;
 use torpor_core::config::UPLOAD_TIMEOUT;
+use torpor_fair::{Budget, Tenant};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Digest, Problem};
 use torpor_packs::{Marks, PutError, Record};
@@ -44,10 +45,9 @@ pub(crate) use self::files::{CodeFiles, seal_whole};
 pub(crate) use self::read_ahead::ReadAhead;
 use self::sharing::Sharing;
 use self::transfer::Client;
-use crate::budget::{Budget, tie};
+use crate::budget::tie;
 use crate::metrics::Level;
 use crate::pool::Pool;
-use crate::shares::Tenant;
 
 /// Half of them may be waiting for a sync.
 const FILE_THREADS: usize = 8;
@@ -132,8 +132,8 @@ impl CodeService {
             runtime: runtime.clone(),
             clients: Mutex::default(),
             batches: Mutex::default(),
-            incoming: Budget::new(bytes / 8 * 3),
-            outgoing: Budget::new(bytes / 8 * 3),
+            incoming: Budget::unshared(bytes / 8 * 3),
+            outgoing: Budget::unshared(bytes / 8 * 3),
             full: AtomicBool::new(false),
             refused: AtomicBool::new(false),
             unanswered: AtomicBool::new(false),
@@ -198,8 +198,8 @@ impl CodeService {
     pub fn levels(&self) -> impl Iterator<Item = Level> {
         self.compiles.levels().into_iter().chain([
             self.pool.level("code_files"),
-            self.incoming.level("code_incoming_bytes"),
-            self.outgoing.level("code_outgoing_bytes"),
+            Level::of("code_incoming_bytes", &self.incoming),
+            Level::of("code_outgoing_bytes", &self.outgoing),
         ])
     }
 

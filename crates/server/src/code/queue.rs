@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use torpor_cell::Allowance;
+use torpor_fair::Tenant;
 use torpor_model::Instant;
 
 use crate::metrics::Level;
-use crate::shares::Tenant;
 
 /// A job keeps the reserve for at least this long, in which most small ones end.
 const SLICE: Duration = Duration::from_millis(250);
@@ -204,7 +204,7 @@ impl Job {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use crate::shares::tests::tenant;
+    use crate::budget::tests::tenant;
 
     const MIB: usize = 1 << 20;
     const START: Instant = Instant(0);

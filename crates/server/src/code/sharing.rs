@@ -10,11 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_cell::Source;
 use torpor_cell::parts::{self, Needs, Packed, Packer, Plan};
+use torpor_fair::Tenant;
 use torpor_model::{Code, Digest, Name, Problem};
 use torpor_packs::{PutError, Record};
 
 use super::{CodeService, attempt, lock};
-use crate::shares::Tenant;
 
 /// Every replica of any of its services has an engine, so one that is in use is soon found.
 const PEERS_ASKED_MAX: usize = 8;

@@ -20,13 +20,15 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
+use torpor_cell::now;
+use torpor_fair::Budget;
 use torpor_model::Digest;
 use torpor_packs::{PutError, Record};
 use torpor_state::map::NodeId;
 
 use super::loads::Copies;
 use super::{CodeService, lock};
-use crate::budget::{Budget, tie};
+use crate::budget::tie;
 use crate::links::Stream;
 
 const RECORDS: &str = "https://peer/";
@@ -208,7 +210,7 @@ async fn receive_names(body: Incoming) -> anyhow::Result<Vec<Digest>> {
 
 async fn receive_records(body: Incoming, budget: &Budget) -> anyhow::Result<Vec<Record>> {
     let length = length_of(&body, BODY_BYTES_MAX)?;
-    let claim = budget.claim(length).await;
+    let claim = budget.acquire(None, length, now()).await;
     let (mut bytes, mut records) = (tie(receive(body, length).await?, claim), Vec::new());
     while !bytes.is_empty() {
         records.push(Record::take(&mut bytes)?);

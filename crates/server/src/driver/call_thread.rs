@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use torpor_cell::{EVENT_FDS_MAX, EventFdListener, now};
 use torpor_core::config::Bounds;
 use torpor_core::event::{FencedReply, RequestId};
+use torpor_fair::Budget;
 use torpor_model::call::Call;
 use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 
@@ -24,7 +25,6 @@ use super::warmth::Warmth;
 use super::windows::Windows;
 use crate::metrics::Level;
 use crate::responses::{Place, Room};
-use crate::shares::Shares;
 
 /// Posted at once, between looks at the capacity that the core has left.
 const BATCH_CALLS_MAX: usize = 256;
@@ -53,7 +53,7 @@ pub(super) fn behind() -> Problem {
 
 #[repr(align(128))]
 pub(super) struct CallThread {
-    pub seats: Shares,
+    pub seats: Budget,
     room: Room,
     warmth: Warmth,
     /// The longest that a call waits for the core.
@@ -92,7 +92,7 @@ impl CallThread {
         let lines = Lines::new(QUEUED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
         let (clients, windows, hangups, task) = Default::default();
         CallThread {
-            seats: Shares::new(
+            seats: Budget::new(
                 (bounds.calls / call_threads).max(SEATS_MIN).min(room.seats / call_threads),
             ),
             room,

@@ -14,6 +14,7 @@ use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest, GREETING_WAIT};
 use torpor_core::event::{Event, RequestId};
 use torpor_core::wire::{CallMessage, Envelope, Lane, Message};
+use torpor_fair::{Budget, Permit};
 use torpor_model::api::{ClusterStatus, NodeStatus};
 use torpor_model::call::Call;
 use torpor_model::{Instant, Problem};
@@ -22,11 +23,10 @@ use super::call_thread::{CallThread, control_id};
 use super::executor::Executor;
 use super::reads::Reads;
 use super::warmth::Warmth;
-use crate::budget::{Budget, Claim, tie};
+use crate::budget::tie;
 use crate::code::Bundle;
 use crate::metrics::Level;
 use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
-use crate::shares::{self, Shares};
 
 /// From one source in one turn, except for completions.
 const BATCH_INPUTS_MAX: usize = 256;
@@ -48,7 +48,7 @@ pub(crate) struct Inspection {
 }
 
 pub(crate) enum Input {
-    Event { event: Box<Event>, _claim: Option<Claim> },
+    Event { event: Box<Event>, _claim: Option<Permit> },
     Host(HostEvent),
     Call { id: RequestId, call: Box<Call>, arrived: Instant },
     HungUp { id: RequestId },
@@ -63,7 +63,7 @@ pub(crate) struct ControlClient {
     /// The code of an upload.
     pub bundle: Option<Bundle>,
     /// Kept while the core works, even if the client hangs up.
-    pub _seat: shares::Claim,
+    pub _seat: Permit,
 }
 
 #[derive(Clone)]
@@ -74,9 +74,9 @@ pub(crate) struct Inputs {
     inspections: mpsc::Sender<Input>,
     /// Has a place for each seat.
     pub(super) controls: mpsc::Sender<Input>,
-    pub(super) control_seats: Shares,
+    pub(super) control_seats: Budget,
     /// For the operator, once those are taken. Any number of tenants can take them all.
-    pub(super) reserved_seats: Shares,
+    pub(super) reserved_seats: Budget,
     pub reads: Reads,
     pub(super) executor: Arc<Executor>,
     next_id: Arc<AtomicU64>,
@@ -88,7 +88,7 @@ pub(crate) struct LaneInput {
     executor: Arc<Executor>,
     /// For the envelopes in the queue.
     pub budget: Budget,
-    bodies: Shares,
+    bodies: Budget,
 }
 
 pub(crate) struct Inbox {
@@ -119,13 +119,13 @@ pub(crate) fn inputs(
         lanes: Lane::ALL.map(|_| LaneInput {
             sender: queue(BATCH_INPUTS_MAX),
             executor: executor.clone(),
-            budget: Budget::new(peer_bytes / Lane::ALL.len()),
+            budget: Budget::unshared(peer_bytes / Lane::ALL.len()),
             bodies: room.bodies.clone(),
         }),
         controls: queue(bounds.control_requests),
         inspections: queue(1),
-        control_seats: Shares::new(bounds.control_requests - reserved_seats),
-        reserved_seats: Shares::new(reserved_seats),
+        control_seats: Budget::new(bounds.control_requests - reserved_seats),
+        reserved_seats: Budget::new(reserved_seats),
         reads: Reads::default(),
         executor,
         next_id: Arc::default(),
@@ -159,7 +159,7 @@ fn take_batch(queue: &mut mpsc::Receiver<Input>, most: usize, batch: &mut Vec<In
 }
 
 impl LaneInput {
-    pub async fn deliver(&self, event: Event, claim: Option<Claim>) {
+    pub async fn deliver(&self, event: Event, claim: Option<Permit>) {
         self.feed(pin!(self.queue(event, claim))).await;
     }
 
@@ -170,7 +170,7 @@ impl LaneInput {
                 && call.request.body.len() > UNCOUNTED_BYTES_MAX
             {
                 let body = call.request.body.clone();
-                match self.bodies.try_claim(Some(call.service.tenant.clone()), body.len()) {
+                match self.bodies.try_acquire(Some(call.service.tenant.clone()), body.len()) {
                     Some(claim) => call.request.body = tie(body, claim),
                     None => timing.lacks_room = true,
                 }
@@ -179,7 +179,7 @@ impl LaneInput {
     }
 
     /// Only for what runs within [`LaneInput::feed`].
-    pub async fn queue(&self, event: Event, _claim: Option<Claim>) {
+    pub async fn queue(&self, event: Event, _claim: Option<Permit>) {
         let _node_stops = self.sender.send(Input::Event { event: event.into(), _claim }).await;
     }
 
@@ -235,8 +235,10 @@ impl Inputs {
     pub fn levels(&self) -> [Level; 11] {
         let call_threads = || self.executor.call_threads.iter();
         [
-            Level::sum(call_threads().map(|call_thread| call_thread.seats.level("open_calls"))),
-            self.control_seats.level("open_control_requests"),
+            Level::sum(
+                call_threads().map(|call_thread| Level::of("open_calls", &call_thread.seats)),
+            ),
+            Level::of("open_control_requests", &self.control_seats),
             Level::sum(call_threads().map(|call_thread| call_thread.level("core_calls"))),
             self.reads.level(),
             self.executor.level(),

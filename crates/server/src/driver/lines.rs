@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use torpor_core::event::RequestId;
-use torpor_core::may_take;
+use torpor_fair::may_take;
 use torpor_model::{Instant, Name};
 
 use crate::metrics::Level;

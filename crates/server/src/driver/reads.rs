@@ -10,11 +10,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::timeout;
+use torpor_cell::now;
+use torpor_fair::{Budget, Tenant};
 use torpor_model::Problem;
 use torpor_state::map::GroupId;
 
+use crate::budget::no_room_for;
 use crate::metrics::Level;
-use crate::shares::{Shares, Tenant, no_room_for};
 
 /// One tenant gets all but one.
 const READS_MAX: usize = 9;
@@ -24,7 +26,7 @@ const WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Each waiter has a seat, which bounds them.
 #[derive(Clone, Default)]
-pub(crate) struct Reads(Arc<Mutex<BTreeMap<Option<GroupId>, Arc<Shares>>>>);
+pub(crate) struct Reads(Arc<Mutex<BTreeMap<Option<GroupId>, Arc<Budget>>>>);
 
 impl Reads {
     /// With no `shard`, it is a read that asks all of them, or all nodes.
@@ -35,8 +37,9 @@ impl Reads {
         read: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
         let turns = self.turns_at(shard);
-        let turn =
-            timeout(WAIT_MAX, turns.claim(tenant, 1)).await.map_err(|_| no_room_for("reads"))?;
+        let turn = timeout(WAIT_MAX, turns.acquire(tenant, 1, now()))
+            .await
+            .map_err(|_| no_room_for("reads"))?;
         let mut read = pin!(read);
         if let Ok(done) = timeout(TURN_MAX, &mut read).await {
             return done;
@@ -45,17 +48,17 @@ impl Reads {
         read.await
     }
 
-    fn turns_at(&self, shard: Option<GroupId>) -> Arc<Shares> {
+    fn turns_at(&self, shard: Option<GroupId>) -> Arc<Budget> {
         let mut shards = self.0.lock().expect("a panic ends the process");
         shards.retain(|_, turns| Arc::strong_count(turns) > 1);
-        shards.entry(shard).or_insert_with(|| Shares::new(READS_MAX).into()).clone()
+        shards.entry(shard).or_insert_with(|| Budget::new(READS_MAX).into()).clone()
     }
 
     /// Summed over the shards that have reads.
     pub(super) fn level(&self) -> Level {
         let _so_there_is_one = self.turns_at(None);
         let shards = self.0.lock().expect("a panic ends the process");
-        Level::sum(shards.values().map(|turns| turns.level_with_wait("control_reads")))
+        Level::sum(shards.values().map(|turns| Level::of_awaited("control_reads", turns)))
     }
 }
 

@@ -6,24 +6,25 @@ use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::oneshot;
 use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::event::{FencedReply, RequestId};
+use torpor_fair::{Permit, Tenant};
 use torpor_model::call::Call;
 use torpor_model::{Instant, Problem};
 
 use super::call_thread::{CallThread, behind};
 use super::inputs::{ControlClient, ControlResult, Input, Inputs};
+use crate::budget::no_room_for;
 use crate::code::Bundle;
 use crate::responses::Place;
-use crate::shares::{Claim, Tenant, no_room_for};
 use crate::workers;
 
 pub(crate) struct Seat<'a> {
     call_thread: &'a CallThread,
-    _claim: Claim,
+    _claim: Permit,
 }
 
 pub(crate) struct ControlSeat<'a> {
     inputs: &'a Inputs,
-    claim: Claim,
+    claim: Permit,
     /// None for what the edge asks by itself.
     pub bearer: Option<Bearer>,
 }
@@ -35,13 +36,13 @@ impl Inputs {
             workers::note_refusal();
             return Err(behind());
         }
-        let claim = call_thread.seats.try_claim(Some(call.service.tenant.clone()), 1);
+        let claim = call_thread.seats.try_acquire(Some(call.service.tenant.clone()), 1);
         Ok(Seat { call_thread, _claim: claim.ok_or_else(|| no_room_for("calls"))? })
     }
 
     pub fn control_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
-        let reserved = || tenant.is_none().then(|| self.reserved_seats.try_claim(None, 1))?;
-        let claim = self.control_seats.try_claim(tenant.clone(), 1).or_else(reserved);
+        let reserved = || tenant.is_none().then(|| self.reserved_seats.try_acquire(None, 1))?;
+        let claim = self.control_seats.try_acquire(tenant.clone(), 1).or_else(reserved);
         Ok(ControlSeat {
             inputs: self,
             claim: claim.ok_or_else(|| no_room_for("control requests"))?,
@@ -170,7 +171,7 @@ mod tests {
             let (key, timeout, doubt, request) = Default::default();
             inputs.seat(&Call { service, key, timeout, doubt, request }, now()).ok()
         };
-        let body = |tenant: &str| room.bodies.try_claim(tenant.parse().ok(), 1 << 20);
+        let body = |tenant: &str| room.bodies.try_acquire(tenant.parse().ok(), 1 << 20);
         assert!(seat("acme").is_some() && body("acme").is_some());
         let names = || (0..).map(|number| format!("invented{number}"));
         let _seats: Vec<_> = names().map_while(|name| seat(&name)).collect();

@@ -10,13 +10,13 @@ use std::time::Duration;
 use http::HeaderMap;
 use http::request::Parts;
 use tokio::time::Instant;
+use torpor_fair::Tenant;
 
 use super::arrival::{ArrivalTime, ArrivalTimes, StallDetector};
 use super::eviction::{Candidate, Pace, STALLED_AFTER};
 use super::headers;
 use super::resets::Resets;
 use super::transfer::Transfer;
-use crate::shares::Tenant;
 
 /// The task, the socket and hyper's first buffers.
 pub(super) const CONNECTION_BYTES: usize = 20 << 10;

@@ -13,6 +13,7 @@ use http::Version;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use torpor_cell::now;
+use torpor_fair::Permit;
 use torpor_model::{Code, Executed, Instant, Name, Problem, Size, Span};
 
 use super::activity::{Exchange, Shared, Stage};
@@ -20,9 +21,8 @@ use super::arrival::ArrivalTime;
 use super::connection::spawn_unless_done;
 use super::invalid;
 use super::linger::LINGER_MAX;
-use crate::budget::tie;
+use crate::budget::{no_room_for, tie};
 use crate::responses::UNCOUNTED_BYTES_MAX;
-use crate::shares::{Claim, no_room_for};
 
 const RESET_WAIT_MAX: Duration = Duration::from_millis(500);
 
@@ -84,7 +84,7 @@ impl Body {
         &mut self,
         bytes_max: usize,
         time_max: Duration,
-        claim: Claim,
+        claim: Permit,
     ) -> Result<Bytes, Problem> {
         self.read_with(bytes_max, time_max, Some(claim)).await
     }
@@ -98,7 +98,7 @@ impl Body {
         &mut self,
         bytes_max: usize,
         time_max: Duration,
-        claim: Option<Claim>,
+        claim: Option<Permit>,
     ) -> Result<Bytes, Problem> {
         if self.read {
             return Ok(held(Vec::new(), claim));
@@ -108,7 +108,7 @@ impl Body {
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
         let Body { incoming, read, exchange, arrival } = self;
-        let claimed = AtomicUsize::new(claim.as_ref().map_or(0, Claim::units));
+        let claimed = AtomicUsize::new(claim.as_ref().map_or(0, Permit::units));
         let mut collect = pin!(async {
             collect(incoming, bytes_max, claim, &claimed).await.inspect(|_| *read = true)
         });
@@ -149,7 +149,7 @@ impl Body {
 async fn collect(
     incoming: &mut Incoming,
     bytes_max: usize,
-    mut claim: Option<Claim>,
+    mut claim: Option<Permit>,
     claimed: &AtomicUsize,
 ) -> Result<Bytes, Problem> {
     let too_large = || {
@@ -172,10 +172,10 @@ async fn collect(
         }
         if length > bytes.capacity() {
             let capacity = (2 * bytes.capacity()).min(length_max).max(length);
-            if claim.as_mut().is_some_and(|claim| !claim.try_add(capacity - bytes.capacity())) {
+            if claim.as_mut().is_some_and(|claim| !claim.try_grow(capacity - bytes.capacity())) {
                 return Err(no_room_for("bodies"));
             }
-            claimed.store(claim.as_ref().map_or(0, Claim::units), Relaxed);
+            claimed.store(claim.as_ref().map_or(0, Permit::units), Relaxed);
             bytes.reserve_exact(capacity - bytes.len());
         }
         bytes.extend_from_slice(data);
@@ -183,7 +183,7 @@ async fn collect(
     Ok(held(bytes, claim))
 }
 
-fn held(bytes: Vec<u8>, claim: Option<Claim>) -> Bytes {
+fn held(bytes: Vec<u8>, claim: Option<Permit>) -> Bytes {
     match claim {
         Some(claim) => tie(bytes, claim),
         None => bytes.into(),

@@ -19,15 +19,16 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
+use torpor_fair::{Budget, Permit};
 use torpor_model::{Code, Name, Problem};
 
 use super::activity::{CONNECTION_BYTES, Shared};
 use super::closing::Closing;
 use super::{Client, eviction};
+use crate::budget::no_room_for;
 use crate::metrics::Level;
 use crate::net::Backlog;
 use crate::responses::Wanted;
-use crate::shares::{Claim, Shares, no_room_for};
 
 /// Choosing looks at every connection, so it is done in batches, at most this often.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(5);
@@ -73,7 +74,7 @@ pub(crate) struct ConnectionTable {
     bytes: AtomicUsize,
     register: Mutex<Register>,
     /// The places below `crowded`, each of which stands for `place_bytes`.
-    tenants: Shares,
+    tenants: Budget,
     place_bytes: usize,
     pub(super) closing: Closing,
 }
@@ -102,7 +103,7 @@ pub(crate) struct ConnectionSlot {
 
 enum Charge {
     Nobody,
-    Tenant(Claim),
+    Tenant(Permit),
     OverShare,
 }
 
@@ -117,7 +118,7 @@ impl ConnectionTable {
             places: Arc::new(Semaphore::new(bound.connections)),
             bytes: AtomicUsize::new(0),
             register: Mutex::default(),
-            tenants: Shares::new(places),
+            tenants: Budget::new(places),
             place_bytes: crowded.bytes / places.max(1),
             closing: Closing::default(),
         }
@@ -252,7 +253,7 @@ impl ConnectionSlot {
             *charge = Charge::OverShare;
             let ConnectionTable { tenants, crowded, place_bytes, .. } = &*self.table;
             let (tenant, few) = (tenant.cloned(), crowded.sixteenths(1).bytes / place_bytes);
-            *charge = match tenants.try_claim(tenant.clone(), places) {
+            *charge = match tenants.try_acquire(tenant.clone(), places) {
                 Some(claim) => Charge::Tenant(claim),
                 // Others' idle connections fill the shares, and those make room.
                 None if tenants.held(&tenant) <= few => Charge::Nobody,

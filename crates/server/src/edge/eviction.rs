@@ -9,9 +9,9 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
+use torpor_fair::Tenant;
 
 use super::Crowd;
-use crate::shares::Tenant;
 
 /// A client has this long for its next step, however full the listener is.
 pub(super) const STALLED_AFTER: Duration = Duration::from_millis(100);
@@ -97,7 +97,7 @@ pub(super) fn choose<T>(
 mod tests {
     use super::Pace::{Idle, Moving, Stalled};
     use super::*;
-    use crate::shares::tests::tenant;
+    use crate::budget::tests::tenant;
 
     const BOUND: Crowd = Crowd { connections: 4096, bytes: 16 << 20 };
 

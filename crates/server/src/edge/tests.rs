@@ -19,17 +19,17 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use torpor_fair::Budget;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::*;
-use crate::shares::Shares;
-use crate::shares::tests::{take_all, tenant};
+use crate::budget::tests::{take_all, tenant};
 use crate::workers::Workers;
 
 const MIB: usize = 1 << 20;
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
-struct Measuring(Shares);
+struct Measuring(Budget);
 
 impl Edge for Measuring {
     async fn answer(&self, head: &Parts, body: &mut Body, slot: &ConnectionSlot) -> Answer {
@@ -62,7 +62,7 @@ async fn bind_within(bound: Crowd) -> (Listener, SocketAddr) {
     (Listener::new(socket, bound).unwrap(), address)
 }
 
-async fn start(connections_max: usize, budget: &Shares) -> SocketAddr {
+async fn start(connections_max: usize, budget: &Budget) -> SocketAddr {
     let (listener, address) = bind(connections_max).await;
     tokio::spawn(listener.serve(Measuring(budget.clone()), Workers::of([Handle::current()])));
     address
@@ -86,7 +86,7 @@ async fn post_as(tenant: &str, address: SocketAddr, header: &str, body_bytes: us
 
 #[tokio::test]
 async fn a_client_that_is_still_sending_gets_its_refusal() {
-    let address = start(64, &Shares::new(4 * MIB)).await;
+    let address = start(64, &Budget::new(4 * MIB)).await;
     assert!(post(address, "", MIB).await.ends_with("got 1048576"));
     assert!(post(address, "", 32 * MIB).await.contains("over the limit of 1MiB"));
     let long = "x".repeat(2 * HEADER_BYTES_MAX);
@@ -95,7 +95,7 @@ async fn a_client_that_is_still_sending_gets_its_refusal() {
 
 #[tokio::test]
 async fn a_body_in_a_coding_that_nobody_would_undo_is_refused() {
-    let address = start(64, &Shares::new(4 * MIB)).await;
+    let address = start(64, &Budget::new(4 * MIB)).await;
     for (codings, expected) in [
         ("Chunked", "got 3"),
         ("gzip, chunked", "only transfer coding"),
@@ -113,13 +113,13 @@ async fn a_body_in_a_coding_that_nobody_would_undo_is_refused() {
 
 #[tokio::test]
 async fn without_room_a_large_body_is_refused_and_a_small_one_is_not() {
-    let budget = Shares::new(4 * MIB);
+    let budget = Budget::new(4 * MIB);
     let address = start(64, &budget).await;
     let held = take_all(&budget, "acme", MIB);
     assert!(post(address, "", MIB).await.contains("no room for more bodies"));
     assert!(post(address, "", 100).await.ends_with("got 100"));
     drop(held);
-    assert_eq!(budget.level("").depth, 0);
+    assert_eq!(budget.used(), 0);
 }
 
 async fn put_to_work(address: SocketAddr, connections: usize) -> Vec<TcpStream> {
@@ -141,7 +141,7 @@ async fn put_to_work(address: SocketAddr, connections: usize) -> Vec<TcpStream> 
 
 #[tokio::test]
 async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
-    let address = start(8, &Shares::new(MIB)).await;
+    let address = start(8, &Budget::new(MIB)).await;
     let _working = put_to_work(address, 7).await;
     for _ in 0..8 {
         let answer = post(address, "", 0).await;
@@ -151,7 +151,7 @@ async fn a_connection_beyond_the_bound_is_told_so_if_all_others_are_at_work() {
 
 #[tokio::test]
 async fn connections_that_keep_the_node_waiting_make_room_and_an_upload_that_moves_stays() {
-    let address = start(32, &Shares::new(MIB)).await;
+    let address = start(32, &Budget::new(MIB)).await;
     let unfinished = b"POST /acme HTTP/1.1\r\nconnection: close\r\ncontent-length: 49\r\n\r\n";
     let mut uploading = TcpStream::connect(address).await.unwrap();
     uploading.write_all(unfinished).await.unwrap();
@@ -179,7 +179,7 @@ async fn connections_that_keep_the_node_waiting_make_room_and_an_upload_that_mov
 
 #[tokio::test]
 async fn connections_that_are_at_work_cannot_fill_the_memory_with_buffers_that_once_grew() {
-    let address = start(1024, &Shares::new(MIB)).await;
+    let address = start(1024, &Budget::new(MIB)).await;
     let head = format!("GET /flood HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(7 * HEADER_BYTES_MAX));
     let mut flood = Vec::new();
     for _ in 0..64 {
@@ -197,7 +197,7 @@ async fn connections_that_are_at_work_cannot_fill_the_memory_with_buffers_that_o
 
 #[tokio::test]
 async fn a_tenant_cannot_keep_every_connection() {
-    let address = start(64, &Shares::new(MIB)).await;
+    let address = start(64, &Budget::new(MIB)).await;
     let mut kept = Vec::new();
     let refusal = loop {
         let mut stream = TcpStream::connect(address).await.unwrap();
@@ -218,7 +218,7 @@ async fn a_tenant_cannot_keep_every_connection() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_listener_that_closes_answers_every_request_that_was_sent() {
     let (listener, address) = bind(1024).await;
-    let (table, edge) = (listener.connection_table(), Measuring(Shares::new(MIB)));
+    let (table, edge) = (listener.connection_table(), Measuring(Budget::new(MIB)));
     let serving = tokio::spawn(listener.serve(edge, Workers::of([Handle::current()])));
     let _silent = TcpStream::connect(address).await.unwrap();
     let (answered, mut answers) = tokio::sync::watch::channel(0);
@@ -257,7 +257,7 @@ async fn a_listener_that_closes_answers_every_request_that_was_sent() {
 #[tokio::test]
 async fn an_http2_stream_outlasts_the_goaway_of_a_listener_that_closes() {
     let (listener, address) = bind(8).await;
-    let (table, edge) = (listener.connection_table(), Measuring(Shares::new(MIB)));
+    let (table, edge) = (listener.connection_table(), Measuring(Budget::new(MIB)));
     let serving = tokio::spawn(listener.serve(edge, Workers::of([Handle::current()])));
     let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
     let (mut sender, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
@@ -298,7 +298,7 @@ async fn connections_that_nobody_accepts_are_visible() {
 
 #[tokio::test(start_paused = true)]
 async fn a_connection_that_never_finishes_its_head_is_closed() {
-    let address = start(8, &Shares::new(MIB)).await;
+    let address = start(8, &Budget::new(MIB)).await;
     let mut stream = TcpStream::connect(address).await.unwrap();
     stream.write_all(b"GET / HTTP/1.1\r\nx:").await.unwrap();
     let began = tokio::time::Instant::now();
@@ -309,7 +309,7 @@ async fn a_connection_that_never_finishes_its_head_is_closed() {
 
 #[tokio::test]
 async fn a_head_that_cannot_be_parsed_gets_a_problem_even_after_a_good_request() {
-    let address = start(8, &Shares::new(MIB)).await;
+    let address = start(8, &Budget::new(MIB)).await;
     let many = format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(2000));
     for (head, cause) in [("GET / / /\r\n\r\n", "not well-formed"), (&many, "over 1024 headers")] {
         for first in ["", "GET /acme HTTP/1.1\r\n\r\n"] {

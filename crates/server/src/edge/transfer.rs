@@ -9,8 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
 
 use tokio::time::Instant;
-
-use crate::shares::Tenant;
+use torpor_fair::Tenant;
 
 thread_local! {
     /// Hyper passes nothing from a service to the task that runs it.

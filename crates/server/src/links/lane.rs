@@ -20,8 +20,8 @@ use tokio::sync::{Notify, mpsc};
 use torpor_cell::now;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
-use torpor_core::may_take;
 use torpor_core::wire::{self, ENVELOPE_BYTES_MAX, Envelope, Lane};
+use torpor_fair::may_take;
 use torpor_model::Instant;
 use torpor_state::map::NodeId;
 
@@ -295,7 +295,7 @@ async fn read(
             length => {
                 // Room is claimed only for a whole frame, so a stalled peer holds up no other.
                 let frame = read_frame(&mut reader, length as usize, silence_max).await?;
-                let claim = input.budget.claim(frame.len()).await;
+                let claim = input.budget.acquire(None, frame.len(), now()).await;
                 let mut envelope = wire::decode(frame).map_err(io::Error::other)?;
                 input.charge(&mut envelope);
                 input.queue(Event::Envelope { from: peer, envelope }, Some(claim)).await;

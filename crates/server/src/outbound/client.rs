@@ -12,6 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
+use torpor_fair::{Budget, Limit, Permit};
 use torpor_http::headers;
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::Origin;
@@ -21,14 +22,13 @@ use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place, reusable_for};
-use crate::budget::tie;
-use crate::shares::{Claim, Shares, no_room_for};
+use crate::budget::{no_room_for, tie};
 
 pub(super) struct Client {
     dialer: Dialer,
     idle: Mutex<Idle<Connection>>,
-    requests: Shares,
-    bytes: Shares,
+    requests: Budget,
+    bytes: Budget,
 }
 
 type Failed<T> = Result<T, HostFailure>;
@@ -39,8 +39,8 @@ impl Client {
         Client {
             dialer,
             idle: Mutex::new(Idle::new(idle_max)),
-            requests: Shares::new(connections_max - idle_max),
-            bytes: Shares::new(bytes_max),
+            requests: Budget::new(connections_max - idle_max),
+            bytes: Budget::new(bytes_max),
         }
     }
 
@@ -55,7 +55,7 @@ impl Client {
         outbound: Outbound,
         valid_until: Instant,
     ) -> Failed<Option<HostReply>> {
-        let claim = self.requests.try_claim(Some(tenant.clone()), 1);
+        let claim = self.requests.try_acquire(Some(tenant.clone()), 1);
         let _request = claim.ok_or_else(|| no_room_for("outbound requests"))?;
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
@@ -64,7 +64,7 @@ impl Client {
         let body = std::mem::take(&mut request.body);
         let head = to_head(request, body.len()).ok_or_else(malformed)?;
         let bytes = size(&head) + body.len();
-        if !sent.try_raise(bytes) {
+        if !sent.try_grow_to(bytes, Limit::Share) {
             return Err(no_room_for("outbound bodies").into());
         }
         // The claim ends once the body is written, which leaves its memory to the answer.
@@ -168,7 +168,7 @@ fn size(head: &http::Request<()>) -> usize {
 /// Trailers are dropped.
 async fn collect(
     response: http::Response<Incoming>,
-    mut claim: Claim,
+    mut claim: Permit,
     first_byte_by: Option<Deadline>,
     pause_max: Option<Duration>,
 ) -> Failed<Response> {
@@ -185,7 +185,7 @@ async fn collect(
         if frames.size_hint().lower().saturating_add(body.len() as u64) > BODY_BYTES_MAX as u64 {
             return Err(NetworkFailure::ResponseTooLarge.into());
         }
-        if !claim.try_raise(head_bytes + body.len()) {
+        if !claim.try_grow_to(head_bytes + body.len(), Limit::Share) {
             return Err(
                 Problem { executed: Executed::Yes, ..no_room_for("outbound bodies") }.into()
             );

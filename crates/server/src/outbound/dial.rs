@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
 use torpor_cell::now;
+use torpor_fair::Budget;
 use torpor_http::headers::HEADERS_PARSED_MAX;
 use torpor_model::call::Scheme;
 use torpor_model::grants::{Host, Origin};
@@ -34,7 +35,6 @@ use super::idle::IDLE_TIME_MAX;
 use super::written::Counting;
 use super::{OutboundConfig, addresses};
 use crate::pool::Pool;
-use crate::shares::Shares;
 
 /// Each takes a thread, and cannot be called off.
 const LOOKUPS_MAX: usize = 64;
@@ -64,7 +64,7 @@ impl Drop for Connection {
 pub(super) struct Dialer {
     opened: Vec<IpNet>,
     tls: TlsConnector,
-    lookups: Shares,
+    lookups: Budget,
     resolvers: Pool,
 }
 
@@ -87,7 +87,7 @@ impl Dialer {
             .with_no_client_auth();
         // Sessions are kept by the server's name alone, so one tenant would resume another's.
         tls.resumption = Resumption::disabled();
-        let (opened, lookups) = (config.allowed_networks.clone(), Shares::new(LOOKUPS_MAX));
+        let (opened, lookups) = (config.allowed_networks.clone(), Budget::new(LOOKUPS_MAX));
         let resolvers = Pool::start("outbound-names", LOOKUPS_MAX)?;
         Ok(Dialer { opened, tls: Arc::new(tls).into(), lookups, resolvers })
     }
@@ -123,7 +123,7 @@ impl Dialer {
             Host::Address(address) => return Ok(vec![(*address, origin.port).into()]),
             Host::Name(name) => (name.clone(), origin.port),
         };
-        let claim = self.lookups.claim(Some(tenant.clone()), 1).await;
+        let claim = self.lookups.acquire(Some(tenant.clone()), 1, now()).await;
         let lookup = self.resolvers.run(move || {
             let _until_the_thread_is_free = claim;
             target.to_socket_addrs().map(Vec::from_iter)

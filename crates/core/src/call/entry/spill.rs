@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_fair::may_take;
 use torpor_model::Instant;
 use torpor_state::map::{GroupId, Hash, NodeId};
 
 use crate::config::TICK;
 use crate::io::Io;
-use crate::shares::may_take;
 use crate::wire::Load;
 
 /// After a tick in which calls waited longer than this on average, the share rises towards that.

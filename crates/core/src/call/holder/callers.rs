@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use torpor_fair::Tally;
 use torpor_model::activation::ActivationId;
 use torpor_model::{Code, Name, Problem};
 
 use crate::call::PinnedCall;
-use crate::shares::{OfTenant, Tally};
+use crate::shares::OfTenant;
 
 /// A tenant's callers may hold this many cells for each that stays free. It doubles with each level
 /// of depth, and starts well below what a tenant may take in all.

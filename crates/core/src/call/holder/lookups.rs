@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use torpor_fair::Tally;
 use torpor_model::{Generation, Instant, ServiceId};
 use torpor_state::Query;
 use torpor_state::disk::{Read, ReadId};
@@ -14,7 +15,6 @@ use torpor_state::map::{GroupId, Hash};
 use crate::call::CallId;
 use crate::call::keyed::backlog::{ANSWER_MEMORY, BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::{Io, Reader};
-use crate::shares::Tally;
 
 #[derive(Default)]
 pub(in crate::call) struct Lookups {

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use torpor_fair::may_take;
 use torpor_model::{Instant, Name};
 
 use crate::call::CallId;
-use crate::shares::may_take;
 use crate::timed::NameTable;
 
 /// A place in a line: since when, and a number that makes it unique.

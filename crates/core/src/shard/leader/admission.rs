@@ -1,5 +1,6 @@
 //! Which RPCs a leader takes, at once or in their turn, and what it reads or proposes for each.
 
+use torpor_fair::may_take;
 use torpor_model::{Code, Instant};
 use torpor_state::planted::Bug;
 use torpor_state::{CodeCommand, Command, Query, ShardResponse};
@@ -9,7 +10,6 @@ use super::{Leader, Purpose, turns};
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::Io;
 use crate::schedule::Undated;
-use crate::shares::may_take;
 use crate::telemetry::note::Note;
 use crate::wire::{Op, Rpc};
 

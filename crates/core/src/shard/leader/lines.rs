@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use torpor_fair::may_take;
 use torpor_model::{Instant, Name};
 use torpor_state::{Command, Token};
 
 use super::Requester;
-use crate::shares::may_take;
 use crate::wire::{Op, Rpc};
 
 pub(super) const BYTES_MAX: usize = 16 << 20;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use torpor_fair::Tally;
 use torpor_model::{CallKey, Instant, Name, Outcome, Problem, ServiceId};
 use torpor_state::map::NodeId;
 use torpor_state::{Command, Demand, Incarnation, Query, TenantQuery, Token};
@@ -9,7 +10,7 @@ use torpor_state::{Command, Demand, Incarnation, Query, TenantQuery, Token};
 use super::barrier::Scope;
 use super::replays::Lookup;
 use super::storage::Promise;
-use crate::shares::{OfTenant, Shared, Tally};
+use crate::shares::{OfTenant, Shared};
 use crate::wire::{Guard, Op, Rpc, RpcId};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

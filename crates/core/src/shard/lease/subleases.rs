@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_fair::Tally;
 use torpor_model::{Digest, Generation, GenerationRecord, Instant, Name, ServiceId};
 use torpor_state::map::{Hash, home};
 
 use super::{LeaseRun, SUBLEASE};
 use crate::config::TICK;
 use crate::io::{Io, Signal};
-use crate::shares::Tally;
 use crate::telemetry::note::Note;
 use crate::wire::{LeaseMessage, Message, SubleaseMessage};
 

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_fair::may_take;
 use torpor_model::{Instant, Name};
 use torpor_state::map::NodeId;
 
 use super::Rpcs;
-use crate::shares::may_take;
 use crate::wire::RpcId;
 
 const ROOM_BYTES: usize = 16 << 20;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use http::request::Parts;
 use torpor_cell::now;
+use torpor_fair::Permit;
 use torpor_model::call::Call;
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::{Limits, Name, OutcomeKind, Problem};
@@ -11,10 +12,10 @@ use torpor_model::{Limits, Name, OutcomeKind, Problem};
 use super::CallEdge;
 use super::addressing::request;
 use super::response::{Ended, keep};
+use crate::budget::no_room_for;
 use crate::edge::activity::request_weight;
 use crate::edge::{Body, ConnectionSlot, Edge};
 use crate::responses::{Place, UNCOUNTED_BYTES_MAX};
-use crate::shares::{Claim, no_room_for};
 
 /// Whatever deadline a client asks for, its unfinished body holds memory no longer than this.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
@@ -63,12 +64,12 @@ impl CallEdge {
     }
 
     /// Memory for the head, to which the body will be added. None if the call's seat covers both.
-    fn claim(&self, tenant: &Name, head: &Parts, body: &Body) -> Result<Option<Claim>, Problem> {
+    fn claim(&self, tenant: &Name, head: &Parts, body: &Body) -> Result<Option<Permit>, Problem> {
         let bytes = HEAD_COPIES * request_weight(head).saturating_sub(SEATED_HEAD_BYTES_MAX);
         if bytes == 0 && body.is_small() {
             return Ok(None);
         }
-        let claim = self.room.bodies.try_claim(Some(tenant.clone()), bytes);
+        let claim = self.room.bodies.try_acquire(Some(tenant.clone()), bytes);
         claim.map(Some).ok_or_else(|| no_room_for("headers"))
     }
 }

@@ -1,6 +1,7 @@
 //! Gives a tenant back the very bytes that it uploaded to a service.
 
 use http::StatusCode;
+use torpor_cell::now;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::{Code, Digest, Problem, ServiceId};
 
@@ -23,7 +24,7 @@ impl ControlEdge {
             unreachable!("{reply:?} for a component");
         };
         let read = async {
-            let permit = self.uploads.claim(tenant, size_bytes as usize).await;
+            let permit = self.uploads.acquire(tenant, size_bytes as usize, now()).await;
             Some(tie(self.code.original(component, &replicas).await?, permit))
         };
         let bytes = tokio::time::timeout(COMPONENT_TIME_MAX, read).await.ok().flatten();

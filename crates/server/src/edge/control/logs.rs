@@ -4,13 +4,14 @@
 use std::time::Duration;
 
 use http::request::Parts;
+use torpor_cell::now;
 use torpor_core::control::ControlRequest;
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Problem, ServiceId};
 
 use super::{Answer, ControlEdge, parse, render};
+use crate::budget::no_room_for;
 use crate::driver::ControlSeat;
-use crate::shares::no_room_for;
 
 pub(crate) const LOG_LINES_MAX: usize = PAGE_ITEMS_MAX * 5 / 2;
 const WAIT_MAX: Duration = Duration::from_secs(5);
@@ -23,7 +24,8 @@ impl ControlEdge {
         head: &Parts,
     ) -> Result<Answer, Problem> {
         let (after, limit) = parse::page(head, |text| text.parse().ok())?;
-        let permit = tokio::time::timeout(WAIT_MAX, self.log_lines.claim(seat.tenant(), limit));
+        let permit =
+            tokio::time::timeout(WAIT_MAX, self.log_lines.acquire(seat.tenant(), limit, now()));
         let _permit = permit.await.map_err(|_| no_room_for("readers of logs"))?;
         let reply = seat.ask(ControlRequest::Logs { service, after, limit }, None).await?;
         Ok(render::reply(reply, None, &head.method))

@@ -31,6 +31,7 @@ use serde::Serialize;
 use serde_json::json;
 use torpor_core::config::LEASE;
 use torpor_core::control::{Bearer, ControlRequest};
+use torpor_fair::{Budget, Tenant};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
@@ -42,13 +43,12 @@ use self::recovery::RecoveryRoute;
 use self::route::Route;
 pub(crate) use self::watch::Watched;
 use super::{Answer, Body, ConnectionSlot, Edge, headers, problem_answer};
-use crate::budget::tie;
+use crate::budget::{no_room_for, tie};
 use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
 use crate::pool::Pool;
 use crate::responses::Wanted;
 use crate::setup::keyring::Keyring;
-use crate::shares::{Shares, Tenant, no_room_for};
 
 const LARGE_ANSWER_BYTES: usize = 1 << 20;
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
@@ -73,8 +73,8 @@ pub(crate) struct ControlEdge {
     pub health: Health,
     pub inputs: Inputs,
     pub code: Arc<CodeService>,
-    pub uploads: Shares,
-    pub log_lines: Shares,
+    pub uploads: Budget,
+    pub log_lines: Budget,
     pub watched: Watched,
 }
 
@@ -243,7 +243,7 @@ impl ControlEdge {
         if bytes < LARGE_ANSWER_BYTES {
             return Ok(answer);
         }
-        let permit = self.uploads.try_claim(tenant, bytes.min(self.uploads.claim_max() / 2));
+        let permit = self.uploads.try_acquire(tenant, bytes.min(self.uploads.permit_max() / 2));
         let permit = permit.ok_or_else(|| no_room_for("large answers"))?;
         Ok(answer.map(|body| tie(body, permit)))
     }
@@ -281,7 +281,7 @@ impl ControlEdge {
         seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let bytes_max = COMPONENT_BYTES_MAX.min(self.uploads.claim_max() >> 20 << 20);
+        let bytes_max = COMPONENT_BYTES_MAX.min(self.uploads.permit_max() >> 20 << 20);
         let component = self.read(&seat, body, bytes_max, COMPONENT_TIME_MAX).await?;
         let size_bytes = component.len() as u64;
         let question =

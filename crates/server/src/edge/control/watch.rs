@@ -43,8 +43,8 @@ impl ControlEdge {
         levels.extend(links.levels());
         levels.extend(self.code.levels());
         levels.extend([
-            self.uploads.level("upload_bytes"),
-            self.log_lines.level_with_wait("log_lines"),
+            Level::of("upload_bytes", &self.uploads),
+            Level::of_awaited("log_lines", &self.log_lines),
             Level::new("awaiting_cell", status.queued_calls as usize, *calls_queued_max),
             Level::new("cells", status.cells.busy as usize, status.cells.total as usize),
         ]);

@@ -27,7 +27,7 @@ async fn hoard(address: SocketAddr, answers: usize, connections: &mut JoinSet<()
 #[tokio::test]
 async fn a_flood_of_untaken_answers_closes_no_connection_of_others() {
     let (listener, address) = bind_within(Crowd { connections: 1024, bytes: 4 * MIB }).await;
-    let edge = Measuring(Shares::new(MIB));
+    let edge = Measuring(Budget::new(MIB));
     tokio::spawn(listener.serve(edge, Workers::of([Handle::current()])));
     let mut silent = TcpStream::connect(address).await.unwrap();
     let mut uploading = TcpStream::connect(address).await.unwrap();
@@ -52,7 +52,7 @@ async fn a_flood_of_untaken_answers_closes_no_connection_of_others() {
 
 #[tokio::test]
 async fn an_unwelcome_client_that_is_slow_gets_its_refusal() {
-    let address = start(8, &Shares::new(MIB)).await;
+    let address = start(8, &Budget::new(MIB)).await;
     let _working = put_to_work(address, 7).await;
     let (mut slow, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
     tokio::time::sleep(Duration::from_millis(1500)).await;
@@ -64,7 +64,7 @@ async fn an_unwelcome_client_that_is_slow_gets_its_refusal() {
 #[tokio::test]
 async fn one_tenants_running_calls_over_http2_leave_connections_to_others() {
     let (listener, address) = bind_within(Crowd { connections: 4096, bytes: 4 * MIB }).await;
-    tokio::spawn(listener.serve(Measuring(Shares::new(MIB)), Workers::of([Handle::current()])));
+    tokio::spawn(listener.serve(Measuring(Budget::new(MIB)), Workers::of([Handle::current()])));
     let mut running = Vec::new();
     loop {
         let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());

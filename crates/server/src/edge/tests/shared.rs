@@ -49,7 +49,7 @@ struct Proxy {
 
 impl Proxy {
     async fn start() -> Proxy {
-        Proxy::to(start(8, &Shares::new(MIB)).await).await
+        Proxy::to(start(8, &Budget::new(MIB)).await).await
     }
 
     async fn to(address: SocketAddr) -> Proxy {
@@ -229,7 +229,7 @@ async fn small_frames_of_faulty_requests_do_not_add_up_either() {
 #[tokio::test]
 async fn small_frames_of_many_uploads_all_arrive() {
     let (mut proxy, trailers) =
-        (Proxy::to(start(8, &Shares::new(64 * MIB)).await).await, block(&[(b"x", b"1")]));
+        (Proxy::to(start(8, &Budget::new(64 * MIB)).await).await, block(&[(b"x", b"1")]));
     let streams = Vec::from_iter((0..400).map(|_| proxy.next_stream()));
     for &stream in &streams {
         let head = frame(HEADERS, END_HEADERS, stream, &block(&POST));
@@ -290,7 +290,7 @@ fn provoke_resets(streams: std::ops::Range<u32>) -> Vec<u8> {
 #[tokio::test]
 async fn a_connection_whose_resets_fill_the_memory_is_closed() {
     let (listener, address) = bind_within(Crowd { connections: 8, bytes: 2 * MIB }).await;
-    tokio::spawn(listener.serve(Measuring(Shares::new(MIB)), Workers::of([Handle::current()])));
+    tokio::spawn(listener.serve(Measuring(Budget::new(MIB)), Workers::of([Handle::current()])));
     let mut proxy = Proxy::to(address).await;
     proxy.stream = 1 << 30 | 1;
     assert_eq!(proxy.ask(&block(&POST)).await, got(1));
@@ -337,7 +337,7 @@ async fn skip(seconds: u64) {
 
 #[tokio::test]
 async fn a_connection_outlasts_the_time_for_which_balancers_keep_it() {
-    let address = start(64, &Shares::new(MIB)).await;
+    let address = start(64, &Budget::new(MIB)).await;
     let mut socket = TcpStream::connect(address).await.unwrap();
     let mut proxy = Proxy::to(address).await;
     proxy.send(&frame(DATA, END_STREAM, 1, &[])).await;
@@ -354,7 +354,7 @@ async fn a_connection_outlasts_the_time_for_which_balancers_keep_it() {
 
 #[tokio::test]
 async fn many_idle_connections_last_only_somewhat_over_a_minute() {
-    let (address, mut sockets) = (start(64, &Shares::new(MIB)).await, Vec::new());
+    let (address, mut sockets) = (start(64, &Budget::new(MIB)).await, Vec::new());
     for _ in 0..40 {
         sockets.push(TcpStream::connect(address).await.unwrap());
     }
@@ -372,7 +372,7 @@ async fn many_idle_connections_last_only_somewhat_over_a_minute() {
 async fn a_later_head_has_a_minute_from_its_first_byte() {
     let (listener, address) = bind(64).await;
     let table = listener.connection_table();
-    tokio::spawn(listener.serve(Measuring(Shares::new(MIB)), Workers::of([Handle::current()])));
+    tokio::spawn(listener.serve(Measuring(Budget::new(MIB)), Workers::of([Handle::current()])));
     let held = || table.levels([""; 3]).last().unwrap().depth;
     let mut socket = TcpStream::connect(address).await.unwrap();
     assert!(is_answered(&mut socket).await);

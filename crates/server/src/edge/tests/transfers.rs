@@ -5,14 +5,14 @@ use crate::budget::tie;
 use crate::responses::Wanted;
 
 /// Reads a body, and answers with a megabyte. Both take the memory of the tenant that the path names.
-struct Generous(Shares);
+struct Generous(Budget);
 
 impl Edge for Generous {
     async fn answer(&self, head: &Parts, body: &mut Body, _: &ConnectionSlot) -> Answer {
         let tenant = tenant(head.uri.path().trim_start_matches('/'));
         body.count_for(tenant.as_ref().unwrap());
         match body.read(MIB, 10 * WAIT_MAX, self.0.open(tenant.clone())).await {
-            Ok(_) => Answer::new(tie(vec![0; MIB], self.0.try_claim(tenant, MIB).unwrap())),
+            Ok(_) => Answer::new(tie(vec![0; MIB], self.0.try_acquire(tenant, MIB).unwrap())),
             Err(problem) => self.refuse(head, problem),
         }
     }
@@ -41,8 +41,8 @@ fn whole(tenant: &str) -> Request<Upload> {
     upload(tenant).0
 }
 
-async fn generous() -> (SocketAddr, Shares, std::sync::Arc<ConnectionTable>) {
-    let ((listener, address), budget) = (bind(64).await, Shares::new(64 * MIB));
+async fn generous() -> (SocketAddr, Budget, std::sync::Arc<ConnectionTable>) {
+    let ((listener, address), budget) = (bind(64).await, Budget::new(64 * MIB));
     let table = listener.connection_table();
     tokio::spawn(listener.serve(Generous(budget.clone()), Workers::of([Handle::current()])));
     (address, budget, table)
@@ -95,7 +95,7 @@ async fn stalled_transfers_of_a_tenant_give_up_their_memory_and_anothers_stay() 
     let other = sender.send_request(request);
     until(|| budget.held(&tenant("other")) > 0 && budget.held(&tenant("acme")) > MIB).await;
     // It stands for the response that wants memory.
-    let _running = budget.try_claim(tenant("acme"), MIB).unwrap();
+    let _running = budget.try_acquire(tenant("acme"), MIB).unwrap();
     let mut http1 = TcpStream::connect(address).await.unwrap();
     http1.write_all(&b"GET /acme HTTP/1.1\r\n\r\n".repeat(64)).await.unwrap();
     http1.read_exact(&mut [0]).await.unwrap();

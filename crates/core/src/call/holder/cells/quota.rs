@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use torpor_fair::may_take;
 use torpor_model::Name;
 
 use super::{Admitted, Cells, Stage, refuse};
 use crate::call::{CallId, PinnedCall};
 use crate::io::Io;
 use crate::shard::lease::RouteLeases;
-use crate::shares::{OfTenant, may_take};
+use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
 use crate::tenancy::quota_grant;
 use crate::tenancy::share::Verdict;

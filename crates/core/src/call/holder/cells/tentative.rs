@@ -3,6 +3,7 @@
 //! Nothing of such a *tentative* run leaves its node. Its log lines and its usage wait here, its effects in
 //! `host_calls/` and its result in `keyed/`. The ledger's answer then confirms the run, or discards it.
 
+use torpor_fair::may_take;
 use torpor_model::ServiceId;
 use torpor_model::activation::{ActivationId, Finished};
 use torpor_model::logs::Output;
@@ -12,7 +13,6 @@ use torpor_state::planted::Bug;
 use super::{Answer, Cells};
 use crate::call::{CallId, EffectLease, PinnedCall};
 use crate::io::{Io, Signal};
-use crate::shares::may_take;
 use crate::telemetry::note::Note;
 use crate::tenancy::meter;
 use crate::timed::Table;
