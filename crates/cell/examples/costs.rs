@@ -157,6 +157,7 @@ impl Node {
             limits: Limits::default(),
             variables: Default::default(),
             secrets: Default::default(),
+            streaming: false,
             response_bytes_max: BODY_BYTES_MAX,
             request,
         };

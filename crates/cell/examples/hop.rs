@@ -74,6 +74,7 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
         limits: Limits::default(),
         variables: Default::default(),
         secrets: Default::default(),
+        streaming: false,
         response_bytes_max: BODY_BYTES_MAX,
         request: Request { method, authority, target: target.into(), ..Request::default() },
     })

@@ -161,6 +161,7 @@ impl Stream {
             limits: Limits::default(),
             variables: Default::default(),
             secrets: Default::default(),
+            streaming: false,
             response_bytes_max: 1 << 20,
             request: Request { method, authority, target, ..Request::default() },
         })

@@ -57,6 +57,7 @@ fn with_settings_of(
         secrets: _,
         sticky_header,
         credential_headers,
+        streaming: _,
     } = replaced;
     ensure!(
         routes.iter().all(|route| route.component == routes[0].component),

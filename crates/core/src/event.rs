@@ -251,7 +251,7 @@ impl FencedReply {
         match self.reply.standing {
             Standing::Unkeyed | Standing::Recorded => Some(Overload::Refusal),
             Standing::Undecided => Some(Overload::Undecided),
-            Standing::Replayed => None,
+            Standing::Replayed | Standing::Streaming => None,
         }
     }
 

@@ -48,6 +48,8 @@ pub struct Activation {
     pub variables: BTreeMap<String, String>,
     pub secrets: Secrets,
     pub response_bytes_max: usize,
+    /// Its revision streams, which also holds for the requests that the guest makes.
+    pub streaming: bool,
     pub request: Request,
 }
 
@@ -63,10 +65,13 @@ impl fmt::Debug for Secrets {
 
 /// Sent at most once per activation, when its response is complete and the guest goes on. From then
 /// on the host holds it only to its service's limits, and not to the call's deadline.
+///
+/// One more comes first for the head of a stream. That response is complete once its reader has taken it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Responded {
     pub id: ActivationId,
     pub response: Response,
+    pub is_head: bool,
     pub waited: Duration,
     pub wake: Option<Duration>,
     pub run: Duration,

@@ -149,6 +149,7 @@ impl Change {
             schedules: body.schedules.unwrap_or_default(),
             secrets: SealedSecrets(secrets.collect::<Result<_, _>>()?),
             sticky_header: body.sticky_header.map(|name| name.to_ascii_lowercase()),
+            streaming: false,
             credential_headers: body
                 .credential_headers
                 .map(|names| names.iter().map(|name| name.to_ascii_lowercase()).collect()),

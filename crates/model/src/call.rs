@@ -1,4 +1,4 @@
-//! A call and its reply. Bodies are whole buffers, because bytes already sent cannot be fenced.
+//! A call and its reply. A body is either whole in them, or follows as a [stream](crate::stream).
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 pub use smol_str::SmolStr;
 
 pub use crate::headers::{Headers, HeadersBuilder};
+use crate::stream::Streams;
 use crate::{
     CallKey, Code, Executed, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId,
 };
@@ -93,6 +94,7 @@ pub struct Request {
     pub target: SmolStr,
     pub headers: Headers,
     pub body: Bytes,
+    pub streams: Streams,
 }
 
 #[derive(
@@ -149,6 +151,8 @@ pub enum Standing {
     Replayed,
     /// The call had a key, and this reply is not recorded under it.
     Undecided,
+    /// The call has no key, and this is only the head of its response.
+    Streaming,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

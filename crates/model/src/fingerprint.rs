@@ -271,7 +271,8 @@ mod tests {
         let (method, authority, target, body) = Default::default();
         let (scheme, headers) = (Scheme::Http, headers(text));
         let service = ServiceId::from_host("s.t.d", "d").unwrap();
-        let request = Request { method, scheme, authority, target, headers, body };
+        let request =
+            Request { method, scheme, authority, target, headers, body, ..Request::default() };
         KeyedRequest::new(service, "k".parse().unwrap(), &request)
     }
 

@@ -125,6 +125,9 @@ pub struct Revision {
     /// In lower case: the headers in which a repeated call must agree with its key's first request.
     /// None stands for the default of [`crate::fingerprint`].
     pub credential_headers: Option<Vec<String>>,
+    /// Bodies flow as they come, but for those of calls with a key and of firings.
+    #[serde(default)]
+    pub streaming: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +158,7 @@ impl Revision {
             secrets: SealedSecrets::default(),
             sticky_header: None,
             credential_headers: None,
+            streaming: false,
         }
     }
 

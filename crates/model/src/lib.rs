@@ -26,6 +26,7 @@ mod revision_format;
 pub mod routing;
 pub mod schedule;
 pub mod secret;
+pub mod stream;
 pub mod tenant;
 mod text;
 pub mod text_file;

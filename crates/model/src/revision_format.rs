@@ -1,9 +1,10 @@
-//! The positional encoding of a revision, which has three layouts.
+//! The positional encoding of a revision, which has four layouts.
 //!
 //! The first is the five fields that every revision has. It starts with the routes, of which there
 //! is at least one. So an empty list can announce the second, which adds the secrets and the sticky
-//! header, and two the third, which adds the credential headers. A revision takes the first layout
-//! that holds it, and so keeps the bytes, and the digest, that it always had.
+//! header, and two the third, which adds the credential headers. Three announce a revision that streams,
+//! in which those are optional. A revision takes the first layout that holds it, and so keeps the bytes,
+//! and the digest, that it always had.
 
 use std::fmt;
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{Revision, Route};
 
 /// Of the longest layout, its announcements included.
-const FIELDS_MAX: usize = 10;
+const FIELDS_MAX: usize = 11;
 
 impl Serialize for Revision {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -29,11 +30,13 @@ impl Serialize for Revision {
             secrets,
             sticky_header,
             credential_headers,
+            streaming,
         } = self;
         let first = (routes, limits, variables, capabilities, schedules);
         let announcement: &[Route] = &[];
         let second = (announcement, first, secrets, sticky_header);
         match credential_headers {
+            any if *streaming => (announcement, announcement, second, any).serialize(to),
             Some(headers) => (announcement, second, headers).serialize(to),
             None if secrets.0.is_empty() && sticky_header.is_none() => first.serialize(to),
             None => second.serialize(to),
@@ -61,7 +64,7 @@ impl<'de> Visitor<'de> for Layouts {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Revision, A::Error> {
         let (mut layout, mut routes): (_, Vec<Route>) = (1, next(&mut fields)?);
-        while routes.is_empty() && layout < 3 {
+        while routes.is_empty() && layout < 4 {
             (layout, routes) = (layout + 1, next(&mut fields)?);
         }
         if routes.is_empty() {
@@ -70,7 +73,11 @@ impl<'de> Visitor<'de> for Layouts {
         let (limits, variables, capabilities, schedules) = next(&mut fields)?;
         let (secrets, sticky_header) =
             if layout >= 2 { next(&mut fields)? } else { Default::default() };
-        let credential_headers = (layout >= 3).then(|| next(&mut fields)).transpose()?;
+        let credential_headers = match layout {
+            3 => Some(next(&mut fields)?),
+            4 => next(&mut fields)?,
+            _ => None,
+        };
         Ok(Revision {
             routes,
             limits,
@@ -80,6 +87,7 @@ impl<'de> Visitor<'de> for Layouts {
             secrets,
             sticky_header,
             credential_headers,
+            streaming: layout == 4,
         })
     }
 }
@@ -113,7 +121,8 @@ mod tests {
 
         let sticky = Revision { sticky_header: Some("x-user".into()), ..plain.clone() };
         let named = Revision { credential_headers: Some(Vec::new()), ..sticky.clone() };
-        let all = (named, sticky, plain, 7_u8);
+        let streaming = [&named, &plain].map(|it| Revision { streaming: true, ..it.clone() });
+        let all = (streaming, named, sticky, plain, 7_u8);
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()), Ok(all));
     }
 }

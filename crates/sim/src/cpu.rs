@@ -158,7 +158,7 @@ impl World {
             self.respond(
                 node,
                 host,
-                Responded { id: lease.id, response, waited, wake: call.wake, run },
+                Responded { id: lease.id, response, is_head: false, waited, wake: call.wake, run },
             );
         }
         guest.take_turn(now, guests::goes_on(request))

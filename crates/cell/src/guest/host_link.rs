@@ -277,6 +277,7 @@ mod tests {
             variables,
             secrets,
             response_bytes_max,
+            streaming: false,
             request,
         };
         let holding = budget.admit(&call, Initial::new(1, 0), Instant(0)).unwrap();

@@ -250,6 +250,7 @@ fn flatten(head: &Parts, Upload { pieces, bytes }: Upload) -> Request {
         target: target.into(),
         headers: headers::end_to_end(&head.headers, bytes, |_| true).build(),
         body: pieces.concat().into(),
+        streams: Default::default(),
     }
 }
 

@@ -218,7 +218,14 @@ impl Calls {
         let Some((response, wake)) = left else { return };
         let started = &self.started[&id];
         let (waited, run) = (started.waited, started.run(wake, now));
-        self.reports.push(Report::Responded(Responded { id, response, waited, wake, run }));
+        self.reports.push(Report::Responded(Responded {
+            id,
+            response,
+            is_head: false,
+            waited,
+            wake,
+            run,
+        }));
     }
 
     fn end_waiting(&mut self, id: ActivationId, ending: Ending) {

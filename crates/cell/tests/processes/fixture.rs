@@ -78,6 +78,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
         limits: Limits { cpu: Span(10 * PATIENCE), ..Limits::default() },
         variables: BTreeMap::new(),
         secrets: Default::default(),
+        streaming: false,
         response_bytes_max: BODY_BYTES_MAX,
         request: Request {
             method: "GET".into(),

@@ -304,6 +304,7 @@ impl Claimed {
             target: path.into(),
             headers: [(header::SCHEDULE, &**cron), (header::TICK, &format_tick(*tick_ms))].into(),
             body: Bytes::new(),
+            streams: Default::default(),
         };
         Call {
             service: service.clone(),

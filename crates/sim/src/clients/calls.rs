@@ -102,6 +102,7 @@ impl World {
                 .chain(credentials)
                 .collect(),
             body,
+            ..Request::default()
         };
         let asked = timeout.unwrap_or(limits::TIMEOUT_MAX.0);
         let deployed = self.clients.acknowledged.contains_key(&service);

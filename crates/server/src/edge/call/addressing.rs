@@ -56,6 +56,7 @@ pub(super) fn request(head: &Parts, body: Bytes, client: &Client) -> Result<Requ
         },
         headers,
         body,
+        streams: Default::default(),
     })
 }
 

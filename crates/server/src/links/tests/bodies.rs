@@ -19,6 +19,7 @@ fn dispatch(id: u64, tenant: &str, bytes: usize) -> Message {
         target: "/".into(),
         headers: Default::default(),
         body: vec![0; bytes].into(),
+        streams: Default::default(),
     };
     let service = ServiceId { tenant: tenant.parse().unwrap(), service: "s".parse().unwrap() };
     let (timeout, doubt) = (Some(Duration::from_secs(1)), Duration::ZERO);

@@ -118,6 +118,7 @@ impl Cells {
             variables: revision.variables.clone(),
             secrets,
             response_bytes_max: pinned.response_bytes_max(),
+            streaming: revision.streaming,
             request: pinned.accepted.call.request.clone(),
         };
         io.effects.push(Effect::Run { host, activation: run });

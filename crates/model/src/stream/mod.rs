@@ -1,0 +1,126 @@
+//! Bodies that flow as they come, within the credit that their reader gives.
+//!
+//! A call or a guest's request has two ends, and each is a [`Duplex`]: it writes one body and reads the
+//! other. Clients' connections, cell hosts, outbound connections and the simulator all use that one type.
+//! Nodes between the two ends only pass frames on.
+//!
+//! A head travels as a whole message does, with at most [`FREE_BYTES`] of its body. No more follows until
+//! the reader has given credit. So a writer knows that its reader exists, and has memory for each byte.
+
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::reader::{Piece, Reader};
+pub use self::writer::Writer;
+use crate::activation::ActivationId;
+use crate::call::Headers;
+use crate::host_call::HostCallId;
+use crate::{Instant, Problem};
+
+/// So much of a body needs no room in a budget, because every open call is allowed for it.
+pub const FREE_BYTES: usize = 2 << 10;
+/// The most credit that one body can have. It carries 1 GB a second over a round trip of 1 ms.
+pub const WINDOW_BYTES_MAX: usize = 1 << 20;
+/// The most data in one frame, which is how long another tenant's frame can wait behind it.
+pub const PIECE_BYTES_MAX: usize = 128 << 10;
+/// What a frame takes of its credit beside its data, so that tiny frames cannot pile up.
+const FRAME_BYTES: usize = 256;
+
+/// Which bodies of a call may stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Streams {
+    #[default]
+    Neither,
+    Response,
+    /// The request's body is empty, and follows in frames.
+    Both,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame {
+    // From a body's writer.
+    Data(Bytes),
+    /// With the trailers. A guest's response is complete only once [`Frame::Success`] has followed.
+    End(Headers),
+    Reset(Problem),
+
+    // From its reader.
+    /// For so many more bytes.
+    Credit(u32),
+    /// The last fence has passed, and the reader has something to pass on.
+    AskFence,
+    /// The reader of a guest's response has come to its end.
+    Taken,
+
+    // From the nodes, to the reader of a guest's response.
+    /// The holder's route lease has had no gap since the call began, and lasts until then.
+    Fence(Instant),
+    /// The call has succeeded, if this is read before then.
+    Success(Instant),
+}
+
+impl Frame {
+    /// The credit that it takes.
+    pub fn cost(&self) -> usize {
+        if let Frame::Data(bytes) = self { bytes.len() + FRAME_BYTES } else { 0 }
+    }
+
+    /// Whether it is part of a body, and so must keep its place.
+    pub fn is_ordered(&self) -> bool {
+        matches!(self, Frame::Data(_) | Frame::End(_) | Frame::Reset(_))
+    }
+
+    pub fn data_mut(&mut self) -> Option<&mut Bytes> {
+        if let Frame::Data(bytes) = self { Some(bytes) } else { None }
+    }
+
+    pub fn instant_mut(&mut self) -> Option<&mut Instant> {
+        if let Frame::Fence(until) | Frame::Success(until) = self { Some(until) } else { None }
+    }
+}
+
+/// A guest's end: of its own call, or of the host call with this number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GuestEnd {
+    pub activation: ActivationId,
+    pub host_call: Option<u32>,
+}
+
+impl From<ActivationId> for GuestEnd {
+    fn from(activation: ActivationId) -> GuestEnd {
+        GuestEnd { activation, host_call: None }
+    }
+}
+
+impl From<HostCallId> for GuestEnd {
+    fn from(HostCallId { activation, number }: HostCallId) -> GuestEnd {
+        GuestEnd { activation, host_call: Some(number) }
+    }
+}
+
+/// One end of a call or a request.
+#[derive(Default)]
+pub struct Duplex {
+    pub writer: Writer,
+    pub reader: Reader,
+}
+
+impl Duplex {
+    pub fn receive(&mut self, frame: Frame) {
+        match frame {
+            Frame::Credit(bytes) => self.writer.add_credit(bytes),
+            Frame::Taken => self.writer.is_taken = true,
+            other => self.reader.receive(other),
+        }
+    }
+
+    /// The next frame for the other end.
+    pub fn transmit(&mut self) -> Option<Frame> {
+        self.reader.transmit().or_else(|| self.writer.transmit())
+    }
+}

@@ -1,0 +1,223 @@
+//! The reading half of a [`Duplex`](super::Duplex). It gives credit, and makes the last checks:
+//!
+//! - It gives out nothing of a guest's response after the latest fence, and asks for a later one.
+//! - That response ends only with its call's success. Until then its trailers stay here, and so does the
+//!   last byte of a declared length. So a failed stream never looks complete.
+
+use std::collections::VecDeque;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{FRAME_BYTES, FREE_BYTES, Frame, WINDOW_BYTES_MAX};
+use crate::call::Headers;
+use crate::{Code, Instant, Problem};
+
+/// For a body that trickles, and for one that has filled its head's part.
+const FIRST_WINDOW_BYTES: usize = 16 << 10;
+const EAGER_WINDOW_BYTES: usize = 128 << 10;
+/// A window grows fourfold if a quarter of it was read within this time.
+const BRISK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Piece {
+    Data(Bytes),
+    /// With the trailers. Each further read gives it again.
+    End(Headers),
+}
+
+#[derive(Default)]
+pub struct Reader {
+    /// Each with the credit that it took.
+    pieces: VecDeque<(Bytes, usize)>,
+    window: Window,
+    /// None for a body that no lease limits.
+    fence: Option<Instant>,
+    /// What is still to come of a declared length.
+    missing_bytes: Option<u64>,
+    trailers: Option<Headers>,
+    /// Until when the call's success holds, or why the body is broken.
+    outcome: Option<Result<Instant, Problem>>,
+    asked_for_fence: Said,
+    taken: Said,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Said {
+    #[default]
+    No,
+    Soon,
+    Yes,
+}
+
+#[derive(Default)]
+struct Window {
+    /// Zero before the first read.
+    bytes: usize,
+    read_bytes: usize,
+    granted_at: Instant,
+    unsent_credit: usize,
+}
+
+impl Reader {
+    /// Takes what came with the head. Only a guest's response has a `fence`.
+    pub fn begin(&mut self, first: Bytes, declared: Option<u64>, fence: Option<Instant>) {
+        (self.missing_bytes, self.fence) = (declared, fence);
+        self.add(first, 0);
+    }
+
+    pub(super) fn receive(&mut self, frame: Frame) {
+        let cost = frame.cost();
+        match frame {
+            _ if self.outcome.is_some() => {}
+            Frame::Data(bytes) => self.add(bytes, cost),
+            Frame::End(_) if self.missing_bytes > Some(0) => self.fail(wrong_length()),
+            Frame::End(trailers) => {
+                self.trailers = Some(trailers);
+                self.outcome = self.fence.is_none().then_some(Ok(Instant::NEVER));
+            }
+            Frame::Reset(problem) => self.fail(problem),
+            Frame::Fence(until) => {
+                self.fence = self.fence.map(|it| it.max(until));
+                self.asked_for_fence = Said::No;
+            }
+            Frame::Success(until) if self.taken == Said::Yes => self.outcome = Some(Ok(until)),
+            Frame::Success(_) => self.fail(wrong_length()),
+            Frame::Credit(_) | Frame::AskFence | Frame::Taken => {}
+        }
+    }
+
+    fn add(&mut self, bytes: Bytes, cost: usize) {
+        match self.missing_bytes.map(|it| it.checked_sub(bytes.len() as u64)) {
+            Some(None) => self.fail(wrong_length()),
+            _ if bytes.is_empty() => {}
+            missing => {
+                self.missing_bytes = missing.flatten();
+                self.pieces.push_back((bytes, cost));
+            }
+        }
+    }
+
+    /// What has come may still be read, within the fence that it has.
+    fn fail(&mut self, problem: Problem) {
+        self.outcome = Some(Err(problem));
+    }
+
+    /// None while more may come.
+    pub fn outcome(&self) -> Option<Result<(), &Problem>> {
+        Some(self.outcome.as_ref()?.as_ref().map(drop))
+    }
+
+    /// Gives the first credit. `reserve` says whether there is memory for a window of so many bytes.
+    pub fn open(&mut self, now: Instant, reserve: impl FnMut(usize) -> bool) {
+        if self.window.bytes > 0 {
+            return;
+        }
+        let is_eager = self.pieces.front().is_some_and(|(first, _)| first.len() == FREE_BYTES);
+        let wanted = match self.missing_bytes.map(|it| it.min(WINDOW_BYTES_MAX as u64) as usize) {
+            Some(missing) => missing + missing / 8 + FRAME_BYTES,
+            None if is_eager => EAGER_WINDOW_BYTES,
+            None => FIRST_WINDOW_BYTES,
+        };
+        self.window.widen(FREE_BYTES, |_| true);
+        self.window.widen(wanted, reserve);
+        self.window.granted_at = now;
+    }
+
+    /// Ready if the head, or a piece, may be passed on just now.
+    pub fn check_fence(&mut self, now: Instant) -> Poll<Result<(), Problem>> {
+        if self.fence.is_none_or(|fence| now < fence) {
+            return Poll::Ready(Ok(()));
+        }
+        if let Some(Err(problem)) = &self.outcome {
+            return Poll::Ready(Err(problem.clone()));
+        }
+        self.asked_for_fence = self.asked_for_fence.max(Said::Soon);
+        Poll::Pending
+    }
+
+    /// Read the clock and call this directly before passing the piece on. If it is pending, call it again
+    /// after the next frame. `reserve` is as for [`Reader::open`].
+    pub fn read(
+        &mut self,
+        now: Instant,
+        mut reserve: impl FnMut(usize) -> bool,
+    ) -> Poll<Result<Piece, Problem>> {
+        self.open(now, &mut reserve);
+        let has_succeeded = matches!(self.outcome, Some(Ok(_)));
+        if matches!(self.outcome, Some(Ok(until)) if now >= until) {
+            self.fail(
+                Code::LeaseLost.because("the result came after its holder's lease had ended"),
+            );
+            return self.read(now, reserve);
+        }
+        let is_last = self.pieces.len() == 1 && self.missing_bytes == Some(0);
+        let kept_bytes = usize::from(is_last && !has_succeeded);
+        if self.pieces.front().is_none_or(|(first, _)| first.len() == kept_bytes) {
+            return self.read_end();
+        }
+        match has_succeeded {
+            true => self.outcome = Some(Ok(Instant::NEVER)),
+            false => ready!(self.check_fence(now))?,
+        }
+        let (mut bytes, cost) = self.pieces.pop_front().expect("just seen");
+        if kept_bytes > 0 {
+            self.pieces.push_back((bytes.split_off(bytes.len() - kept_bytes), 0));
+        }
+        if self.trailers.is_none() && self.outcome.is_none() {
+            self.window.note_read(cost, now, reserve);
+        }
+        Poll::Ready(Ok(Piece::Data(bytes)))
+    }
+
+    fn read_end(&mut self) -> Poll<Result<Piece, Problem>> {
+        match (&mut self.outcome, &self.trailers) {
+            (Some(Err(problem)), _) => Poll::Ready(Err(problem.clone())),
+            (Some(Ok(until)), Some(trailers)) => {
+                *until = Instant::NEVER;
+                Poll::Ready(Ok(Piece::End(trailers.clone())))
+            }
+            (_, Some(_)) => {
+                self.taken = self.taken.max(Said::Soon);
+                Poll::Pending
+            }
+            (_, None) => Poll::Pending,
+        }
+    }
+
+    pub(super) fn transmit(&mut self) -> Option<Frame> {
+        if self.window.unsent_credit > 0 {
+            return Some(Frame::Credit(std::mem::take(&mut self.window.unsent_credit) as u32));
+        }
+        let due = [(&mut self.asked_for_fence, Frame::AskFence), (&mut self.taken, Frame::Taken)];
+        let (said, frame) = due.into_iter().find(|(said, _)| **said == Said::Soon)?;
+        *said = Said::Yes;
+        Some(frame)
+    }
+}
+
+fn wrong_length() -> Problem {
+    Code::GuestTrapped.because("the body does not match its content-length")
+}
+
+impl Window {
+    /// To `wanted`, or as near as there is memory for.
+    fn widen(&mut self, wanted: usize, mut reserve: impl FnMut(usize) -> bool) {
+        let sizes = std::iter::successors(Some(wanted.min(WINDOW_BYTES_MAX)), |it| Some(it / 4));
+        if let Some(bytes) = sizes.take_while(|it| *it > self.bytes).find(|it| reserve(*it)) {
+            self.unsent_credit += bytes - std::mem::replace(&mut self.bytes, bytes);
+        }
+    }
+
+    fn note_read(&mut self, cost: usize, now: Instant, reserve: impl FnMut(usize) -> bool) {
+        self.read_bytes += cost;
+        if self.read_bytes < self.bytes / 4 {
+            return;
+        }
+        self.unsent_credit += std::mem::take(&mut self.read_bytes);
+        if now - std::mem::replace(&mut self.granted_at, now) < BRISK {
+            self.widen(4 * self.bytes, reserve);
+        }
+    }
+}
