@@ -151,7 +151,15 @@ impl Node {
             ..Request::default()
         };
         let call = Activation {
-            lease: ActivationLease { id, generation, turn_by, start_by, deadline, may_be_extended },
+            lease: ActivationLease {
+                id,
+                generation,
+                granted: never,
+                turn_by,
+                start_by,
+                deadline,
+                may_be_extended,
+            },
             service: ServiceId { tenant: "t".parse()?, service: "s".parse()? },
             component,
             limits: Limits::default(),

@@ -64,6 +64,7 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
         lease: ActivationLease {
             id,
             generation: Generation(1),
+            granted: never,
             turn_by: never,
             start_by: never,
             deadline: never,

@@ -151,6 +151,7 @@ impl Stream {
             lease: ActivationLease {
                 id,
                 generation,
+                granted: now(),
                 turn_by,
                 start_by: deadline,
                 deadline,

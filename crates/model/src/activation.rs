@@ -22,7 +22,9 @@ pub struct ActivationId(pub u64);
 pub struct ActivationLease {
     pub id: ActivationId,
     pub generation: Generation,
-    /// The call is refused unless its host gives it a first turn, to load or to run, before this.
+    /// When its node gave the order. A host that reads it much later was stalled.
+    pub granted: Instant,
+    /// The call is refused unless its host gives it a first turn, to load or to run, before this. A stall puts that off.
     pub turn_by: Instant,
     /// The guest may not start at or after this: its route may be stale, or its caller gone.
     pub start_by: Instant,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 pub use smol_str::SmolStr;
 
 pub use crate::headers::{Headers, HeadersBuilder};
+use crate::overload::Overload;
 use crate::stream::Streams;
 use crate::{
     CallKey, Code, Executed, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId,
@@ -74,7 +75,7 @@ impl Call {
 }
 
 fn in_doubt() -> Problem {
-    Code::Overloaded.because("the call lay unread, and its deadline is in doubt")
+    Overload::Undated.into()
 }
 
 pub fn never_started() -> Problem {

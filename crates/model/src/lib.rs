@@ -20,6 +20,7 @@ pub mod limits;
 pub mod logs;
 mod name;
 mod outcome;
+pub mod overload;
 pub mod recovery;
 pub mod removed_headers;
 mod revision_format;

@@ -63,6 +63,7 @@ fn run<const N: usize>(streams: [Vec<Call>; N]) -> [Results; N] {
             let lease = ActivationLease {
                 id,
                 generation: Generation(1),
+                granted: call.arrives,
                 turn_by,
                 start_by: deadline,
                 deadline,
@@ -202,6 +203,7 @@ fn arrive_alone(scheduler: &mut Scheduler, id: u64, cold: bool) {
     let lease = ActivationLease {
         id,
         generation,
+        granted: Instant(0),
         turn_by: never,
         start_by: never,
         deadline: never,
@@ -252,6 +254,7 @@ fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
         let lease = ActivationLease {
             id,
             generation,
+            granted: now,
             turn_by: never,
             start_by: never,
             deadline: never,
@@ -278,6 +281,7 @@ fn after_stall(stall_ms: u64, work: Duration, reads_first: bool) -> (u64, u64, D
         let lease = ActivationLease {
             id,
             generation: Generation(1),
+            granted: sent,
             turn_by: sent + TURN_WAIT,
             start_by: sent + DEADLINE,
             deadline: sent + DEADLINE,
@@ -336,6 +340,7 @@ fn a_starved_host_refuses_no_call_for_which_it_has_not_had_the_time() {
             let lease = ActivationLease {
                 id,
                 generation,
+                granted: now,
                 turn_by,
                 start_by: deadline,
                 deadline,

@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use torpor_core::telemetry::note::Note;
 use torpor_fair::Budget;
 use torpor_model::call::{Reply, Standing};
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Outcome, OutcomeKind, Problem};
 use torpor_state::map::GroupId;
 
@@ -89,6 +90,9 @@ pub(crate) struct Metrics {
     successes: Counter,
     overloads: Counter,
     overloads_logged: Throttle,
+    causes: Counters<1>,
+    /// The members of `causes`, in the order of `Overload::ALL`, and then that for any other.
+    cause_counters: Vec<Counter>,
     pub activations: Counter,
     notes: Family<[(&'static str, String); 1], Counter>,
     /// The members of `notes`, in the order of `Note::ALL`.
@@ -107,7 +111,13 @@ impl Metrics {
     pub fn new() -> Metrics {
         let (calls, notes) = (Family::default(), Family::<_, Counter>::default());
         let note_counter = |note| notes.get_or_create(&[("note", format!("{note:?}"))]).clone();
+        let causes = Counters::default();
+        let labels = Overload::ALL.iter().map(|it| it.label()).chain(["other"]);
         Metrics {
+            cause_counters: labels
+                .map(|it| causes.get_or_create(&[("cause", it)]).clone())
+                .collect(),
+            causes,
             successes: call_counter(&calls, OutcomeKind::Success, None),
             overloads: call_counter(&calls, OutcomeKind::Refusal, Some(Code::Overloaded)),
             note_counters: Note::ALL
@@ -134,11 +144,8 @@ impl Metrics {
             (OutcomeKind::Refusal, Some(Code::Overloaded)) => self.overloads.inc(),
             (outcome, code) => call_counter(&self.calls, outcome, code).inc(),
         };
-        if let Outcome::Problem(Problem { code: Code::Overloaded, detail, .. }) = &reply.outcome
-            && self.overloads_logged.passes()
-        {
-            let total = self.overloads.get();
-            tracing::warn!(event = "Overloaded", total, cause = %detail, "refuses calls");
+        if let Outcome::Problem(problem @ Problem { code: Code::Overloaded, .. }) = &reply.outcome {
+            self.count_overload(problem);
         }
         // A replay carries the times of the call that ran.
         if reply.standing == Standing::Replayed {
@@ -150,6 +157,15 @@ impl Metrics {
         }
         if let Some(wake) = reply.timing.wake {
             self.wake.observe(wake);
+        }
+    }
+
+    fn count_overload(&self, problem: &Problem) {
+        self.cause_counters[Overload::of(problem).map_or(Overload::ALL.len(), |it| it as usize)]
+            .inc();
+        if self.overloads_logged.passes() {
+            let total = self.overloads.get();
+            tracing::warn!(event = "Overloaded", total, cause = %problem.detail, "refuses calls");
         }
     }
 
@@ -185,6 +201,7 @@ impl Metrics {
     ) -> String {
         let mut registry = Registry::with_prefix("torpor");
         registry.register("calls", "Calls that this node answered", self.calls.clone());
+        registry.register("overloads", "Its answers of overloaded", self.causes.clone());
         registry.register("activations", "Calls given to its own cells", self.activations.clone());
         registry.register("notes", "Rare states that this node met", self.notes.clone());
         registry.register("call_queue_seconds", "Waits of calls that ran", self.queue.clone());

@@ -270,7 +270,15 @@ mod tests {
         let (id, generation) = (ActivationId(id), Generation(1));
         let (variables, secrets, response_bytes_max, request) = Default::default();
         let mut call = Activation {
-            lease: ActivationLease { id, generation, turn_by, start_by, deadline, may_be_extended },
+            lease: ActivationLease {
+                id,
+                generation,
+                granted: turn_by,
+                turn_by,
+                start_by,
+                deadline,
+                may_be_extended,
+            },
             service: ServiceId::from_host("s.t.d", "d").unwrap(),
             component: Digest::of(b""),
             limits: Limits::default(),

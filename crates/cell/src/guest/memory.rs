@@ -20,6 +20,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use torpor_model::activation::{Activation, ActivationId};
 use torpor_model::limits::BODY_BYTES_MAX;
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Problem, Size};
 use torpor_sched::{Growth, Memory};
 use wasmtime::{ResourceLimiterAsync, ResourcesRequired};
@@ -76,7 +77,7 @@ impl Budget {
         }) {
             return Ok(holding);
         }
-        Err(Code::Overloaded.because("the host has too little memory left to start the guest"))
+        Err(Overload::HostMemory.into())
     }
 
     /// Wakes the calls whose waits `work` ends. What it allocates is not a guest's.

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, Responded};
 use torpor_model::call::Response;
-use torpor_model::{Code, Instant, Name};
+use torpor_model::overload::Overload;
+use torpor_model::{Instant, Name};
 use torpor_sched::{Decision, Scheduler};
 
 use super::bell::Bell;
@@ -125,8 +126,7 @@ impl Calls {
 
     /// For a call that never arrived.
     pub fn refuse(&mut self, id: ActivationId) {
-        let problem =
-            Code::Overloaded.because("the tenant's bodies come faster than the host can take them");
+        let problem = Overload::HostBodies.into();
         self.report_unstarted(id, Ending::Failed(problem), Duration::ZERO);
     }
 
@@ -300,8 +300,7 @@ async fn wake(host: &Host, activation: &Activation, signals: &Signals) -> Result
         }
     });
     let permit = signals.unless_cancelled(permit).await.ok_or(Ending::Cancelled)?;
-    let too_much =
-        || Ending::Failed(Code::Overloaded.because("too much code is waiting to be loaded"));
+    let too_much = || Ending::Failed(Overload::HostLoads.into());
     let permit = permit.ok_or_else(too_much)?;
     if now() >= lease.start_by {
         return Err(Ending::TooLate);

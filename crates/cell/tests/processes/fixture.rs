@@ -68,6 +68,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
         lease: ActivationLease {
             id: ActivationId(IDS.fetch_add(1, Ordering::Relaxed)),
             generation: Generation(1),
+            granted: now(),
             turn_by: far,
             start_by: far,
             deadline: far,

@@ -19,7 +19,8 @@ use std::time::Duration;
 
 use torpor_model::call::{Call, Reply, never_started};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX, TIMEOUT_MAX};
-use torpor_model::{Code, Digest, GenerationRecord, Instant, Name, Outcome, Problem, Revision};
+use torpor_model::overload::Overload;
+use torpor_model::{Digest, GenerationRecord, Instant, Name, Outcome, Problem, Revision};
 use torpor_state::map::{Hash, NodeId};
 use torpor_state::{Incarnation, WriteClaim, Written, Wrote};
 
@@ -270,11 +271,7 @@ impl AcceptedCall {
     }
 
     pub fn refuse_for_room(&self, io: &mut Io) {
-        self.reject(
-            Code::Overloaded
-                .because("there is no room for the call's body at its holder, or on the way"),
-            io,
-        );
+        self.reject(Overload::PeerBodies.into(), io);
     }
 
     fn reject(&self, problem: Problem, io: &mut Io) {

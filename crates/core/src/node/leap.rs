@@ -64,7 +64,7 @@ pub(super) fn put_on_machine_clock(effect: &mut Effect, clock: &Clock) {
         Effect::Reply { reply, .. } => convert(&mut reply.valid_until),
         Effect::Run { activation, .. } => {
             let lease = &mut activation.lease;
-            [&mut lease.turn_by, &mut lease.start_by, &mut lease.deadline]
+            [&mut lease.granted, &mut lease.turn_by, &mut lease.start_by, &mut lease.deadline]
                 .into_iter()
                 .for_each(convert);
         }

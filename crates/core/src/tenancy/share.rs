@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::Share;
 
@@ -37,10 +38,7 @@ pub(super) fn judge(share: Share, tenant: &Name, running: u64, is_fresh: bool) -
         )));
     }
     let is_over = running >= if is_capped { calls } else { quota };
-    Verdict::Unsure(is_over.then(|| {
-        let detail = "the tenant's shard did not say in time whether its quota has room";
-        Code::Overloaded.because(detail)
-    }))
+    Verdict::Unsure(is_over.then(|| Overload::QuotaShare.into()))
 }
 
 /// The most calls that a tenant has lately wanted at once on this node.

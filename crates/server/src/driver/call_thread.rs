@@ -16,7 +16,8 @@ use torpor_core::config::Bounds;
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_fair::Budget;
 use torpor_model::call::Call;
-use torpor_model::{Code, Instant, Name, Problem, ServiceId};
+use torpor_model::overload::Overload;
+use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use super::Input;
 use super::executor::Executor;
@@ -48,7 +49,7 @@ pub(super) fn control_id(number: u64) -> RequestId {
 }
 
 pub(super) fn behind() -> Problem {
-    Code::Overloaded.because("calls come faster than this node can take them")
+    Overload::CoreQueue.into()
 }
 
 #[repr(align(128))]

@@ -14,6 +14,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use torpor_cell::now;
 use torpor_fair::Permit;
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Executed, Instant, Name, Problem, Size, Span};
 
 use super::activity::{Exchange, Shared, Stage};
@@ -51,7 +52,7 @@ impl Body {
         };
         let passed = poll_fn(|context| self.exchange.activity().poll_passed(read, context));
         let waited = Box::pin(tokio::time::timeout((by - now()).min(RESET_WAIT_MAX), passed)).await;
-        waited.map_err(|_| Code::Overloaded.because("this node is behind with the connection"))
+        waited.map_err(|_| Overload::Unread.into())
     }
 
     /// Its body and its answer take that tenant's memory.

@@ -20,7 +20,8 @@ use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use torpor_fair::{Budget, Permit};
-use torpor_model::{Code, Name, Problem};
+use torpor_model::overload::Overload;
+use torpor_model::{Name, Problem};
 
 use super::activity::{CONNECTION_BYTES, Shared};
 use super::closing::Closing;
@@ -246,7 +247,7 @@ impl ConnectionSlot {
         let places = stepped(activity.fixed_bytes).div_ceil(self.table.place_bytes);
         drop(activity);
         if self.unwelcome {
-            return Err(Code::Overloaded.because("this node has too many connections"));
+            return Err(Overload::Connections.into());
         }
         let mut charge = self.charge();
         if !matches!(&*charge, Charge::Tenant(claim) if claim.tenant().as_ref() == tenant) {

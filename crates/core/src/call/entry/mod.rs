@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply};
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind};
 use torpor_state::map::{GroupId, Hash, NodeId};
 use torpor_state::planted::Bug;
@@ -137,7 +138,7 @@ impl Entry {
         if !self.dispatched.has_room(tenant, bound.saturating_sub(self.unplaced.len()))
             || !self.unplaced.has_room(tenant, bound)
         {
-            let problem = Code::Overloaded.because("this node has too many calls in flight");
+            let problem = Overload::InFlight.into();
             return client.reject(problem, io);
         }
         self.place(Unplaced::new(client, call, io.now), cells, leases, io);
@@ -161,7 +162,7 @@ impl Entry {
                 self.place_later(Unplaced { at_gate_since, ..unplaced }, io);
             }
             Verdict::Wait | Verdict::Refuse => {
-                let problem = Code::Overloaded.because("the way to this node's peers is full");
+                let problem = Overload::Network.into();
                 unplaced.client.reject(problem, io);
             }
         }

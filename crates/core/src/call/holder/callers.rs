@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use torpor_fair::Tally;
 use torpor_model::activation::ActivationId;
-use torpor_model::{Code, Name, Problem};
+use torpor_model::overload::Overload;
+use torpor_model::{Name, Problem};
 
 use crate::call::PinnedCall;
 use crate::shares::OfTenant;
@@ -39,8 +40,7 @@ impl Callers {
         let per_free = CELLS_PER_FREE.saturating_mul(2_usize.saturating_pow(depth));
         let accepted = self.tally.held(tenant);
         if accepted > 0 && accepted >= per_free.saturating_mul(free.saturating_sub(1)) {
-            let detail = "the tenant's last cells are kept for the services that its guests call";
-            return Err(Code::Overloaded.because(detail));
+            return Err(Overload::CalleeCells.into());
         }
         self.tally.add(tenant);
         self.running.insert(id, tenant.clone());

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId};
 use torpor_state::disk::ReadId;
 use torpor_state::map::{GroupId, NodeId};
@@ -102,7 +103,7 @@ impl Resolver {
         }
         let has_room = self.waiting.has_room(accepted.tenant(), io.config.bounds.calls);
         let Some(lookup) = has_room.then(|| self.lookups.join(service, io)).flatten() else {
-            let problem = Code::Overloaded.because("too many calls wait for their routes");
+            let problem = Overload::RouteQueue.into();
             return accepted.reject(problem, io);
         };
         lookup.calls.push(id);
@@ -253,7 +254,7 @@ impl Resolver {
             {
                 lookup.calls.retain(|id| self.waiting.get(*id).is_some());
             }
-            accepted.reject(Code::Overloaded.because("the route could not be read in time"), io);
+            accepted.reject(Overload::RouteWait.into(), io);
         }
     }
 }

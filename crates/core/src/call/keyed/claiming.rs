@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem, Release, Revision};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
@@ -112,7 +113,7 @@ impl Keyed {
                 && self.calls.holds_much(call.tenant());
         if is_refused {
             io.note(Note::LedgerBusy, ledger);
-            call.give_up(Code::Overloaded.because("the key's ledger is behind"), io);
+            call.give_up(Overload::Ledger.into(), io);
         }
         is_refused
     }

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use torpor_model::call::{Reply, Standing};
 use torpor_model::fingerprint::KeyedRequest;
+use torpor_model::overload::Overload;
 use torpor_model::{
     Code, Executed, GenerationRecord, Instant, Name, Outcome, OutcomeKind, Problem,
 };
@@ -142,8 +143,7 @@ impl Keyed {
 
     fn open(&self, accepted: &AcceptedCall, io: &mut Io) -> Option<KeyedCall> {
         if !self.calls.has_room(accepted.tenant(), io.config.bounds.calls) {
-            accepted
-                .reject(Code::Overloaded.because("too many calls with a key are in flight"), io);
+            accepted.reject(Overload::KeysInFlight.into(), io);
             return None;
         }
         let (service, key) =

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
 
@@ -42,7 +43,7 @@ impl Cells {
         }
         io.note(Note::QueueFull, None);
         self.pressure.observe(queue_wait);
-        Some(Code::Overloaded.because("no cell will come free in time for this tenant"))
+        Some(Overload::CellQueue.into())
     }
 
     pub(super) fn enter(
@@ -107,6 +108,7 @@ impl Cells {
             lease: ActivationLease {
                 id: activation,
                 generation,
+                granted: io.now,
                 turn_by,
                 start_by,
                 deadline,

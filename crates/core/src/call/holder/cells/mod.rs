@@ -16,6 +16,7 @@ use std::time::Duration;
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::api::CellCounts;
 use torpor_model::call::{Reply, Response, Timing};
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
 use torpor_state::map::{GroupId, NodeId};
 
@@ -332,7 +333,7 @@ impl Cells {
                 Stage::Queued { .. } => {
                     io.note(Note::QueueExpired, None);
                     self.pressure.observe(io.config.bounds.queue_wait);
-                    Code::Overloaded.because("no cell came free in time")
+                    Overload::CellWait.into()
                 }
             };
             self.end(admitted, problem, io);
@@ -389,7 +390,7 @@ impl Admitted {
 const LAPSED: &str = "the holder's route lease lapsed";
 
 fn too_late() -> Problem {
-    Code::Overloaded.because("the guest could not be started in time")
+    Overload::LateStart.into()
 }
 
 fn no_code() -> Problem {
