@@ -1,4 +1,4 @@
-# Usage in one batch for each node
+# Usage in one batch for each shard
 
 ## The problem
 
@@ -10,28 +10,22 @@ In the simulator (`envelopes`, 100 nodes), that was 180 envelopes a second for t
 | Option | Verdict |
 |---|---|
 | Report less often | Usage would lag without bound as tenants grow. |
-| One batch for each shard of tenants | Reading stays one ask. But a node's commits grow with the shards, so with the cluster. Not built. |
-| One batch to each service's own shard | One row for each service. But all holders of a hot service would commit in one shard, and a split would cut a batch in two. Not built. |
-| **One batch to a shard of the node's own, and a reader sums all shards** | Built. No message leaves the pool. A reading costs one ask for each shard and needs them all, as the audit trail does. |
+| One batch to each service's own shard | All holders of a hot service would commit in one shard, and a split would cut a batch in two. Not built. |
+| One batch to a shard of the node's own, and a reader sums all shards (`7626d58c`) | No message leaves the pool. But a reading needed every shard to be up, and a lost shard took a part of every tenant's usage. Growth of storage still went one tenant at a time. Removed. |
+| **One batch to each shard of tenants, whose leader gathers the batches of all nodes** | Built. A reading needs only the tenant's shard, and rows and journals keep their released form. |
 
-A batch names the hash at which its shard starts. That places its rows and its receipt, so moves, splits and restores need no rule of their own.
+We had rejected the last one because a node's commits would grow with the shards. They need not: a batch that is late anyway is *patient*, and its leader commits all such once a second.
+Only the request and its answer grow, by two envelopes for each shard in 50 s. That is 16 a second at 400 nodes and 40 at 1,000, and it is the price of the stronger promise.
 
-Sending all sums every 2 s would have cost more than it saves: with many cold services it is a row or two on five replicas for each call. So the batch of
-every 2 s has at most 256 services, and the others wait for up to 55 s, as they did.
-
-Growth of storage still goes to the tenant's shard, whose account needs it. Only outcomes and key-value writes cause any.
+A batch is one envelope of ordinary reports, each with its own receipt, so a split needs no rule. A node goes round the shards in 50 s at the most. It goes faster while that takes under
+2.5 batches and 10 reports a second, which keeps a few tenants' figures 2 s fresh. No follower waits to hear of a report, so it commits as quietly as a key does.
 
 ## Gain
 
 `torpor sim run --scenario envelopes --seed 1 --nodes 30`, the mean node's envelopes a second for Raft and for RPCs. An idle node has 79.
 
-| Phase | Before | After |
+| Phase | One tenant at a time | To the node's own shard |
 |---|---|---|
 | 5% of the services active | 257 | 87 |
 | 55% active, and one hot | 261 | 88 |
 | The same, with 150 ms more for each round trip | 310 | 90 |
-
-## What the release left
-
-Its rows stay where they are, as one more term of the sum. Its journal may hold a report that has counted already, so that is sent again as it was, under its old token.
-The first reader of that journal took the zeros after the last step for a call of a tenant with no name. Its test found that.

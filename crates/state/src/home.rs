@@ -20,7 +20,6 @@ impl Command {
             Command::KeyValue(command) => command.access.hash(),
             Command::Prune(command) => Hash::of_service(&command.service),
             Command::Tenant(command) => command.hash(),
-            Command::Usage(batch) => batch.home,
             Command::Begin(begin) => Hash::of_call(&begin.service, &begin.key),
             Command::Finish(finish) => Hash::of_call(&finish.service, &finish.key),
             Command::PutTenant { tenant } | Command::AddToken { tenant, .. } => {
@@ -100,7 +99,7 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
         Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
-        Space::Audit | Space::Roster | Space::Batched => hash(rest.last_chunk()),
+        Space::Audit | Space::Roster => hash(rest.last_chunk()),
         Space::Generation
         | Space::Code
         | Space::Unused

@@ -48,7 +48,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::schedule::ScheduleStatus;
-use torpor_model::tenant::{Holdings, Quotas, TokenSummary};
+use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
 pub use self::catalog::StoredGeneration;
@@ -76,7 +76,7 @@ pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
     Census, CensusBasis, Charge, Demand, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount, QuotaGrant,
-    Reservation, Share, TOTAL_USAGE_PLACE, TenantAction, TenantCommand, TenantQuery, UsageBatch,
+    Reservation, Share, TenantAction, TenantCommand, TenantQuery,
 };
 pub use self::unsettled::Unsettled;
 pub use self::unsettled::without_outcome;
@@ -139,7 +139,6 @@ pub enum Command {
     Tenant(TenantCommand),
     Finish(Finish),
     KeyValue(KeyValueCommand),
-    Usage(UsageBatch),
 }
 
 impl Command {
@@ -266,8 +265,10 @@ pub enum ShardResponse {
     Tenant {
         created: bool,
         quotas: Quotas,
+        usage: Usage,
     },
     Tokens(Vec<TokenSummary>),
+    Usage(Vec<ServiceUsage>),
     Growth {
         growth: Holdings,
         is_deploy: bool,
@@ -376,7 +377,6 @@ pub fn apply(
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4)?,
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current)?,
-        Command::Usage(batch) => batch.apply(rows)?,
         Command::Recovery(command) => {
             command.apply(rows, planted).map(|()| ShardResponse::Nothing)?
         }

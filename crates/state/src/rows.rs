@@ -112,7 +112,6 @@ spaces! {
     Unused = 20,
     Collection = 21,
     Stored = 39,
-    Batched = 40,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::Name;
-use torpor_model::tenant::{AuditEntry, Holdings, Usage};
+use torpor_model::tenant::{AuditEntry, Holdings};
 
 use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
-use super::tenants::usage;
 use super::{ShardResponse, catalog, storage};
 
 /// Before every name.
@@ -30,8 +29,6 @@ pub enum Topic {
     /// Each service of a tenant, in the place of its name, and before them all that the tenant stores.
     Holdings(Name),
     Audit(Name),
-    /// Each service of a tenant that has had calls, in the place of its name, and before them their total.
-    Usage(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,10 +36,9 @@ pub enum Item {
     Tenant,
     Holdings(Holdings),
     Audit(AuditEntry),
-    Usage(Usage),
 }
 
-/// By their places. Where two shards give one, they give the same item, or figures that add up.
+/// By their places. Where two shards give one, they give the same item, or holdings that add up.
 pub type Items = BTreeMap<Bytes, Item>;
 
 impl Survey {
@@ -51,10 +47,6 @@ impl Survey {
             Topic::Tenants => self.tenants(rows)?,
             Topic::Holdings(tenant) => self.holdings(rows, tenant)?,
             Topic::Audit(tenant) => self.audit(rows, tenant)?,
-            Topic::Usage(tenant) => {
-                let terms = usage::terms(rows, tenant, &self.after, self.limit)?;
-                terms.into_iter().map(|(place, usage)| (place, Item::Usage(usage))).collect()
-            }
         }))
     }
 

@@ -15,8 +15,7 @@ use torpor_state::planted::Bug;
 use torpor_state::{Access, Command, KeyValueCommand, Query, ShardResponse, WriteClaim};
 
 use super::large_reads::{LargeReads, Way};
-use super::meter::growth;
-use super::{Purpose, Silence, quota_grant};
+use super::{Purpose, Silence, meter, quota_grant};
 use crate::io::{Io, Signal};
 use crate::wire::{Guard, Op, RpcId};
 
@@ -219,7 +218,7 @@ impl Operation {
         }
         let result = match answer {
             Ok(ShardResponse::KeyValue(accessed)) => {
-                growth::record(&self.tenant, accessed.grown_bytes, self.began, io);
+                meter::record_growth(&self.tenant, accessed.grown_bytes, self.began, io);
                 Ok(HostReply::KeyValue(accessed.reply))
             }
             Ok(ShardResponse::Larger { bytes }) => {

@@ -18,8 +18,8 @@ use torpor_state::map::Hash;
 
 use self::key_value::{InFlight, Operation};
 use self::limited::Limited;
+use self::meter::Meter;
 pub use self::meter::UsageSteps;
-use self::meter::{Meter, batches, growth};
 use self::quota_grant::QuotaGrants;
 use crate::config::TICK;
 use crate::io::Io;
@@ -53,7 +53,6 @@ impl Accounts {
 enum Purpose {
     QuotaGrant(Name),
     Report(Name),
-    Batch(Hash),
     Operation(Operation),
 }
 
@@ -78,8 +77,7 @@ pub(crate) fn answered(id: RpcId, found: ShardResponse, io: &mut Io) {
 fn end(purpose: Purpose, answer: Result<ShardResponse, Silence>, io: &mut Io) {
     match purpose {
         Purpose::QuotaGrant(tenant) => quota_grant::learn(&tenant, answer.ok(), io),
-        Purpose::Report(tenant) => growth::answered(tenant, answer.ok(), io),
-        Purpose::Batch(home) => batches::answered(home, answer.ok(), io),
+        Purpose::Report(tenant) => meter::reported(tenant, answer, io),
         Purpose::Operation(operation) => operation.end(answer, io),
     }
 }
@@ -97,6 +95,5 @@ pub(crate) fn tick(io: &mut Io) {
     }
     io.accounts.quota_grants.forget_idle(io.now);
     limited::tick(io);
-    growth::tick(io);
-    batches::tick(io);
+    meter::report(io);
 }

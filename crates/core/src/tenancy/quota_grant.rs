@@ -16,9 +16,8 @@ use torpor_state::planted::Bug;
 use torpor_state::{Demand, Query, QuotaGrant, ShardResponse, Share, TenantQuery};
 
 use super::key_value::{Basis, Write};
-use super::meter::growth;
 use super::share::{self, BURST_CALLS, LULL, Peak, Verdict};
-use super::{Purpose, limited};
+use super::{Purpose, limited, meter};
 use crate::config::{TICK, min_elapsed};
 use crate::io::{Io, Signal};
 use crate::telemetry::note::Note;
@@ -274,7 +273,7 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     calls.wanted = calls.wanted.max(known.peak.get(io.now));
     known.running = calls.running;
     known.shown_bytes =
-        known.grown_bytes.saturating_sub(io.accounts.meter.reports.unreported_growth(tenant));
+        known.grown_bytes.saturating_sub(io.accounts.meter.unreported_growth(tenant));
     (known.asking, known.asked) = (Some(Vec::new()), Some((io.now, calls)));
     if let Some(share) = &mut known.quota_grant.share {
         share.is_capped &= calls.wanted > 0;
@@ -381,8 +380,8 @@ pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
     {
         return false;
     }
-    match io.accounts.meter.reports.unreported_growth(tenant) > portion {
-        true => growth::hurry(tenant, io),
+    match io.accounts.meter.unreported_growth(tenant) > portion {
+        true => meter::hurry(tenant, io),
         false if io.accounts.quota_grants.has_room_for(tenant) => {
             refresh(tenant, demand(tenant, io), true, io)
         }

@@ -1,5 +1,7 @@
 //! Requests to a group's leader, and its answers.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use torpor_model::Instant;
 use torpor_state::map::{Hash, NodeId, RecoveryEpoch};
@@ -62,9 +64,19 @@ pub enum Guard {
     /// The same for a result whose activation may still act. If that is late, its claim must run out
     /// before anybody says `lease_lost`.
     FenceWhileActing(Instant),
+    /// Nothing, but the command may wait for up to [`Guard::PATIENCE`] to share its commit.
+    Patient,
+}
+
+impl Guard {
+    pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 }
 
 impl Op {
+    pub(crate) fn is_patient(&self) -> bool {
+        matches!(self, Op::Command(_, Guard::Patient))
+    }
+
     pub(crate) fn home(&self) -> Option<Hash> {
         match self {
             Op::Query(query) => query.home(),

@@ -1,14 +1,13 @@
-//! What a tenant's own shard keeps: that it exists, its tokens and its quotas. Any shard may keep its usage.
+//! What a tenant's own shard keeps: that it exists, its tokens, its quotas and its usage.
 
 mod account;
 mod grant;
 mod reservations;
 pub(super) mod roster;
 mod tokens;
-pub(super) mod usage;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::tenant::{AuditAction, QuotaChanges, TokenId, Usage};
+use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usage};
 use torpor_model::{Code, Digest, Name, Problem};
 
 pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount};
@@ -17,13 +16,15 @@ pub use self::reservations::Reservation;
 pub(super) use self::tokens::{
     is_valid, summary as token_summary, suspend as suspend_token, token_key,
 };
-pub use self::usage::{TOTAL_USAGE_PLACE, UsageBatch};
 use super::expiry::{GroupClock, GroupTime};
 use super::once::once_for_client;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
 use super::{ShardResponse, Token, audit};
 use crate::map::{Hash, NodeId, RecoveryEpoch};
+
+/// For so many incarnations of a node, the shard knows the last report that it has counted.
+const REPORTING_INCARNATIONS_MAX: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantCommand {
@@ -58,8 +59,7 @@ pub enum TenantAction {
         id: TokenId,
         unix_ms: u64,
     },
-    /// The growth that one node has seen since its last report. It may come again at any later time.
-    /// A node has one open at a time. Only one that build 14d1862 opened has usage.
+    /// What one node has metered since its last report. It may come again at any later time.
     Report {
         node: NodeId,
         usage: Vec<(Name, Usage)>,
@@ -97,6 +97,10 @@ pub enum TenantQuery {
     Status,
     Tokens {
         after: Option<TokenId>,
+        limit: usize,
+    },
+    Usage {
+        after: Option<Name>,
         limit: usize,
     },
     /// The account, whose `charged` lacks what is still reserved. A census begins with it.
@@ -221,17 +225,17 @@ impl TenantCommand {
                 reservations::release(rows, tenant, *id).map(|()| Verdict::Done { created: false })
             }
             TenantAction::Report { node, .. }
-                if !usage::take_once(rows, report_receipt(tenant, *node), self.token)? =>
+                if !is_new_report(rows, tenant, *node, self.token)? =>
             {
                 Ok(Verdict::Done { created: false })
             }
             TenantAction::Report { usage, growth, .. } => {
-                usage::add_reported(rows, tenant, usage)?;
+                add_usage(rows, tenant, usage)?;
                 QuotaAccount::edit(rows, tenant, |account| account.report(*growth, now))?;
                 Ok(Verdict::Done { created: false })
             }
             TenantAction::Report0_4 { usage, grown_bytes } => {
-                usage::add_reported(rows, tenant, usage)?;
+                add_usage(rows, tenant, usage)?;
                 QuotaAccount::edit(rows, tenant, |account| account.grow(*grown_bytes))?;
                 Ok(Verdict::Done { created: false })
             }
@@ -263,8 +267,46 @@ fn put(
     Ok(Verdict::Done { created })
 }
 
-fn report_receipt(tenant: &Name, node: NodeId) -> Key {
-    Key::of_tenant(Space::Once, tenant).number(node.0.into())
+/// Holds the tenant's total. The row of each service follows it.
+fn usage_key(tenant: &Name) -> Key {
+    Key::of_tenant(Space::Metered, tenant)
+}
+
+/// Notes the report as counted. A node has one open at a time, so its tokens rise.
+fn is_new_report(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    node: NodeId,
+    token: Token,
+) -> Result<bool, DiskError> {
+    let key = Key::of_tenant(Space::Once, tenant).number(node.0.into());
+    let mut counted: Vec<Token> = key.get(rows)?.unwrap_or_default();
+    if counted
+        .iter()
+        .any(|last| last.incarnation == token.incarnation && last.number >= token.number)
+    {
+        return Ok(false);
+    }
+    counted.retain(|last| last.incarnation != token.incarnation);
+    counted.insert(0, token);
+    counted.truncate(REPORTING_INCARNATIONS_MAX);
+    key.put(rows, &counted).map(|()| true)
+}
+
+fn add_usage(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    reported: &[(Name, Usage)],
+) -> Result<(), DiskError> {
+    let mut total: Usage = usage_key(tenant).get(rows)?.unwrap_or_default();
+    for (service, more) in reported {
+        let key = usage_key(tenant).name(service.as_str());
+        let mut usage = key.get::<ServiceUsage>(rows)?.map_or(Usage::default(), |it| it.usage);
+        usage += *more;
+        total += *more;
+        key.put(rows, &ServiceUsage { service: service.clone(), usage })?;
+    }
+    usage_key(tenant).put(rows, &total)
 }
 
 impl TenantQuery {
@@ -285,9 +327,14 @@ impl TenantQuery {
             TenantQuery::Status => ShardResponse::Tenant {
                 created: rows.get(&tenant_key(tenant).0)?.is_some(),
                 quotas: QuotaAccount::load(rows, tenant)?.quotas,
+                usage: usage_key(tenant).get(rows)?.unwrap_or_default(),
             },
             TenantQuery::Tokens { after, limit } => {
                 ShardResponse::Tokens(tokens::list(rows, tenant, *after, *limit)?)
+            }
+            TenantQuery::Usage { after, limit } => {
+                let start = usage_key(tenant).name(after.as_ref().map_or("", Name::as_str)).end();
+                ShardResponse::Usage(start.scan(rows, &usage_key(tenant).end(), *limit)?)
             }
         })
     }

@@ -1,7 +1,7 @@
 use std::cell::Cell;
 
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
-use torpor_model::tenant::{AuditAction, Quota, TokenId, Usage};
+use torpor_model::tenant::{AuditAction, Quota, TokenId};
 
 use super::*;
 use crate::map::RecoveryEpoch;
@@ -13,10 +13,6 @@ fn access(generation: u64, op: KeyValueOp) -> Access {
 
 fn token(number: u64) -> Token {
     Token { incarnation: Incarnation(1), number }
-}
-
-fn calls(calls: u64) -> Usage {
-    Usage { calls, ..Usage::default() }
 }
 
 fn reply(found: ShardResponse) -> Result<KeyValueReply, Code> {
@@ -37,12 +33,6 @@ impl Group {
     fn act(&mut self, action: TenantAction) -> ShardResponse {
         let (tenant, token) = (service("s").tenant, token(self.index));
         self.run(Command::Tenant(TenantCommand { tenant, token, action }))
-    }
-
-    /// The calls in each place.
-    fn usage_after(&self, after: &[u8], limit: usize) -> Vec<(Bytes, u64)> {
-        let terms = tenants::usage::terms(self, &service("s").tenant, after, limit).unwrap();
-        terms.into_iter().map(|(place, usage)| (place, usage.calls)).collect()
     }
 
     fn rows_in(&self, space: Space) -> usize {
@@ -185,7 +175,7 @@ fn a_report_counts_once_however_late_it_comes_again() {
     let (mut group, tenant) = (Group::default(), service("s").tenant);
     let reports = [(1, 1, 5), (1, 1, 5), (2, 2, 1), (1, 3, 1), (1, 1, 5), (1, 3, 2), (1, 3, 1)];
     let counted = reports.map(|(node, incarnation, number)| {
-        let usage = vec![(service("s").service, calls(1))];
+        let usage = vec![(service("s").service, Usage { calls: 1, ..Usage::default() })];
         let action = TenantAction::Report {
             node: crate::map::NodeId(node),
             usage,
@@ -194,31 +184,11 @@ fn a_report_counts_once_however_late_it_comes_again() {
         let token = Token { incarnation: Incarnation(incarnation), number };
         group.run(Command::Tenant(TenantCommand { tenant: tenant.clone(), token, action }));
         group.sweep_at(group.time.0 + DAY_MS);
-        let (node, usage) = (crate::map::NodeId(node), vec![(service("s"), calls(10))]);
-        group.run(Command::Usage(UsageBatch { home: Hash(0), node, token, usage }));
-        group.usage_after(b"", 1)[0].1
+        let status = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Status };
+        let Ok(ShardResponse::Tenant { usage, .. }) = query(&group, &status) else { panic!() };
+        usage.calls
     });
-    assert_eq!(counted, [11, 11, 22, 33, 33, 44, 44]);
-}
-
-#[test]
-fn a_page_of_usage_sums_all_rows_of_each_service() {
-    let (mut group, node) = (Group::default(), crate::map::NodeId(1));
-    let usage = ["a", "b-1"].map(|name| (service(name).service, calls(100))).into();
-    group.act(TenantAction::Report { node, usage, growth: Growth::default() });
-    for home in (0..7).map(Hash) {
-        let usage = ["b", "b-1", "c"].map(|name| (service(name), calls(1))).into();
-        group.run(Command::Usage(UsageBatch { home, node, token: token(1), usage }));
-    }
-    let all = [("\0", 221), ("a", 100), ("b", 7), ("b-1", 107), ("c", 7)];
-    let all = all.map(|(place, calls)| (Bytes::from(place), calls));
-    for limit in 1..=all.len() {
-        let mut after = Bytes::new();
-        for page in all.chunks(limit).chain([&[][..]]) {
-            assert_eq!(group.usage_after(&after, limit), page);
-            after = page.last().map_or(after, |(place, _)| place.clone());
-        }
-    }
+    assert_eq!(counted, [1, 1, 2, 3, 3, 4, 4]);
 }
 
 #[test]

@@ -26,10 +26,10 @@ impl Gathering {
     pub fn merge(&mut self, page: Items) {
         let page_end = page.keys().nth(self.limit - 1).cloned();
         for (place, mut item) in page {
-            match (&mut item, self.items.get(&place)) {
-                (Item::Holdings(more), Some(Item::Holdings(sum))) => *more = more.plus(*sum),
-                (Item::Usage(more), Some(Item::Usage(sum))) => *more += *sum,
-                _ => {}
+            if let (Item::Holdings(more), Some(Item::Holdings(sum))) =
+                (&mut item, self.items.get(&place))
+            {
+                *more = more.plus(*sum);
             }
             self.items.insert(place, item);
         }

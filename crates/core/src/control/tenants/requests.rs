@@ -4,12 +4,10 @@ use bytes::Bytes;
 use serde::Serialize;
 use torpor_model::api::Page;
 use torpor_model::tenant::{
-    AuditEntry, Holdings, ServiceUsage, TenantStatus, TenantSummary, TokenId, TokenSummary, Usage,
+    AuditEntry, Holdings, ServiceUsage, TenantStatus, TenantSummary, TokenId, TokenSummary,
 };
 use torpor_model::{CallKey, Code, Name};
-use torpor_state::{
-    Item, ShardResponse, Survey, TOTAL_USAGE_PLACE, TenantAction, TenantQuery, Topic,
-};
+use torpor_state::{Item, ShardResponse, Survey, TenantAction, TenantQuery, Topic};
 
 use super::gathering::{Gathering, count};
 use super::{Ending, Heard, Step};
@@ -64,8 +62,6 @@ pub enum TenantReply {
 pub(super) struct Serving {
     request: TenantRequest,
     counted: Holdings,
-    /// The tenant's total, once it is known.
-    used: Option<Usage>,
 }
 
 impl Serving {
@@ -78,19 +74,18 @@ impl Serving {
             TenantRequest::Tenants { after, limit } => {
                 survey(Topic::Tenants, after.map(|name| name.to_string().into()), limit)
             }
-            TenantRequest::Status { tenant } => survey(Topic::Usage(tenant), None, 0),
+            TenantRequest::Status { tenant } => count(&tenant, Bytes::new()),
             TenantRequest::Tokens { tenant, after, limit } => {
                 Step::of_tenant(&tenant, TenantQuery::Tokens { after, limit: limit + 1 })
             }
             TenantRequest::Usage { tenant, after, limit } => {
-                let after = after.map_or(TOTAL_USAGE_PLACE.into(), |name| name.to_string().into());
-                survey(Topic::Usage(tenant), Some(after), limit)
+                Step::of_tenant(&tenant, TenantQuery::Usage { after, limit: limit + 1 })
             }
             TenantRequest::Audit { tenant, after, limit } => {
                 survey(Topic::Audit(tenant), after, limit)
             }
         };
-        (Serving { request, counted: Holdings::default(), used: None }, step)
+        (Serving { request, counted: Holdings::default() }, step)
     }
 
     pub fn changes(&self) -> bool {
@@ -102,21 +97,15 @@ impl Serving {
             (_, Heard::ShardResponse(ShardResponse::Stored { created })) => {
                 return Step::End(Ok(Ending::Reply(ControlReply::Stored { created }.into())));
             }
-            (TenantRequest::Status { tenant }, Heard::Gathered(mut all)) if self.used.is_none() => {
-                self.used =
-                    Some(all.items.remove(TOTAL_USAGE_PLACE).map_or(Usage::default(), used));
-                return count(tenant, Bytes::new());
-            }
             (TenantRequest::Status { tenant }, Heard::Gathered(services)) => {
                 let more = services.count_into(tenant, &mut self.counted);
                 return more.unwrap_or_else(|| Step::of_tenant(tenant, TenantQuery::Status));
             }
             (
                 TenantRequest::Status { tenant },
-                Heard::ShardResponse(ShardResponse::Tenant { created, quotas }),
+                Heard::ShardResponse(ShardResponse::Tenant { created, quotas, usage }),
             ) => {
                 let (tenant, holdings) = (tenant.clone(), self.counted);
-                let usage = self.used.expect("it was asked for first");
                 if !created && holdings == Holdings::default() && usage.calls == 0 {
                     let problem =
                         Code::NotFound.because(format_args!("there is no tenant {tenant}"));
@@ -130,31 +119,20 @@ impl Serving {
                 TenantRequest::Tokens { limit, .. },
                 Heard::ShardResponse(ShardResponse::Tokens(tokens)),
             ) => TenantReply::Tokens(page(tokens, *limit, |last| last.id.to_string())),
-            (TenantRequest::Usage { limit, .. }, Heard::Gathered(all)) => usage(all, *limit),
+            (
+                TenantRequest::Usage { limit, .. },
+                Heard::ShardResponse(ShardResponse::Usage(usage)),
+            ) => TenantReply::Usage(page(usage, *limit, |last| last.service.to_string())),
             (request, _) => unreachable!("that does not answer {request:?}"),
         };
         Step::End(Ok(Ending::Reply(ControlReply::Tenant(reply).into())))
     }
 }
 
-fn name(place: &[u8]) -> Name {
-    String::from_utf8_lossy(place).parse().expect("only names are stored")
-}
-
-fn used(item: Item) -> Usage {
-    let Item::Usage(usage) = item else { unreachable!("{item:?} is no usage") };
-    usage
-}
-
-fn usage(gathered: Gathering, limit: usize) -> TenantReply {
-    let line =
-        |(place, item): (Bytes, _)| ServiceUsage { service: name(&place), usage: used(item) };
-    let lines = gathered.items.into_iter().take(limit + 1).map(line).collect();
-    TenantReply::Usage(page(lines, limit, |last| last.service.to_string()))
-}
-
 fn tenants(gathered: Gathering, limit: usize) -> TenantReply {
-    let summary = |place: Bytes| TenantSummary { tenant: name(&place) };
+    let summary = |place: Bytes| TenantSummary {
+        tenant: String::from_utf8_lossy(&place).parse().expect("only names are stored"),
+    };
     let tenants = gathered.items.into_keys().take(limit + 1).map(summary).collect();
     TenantReply::Tenants(page(tenants, limit, |last| last.tenant.to_string()))
 }

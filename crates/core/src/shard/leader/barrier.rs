@@ -37,7 +37,6 @@ impl Scope {
                 | Command::KeyValue(_)
                 | Command::Schedules(_)
                 | Command::Tenant(_)
-                | Command::Usage(_)
                 | Command::Code(_)
                 | Command::Placement(_),
                 _,
@@ -62,7 +61,6 @@ impl Scope {
                 | Query::Writes { .. }
                 | Query::Token { .. }
                 | Query::Tenant { .. }
-                | Query::Survey(Survey { topic: Topic::Usage(_), .. })
                 | Query::Code { .. }
                 | Query::Upload(_)
                 | Query::Map,

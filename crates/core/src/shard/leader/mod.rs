@@ -12,6 +12,7 @@ mod demands;
 mod guards;
 mod handover;
 mod lines;
+mod patient;
 mod reads;
 mod replays;
 mod requests;
@@ -29,7 +30,7 @@ use torpor_state::disk::{LogPosition, Read};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
-use torpor_state::{self as state, Applied, Command, Incarnation, Limit, Point, Query};
+use torpor_state::{self as state, Applied, Command, Incarnation, Limit, Point, Query, TenantAction, TenantCommand};
 
 use self::barrier::Barrier;
 use self::claims::Claims;
@@ -37,6 +38,7 @@ use self::clock::LeaderClock;
 use self::demands::Demands;
 use self::handover::Handover;
 use self::lines::Lines;
+use self::patient::PatientRpcs;
 use self::reads::Reads;
 pub(crate) use self::requests::Requester;
 use self::requests::Requests;
@@ -69,6 +71,7 @@ pub(crate) struct Leader {
     /// Asks that wait for their tenant's turn, and for word of its quota.
     awaiting_turn: Lines,
     awaiting_quota_grant: Lines,
+    patient: PatientRpcs,
     storage: Storage,
     pub scheduler: Scheduler,
     /// Only the root's leader has one.
@@ -78,7 +81,7 @@ pub(crate) struct Leader {
 
     /// Proposed together at the end of the step.
     unproposed: Vec<(Bytes, Purpose)>,
-    /// Whether any of them is more than a step of a call with a key, which only the leader answers.
+    /// Whether any of them is more than a report or a step of a call with a key, which only the leader answers.
     concerns_followers: bool,
     /// By index, each with the time of its proposal.
     proposed: BTreeMap<u64, (Instant, Purpose)>,
@@ -151,6 +154,7 @@ impl Leader {
             turns: Turns::default(),
             awaiting_turn: Lines::default(),
             awaiting_quota_grant: Lines::default(),
+            patient: PatientRpcs::default(),
             storage: Storage::new(group),
             scheduler: Scheduler::new(group),
             planner: group.is_root().then(Planner::default),
@@ -171,6 +175,9 @@ impl Leader {
         match message {
             LeaderMessage::Refence { token, valid_until } => {
                 self.claims.refence(token, valid_until)
+            }
+            LeaderMessage::Rpc(rpc) if rpc.op.is_patient() => {
+                self.patient.push(Requester::new(from, incarnation, rpc.id), *rpc, io.now)
             }
             LeaderMessage::Rpc(mut rpc) => {
                 self.claims.update_fence(&mut rpc.op);
@@ -318,7 +325,7 @@ impl Leader {
         purpose: Purpose,
         io: &Io,
     ) {
-        self.concerns_followers |= !matches!(command, Command::Begin(_) | Command::Finish(_));
+        self.concerns_followers |= !matches!(command, Command::Begin(_) | Command::Finish(_) | Command::Tenant(TenantCommand { action: TenantAction::Report { .. }, .. }));
         let time = self.clock.stamp(io.now);
         let data = match limit {
             Some(limit) => limit.entry(time, command),
@@ -334,6 +341,9 @@ impl Leader {
     /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
     pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
         self.take_waiting(io);
+        for (requester, rpc) in self.patient.take_due(io.now) {
+            self.take(requester, rpc, io);
+        }
         self.run_schedules(io);
         self.parent_leases.ask(self.group, replica.parent_voters.as_deref(), io);
         if !self.hand_over(replica, io) && !self.unproposed.is_empty() && !self.gathers(io.now) {

@@ -161,7 +161,7 @@ impl Storage {
     pub fn applied(applied: &Applied, proposed_at: Instant, io: &mut Io) {
         for (tenant, bytes) in &applied.growth {
             if !applied.is_accounted {
-                meter::growth::record(tenant, *bytes, proposed_at, io);
+                meter::record_growth(tenant, *bytes, proposed_at, io);
             }
             if *bytes > 0 {
                 quota_grant::grew(tenant, io);

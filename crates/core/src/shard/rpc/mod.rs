@@ -240,7 +240,8 @@ impl Rpcs {
         let fresh = Attempts { term, first: now, count: 0, inquire_at: None };
         let attempts =
             pending.attempts.insert(pending.attempts.filter(|it| it.term == term).unwrap_or(fresh));
-        if attempts.inquire_at.replace(now + INQUIRE_AFTER).is_some() {
+        let patience = if pending.op.is_patient() { Guard::PATIENCE } else { Duration::ZERO };
+        if attempts.inquire_at.replace(now + patience + INQUIRE_AFTER).is_some() {
             return Some(LeaderMessage::Inquire(Attempt { id, term, number: attempts.count }));
         }
         attempts.count += 1;
