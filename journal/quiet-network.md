@@ -62,6 +62,11 @@ claim would lose over an eighth of that, the holder sends the call back, which b
 The next pool mate in the order of IDs reports, when it hears another beating peer 175 ms after the last word of the silent one. That envelope's own delay is taken off, so a network
 that becomes slower causes no report. A node whose own tick was late reports nothing. A report costs one envelope for each member, so a node may send three at once and then 40 envelopes a second.
 
+A pool can freeze as a whole. Then the first neighbour that has missed a beat by 300 ms reports, unless it has had a report. Neighbours take turns, so one is due on nearly every tick.
+
+No report shows a cut between just two nodes. At first that took 600 ms to notice in any cluster, where beats took 250 in a small one. So a node that works with at most 25 strangers hails any
+that it has not heard for 250 ms, before it gives it work. A call over so quiet a pair waits one round trip more. The same rule at 1,000 nodes would put a hail before most calls.
+
 ## The second clock
 
 A peer that had been quiet for a lease could [check no clock](second-clock.md), so its result waited for a question to a pool mate. A holder's view of its entry spans two gaps between calls, so
@@ -93,7 +98,6 @@ That left one hole. Only the member with the higher ID dials, and it would never
 ## What is left
 
 - A pair still has six connections. Idle ones now cost only memory and descriptors. Dialling those for code and bodies on demand would leave three.
-- No test yet aims at the key that is sent back for an old stamp.
-- A cut that no pool mate sees is noticed after up to 600 ms. Beats took 250 ms in a small cluster, and 650 in a large one.
+- A node that works with more than 25 strangers notices a cut that nobody else sees 600 ms after its first unanswered call. Beats took 650 ms from the cut.
 - A guest's first effect over a pair that was quiet for 0.6 s waits for a renewal of its call lease.
 - A call that waits for longer than 300 ms, over a pair with no other traffic, costs two envelopes every 400 ms.

@@ -17,6 +17,7 @@ use crate::world::{Script, World};
 const QUIET: Duration = ms(7500);
 /// The allowance for drift over this time hides a pause that outlasts a lease.
 const LONG_QUIET: Duration = secs(160);
+const SHORT_TIMEOUT: Duration = ms(150);
 
 pub fn play(world: &mut World) -> Script {
     world.setup.workload.services = 1;
@@ -35,11 +36,21 @@ pub fn play(world: &mut World) -> Script {
     (0..2).try_for_each(|_| call_from_all(world, &|_| to("/echo")))?;
     let home = world.observer.dispatches.last().expect("they were forwarded").holder;
 
+    let usual = std::mem::replace(&mut world.setup.workload.timeout, SHORT_TIMEOUT);
+    world.deploy(&service, Some(home))?;
+    // A wake can take longer than that timeout.
+    world.setup.evicted_percent = 0;
+    call_from_all(world, &|_| to("/sleep/5"))?;
+    let woken_at = world.now;
+    world.run_for(QUIET);
+    call_from_all(world, &|world| CallDraft { key: Some(world.new_key()), ..to("/sleep/5/data") })?;
+    world.setup.workload.timeout = usual;
+    world.deploy(&service, Some(home))?;
     for target in ["/sleep/5/data", "/sleep/4500"] {
         world.run_for(QUIET);
         call_from_all(world, &|_| to(target))?;
     }
-    forbid(world, "a call failed", |call| !succeeded(call))?;
+    forbid(world, "a call failed", |call| call.start > woken_at && !succeeded(call))?;
 
     // No pool mate has anything to report.
     let (from, only) = (entries.iter().copied().collect(), [home].into());
@@ -52,7 +63,7 @@ pub fn play(world: &mut World) -> Script {
     world.wait_for_answers()?;
     let last_lost = calls(world).filter(|it| !succeeded(it)).map(|it| it.start).max();
     let noticed_after = last_lost.map_or(Duration::ZERO, |start| start - cut_at);
-    measure_ms(world, "until a cut-off holder gets its last call", noticed_after, ms(600))?;
+    measure_ms(world, "until a cut-off holder gets its last call", noticed_after, ms(250))?;
     world.run_for(LEASE);
     call_from_all(world, &|_| to("/echo"))?;
 

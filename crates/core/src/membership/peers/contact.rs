@@ -25,10 +25,13 @@ pub(super) const ECHO_AGE_MAX: Duration = Duration::from_millis(1300);
 
 pub(super) fn awaits_answer(message: &Message) -> bool {
     use LeaderMessage::{Inquire, RenewClaims, RenewLingering, Rpc};
+    if let Message::Leader(Rpc(rpc), _) = message {
+        return !rpc.op.is_patient();
+    }
     matches!(
         message,
         Message::Call(CallMessage::Dispatch { .. })
-            | Message::Leader(Rpc(_) | Inquire(_) | RenewClaims { .. } | RenewLingering { .. }, _)
+            | Message::Leader(Inquire(_) | RenewClaims { .. } | RenewLingering { .. }, _)
             | Message::Lease(LeaseMessage::Sublease(_, _, SubleaseMessage::Renew { .. }))
     )
 }
@@ -82,6 +85,10 @@ impl Contact {
 
     pub fn was_hailed(&self, span: Duration, now: Instant) -> bool {
         self.hailed_at.is_some_and(|at| now - at < span)
+    }
+
+    pub fn was_asked(&self, span: Duration, now: Instant) -> bool {
+        self.asked_at > now - span
     }
 
     pub fn hail(&mut self, now: Instant) {

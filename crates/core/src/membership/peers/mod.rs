@@ -47,6 +47,9 @@ const IN_TOUCH_FOR: Duration = Duration::from_secs(9);
 /// A pool mate that is silent for this long gets no new calls. A node that hears nobody for as long may
 /// be frozen or cut off, and miss reports.
 const SILENCE_MAX: Duration = Duration::from_millis(250);
+/// A node that gives work to no more peers outside its pool holds them to that silence too, by a hail
+/// before the work. That costs at most four hails a second for each.
+const FEW_STRANGERS_MAX: usize = 25;
 
 pub(crate) struct Peers {
     /// What envelopes say of this node's map.
@@ -68,6 +71,8 @@ pub(crate) struct Peers {
     /// The peers that have something to be sent.
     unsent: Vec<NodeId>,
     ticks: u64,
+    /// The peers outside the pool that it has lately given work, as of the last tick.
+    strangers: usize,
     /// When any peer was last heard, and when this node last began to miss that.
     heard_at: Instant,
     lonely_at: Instant,
@@ -115,6 +120,7 @@ impl Peers {
             in_touch: BTreeSet::new(),
             unsent: Vec::new(),
             ticks: 0,
+            strangers: 0,
             heard_at: Instant(0),
             lonely_at: Instant(0),
             reports: Reports::default(),
@@ -136,6 +142,7 @@ impl Peers {
         };
         self.reports.wards = sharing.iter().filter(|it| **it != self.node).map(ward).collect();
         let neighbours = neighbours(self.node, map);
+        self.reports.neighbours = neighbours.difference(&sharing).copied().collect();
         self.clock.set_alone(map.shards.iter().all(|shard| shard.replicas == [self.node]));
         let own_zone = map.member(self.node).map(|member| &member.zone);
         for member in map.members.iter().filter(|member| member.id != self.node) {
@@ -210,7 +217,7 @@ impl Peers {
             session.receive(envelope, now, &mut received);
         }
         if is_witness && self.peers.len() > self.reports.wards.len() {
-            self.report_silent_mates(now - lag, now);
+            self.report_silence(now - lag, now);
         }
         received
     }
@@ -261,9 +268,10 @@ impl Peers {
         }
     }
 
-    /// Whether the node's stamp is new enough for a limit that is `left` away. If not, it is hailed.
+    /// Whether the node was heard lately enough for work that has `left` to go. If not, it is hailed.
     pub fn freshen(&mut self, node: NodeId, left: Duration, now: Instant) -> bool {
-        let age_max = left.saturating_mul(STAMP_AGES).clamp(TICK, HINT_LASTS);
+        let silence_max = if self.strangers <= FEW_STRANGERS_MAX { SILENCE_MAX } else { HINT_LASTS };
+        let age_max = left.saturating_mul(STAMP_AGES).clamp(TICK, silence_max);
         let is_old = self.stamp_age(node, now) > age_max && !self.peers[&node].shares_group;
         if is_old {
             self.hail(node, now, |contact| !contact.is_hailing(HAIL_WAIT, now));
@@ -343,9 +351,12 @@ impl Peers {
     pub fn heartbeat(&mut self, now: Instant) {
         self.ticks += 1;
         self.reports.tick(now);
+        self.strangers = 0;
         for &node in &self.in_touch {
             let peer = self.peers.get_mut(&node).expect("it is in touch");
             let session = peer.session.as_ref();
+            self.strangers +=
+                usize::from(!peer.shares_group && peer.contact.was_asked(IN_TOUCH_FOR, now));
             // Neighbours take turns, so that their beats do not all fall on one tick.
             let has_turn = (self.ticks + u64::from(node.0)).is_multiple_of(NEIGHBOUR_TICKS);
             if peer.shares_group {
