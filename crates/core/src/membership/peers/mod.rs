@@ -270,7 +270,8 @@ impl Peers {
 
     /// Whether the node was heard lately enough for work that has `left` to go. If not, it is hailed.
     pub fn freshen(&mut self, node: NodeId, left: Duration, now: Instant) -> bool {
-        let silence_max = if self.strangers <= FEW_STRANGERS_MAX { SILENCE_MAX } else { HINT_LASTS };
+        let silence_max =
+            if self.strangers <= FEW_STRANGERS_MAX { SILENCE_MAX } else { HINT_LASTS };
         let age_max = left.saturating_mul(STAMP_AGES).clamp(TICK, silence_max);
         let is_old = self.stamp_age(node, now) > age_max && !self.peers[&node].shares_group;
         if is_old {

@@ -30,7 +30,9 @@ use torpor_state::disk::{LogPosition, Read};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
-use torpor_state::{self as state, Applied, Command, Incarnation, Limit, Point, Query, TenantAction, TenantCommand};
+use torpor_state::{
+    self as state, Applied, Command, Incarnation, Limit, Point, Query, TenantAction, TenantCommand,
+};
 
 use self::barrier::Barrier;
 use self::claims::Claims;
@@ -325,7 +327,12 @@ impl Leader {
         purpose: Purpose,
         io: &Io,
     ) {
-        self.concerns_followers |= !matches!(command, Command::Begin(_) | Command::Finish(_) | Command::Tenant(TenantCommand { action: TenantAction::Report { .. }, .. }));
+        self.concerns_followers |= !matches!(
+            command,
+            Command::Begin(_)
+                | Command::Finish(_)
+                | Command::Tenant(TenantCommand { action: TenantAction::Report { .. }, .. })
+        );
         let time = self.clock.stamp(io.now);
         let data = match limit {
             Some(limit) => limit.entry(time, command),

@@ -25,7 +25,8 @@ impl PatientRpcs {
 
     /// Is called in each step, and so at least on every tick.
     pub fn take_due(&mut self, now: Instant) -> Vec<(Requester, Rpc)> {
-        let is_due = now + TICK >= self.since + Guard::PATIENCE || self.waiting.len() >= WAITING_MAX;
+        let is_due =
+            now + TICK >= self.since + Guard::PATIENCE || self.waiting.len() >= WAITING_MAX;
         if is_due { std::mem::take(&mut self.waiting) } else { Vec::new() }
     }
 }

@@ -44,7 +44,12 @@ impl Rounds {
     }
 
     /// Returns the batches that are due.
-    pub fn tick(&mut self, map: &ClusterMap, node: NodeId, now: Instant) -> Vec<Vec<(Name, Instant)>> {
+    pub fn tick(
+        &mut self,
+        map: &ClusterMap,
+        node: NodeId,
+        now: Instant,
+    ) -> Vec<Vec<(Name, Instant)>> {
         let shard_at = |hash| map.range(map.shard_of(hash));
         let past = |shard: &RangeInclusive<Hash>| Hash(shard.end().0.wrapping_add(1));
         let mut next = self.next.unwrap_or_else(|| Hash(Hash(0).mix(node.0.into())));
