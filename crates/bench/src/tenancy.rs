@@ -1,34 +1,27 @@
-//! `torpor-bench tenancy`: what key-value operations and the requests about tenants cost.
+//! `torpor-bench tenancy`: what key-value operations, keys and the requests about tenants cost.
 //!
-//! Calls are open-loop and go to any node. A counter must give each confirmed increment its own sum,
-//! and end no lower than the highest. Control requests go one after another, to each node in turn.
+//! Control requests go one after another, to each node in turn.
 
-use std::collections::BTreeSet;
+mod operations;
+
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::future::try_join_all;
-use http::header::HOST;
-use http::{Method, Request};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use clap::ValueEnum;
+use http::Method;
 use serde_json::{Value, json};
 use torpor_model::Digest;
 
-use crate::clock::{self, PreciseTimer};
+use self::operations::{CALLED_SERVICES, Caller, Kind};
 use crate::cluster::Cluster;
 use crate::control::{Ask, Control};
-use crate::figures::{Ms, show};
-use crate::pool::{Pool, Protocol};
+use crate::figures::show;
 use crate::{replay, runtime};
 
 const TENANT: &str = "/v1/tenants/t";
-/// The tenant's services, all of which a census counts, and those of them that are called.
+/// The tenant's services, all of which a census counts.
 const SERVICES: usize = 200;
-const CALLED_SERVICES: usize = 30;
 const REPEATS: usize = 200;
 
 #[derive(clap::Args)]
@@ -42,8 +35,11 @@ pub struct Options {
     #[arg(long, default_values_t = [200, 5000, 20_000], value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
     rates: Vec<u32>,
     /// How long each kind of operation is played at each rate
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
+    /// Plays only these kinds of calls, and no control requests
+    #[arg(long, value_delimiter = ',', value_name = "KINDS")]
+    only: Option<Vec<Kind>>,
     /// The binary to run [default: `torpor` beside this one]
     #[arg(long, value_name = "PATH")]
     torpor: Option<PathBuf>,
@@ -63,14 +59,13 @@ async fn play(options: &Options) -> Result<()> {
     let up = replay::up_command(options.torpor.as_deref(), options.nodes)?;
     let (_cluster, described) = Cluster::start(up, None).await?;
     let entries = described.entries()?;
-    let pools: Vec<_> =
-        entries.nodes.iter().map(|it| Pool::new(it.calls, Protocol::Http2)).collect();
+    let nodes: Vec<_> = entries.nodes.iter().map(|it| it.calls).collect();
     let control = Control::new(entries, described.token);
     control.settle().await?;
 
     let digest = Digest::of(&guest);
     let revision = json!({"component": digest, "capabilities": {"key_value_stores": ["default"]}});
-    for service in 0..SERVICES {
+    for service in 0..if options.only.is_some() { CALLED_SERVICES } else { SERVICES } {
         let path = format!("/services/s{service}");
         control
             .require(&ask(Method::PUT, &format!("{path}/components/{digest}"), guest.clone()))
@@ -79,65 +74,15 @@ async fn play(options: &Options) -> Result<()> {
             .require(&ask(Method::POST, &format!("{path}/generations"), revision.to_string()))
             .await?;
     }
-    send(&pools, "echo", 1000, 1).await?;
+    let caller = Caller::start(&nodes).await?;
+    let kinds = options.only.as_deref().unwrap_or(Kind::value_variants());
     for (turn, &rate) in options.rates.iter().enumerate() {
-        time_operations(&pools, turn, rate, options.seconds).await?;
+        caller.time(kinds, turn, rate, options.seconds).await?;
     }
-    time_requests(&control, options.nodes, &revision).await
-}
-
-/// The service, the time and the guest's text of a call. None if it failed.
-type Answered = Option<(usize, Ms, String)>;
-
-async fn send(
-    pools: &[Arc<Pool>],
-    command: &str,
-    rate: u32,
-    seconds: u32,
-) -> Result<Vec<Answered>> {
-    let (timer, mut random) = (PreciseTimer::new()?, SmallRng::seed_from_u64(clock::now().0));
-    let (mut due, mut calls, body) = (clock::now(), Vec::new(), Bytes::from(command.to_owned()));
-    for _ in 0..rate * seconds {
-        due = due
-            + Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) / f64::from(rate));
-        let service = random.random_range(0..CALLED_SERVICES);
-        let (pool, body) = (pools[random.random_range(0..pools.len())].clone(), body.clone());
-        timer.sleep_until(due).await?;
-        calls.push(tokio::spawn(async move {
-            let host = format!("s{service}.t.localhost");
-            let request = Request::post(format!("http://{host}/")).header(HOST, host).body(body)?;
-            let response = pool.connect().await?.send(request).await?;
-            let text = String::from_utf8_lossy(response.body()).into_owned();
-            let worked = response.status().is_success() && !text.starts_with("error");
-            Ok(worked.then(|| (service, (clock::now() - due).into(), text)))
-        }));
+    match options.only {
+        Some(_) => Ok(()),
+        None => time_requests(&control, options.nodes, &revision).await,
     }
-    try_join_all(calls).await?.into_iter().collect()
-}
-
-async fn time_operations(pools: &[Arc<Pool>], turn: usize, rate: u32, seconds: u32) -> Result<()> {
-    let timed = async |name: &str, command: String| {
-        let calls = send(pools, &command, rate, seconds).await?;
-        let failed = calls.iter().filter(|call| call.is_none()).count();
-        let times = calls.iter().map(|call| call.as_ref().map_or(Ms(f64::INFINITY), |it| it.1));
-        show(&format!("{name}, {rate}/s, {failed} failed"), times);
-        anyhow::Ok((calls.into_iter().flatten().map(|(service, _, text)| (service, text)), failed))
-    };
-    timed("no operation", "echo".into()).await?.0.for_each(drop);
-    let (mut sets, _) = timed("set 100 bytes", format!("kv default set k\n{:100}", "")).await?;
-    ensure!(sets.all(|(_, text)| text == "done"), "a set had a wrong answer");
-
-    let (added, failed) = timed("increment", format!("kv default increment n{turn} 1")).await?;
-    let mut sums = vec![BTreeSet::<usize>::new(); CALLED_SERVICES];
-    for (service, sum) in added {
-        ensure!(sums[service].insert(sum.parse()?), "two increments gave {sum}");
-    }
-    for (service, read) in timed("get", format!("kv default get n{turn}")).await?.0 {
-        let (sums, read) = (&sums[service], read.parse().unwrap_or(0));
-        let possible = sums.last().copied().unwrap_or(0)..=sums.len() + failed;
-        ensure!(possible.contains(&read), "a counter is {read}, and not within {possible:?}");
-    }
-    Ok(())
 }
 
 async fn time_requests(control: &Control, nodes: usize, revision: &Value) -> Result<()> {
