@@ -360,6 +360,9 @@ impl World {
         self.freeze(node, span, true);
         // Nobody can acknowledge anything without it, so its leases have no gap.
         let is_alone = self.map.shards.iter().all(|shard| shard.replicas == [node]);
+        if is_alone {
+            self.note_lone_pause();
+        }
         self.record_fault(node, FaultKind::Frozen, !is_alone);
         self.record_fault(
             node,

@@ -45,6 +45,8 @@ pub struct Data {
     stranded: Vec<Record>,
     /// For each key, when its guest or a callee was last told that a write to each service was done.
     writers: BTreeMap<(ServiceId, CallKey), BTreeMap<ServiceId, Instant>>,
+    /// When each pause of a cluster of one began.
+    lone_pauses: Vec<Instant>,
 }
 
 #[derive(Clone)]
@@ -52,7 +54,8 @@ struct Guest {
     node: NodeId,
     id: HostCallId,
     service: ServiceId,
-    /// In true time.
+    began: Instant,
+    /// In true time, unless its machine's clock stands still before then.
     deadline: Instant,
     /// By its machine's clock, so a guest whose clock stood still goes on past its deadline.
     ends: Instant,
@@ -67,6 +70,8 @@ struct Operation {
     guest: Guest,
     op: KeyValueOp,
     start: Instant,
+    /// When its guest was told that the result is unknown.
+    unknown_at: Instant,
     /// Its call had been given up by then.
     is_late: bool,
     /// Its node had not yet followed the recovery.
@@ -168,6 +173,7 @@ impl World {
                 node,
                 id,
                 service,
+                began: self.now,
                 deadline,
                 ends,
                 only,
@@ -198,7 +204,8 @@ impl World {
         self.tell_as_guest(guest.node, guest.id, call);
         let is_late = self.observer.effects.is_given_up(&guest.actor, self.now);
         let is_unaware = guest.is_stranded && self.has_old_replicas(guest.node);
-        let operation = Operation { guest, op, start: self.now, is_late, is_unaware };
+        let unknown_at = Instant::NEVER;
+        let operation = Operation { guest, op, start: self.now, unknown_at, is_late, is_unaware };
         self.clients.data.open.insert(place, operation);
     }
 
@@ -284,7 +291,7 @@ impl World {
             Ok(HostReply::KeyValue(reply)) => self.record_operation(operation, Some(reply)),
             Err(HostFailure::Problem(problem)) if problem.executed != Executed::No => {
                 self.reach(Rare::WriteUnknown);
-                operation.guest.deadline = self.now.min(operation.guest.deadline);
+                operation.unknown_at = self.now;
                 self.record_operation(operation, None);
             }
             Err(HostFailure::Problem(problem)) if problem.code == Code::QuotaExceeded => {
@@ -312,9 +319,25 @@ impl World {
         }
     }
 
+    pub fn note_lone_pause(&mut self) {
+        self.clients.data.lone_pauses.push(self.now);
+    }
+
+    /// In a cluster of one, no peer makes a node's clock catch up with a pause.
+    fn true_deadline(&self, guest: &Guest) -> Instant {
+        let unseen = self.machines[guest.node].pauses.iter().filter(|pause| {
+            pause.start >= guest.began && self.clients.data.lone_pauses.contains(&pause.start)
+        });
+        unseen.fold(guest.deadline, |deadline, pause| match pause.start < deadline {
+            true => deadline + (pause.end - pause.start),
+            false => deadline,
+        })
+    }
+
     fn record_operation(&mut self, operation: Operation, reply: Option<KeyValueReply>) {
-        let Operation { guest, op, start, is_late, is_unaware } = operation;
-        let Guest { node, service, deadline, actor, is_stranded, .. } = guest;
+        let Operation { guest, op, start, unknown_at, is_late, is_unaware } = operation;
+        let deadline = self.true_deadline(&guest).min(unknown_at);
+        let Guest { node, service, actor, is_stranded, .. } = guest;
         let is_read =
             matches!(op, KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. });
         if !is_read && reply.is_some() {
