@@ -127,3 +127,25 @@ frontend {name} from {name}
         text
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::routing::RoutedRange;
+
+    use super::*;
+
+    #[test]
+    fn the_shipped_file_is_that_of_the_production_guides_cluster() {
+        let names: [Name; 3] = ["n1", "n2", "n3"].map(|name| name.parse().unwrap());
+        let (mut servers, mut ranges) = (Vec::new(), Vec::new());
+        for (index, name) in (0..).zip(&names) {
+            let at = |port| format!("10.0.0.{}:{port}", index + 1).parse().unwrap();
+            servers.push(Server { name, calls: at(3000), control: at(3001) });
+            let start = (POSITIONS * index / 3) as u32;
+            ranges.push(RoutedRange { start, home: name.clone(), holders: names.to_vec() });
+        }
+        let text = configuration(&RoutingMap { members: Vec::new(), ranges }, &servers, true);
+        let shipped = include_str!("../../../../../../deploy/haproxy.cfg");
+        assert!(text == shipped, "deploy/haproxy.cfg should be:\n{text}");
+    }
+}
