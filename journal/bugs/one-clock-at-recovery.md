@@ -16,3 +16,6 @@ meanwhile.
 
 **Tests.** `wall::tests::one_wrong_clock_is_outvoted_or_disputed_and_never_believed`, and the scenarios `stale-survivor` and
 `restores`, which now also run the command on the wrong machine.
+
+**Later.** A deploy that came directly after the clock was set right was refused, on readings from before it. A change now waits 3 s for
+the clocks to agree. Half a second failed 1 of 60 seeds of `wrong-clock`, and 2 s was too little under `libfaketime`, whose cache delays a correction by up to that long.

@@ -6,8 +6,12 @@ use torpor_model::api::Change;
 use torpor_model::{Code, Executed, Problem};
 use torpor_state::Command;
 
-use super::{Doubt, LASTING_TICKS, Scheduler, WallTime};
+use super::{Doubt, Scheduler, WallTime};
 use crate::io::Io;
+use crate::shard::leader::Requester;
+
+/// How long a change waits for clocks to agree.
+pub(super) const DISPUTE_TICKS: u32 = 30;
 
 pub(crate) enum Undated {
     /// The clocks may be heard, or agree, by the time that it is asked for again.
@@ -17,7 +21,12 @@ pub(crate) enum Undated {
 
 impl Scheduler {
     /// Gives the present to a command that has a time.
-    pub fn date(&self, command: &mut Command, io: &Io) -> Result<(), Undated> {
+    pub fn date(
+        &mut self,
+        requester: Requester,
+        command: &mut Command,
+        io: &Io,
+    ) -> Result<(), Undated> {
         let (unix_ms, needs_present) = match command {
             Command::Change(it) => (&mut it.unix_ms, may_start_schedule(&it.change)),
             Command::Prune(it) => (&mut it.unix_ms, false),
@@ -33,7 +42,12 @@ impl Scheduler {
             Err(Doubt::Disputed(_)) if !needs_present => {
                 WallTime::of(self.group, io).ok_or(Undated::ForNow)?
             }
-            Err(doubt @ Doubt::Disputed(_)) if self.disputed_ticks >= LASTING_TICKS => {
+            Err(doubt @ Doubt::Disputed(_)) => {
+                // A clock may just have been set right, so the dispute must outlast the arrival.
+                let arrived = *self.undated.entry(requester).or_insert(self.disputed_ticks);
+                if self.disputed_ticks - arrived < DISPUTE_TICKS {
+                    return Err(Undated::ForNow);
+                }
                 let detail = format_args!("{} cannot date a change, as {doubt}", self.group);
                 // An earlier attempt may have reached an earlier leader.
                 let problem = Code::ShardUnavailable.because(detail);

@@ -15,7 +15,7 @@ mod former;
 mod read_ahead;
 mod wall;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -28,6 +28,7 @@ pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
 use crate::io::Io;
+use crate::shard::leader::Requester;
 use crate::telemetry::note::Note;
 
 /// Outcomes in one entry. Each rewrites a page of its own, while all other writes wait.
@@ -58,6 +59,8 @@ pub(crate) struct Scheduler {
     behind_ticks: u32,
     /// For how many they have disagreed, among themselves or with the operator's at a resumption.
     disputed_ticks: u32,
+    /// At which of those ticks each recent change arrived.
+    undated: BTreeMap<Requester, u32>,
     /// When to look at the outlook again.
     advance_at: Instant,
     /// The last claim, and the time by which it was made, which also times its firings.
@@ -105,6 +108,7 @@ impl Scheduler {
             behind_ticks: 0,
             advance_at: Instant(0),
             disputed_ticks: 0,
+            undated: BTreeMap::new(),
             last_claim: None,
             is_claiming: false,
             record_at: Instant::NEVER,
@@ -132,6 +136,9 @@ impl Scheduler {
             Err(doubt) => doubt != Doubt::Unheard,
         };
         self.disputed_ticks = if disputed { self.disputed_ticks.saturating_add(1) } else { 0 };
+        let recent =
+            self.disputed_ticks.saturating_sub(2 * dating::DISPUTE_TICKS)..self.disputed_ticks;
+        self.undated.retain(|_, arrived| recent.contains(arrived));
         if self.disputed_ticks == LASTING_TICKS {
             io.note(Note::ClocksDisagree, self.group);
         }

@@ -76,16 +76,20 @@ fn beside_a_dead_node(world: &mut World, error_ms: i64) -> Script {
     nodes.iter().filter(|node| **node != dead).for_each(|node| world.stop(*node, ms(10)));
     world.run_for(secs(10));
     let cursor = Walk::new(world.next_id(), world.plan.planted).cursor().cloned();
-    for request in [change, ControlRequest::Backup(cursor.expect("it has begun"))] {
+    for request in [change.clone(), ControlRequest::Backup(cursor.expect("it has begun"))] {
         let reply = world.wait_on(secs(30), |it, then| it.control(leader, request, then))?;
         if !reply.as_ref().is_err_and(|it| it.detail.contains("s apart")) {
             return Err(failure("WrongTime", format_args!("with no time known: {reply:?}")));
         }
     }
+    // Whoever does as the refusal says may try again at once.
     world.machines[leader].clock.put_right();
+    let before_ms = true_unix_ms(world.now);
+    let reply = world.wait_on(secs(30), |it, then| it.control(leader, change, then))?;
+    reply.map_err(|it| failure("WrongTime", format_args!("with all clocks right: {it:?}")))?;
     world.start(dead);
     world.wait_until_ready()?;
-    world.deploy(&service, None)
+    expect_start(world, &service, before_ms)
 }
 
 /// Its schedule must have started since `before_ms`, and by now.
