@@ -5,16 +5,19 @@
 //! | [`may_take`], [`Tally`] | How much may a tenant hold? |
 //! | [`FairQueue`] | Who goes next? |
 //! | [`Budget`], [`Permit`] | Both, for units that return when their owner is dropped |
+//! | [`Stalls`] | Is a long wait an overload? |
 //!
 //! Time is an argument, and no order depends on a hash. So the core, the server and the simulator use the same code.
 
 mod budget;
 mod queue;
 mod share;
+mod stalls;
 
 pub use budget::{Budget, Limit, Permit};
 pub use queue::{FairQueue, Head, Ticket};
 pub use share::{Tally, may_take};
+pub use stalls::Stalls;
 
 /// None stands for the operator and for the node's own work.
 pub type Tenant = Option<torpor_model::Name>;

@@ -53,11 +53,15 @@ pub const UNCOUNTED_WAIT_MAX: Duration = Duration::from_millis(40);
 /// How far a service's `timeout` may be overrun, less the time that it takes to say so.
 const TIMEOUT_DOUBT_MAX: Duration = Duration::from_millis(650);
 
+/// Small and shared machines stall for this long in ordinary use.
+const SHORT_STALL: Duration = Duration::from_millis(300);
+
 impl Call {
     /// Whether the call may run with `timeout`, when it is dated `age` ago. It does not run late, nor
-    /// on a deadline that is in doubt by over a twentieth of its time.
+    /// on a deadline that is in doubt by more than a short stall: a twentieth of its time at least, and a third at most.
     pub fn check_date(&self, age: Duration, timeout: Duration) -> Result<(), Problem> {
-        let is_unsure = self.doubt > UNCOUNTED_WAIT_MAX.max(timeout / 20);
+        let is_unsure =
+            self.doubt > UNCOUNTED_WAIT_MAX.max(SHORT_STALL.clamp(timeout / 20, timeout / 3));
         if is_unsure && age < timeout + self.doubt {
             return Err(in_doubt());
         }
@@ -216,6 +220,19 @@ mod tests {
         let allowed = |doubt_ms| unread(None, doubt_ms).time_allowed(TIMEOUT).ok();
         let late = TIMEOUT + Duration::from_millis(600);
         assert_eq!([40, 600, 701].map(allowed), [Some(TIMEOUT), Some(late), None]);
+    }
+
+    #[test]
+    fn a_short_stall_refuses_no_call_that_has_most_of_its_time_left() {
+        let starts = |(timeout_ms, doubt_ms)| {
+            let timeout = Duration::from_millis(timeout_ms);
+            let call = unread(Some(timeout), doubt_ms);
+            call.check_date(call.doubt, timeout).is_ok()
+        };
+        assert_eq!(
+            [(1000, 300), (1000, 301), (300, 100), (300, 101)].map(starts),
+            [true, false, true, false]
+        );
     }
 
     #[test]

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use torpor_fair::Stalls;
 use torpor_model::activation::{ActivationId, ActivationLease};
 use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 
@@ -21,12 +22,10 @@ const TENANTS_REMEMBERED: usize = 1024;
 const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
 /// With more calls than this waking, a host is in a storm.
 const CALM_COLD_CALLS_MAX: u32 = 3;
-/// A host that runs sees within a slice that a call's wait is over. One that is this late was stalled.
-const STALL: Duration = Duration::from_millis(5);
-/// So was one that gave turns for less than this part of a call's wait.
+/// A host that gave turns for less than this part of a call's wait was starved of a core.
 const STARVED_PARTS: u32 = 4;
-/// The time that a host has after a stall to start the calls that waited through it.
-const CATCH_UP: Duration = Duration::from_millis(25);
+/// Such a call waits this much longer, and is then judged again.
+const STARVED_RESPITE: Duration = Duration::from_millis(25);
 /// How far either of a service's new and CPU-bound calls may get ahead of the other.
 const LEAD_NS_MAX: i64 = CPU_BOUND_AFTER.as_nanos() as i64;
 
@@ -44,8 +43,7 @@ pub struct Scheduler {
     tenants: Fair<Tenant>,
     /// The calls that have had no turn, by when they are refused.
     due: BTreeSet<(Instant, ActivationId)>,
-    /// When the time to catch up with the last stall ends.
-    caught_up: Instant,
+    stalls: Stalls,
     /// The cost of all turns so far.
     worked: Duration,
     /// The tenants that get no turn for now.
@@ -92,7 +90,7 @@ struct Call {
     ahead: bool,
     /// What the host had worked when it arrived.
     worked_before: Duration,
-    turn_by: Instant,
+    granted: Instant,
     used: Duration,
     arrived: Instant,
     due: Instant,
@@ -108,7 +106,7 @@ impl Default for Scheduler {
             calls,
             tenants,
             due,
-            caught_up: Instant(0),
+            stalls: Stalls::default(),
             worked,
             held,
             cpu_bound_tenants,
@@ -143,13 +141,14 @@ impl Scheduler {
         lease: &ActivationLease,
         cold: bool,
     ) {
+        self.look(lease.granted, now);
         let tenant = self.tenants.join(&service.tenant);
         let Tenant { services, queue_timeout, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
-        queue_timeout.set_busy(now, true);
+        queue_timeout.set_busy(now.min(lease.granted), true);
         let due = queue_timeout.ends(now, now, lease.turn_by);
         let (used, deadline) = (Duration::ZERO, lease.deadline);
-        let (worked_before, turn_by) = (self.worked, lease.turn_by);
+        let (worked_before, granted) = (self.worked, lease.granted);
         let (lane, ahead) = Default::default();
         self.cold_calls += u32::from(cold);
         let call = Call {
@@ -159,7 +158,7 @@ impl Scheduler {
             cold,
             ahead,
             worked_before,
-            turn_by,
+            granted,
             used,
             arrived: now,
             due,
@@ -172,6 +171,7 @@ impl Scheduler {
 
     /// A call that has had a turn wants another. Does nothing if it is queued, or has left.
     pub fn wake(&mut self, now: Instant, id: ActivationId) {
+        self.look(now, now);
         if let Some(Call { lane: None, used, .. }) = self.calls.get(&id) {
             self.shift(
                 now,
@@ -230,16 +230,22 @@ impl Scheduler {
 
     /// Refuses a call that has waited too long, for a host that cannot give turns just now.
     pub fn overdue(&mut self, now: Instant) -> Option<Decision> {
-        let shows_stall = |(due, id): &(Instant, ActivationId)| {
-            *due <= now && self.shows_stall(now, &self.calls[id])
+        self.look(now, now);
+        let id = loop {
+            let &(due, id) = self.due.first().filter(|(due, _)| *due <= now)?;
+            let respite = self.respite(now, id);
+            if respite <= now {
+                break id;
+            }
+            self.due.remove(&(due, id));
+            self.due.insert((respite, id));
+            self.calls.get_mut(&id).expect("it waits").due = respite;
         };
-        if now >= self.caught_up && self.due.first().is_some_and(shows_stall) {
-            self.catch_up(now);
-        }
-        let &(_, id) = self.due.first().filter(|(due, _)| *due <= now)?;
         let Call { tenant, arrived, .. } = self.calls[&id];
         let Tenant { services, queue_timeout, .. } = &mut self.tenants[tenant];
-        if queue_timeout.ran_out(now, now - arrived) {
+        if (!self.stalls.is_catching_up(now) || queue_timeout.overloaded(now))
+            && queue_timeout.ran_out(now, now - arrived)
+        {
             for id in services.ready().flat_map(|service| &service.lanes[Lane::New as usize]) {
                 let call = self.calls.get_mut(id).expect("it is in a lane");
                 self.due.remove(&(call.due, *id));
@@ -250,42 +256,33 @@ impl Scheduler {
         Some(self.refuse(now, id, "the tenant's share of the host's CPU is used up"))
     }
 
-    /// For a call whose wait is over.
-    fn shows_stall(&self, now: Instant, call: &Call) -> bool {
-        let (waited, worked) = (now - call.arrived, self.worked - call.worked_before);
-        let was_starved = waited >= CATCH_UP && worked * STARVED_PARTS < waited;
-        (was_starved || now - call.due > STALL) && !self.is_to_blame(now, call.tenant)
+    /// The host runs. If it was idle, it has had work since `wanted`.
+    fn look(&mut self, wanted: Instant, now: Instant) {
+        self.stalls.runs(if self.tenants.any_ready() { Instant(0) } else { wanted }, now);
     }
 
-    /// Its calls wait because of its own load. An overload also puts the ends of waits into the past.
-    fn is_to_blame(&self, now: Instant, tenant: Seat) -> bool {
-        self.tenants[tenant].queue_timeout.overloaded(now) || self.is_held(tenant)
+    /// Until when a call may wait because its host did not run, unless it waits for its tenant's own load.
+    pub fn respite(&self, now: Instant, id: ActivationId) -> Instant {
+        let Call { tenant, granted, arrived, deadline, worked_before, .. } = self.calls[&id];
+        if self.tenants[tenant].queue_timeout.overloaded(now) || self.is_held(tenant) {
+            return Instant(0);
+        }
+        let respite = self.stalls.respite(granted, deadline);
+        let (waited, worked) = (now - arrived, self.worked - worked_before);
+        match waited >= STARVED_RESPITE && worked * STARVED_PARTS < waited {
+            true => respite.max((now + STARVED_RESPITE).min(granted + (deadline - granted) / 2)),
+            false => respite,
+        }
     }
 
     fn is_held(&self, tenant: Seat) -> bool {
         self.held.values().any(|seat| *seat == tenant)
     }
 
-    /// Calls have waited because the host did not run, which says nothing of its load. Those go on waiting
-    /// that have more time left than they have lost: once, and again until the host has had time for them.
-    fn catch_up(&mut self, now: Instant) {
-        self.caught_up = now + CATCH_UP;
-        let soon = self.due.range(..(self.caught_up, ActivationId(0)));
-        for (due, id) in Vec::from_iter(soon.copied()) {
-            let call = &self.calls[&id];
-            let has_time =
-                call.deadline - self.caught_up > self.caught_up - call.turn_by + CATCH_UP;
-            let is_owed = due == call.turn_by || self.worked - call.worked_before < CATCH_UP / 2;
-            if has_time && is_owed && !self.is_to_blame(now, call.tenant) {
-                self.due.remove(&(due, id));
-                self.due.insert((self.caught_up, id));
-                self.calls.get_mut(&id).expect("it waits").due = self.caught_up;
-            }
-        }
-    }
-
     /// Ends a turn. The call gets no other until it is woken.
     pub fn ran(&mut self, now: Instant, id: ActivationId, cost: Duration) {
+        // What the turn took beyond its cost was a stall.
+        self.stalls.runs(self.stalls.ran_at() + cost, now);
         let call = self.calls.get_mut(&id).expect("it has just had a turn");
         let sign = if call.used < CPU_BOUND_AFTER { -1 } else { 1 };
         (call.used, self.worked) = (call.used + cost, self.worked + cost);

@@ -274,10 +274,20 @@ fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
 /// A tenant sends a call each millisecond while the host is stalled. Returns how many of them are
 /// run and refused once it goes on, and when the last one is.
 fn after_stall(stall_ms: u64, work: Duration, reads_first: bool) -> (u64, u64, Duration) {
-    let (mut scheduler, resumed) = (Scheduler::default(), Instant(0) + ms(stall_ms));
+    stall_at(Instant(0), &mut Scheduler::default(), stall_ms, work, reads_first)
+}
+
+fn stall_at(
+    start: Instant,
+    scheduler: &mut Scheduler,
+    stall_ms: u64,
+    work: Duration,
+    reads_first: bool,
+) -> (u64, u64, Duration) {
+    let resumed = start + ms(stall_ms);
     let service = ServiceId::from_host("s.t.c", "c").unwrap();
     for at in 0..stall_ms {
-        let (id, sent) = (ActivationId(at), Instant(0) + ms(at));
+        let (id, sent) = (ActivationId(at), start + ms(at));
         let lease = ActivationLease {
             id,
             generation: Generation(1),
@@ -305,12 +315,17 @@ fn a_host_that_was_stalled_serves_the_calls_that_waited_for_it() {
     for reads_first in [false, true] {
         assert_eq!(after_stall(200, QUICK, reads_first), (200, 0, ms(20)));
     }
+    assert_eq!(after_stall(200, SLICE, false), (200, 0, ms(200)));
 }
 
 #[test]
 fn a_stall_lengthens_no_wait_in_an_overload_or_near_a_deadline() {
-    let (run, _, took) = after_stall(200, SLICE, false);
-    assert!(run <= 36 && took <= ms(36), "{run} {took:?}");
+    // Five times the host's capacity is still there once it should have caught up.
+    let mut scheduler = Scheduler::default();
+    let (_, refused, took) = stall_at(Instant(0), &mut scheduler, 100, 5 * SLICE, false);
+    assert!(refused > 0 && took <= ms(200), "{refused} {took:?}");
+    let (run, _, took) = stall_at(Instant(0) + ms(300), &mut scheduler, 200, SLICE, false);
+    assert!(run <= 10 && took <= ms(10), "{run} {took:?}");
     // The oldest 400 calls have less time left than they have lost.
     assert!(after_stall(950, Duration::from_micros(10), false).1 >= 400);
 }

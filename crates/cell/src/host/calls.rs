@@ -185,7 +185,10 @@ impl Calls {
 
     /// Returns the time at its end.
     fn turn(&mut self, id: ActivationId, start: Instant) -> Instant {
-        if let Some((activation, arrived, handler)) = self.waiting.remove(&id) {
+        if let Some((mut activation, arrived, handler)) = self.waiting.remove(&id) {
+            // Its load may have to wait too.
+            activation.lease.turn_by =
+                activation.lease.turn_by.max(self.scheduler.respite(start, id));
             let handler = handler.or_else(|| self.host.code.loaded(activation.component));
             let (woken, is_cancelled) = (self.woken.clone(), AtomicBool::new(false));
             let signals = Arc::new(Signals { id, woken, is_cancelled });

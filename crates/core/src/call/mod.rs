@@ -170,10 +170,11 @@ impl PinnedCall {
         if self.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX }
     }
 
-    /// When a wait that began at `entered` is over. Claiming a key uses up to half of it.
+    /// When a wait that began at `entered` is over. A claim that came first uses up to half of it.
     fn waits_until(&self, entered: Instant, wait: Duration) -> Instant {
         let claiming = (entered - self.accepted.deadline.arrived).min(wait / 2);
-        let left = if self.is_keyed() { wait - claiming } else { wait };
+        let is_claimed = matches!(self.accepted.lease, EffectLease::Claim { is_durable: true, .. });
+        let left = if is_claimed { wait - claiming } else { wait };
         self.accepted.deadline.refuse_by().min(entered + left)
     }
 

@@ -21,7 +21,7 @@ use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use super::Input;
 use super::executor::Executor;
-use super::lines::Lines;
+use super::lines::{Lines, STANDING_PARTS};
 use super::warmth::Warmth;
 use super::windows::Windows;
 use crate::metrics::Level;
@@ -33,8 +33,6 @@ const BATCH_CALLS_MAX: usize = 256;
 const QUEUED_CALLS_MAX: usize = 8192;
 /// One thread may have this many, however many others there are: its connections may be the busy ones.
 const SEATS_MIN: usize = 16_384;
-/// A queue of calls stands once its first has waited this part of the longest wait.
-const STANDING_PARTS: u32 = 4;
 /// How soon the task looks again when the core was full.
 const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// A request's ID names its call thread, and the last place is for control requests.
@@ -57,8 +55,6 @@ pub(super) struct CallThread {
     pub seats: Budget,
     room: Room,
     warmth: Warmth,
-    /// The longest that a call waits for the core.
-    wait_max: Duration,
     state: Mutex<State>,
     /// Replies from turns on other threads.
     mail: Mutex<Vec<(RequestId, FencedReply)>>,
@@ -98,7 +94,6 @@ impl CallThread {
             ),
             room,
             warmth,
-            wait_max: bounds.queue_wait,
             state: Mutex::new(State {
                 next_id: index as u64,
                 clients,
@@ -128,7 +123,7 @@ impl CallThread {
     ) -> Option<(RequestId, oneshot::Receiver<(FencedReply, Place)>)> {
         let (service, now, mut state) = (call.service.clone(), now(), self.state());
         let id = RequestId(state.next_id);
-        let give_up = torpor_core::refuse_by(&call, arrived).min(now + self.wait_max);
+        let give_up = torpor_core::refuse_by(&call, arrived);
         let is_warm = self.warmth.is_warm(&service, now);
         if !state.lines.join(&service.tenant, id, now, give_up, is_warm) {
             return None;

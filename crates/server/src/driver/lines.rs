@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use torpor_core::event::RequestId;
-use torpor_fair::may_take;
+use torpor_fair::{Stalls, may_take};
 use torpor_model::{Instant, Name};
 
 use crate::metrics::Level;
 
+/// A line stands once its first call has waited this part of the longest wait.
+pub(super) const STANDING_PARTS: u32 = 4;
 /// A shorter line never stands: its tenant did not cause the wait.
 const STANDING_CALLS_MIN: usize = 64;
 /// One slow round may be a stall of the machine, after which the thread catches up by itself.
@@ -38,6 +40,7 @@ pub(super) struct Lines {
     slow_rounds: u32,
     /// How many calls a round takes into long lines, if those begin before that time.
     ration: (usize, Instant),
+    stalls: Stalls,
 }
 
 struct Lined {
@@ -61,10 +64,17 @@ impl Lines {
             offered,
             slow_rounds,
             ration,
+            stalls: Stalls::default(),
         }
     }
 
+    /// The thread runs. While calls wait, it comes here for each new one, and otherwise once a millisecond.
+    fn look(&mut self, now: Instant) {
+        self.stalls.runs(if self.len > 0 { Instant(0) } else { now }, now);
+    }
+
     pub fn may_join(&mut self, tenant: &Name, now: Instant) -> bool {
+        self.look(now);
         let (free, (ration, until)) = (self.bound - self.len, self.ration);
         let Some(line) = self.lines.get(tenant) else { return may_take(0, free) };
         let stands =
@@ -104,6 +114,8 @@ impl Lines {
         now: Instant,
         mut each: impl FnMut(RequestId, bool),
     ) -> bool {
+        self.look(now);
+        let is_in_time = self.is_in_time(now);
         if let Some(began) = self.round_began.take() {
             self.end_round(now - began, now);
         }
@@ -115,7 +127,7 @@ impl Lines {
             let line = self.lines.get_mut(&tenant).expect("a tenant with a turn has a line");
             let call = line.pop_front().expect("a line has a call");
             self.len -= 1;
-            each(call.id, now < call.give_up);
+            each(call.id, is_in_time(&call));
             match line.front() {
                 None => _ = self.lines.remove(&tenant),
                 Some(next) => self.turns[usize::from(next.is_warm)].push_back(tenant),
@@ -144,10 +156,18 @@ impl Lines {
         };
     }
 
+    fn is_in_time(&self, now: Instant) -> impl Fn(&Lined) -> bool + use<> {
+        let (stalls, wait) = (self.stalls, self.patience * STANDING_PARTS);
+        move |&Lined { since, give_up, .. }| {
+            now < give_up.min(since + wait).max(stalls.respite(since, give_up))
+        }
+    }
+
     fn expire(&mut self, now: Instant, mut each: impl FnMut(RequestId)) {
+        let is_in_time = self.is_in_time(now);
         self.lines.retain(|_, line| {
-            line.iter().filter(|call| now >= call.give_up).for_each(|call| each(call.id));
-            line.retain(|call| now < call.give_up);
+            line.iter().filter(|call| !is_in_time(call)).for_each(|call| each(call.id));
+            line.retain(&is_in_time);
             !line.is_empty()
         });
         for turns in &mut self.turns {

@@ -1,5 +1,8 @@
 //! More calls than there is room for: in the cluster, for one tenant, or at one node.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;

@@ -19,7 +19,7 @@ use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
 
 /// A line stands once its first call has waited this part of the longest wait.
-const QUOTA_GRANT_PARTS: u32 = 4;
+const STANDING_PARTS: u32 = 4;
 /// Copying a body to its host is no waiting. Into memory never used before, it can be this slow.
 const BODY_PASSAGE_PER_KIB: Duration = Duration::from_micros(30);
 
@@ -36,11 +36,15 @@ impl Cells {
         let (tenant, Bounds { queue_calls, queue_wait, .. }) =
             (pinned.accepted.tenant(), io.config.bounds);
         let timeout =
-            (queue_wait / QUOTA_GRANT_PARTS).min(pinned.accepted.deadline.refuse_by() - io.now);
-        if self.has_cell_for(tenant, 0) || self.queue.may_wait(tenant, queue_calls, timeout, io.now)
-        {
+            (queue_wait / STANDING_PARTS).min(pinned.accepted.deadline.refuse_by() - io.now);
+        if self.has_cell_for(tenant, 0) {
             return None;
         }
+        let judged_at = self.progress.judged_at(io.now);
+        if self.queue.may_wait(tenant, queue_calls, timeout, judged_at.unwrap_or_default()) {
+            return None;
+        }
+        self.progress.stood(io.now);
         io.note(Note::QueueFull, None);
         self.pressure.observe(queue_wait);
         Some(Overload::CellQueue.into())
@@ -102,7 +106,8 @@ impl Cells {
         let host = self.hosts.choose(pinned.component, tenant, self.queue.cells_of(tenant), io.now);
         let passage = BODY_PASSAGE_PER_KIB * (pinned.accepted.call.request.body.len() >> 10) as u32;
         let wait = io.config.bounds.queue_wait + passage;
-        let turn_by = pinned.waits_until(entered, wait);
+        let respite = self.progress.respite(pinned.accepted.deadline.arrived, deadline, io.now);
+        let turn_by = pinned.waits_until(entered, wait).max(respite);
         let may_be_extended = deadline < pinned.accepted.deadline.latest();
         let run = Activation {
             lease: ActivationLease {

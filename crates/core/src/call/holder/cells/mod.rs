@@ -6,6 +6,7 @@
 
 mod admission;
 mod ending;
+mod progress;
 mod quota;
 mod reports;
 mod tentative;
@@ -21,6 +22,7 @@ use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
 use torpor_state::map::{GroupId, NodeId};
 
 use self::ending::refuse;
+use self::progress::Progress;
 use self::quota::AwaitingShare;
 use self::tentative::TentativeRuns;
 use super::callers::Callers;
@@ -56,6 +58,7 @@ pub(crate) struct Cells {
     tentative: TentativeRuns,
     callers: Callers,
     pressure: Pressure,
+    progress: Progress,
     load: Load,
 }
 
@@ -95,6 +98,7 @@ impl Cells {
             tentative: TentativeRuns::default(),
             callers: Callers::default(),
             pressure: Pressure::default(),
+            progress: Progress::default(),
             load: Load::default(),
         }
     }
@@ -312,10 +316,23 @@ impl Cells {
         self.load = Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total) };
     }
 
+    /// Until when a call whose wait for a cell is over goes on waiting, because of a stall.
+    fn respite(&mut self, admitted: &Admitted, now: Instant) -> Option<Instant> {
+        let Stage::Queued { .. } = admitted.stage else { return None };
+        let deadline = admitted.pinned.accepted.deadline;
+        Some(self.progress.respite(deadline.arrived, deadline.at(), now))
+            .filter(|until| now < *until)
+    }
+
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
+        if self.hosts.take_news() {
+            self.progress.heard(io.now, io.now);
+        }
         self.give_verdicts(io);
         while let Some((id, admitted)) = self.jobs.pop_due(io.now) {
-            if let Some(until) = admitted.awaits_ledger_until(io) {
+            if let Some(until) =
+                admitted.awaits_ledger_until(io).or_else(|| self.respite(&admitted, io.now))
+            {
                 self.jobs.insert(id, until, admitted);
                 continue;
             }

@@ -1,0 +1,99 @@
+//! A stall is no overload: a queue that grew because its server did not run drains by itself.
+//!
+//! So each stall earns the server time to *catch up*, in which its queue does not count as standing.
+
+use std::time::Duration;
+
+use torpor_model::Instant;
+
+/// Any busy machine keeps a thread waiting for less, and no wait is so short that this would end it.
+const STALL_MIN: Duration = Duration::from_millis(25);
+/// At two thirds of its capacity, a server needs this many times a stall's length to make it up.
+const CATCH_UP_FACTOR: u32 = 2;
+/// A server that stalls so often that it has not caught up by then has lost capacity for good.
+const CATCH_UP_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default)]
+pub struct Stalls {
+    ran_at: Option<Instant>,
+    /// The end of the first stall that has not been made up.
+    behind_since: Instant,
+    caught_up: Instant,
+}
+
+impl Stalls {
+    /// The server runs, and has had work since `wanted`.
+    pub fn runs(&mut self, wanted: Instant, now: Instant) {
+        let Some(ran_at) = self.ran_at.replace(now) else { return self.note(wanted, now) };
+        self.note(ran_at.max(wanted), now);
+    }
+
+    /// The server runs, as it must once in each `period`.
+    pub fn beats(&mut self, period: Duration, now: Instant) {
+        self.runs(if self.is_overdue(period, now) { Instant(0) } else { now }, now);
+    }
+
+    pub fn is_overdue(&self, period: Duration, now: Instant) -> bool {
+        self.ran_at.is_some_and(|at| now - at >= period + STALL_MIN)
+    }
+
+    fn note(&mut self, began: Instant, now: Instant) {
+        if now - began < STALL_MIN {
+            return;
+        }
+        if began >= self.caught_up {
+            self.behind_since = now;
+        }
+        let owed = (self.caught_up - began) + (now - began) * CATCH_UP_FACTOR;
+        self.caught_up = (now + owed).min(self.behind_since + CATCH_UP_MAX);
+    }
+
+    pub fn ran_at(&self) -> Instant {
+        self.ran_at.unwrap_or_default()
+    }
+
+    pub fn is_catching_up(&self, now: Instant) -> bool {
+        now < self.caught_up
+    }
+
+    /// A wait that began at `since` does not end before this. It leaves half of the time for the work itself.
+    pub fn respite(&self, since: Instant, deadline: Instant) -> Instant {
+        self.caught_up.min(since + (deadline - since) / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_millis(100);
+
+    fn at(ms: u64) -> Instant {
+        Instant(0) + Duration::from_millis(ms)
+    }
+
+    fn after_beats(times_ms: impl IntoIterator<Item = u64>) -> Stalls {
+        let mut stalls = Stalls::default();
+        times_ms.into_iter().for_each(|ms| stalls.beats(PERIOD, at(ms)));
+        stalls
+    }
+
+    #[test]
+    fn neither_a_start_nor_idleness_is_a_stall() {
+        let mut stalls = after_beats([5000, 5110, 5220]);
+        stalls.runs(at(8990), at(9000));
+        assert_eq!(stalls.caught_up, at(0));
+    }
+
+    #[test]
+    fn stalls_add_up_and_a_wait_keeps_half_of_its_time() {
+        assert_eq!(after_beats([0, 200]).caught_up, at(600));
+        let stalls = after_beats([0, 200, 300, 500]);
+        assert_eq!([1000, 9000].map(|it| stalls.respite(at(0), at(it))), [at(500), at(1200)]);
+    }
+
+    #[test]
+    fn a_server_that_never_stops_stalling_is_not_excused_for_ever() {
+        assert!(!after_beats((0..=1200).step_by(200)).is_catching_up(at(1200)));
+    }
+}
