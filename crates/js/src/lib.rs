@@ -1,0 +1,3 @@
+//! Makes a component of a JavaScript module.
+
+pub mod snapshot;

@@ -1,0 +1,99 @@
+//! Writes a component that starts with a given memory.
+//!
+//! That is a whole snapshot only for a module like the engine: its table never changes, and its
+//! globals are back at their first values between calls.
+
+use std::ops::Range;
+
+use anyhow::Context;
+use wasm_encoder::{ConstExpr, DataSection, Encode, MemorySection, MemoryType, Section, SectionId};
+use wasmparser::BinaryReader;
+
+const PREAMBLE_BYTES: usize = 8;
+const PAGE_BYTES: usize = 64 << 10;
+/// Blocks of zeros are left out.
+const BLOCK_BYTES: usize = 1 << 10;
+const MODULE: u8 = wasm_encoder::ComponentSectionId::CoreModule as u8;
+
+/// Each one's ID and content.
+fn sections(binary: &[u8]) -> anyhow::Result<Vec<(u8, &[u8])>> {
+    let mut reader = BinaryReader::new(binary, 0);
+    reader.read_bytes(PREAMBLE_BYTES)?;
+    let mut sections = Vec::new();
+    while !reader.eof() {
+        let (id, length) = (reader.read_u8()?, reader.read_var_u32()?);
+        sections.push((id, reader.read_bytes(length as usize)?));
+    }
+    Ok(sections)
+}
+
+/// Toolchains put it before the modules that only wire its imports.
+pub fn main_module(component: &[u8]) -> anyhow::Result<&[u8]> {
+    let first = sections(component)?.into_iter().find(|(id, _)| *id == MODULE);
+    Ok(first.context("the component has no module")?.1)
+}
+
+pub fn with_memory(component: &[u8], memory: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let main = main_module(component)?;
+    let mut module = main[..PREAMBLE_BYTES].to_vec();
+    for (id, content) in sections(main)? {
+        if id == SectionId::Memory as u8 {
+            MemorySection::new().memory(type_of(memory)).append_to(&mut module);
+        } else if id == SectionId::Data as u8 {
+            data_of(memory).append_to(&mut module);
+        } else if id != SectionId::DataCount as u8 {
+            module.push(id);
+            content.encode(&mut module);
+        }
+    }
+    let mut out = component[..PREAMBLE_BYTES].to_vec();
+    for (id, content) in sections(component)? {
+        out.push(id);
+        if std::ptr::eq(content, main) { &module } else { content }.encode(&mut out);
+    }
+    Ok(out)
+}
+
+fn type_of(memory: &[u8]) -> MemoryType {
+    let minimum = memory.len().div_ceil(PAGE_BYTES) as u64;
+    MemoryType { minimum, maximum: None, memory64: false, shared: false, page_size_log2: None }
+}
+
+fn data_of(memory: &[u8]) -> DataSection {
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    let blocks = (0..).step_by(BLOCK_BYTES).zip(memory.chunks(BLOCK_BYTES));
+    for (start, block) in blocks.filter(|(_, block)| **block != [0; BLOCK_BYTES]) {
+        match runs.last_mut() {
+            Some(run) if run.end == start => run.end += block.len(),
+            _ => runs.push(start..start + block.len()),
+        }
+    }
+    let mut data = DataSection::new();
+    for run in runs {
+        data.active(0, &ConstExpr::i32_const(run.start as i32), memory[run].iter().copied());
+    }
+    data
+}
+
+#[cfg(test)]
+mod tests {
+    use wasmtime::{Engine, Instance, Module, Store};
+
+    use super::*;
+
+    #[test]
+    fn an_instance_starts_with_exactly_that_memory() {
+        let module = r#"(core module (memory (export "m") 1) (data (i32.const 5000) "old"))"#;
+        let component = wat::parse_str(format!("(component {module} (core module))")).unwrap();
+        let mut memory = vec![0; 3 * PAGE_BYTES];
+        for at in [0, BLOCK_BYTES - 1, BLOCK_BYTES, PAGE_BYTES + 7, 3 * PAGE_BYTES - 1] {
+            memory[at] = 1;
+        }
+        let component = with_memory(&component, &memory).unwrap();
+        assert!(component.len() < 5 * BLOCK_BYTES);
+        let mut store = Store::new(&Engine::default(), ());
+        let module = Module::from_binary(store.engine(), main_module(&component).unwrap()).unwrap();
+        let instance = Instance::new(&mut store, &module, &[]).unwrap();
+        assert!(instance.get_memory(&mut store, "m").unwrap().data(&store) == memory);
+    }
+}
