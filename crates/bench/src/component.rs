@@ -91,6 +91,16 @@ pub fn synthesize(service: &ServiceId, kind: Kind, version: u64, size_kb: u32) -
     build(&identity(service, kind, version), size_kb)
 }
 
+/// An `echo` of any size that compiles quickly.
+pub fn mostly_data(service: &ServiceId, size_kb: u32) -> Vec<u8> {
+    build_within(&identity(service, Kind::Echo, 1), size_kb, 64)
+}
+
+/// Bytes that no compression shrinks.
+pub fn noise(bytes: usize) -> Vec<u8> {
+    SmallRng::seed_from_u64(0).random_iter().take(bytes).collect()
+}
+
 fn identity(service: &ServiceId, kind: Kind, version: u64) -> String {
     let (kind, tenant, name) = (kind.as_str(), &service.tenant, &service.service);
     let width = marks::IDENTITY.len();
@@ -98,11 +108,15 @@ fn identity(service: &ServiceId, kind: Kind, version: u64) -> String {
 }
 
 fn build(identity: &str, size_kb: u32) -> Vec<u8> {
+    build_within(identity, size_kb, u32::MAX)
+}
+
+fn build_within(identity: &str, size_kb: u32, functions_max: u32) -> Vec<u8> {
     let template = &*TEMPLATE;
     let random = &mut SmallRng::seed_from_u64(xxh64(identity.as_bytes(), 0));
 
     let own_bytes = (size_kb as usize * 1024).saturating_sub(template.bytes).max(OWN_BYTES_MIN);
-    let functions = (own_bytes / 2 / FUNCTION_BYTES) as u32;
+    let functions = functions_max.min((own_bytes / 2 / FUNCTION_BYTES) as u32);
     let code = template.code(functions, own_bytes / 2, random);
     let mut data = vec![0; own_bytes.saturating_sub(code.added_bytes).max(own_bytes / 2 + 8)];
     random.fill_bytes(&mut data);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use tempfile::{NamedTempFile, TempDir};
 use torpor_check::history::{Fault, FaultKind};
-use torpor_model::Instant;
+use torpor_model::{Instant, Size};
 
 use crate::cluster::Entries;
 use crate::control::{Control, PATIENCE, POLL_INTERVAL};
@@ -60,6 +60,25 @@ impl Node {
         let flag = self.command.iter().position(|argument| argument == "--config");
         let path = flag.map(|at| at + 1).filter(|at| *at < self.command.len());
         path.with_context(|| format!("the command of {} has no --config", self.name))
+    }
+
+    fn config(&self) -> Result<(&Path, toml::Table)> {
+        let file = Path::new(&self.command[self.config_argument()?]);
+        Ok((file, std::fs::read_to_string(file)?.parse()?))
+    }
+
+    pub fn credentials(&self) -> Result<PathBuf> {
+        let (file, config) = self.config()?;
+        let folder = config.get("credentials").and_then(toml::Value::as_str);
+        Ok(file.with_file_name(folder.with_context(|| format!("{file:?} names no credentials"))?))
+    }
+
+    /// From its next start on. None is the default.
+    pub fn set_memory(&self, memory: Option<Size>) -> Result<()> {
+        let (file, mut config) = self.config()?;
+        config.remove("memory");
+        config.extend(memory.map(|size| ("memory".into(), size.to_string().into())));
+        Ok(std::fs::write(file, config.to_string())?)
     }
 
     pub fn start(&mut self) -> Result<()> {

@@ -53,6 +53,12 @@ pub struct Options {
     /// Take this for the capacity in `overload`, so that two builds are offered the same calls
     #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     capacity: Option<u32>,
+    /// Confine all nodes to this many cores, and the senders to the others
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    node_cores: Option<u16>,
+    /// Each node's memory, in the scenarios that begin with a cold restart
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<torpor_model::Size>,
     /// Keep clusters in this folder, and reuse what an earlier run deployed there
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,

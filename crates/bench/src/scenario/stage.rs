@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::Method;
+use http::{Method, StatusCode};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use torpor_check::history::Record;
 use torpor_model::api::NodeStatus;
@@ -18,7 +18,7 @@ use super::{Options, Setting, Summary};
 use crate::call::Dialect;
 use crate::changes::{Changer, PARALLEL_MAX};
 use crate::cluster::{Cluster, Entries};
-use crate::control::{Ask, Control};
+use crate::control::{Ask, Control, PATIENCE, POLL_INTERVAL};
 use crate::figures::{self, Observed};
 use crate::load::{Calls, Load};
 use crate::plan::Plan;
@@ -27,7 +27,7 @@ use crate::relay::Network;
 use crate::{clock, replay};
 
 /// Time for the senders to start and read ahead.
-const LEAD_TIME: Duration = Duration::from_millis(300);
+pub const LEAD_TIME: Duration = Duration::from_millis(300);
 /// Fewer and busier threads than a replay has, because they share a busy machine with the nodes.
 const CALLS_PER_SENDER_PER_S: f64 = 20_000.0;
 
@@ -44,9 +44,10 @@ pub struct Stage<'a> {
     pub cluster: Cluster,
     pub entries: Arc<Entries>,
     pub control: Arc<Control>,
+    token: String,
     changer: Changer,
     node_cores: CpuSet,
-    sender_cores: CpuSet,
+    pub sender_cores: CpuSet,
     phases: u64,
 }
 
@@ -79,15 +80,17 @@ impl<'a> Stage<'a> {
         up.extend(shape.cells_per_node.map(|cells| format!("--cells={cells}")));
         std::fs::create_dir_all(&folder)?;
         let all = sched_getaffinity(None)?;
-        let (node_cores, sender_cores) =
-            shape.cores.map_or((all, all), |count| split_cores(&all, count));
+        let (node_cores, sender_cores) = shape
+            .cores
+            .or(options.node_cores.map(usize::from))
+            .map_or((all, all), |count| split_cores(&all, count));
         // Children inherit the cores of the thread that starts them.
         sched_setaffinity(None, &node_cores)?;
         let started = Cluster::reopen(up, &folder).await;
         sched_setaffinity(None, &all)?;
         let (cluster, described) = started?;
         let entries = described.entries()?;
-        let control = Arc::new(Control::new(entries.clone(), described.token));
+        let control = Arc::new(Control::new(entries.clone(), described.token.clone()));
         control.settle().await?;
         let mut changer = Changer::new(control.clone());
         changer.own_code_every = options.own_code_every;
@@ -96,11 +99,17 @@ impl<'a> Stage<'a> {
             cluster,
             entries,
             control,
+            token: described.token,
             changer,
             node_cores,
             sender_cores,
             phases: 0,
         })
+    }
+
+    /// A client with connections of its own.
+    pub fn another_control(&self) -> Arc<Control> {
+        Arc::new(Control::new(self.entries.clone(), self.token.clone()))
     }
 
     /// Deploys those of the services that the cluster does not have yet.
@@ -128,6 +137,7 @@ impl<'a> Stage<'a> {
     pub async fn restart_cold(&mut self) -> Result<()> {
         eprintln!("restarting every node with a cold page cache");
         let nodes = self.entries.nodes.len();
+        self.cluster.nodes.iter().try_for_each(|node| node.set_memory(self.options.memory))?;
         let faultless = Plan::faultless(nodes);
         let all = sched_getaffinity(None)?;
         sched_setaffinity(None, &self.node_cores)?;
@@ -205,7 +215,12 @@ impl<'a> Stage<'a> {
         let ask = Ask::new(Method::GET, "/v1/node".into());
         let mut terms = BTreeMap::<u32, u64>::new();
         for node in &self.cluster.nodes {
-            let asked = self.control.attempt(node.index, &ask).await;
+            let mut asked = self.control.attempt(node.index, &ask).await;
+            let give_up = asked.end + PATIENCE;
+            while asked.status() == Some(StatusCode::SERVICE_UNAVAILABLE) && asked.end < give_up {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                asked = self.control.attempt(node.index, &ask).await;
+            }
             let log = || format!("{}:\n{}", node.name, crate::node::tail(&node.log));
             for replica in asked.json::<NodeStatus>().with_context(log)?.replicas {
                 let latest = terms.entry(replica.group).or_default();
