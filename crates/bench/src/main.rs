@@ -35,6 +35,7 @@ mod runtime;
 mod scale;
 mod scenario;
 mod stalls;
+mod streams;
 mod tenancy;
 mod timeline;
 mod trace;
@@ -73,6 +74,8 @@ enum Command {
     Tenancy(tenancy::Options),
     /// Measure how long one user waits for each command and each kind of call
     Waits(waits::Options),
+    /// Measure the delay, the speed and the number of streams, on a running cluster
+    Streams(streams::Options),
 }
 
 fn main() -> ExitCode {
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
         Command::Scenario(options) => scenario::run(&options),
         Command::Scale(options) => scale::run(&options).map(|()| true),
         Command::Tenancy(options) => tenancy::run(&options).map(|()| true),
+        Command::Streams(options) => streams::run(&options).map(|()| true),
         Command::Waits(options) => waits::run(&options).map(|()| true),
         Command::Versus(options) => versus::run(&options).map(|()| true),
     };

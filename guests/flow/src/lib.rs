@@ -1,0 +1,88 @@
+//! The test guest for streams.
+//!
+//! | Path | Does |
+//! |---|---|
+//! | `/events/N/MS` | Sends N server-sent events, each followed by a pause, and the trailer `x-events` |
+//! | `/broken/N/MS` | The same, but traps in place of the end |
+//! | `/bytes/N` | Sends N bytes with no declared length |
+//! | `/declared/N` | Declares N bytes, sends them, and traps a moment later |
+//! | `/count` | Reads the request, and prints and answers `N bytes`, with `, cut` if it was broken |
+//! | `/relay/HOST/PATH` | Passes the request's body on to there, and the answer back |
+//! | `/wait/MS` | Answers after that time |
+//! | Any other | Echoes the body as it comes, as a gRPC service does, and then its trailers |
+
+#[cfg(not(feature = "p3"))]
+mod p2;
+#[cfg(feature = "p3")]
+mod p3;
+
+const CHUNK_BYTES: usize = 64 << 10;
+const NANOSECONDS_PER_MS: u64 = 1_000_000;
+
+type Headers = Vec<(String, Vec<u8>)>;
+
+enum Behaviour {
+    Write(Script),
+    Count,
+    Relay { authority: String, target: String },
+    Wait { span_ns: u64 },
+    Echo,
+}
+
+struct Script {
+    headers: Headers,
+    chunks: Box<dyn Iterator<Item = Vec<u8>>>,
+    pause_ns: u64,
+    /// None for a trap.
+    trailers: Option<Headers>,
+}
+
+fn headers(pairs: &[(&str, &str)]) -> Headers {
+    pairs.iter().map(|&(name, value)| (name.into(), value.into())).collect()
+}
+
+fn behaviour(target: &str) -> Behaviour {
+    let mut parts = target[1..].splitn(3, '/').chain(std::iter::repeat(""));
+    let [name, first, rest] = [(); 3].map(|()| parts.next().unwrap());
+    let count: usize = first.parse().unwrap_or(0);
+    let events = |trailers| Script {
+        headers: headers(&[("content-type", "text/event-stream"), ("trailer", "x-events")]),
+        chunks: Box::new((0..count).map(|it| format!("data: {it}\n\n").into())),
+        pause_ns: rest.parse().unwrap_or(0) * NANOSECONDS_PER_MS,
+        trailers,
+    };
+    let chunk = move |at: usize| vec![b'x'; CHUNK_BYTES.min(count - at)];
+    let chunks = Box::new((0..count).step_by(CHUNK_BYTES).map(chunk));
+    Behaviour::Write(match name {
+        "events" => events(Some(headers(&[("x-events", first)]))),
+        "broken" => events(None),
+        "bytes" => Script { headers: Vec::new(), chunks, pause_ns: 0, trailers: Some(Vec::new()) },
+        "declared" => {
+            let headers = headers(&[("content-length", first)]);
+            Script { headers, chunks, pause_ns: 200 * NANOSECONDS_PER_MS, trailers: None }
+        }
+        "count" => return Behaviour::Count,
+        "relay" => return Behaviour::Relay { authority: first.into(), target: format!("/{rest}") },
+        "wait" => return Behaviour::Wait { span_ns: count as u64 * NANOSECONDS_PER_MS },
+        _ => return Behaviour::Echo,
+    })
+}
+
+fn say(text: String) -> Script {
+    let chunks = Box::new(std::iter::once(text.into()));
+    Script { headers: Vec::new(), chunks, pause_ns: 0, trailers: Some(Vec::new()) }
+}
+
+fn counted(bytes: usize, is_whole: bool) -> Script {
+    let text = format!("{bytes} bytes{}", if is_whole { "" } else { ", cut" });
+    println!("{text}");
+    say(text)
+}
+
+fn echo_headers() -> Headers {
+    headers(&[("content-type", "application/grpc")])
+}
+
+fn echo_trailers(of_request: Headers) -> Headers {
+    [headers(&[("grpc-status", "0")]), of_request].concat()
+}

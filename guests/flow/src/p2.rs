@@ -1,0 +1,114 @@
+//! In WASI 0.2, where every function blocks.
+
+use wasip2::clocks::monotonic_clock::subscribe_duration;
+use wasip2::http::outgoing_handler;
+use wasip2::http::types::{
+    Fields, IncomingBody, IncomingRequest, Method, OutgoingBody, OutgoingRequest, OutgoingResponse,
+    ResponseOutparam, Scheme,
+};
+use wasip2::io::streams::{OutputStream, StreamError};
+
+use crate::{Behaviour, CHUNK_BYTES, Headers, Script};
+
+struct Flow;
+wasip2::http::proxy::export!(Flow);
+
+impl wasip2::exports::http::incoming_handler::Guest for Flow {
+    fn handle(request: IncomingRequest, out: ResponseOutparam) {
+        let body = request.consume().unwrap();
+        match crate::behaviour(&request.path_with_query().unwrap()) {
+            Behaviour::Write(script) => play(script, out),
+            Behaviour::Count => {
+                let mut bytes = 0;
+                let is_whole = read(body, |chunk| bytes += chunk.len()).is_some();
+                play(crate::counted(bytes, is_whole), out);
+            }
+            Behaviour::Relay { authority, target } => relay(body, &authority, &target, out),
+            Behaviour::Wait { span_ns } => {
+                subscribe_duration(span_ns).block();
+                play(crate::say("waited".into()), out);
+            }
+            Behaviour::Echo => {
+                copy(body, respond(200, crate::echo_headers(), out), crate::echo_trailers)
+            }
+        }
+    }
+}
+
+fn respond(status: u16, headers: Headers, out: ResponseOutparam) -> OutgoingBody {
+    let response = OutgoingResponse::new(Fields::from_list(&headers).unwrap());
+    response.set_status_code(status).unwrap();
+    let body = response.body().unwrap();
+    ResponseOutparam::set(out, Ok(response));
+    body
+}
+
+fn play(script: Script, out: ResponseOutparam) {
+    let body = respond(200, script.headers, out);
+    let stream = body.write().unwrap();
+    for chunk in script.chunks {
+        write(&stream, &chunk);
+        if script.pause_ns > 0 {
+            subscribe_duration(script.pause_ns).block();
+        }
+    }
+    drop(stream);
+    finish(body, script.trailers.unwrap_or_else(|| std::process::abort()));
+}
+
+fn relay(body: IncomingBody, authority: &str, target: &str, out: ResponseOutparam) {
+    let request = OutgoingRequest::new(Fields::new());
+    request.set_method(&Method::Post).unwrap();
+    request.set_scheme(Some(&Scheme::Http)).unwrap();
+    request.set_authority(Some(authority)).unwrap();
+    request.set_path_with_query(Some(target)).unwrap();
+    let upload = request.body().unwrap();
+    let response = outgoing_handler::handle(request, None).unwrap();
+    copy(body, upload, |it| it);
+    response.subscribe().block();
+    match response.get().unwrap().unwrap() {
+        Ok(it) => {
+            copy(it.consume().unwrap(), respond(it.status(), it.headers().entries(), out), |it| it)
+        }
+        Err(error) => ResponseOutparam::set(out, Err(error)),
+    }
+}
+
+/// Leaves `to` unfinished if `from` is broken.
+fn copy(from: IncomingBody, to: OutgoingBody, map_trailers: fn(Headers) -> Headers) {
+    let stream = to.write().unwrap();
+    if let Some(trailers) = read(from, move |chunk| write(&stream, chunk)) {
+        finish(to, map_trailers(trailers));
+    }
+}
+
+/// Returns the trailers, unless the body is broken.
+fn read(body: IncomingBody, mut take: impl FnMut(&[u8])) -> Option<Headers> {
+    let stream = body.stream().unwrap();
+    loop {
+        match stream.blocking_read(2 * CHUNK_BYTES as u64) {
+            Ok(chunk) => take(&chunk),
+            Err(StreamError::Closed) => break,
+            Err(StreamError::LastOperationFailed(_)) => return None,
+        }
+    }
+    drop(stream);
+    let trailers = IncomingBody::finish(body);
+    trailers.subscribe().block();
+    Some(trailers.get().unwrap().unwrap().ok()?.map(|it| it.entries()).unwrap_or_default())
+}
+
+fn write(stream: &OutputStream, mut bytes: &[u8]) {
+    while !bytes.is_empty() {
+        stream.subscribe().block();
+        let Ok(room) = stream.check_write() else { return };
+        let now;
+        (now, bytes) = bytes.split_at(bytes.len().min(room as usize));
+        let _shows_at_the_next_check = stream.write(now);
+    }
+}
+
+fn finish(body: OutgoingBody, trailers: Headers) {
+    let trailers = (!trailers.is_empty()).then(|| Fields::from_list(&trailers).unwrap());
+    OutgoingBody::finish(body, trailers).unwrap();
+}

@@ -1,0 +1,84 @@
+//! In WASI 0.3, where a relay hands its streams over unread.
+
+use wasip3::clocks::monotonic_clock::wait_for;
+use wasip3::http::types::{ErrorCode, Fields, Method, Request, Response, Scheme};
+use wasip3::wit_bindgen::{FutureReader, StreamReader, StreamResult, StreamWriter};
+use wasip3::{wit_future, wit_stream};
+
+use crate::{Behaviour, CHUNK_BYTES, Headers, Script};
+
+struct Flow;
+wasip3::http::service::export!(Flow);
+
+impl wasip3::exports::http::handler::Guest for Flow {
+    async fn handle(request: Request) -> Result<Response, ErrorCode> {
+        let behaviour = crate::behaviour(&request.get_path_with_query().unwrap());
+        let (mut body, trailers) = Request::consume_body(request, accepted());
+        Ok(match behaviour {
+            Behaviour::Write(script) => play(script),
+            Behaviour::Count => {
+                let mut bytes = 0;
+                while let Some(chunk) = read(&mut body).await {
+                    bytes += chunk.len();
+                }
+                play(crate::counted(bytes, trailers.await.is_ok()))
+            }
+            Behaviour::Relay { authority, target } => {
+                let (request, _sent) = Request::new(Fields::new(), Some(body), trailers, None);
+                request.set_method(&Method::Post).unwrap();
+                request.set_scheme(Some(&Scheme::Http)).unwrap();
+                request.set_authority(Some(&authority)).unwrap();
+                request.set_path_with_query(Some(&target)).unwrap();
+                wasip3::http::client::send(request).await?
+            }
+            Behaviour::Wait { span_ns } => {
+                wait_for(span_ns).await;
+                play(crate::say("waited".into()))
+            }
+            Behaviour::Echo => respond(crate::echo_headers(), async move |writer| {
+                while let Some(chunk) = read(&mut body).await {
+                    writer.write_all(chunk).await;
+                }
+                let trailers = trailers.await?.map(|it| it.copy_all());
+                Ok(crate::echo_trailers(trailers.unwrap_or_default()))
+            }),
+        })
+    }
+}
+
+fn play(Script { headers, chunks, pause_ns, trailers }: Script) -> Response {
+    respond(headers, async move |writer| {
+        for chunk in chunks {
+            writer.write_all(chunk).await;
+            if pause_ns > 0 {
+                wait_for(pause_ns).await;
+            }
+        }
+        Ok(trailers.unwrap_or_else(|| std::process::abort()))
+    })
+}
+
+/// `write` returns the trailers.
+fn respond(
+    headers: Headers,
+    write: impl AsyncFnOnce(&mut StreamWriter<u8>) -> Result<Headers, ErrorCode> + 'static,
+) -> Response {
+    let (mut writer, body) = wit_stream::new();
+    let (end, trailers) = wit_future::new(|| Ok(None));
+    wasip3::spawn_local(async move {
+        let written = write(&mut writer).await;
+        drop(writer);
+        let fields = |it: Headers| (!it.is_empty()).then(|| Fields::from_list(&it).unwrap());
+        let _nobody_reads = end.write(written.map(fields)).await;
+    });
+    Response::new(Fields::from_list(&headers).unwrap(), Some(body), trailers).0
+}
+
+async fn read(body: &mut StreamReader<u8>) -> Option<Vec<u8>> {
+    let (result, chunk) = body.read(Vec::with_capacity(2 * CHUNK_BYTES)).await;
+    matches!(result, StreamResult::Complete(_)).then_some(chunk)
+}
+
+fn accepted() -> FutureReader<Result<(), ErrorCode>> {
+    wit_future::new(|| Ok(())).1
+}
