@@ -96,8 +96,8 @@ real power cuts for the present store and packs. Nothing that was acknowledged w
   seconds apart, though each reported that every promise held. In the other, the machines were given up while the tools were still
   auditing. We blame its asking each node in turn whether it is ready, before and after a trace. It now asks 32 at once.
 
-## Not tried
+## The target's rate, after the quiet network
 
-- Entries that send a call to a replica by a map that the client or balancer holds, which would remove the hop.
-- No beats at all between nodes that share no shard, with a result as the only sign of life.
-- Skipping a beat to a peer that has just had a call.
+**The question.** On one machine, two cores carry 750 calls a second with most of their time to spare. Real two-core machines stall, run with cold caches,
+and pay for each packet. Which calls fail there at that rate, for which cause, and where does the CPU go? Fifteen nodes are the fewest on which most calls take the hop.
+Sixty then give the figures that the earlier release has.
