@@ -6,18 +6,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use http::{Method, StatusCode};
 use tokio::sync::Semaphore;
 use torpor_check::history::{Action, Change, ChangeResult, Record};
 use torpor_model::api::{Acknowledgment, ChangeBody};
 use torpor_model::{
-    CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Limits, Schedule, ServiceId,
+    CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Limits, Name, Schedule,
+    ServiceId,
 };
 use xxhash_rust::xxh64::xxh64;
 
-use crate::control::{Ask, Attempt, Control};
+use crate::control::{Ask, Attempt, Control, PATIENCE};
 use crate::languages::{self, Language};
 use crate::plan::{Plan, Service, Step};
 use crate::trace::Kind;
@@ -29,6 +30,7 @@ pub const PARALLEL_MAX: usize = 64;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_TIMEOUT_PER_KB: Duration = Duration::from_millis(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One acknowledged change, from its first `POST`.
 pub struct Acknowledged {
@@ -52,6 +54,8 @@ pub struct Changer {
     pub languages: Vec<Language>,
     /// For every deploy. None leaves the defaults.
     pub limits: Option<Limits>,
+    /// Another load tool makes this tenant's changes. Here each counts as acknowledged once it is read.
+    pub followed: Option<Name>,
     control: Arc<Control>,
     log: Mutex<Log>,
     slots: Semaphore,
@@ -61,7 +65,7 @@ impl Changer {
     pub fn new(control: Arc<Control>) -> Changer {
         let slots = Semaphore::new(4 * PARALLEL_MAX);
         let (languages, log) = (Vec::new(), Mutex::default());
-        Changer { own_code_every: 1, languages, limits: None, control, log, slots }
+        Changer { own_code_every: 1, languages, limits: None, followed: None, control, log, slots }
     }
 
     pub fn log(&self) -> MutexGuard<'_, Log> {
@@ -86,6 +90,7 @@ impl Changer {
         made.try_collect::<()>().await?;
 
         let prepare = async |(id, service): (&ServiceId, &Service)| match service.initial {
+            _ if self.follows(id) => self.await_first_version(id, service).await,
             true if used && self.adopt(id, service).await? => Ok(()),
             true => self.deploy(id, service, 1, service.size_kb).await.map(drop),
             false if used => self.delete(id).await,
@@ -125,6 +130,38 @@ impl Changer {
         log.records.push(Change { service, key: None, action, start, end, result }.into());
         log.generations.entry(id.clone()).or_default().push(generation);
         Ok(true)
+    }
+
+    fn follows(&self, id: &ServiceId) -> bool {
+        self.followed.as_ref() == Some(&id.tenant)
+    }
+
+    async fn await_first_version(&self, id: &ServiceId, service: &Service) -> Result<()> {
+        let lasts = service.initial && service.changes.iter().all(|it| it.1 != Step::Delete);
+        ensure!(lasts, "{id} is followed, so it can have no \"deploy\" or \"delete\" line");
+        let give_up = clock::now() + PATIENCE;
+        while !self.adopt(id, service).await? {
+            await_other_replay(id, give_up).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the service's next generation. Only its maker knows when that began.
+    async fn follow(&self, id: &ServiceId, action: Action) -> Result<Generation> {
+        let last = *self.log().generations[id].last().expect("it was adopted");
+        let (ask, give_up) = (Ask::about(Method::GET, id, ""), clock::now() + PATIENCE);
+        let end = loop {
+            let found = self.control.insist(&ask, |_| ()).await?;
+            if found.json::<GenerationRecord>()?.generation > last {
+                break found.end;
+            }
+            await_other_replay(id, give_up).await?;
+        };
+        let (service, generation, mut log) = (id.clone(), Generation(last.0 + 1), self.log());
+        let (start, result) = (Instant::default(), ChangeResult::Acknowledged(generation));
+        log.records.push(Change { service, key: None, action, start, end, result }.into());
+        log.generations.entry(id.clone()).or_default().push(generation);
+        Ok(generation)
     }
 
     /// Deploys the service's first version again, with a schedule.
@@ -190,7 +227,9 @@ impl Changer {
             body: bytes.into(),
             ..Ask::about(Method::PUT, id, &format!("/components/{digest}"))
         };
-        self.control.require(&upload).await?;
+        if !self.follows(id) {
+            self.control.require(&upload).await?;
+        }
         let body =
             ChangeBody { component: Some(digest), limits: self.limits, ..ChangeBody::default() };
         self.change(id, Action::Deploy { version }, &body).await
@@ -202,6 +241,9 @@ impl Changer {
         action: Action,
         body: &ChangeBody,
     ) -> Result<Generation> {
+        if self.follows(id) {
+            return self.follow(id, action).await;
+        }
         let ask = Ask::about(Method::POST, id, "/generations");
         let ask = Ask { key: Some(Changer::key()), body: serde_json::to_vec(body)?.into(), ..ask };
         let (start, mut nodes) = (clock::now(), Vec::new());
@@ -266,4 +308,10 @@ impl Changer {
         };
         Ok(tokio::task::spawn_blocking(make).await?)
     }
+}
+
+async fn await_other_replay(id: &ServiceId, give_up: Instant) -> Result<()> {
+    ensure!(clock::now() < give_up, "no other replay has changed {id} in {PATIENCE:?}");
+    tokio::time::sleep(FOLLOW_INTERVAL).await;
+    Ok(())
 }

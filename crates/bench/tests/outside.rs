@@ -63,6 +63,12 @@ impl Cluster {
 
     /// Of 40 calls in two seconds.
     fn replay(&self, deadline_ms: u64) -> Command {
+        self.replay_with(deadline_ms, &[])
+    }
+
+    /// The same with one of these changes each half second.
+    fn replay_with(&self, deadline_ms: u64, changes: &[&str]) -> Command {
+        let change = |(op, index)| json!({"at_us": index * 500_000, "op": op, "tenant": "t", "service": "s"});
         let service =
             json!({"op": "service", "tenant": "t", "service": "s", "kind": "echo", "size_kb": 80});
         let call = |index: u64| {
@@ -70,6 +76,7 @@ impl Cluster {
                    "body_bytes": 100, "deadline_ms": deadline_ms})
         };
         let lines = [service].into_iter().chain((0..40).map(call));
+        let lines = lines.chain(changes.iter().zip(1_u64..).map(change));
         let trace = self.write("trace", lines.map(|line| format!("{line}\n")).collect());
         let mut replay = Command::new(BENCH);
         replay.arg("replay").arg(trace).arg("--json").stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -182,4 +189,25 @@ fn a_forwarder_beside_the_node_gives_the_floor_and_meters_both() {
     for (summed, figures) in summed.into_iter().zip([floor, &report]) {
         assert!((2.0 * summed - segments(figures, "processes")).abs() < 0.02, "{sum}");
     }
+}
+
+#[test]
+fn two_replays_share_a_service_that_one_of_them_changes() {
+    let cluster = Cluster::up();
+    let [mut follower, mut maker] =
+        [(); 2].map(|()| cluster.replay_with(30_000, &["rollout", "rollback", "rollout"]));
+    let mut replays =
+        [follower.arg("--follow=t"), &mut maker].map(|it| it.arg("--hold").spawn().unwrap());
+    for replay in &mut replays {
+        let mut said = BufReader::new(replay.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+        assert!(said.any(|line| line.starts_with("waiting for SIGUSR1")));
+    }
+    replays.iter().for_each(|it| kill_process(Pid::from_child(it), Signal::USR1).unwrap());
+    let [follower, maker] = replays.map(|it| report(&it.wait_with_output().unwrap()));
+    for report in [&follower, &maker] {
+        assert_eq!(report["held"], true, "{report}");
+        assert!(report["good_calls"].as_u64().unwrap() > 0, "{report}");
+    }
+    assert_eq!(maker["acknowledgment_ms"]["count"], 3);
+    assert_eq!(follower["acknowledgment_ms"], Value::Null);
 }

@@ -96,6 +96,7 @@ async fn observe(
     let control = Arc::new(Control::new(entries.clone(), described.token.clone()));
     let (mut changer, network) = (Changer::new(control.clone()), Network::new(entries.nodes.len()));
     changer.own_code_every = options.own_code_every;
+    changer.followed = options.follow.clone();
     changer.languages = options.languages.clone();
     if let Some(key_retention) = options.retention {
         changer.limits = Some(Limits { key_retention, ..Limits::default() });

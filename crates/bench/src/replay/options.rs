@@ -7,8 +7,8 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Result, ensure};
 use tokio::task::JoinHandle;
 use torpor_check::Rules;
-use torpor_model::Span;
 use torpor_model::limits::KEY_MARGIN;
+use torpor_model::{Name, Span};
 
 use crate::cluster::{Cluster, Description, Entries};
 use crate::languages::Language;
@@ -74,6 +74,9 @@ pub struct Options {
     /// Send each call to its service's home, as `torpor cluster balancer` does, and not to a random node
     #[arg(long)]
     pub(super) by_map: bool,
+    /// Leave this tenant's deploys and changes to another replay, which has the same lines for them
+    #[arg(long, value_name = "TENANT", requires = "cluster")]
+    pub(super) follow: Option<Name>,
     /// After the set-up, wait for SIGUSR1, so that several replays can begin together
     #[arg(long)]
     pub(super) hold: bool,
