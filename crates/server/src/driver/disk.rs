@@ -223,9 +223,12 @@ impl Queue {
             thread::Builder::new().name(name.into()).spawn(move || {
                 Heap::enable_thread_cache();
                 loop {
-                    let (submitted, job) = jobs.pop();
-                    progress.submitted.store(submitted.0, Ordering::Relaxed);
-                    worker.work(job);
+                    jobs.serve(|submitted, job| {
+                        progress.submitted.store(submitted.0, Ordering::Relaxed);
+                        let began = now();
+                        worker.work(job);
+                        now() - began
+                    });
                     progress.unfinished.fetch_sub(1, Ordering::Relaxed);
                 }
             })?;

@@ -1,64 +1,55 @@
-//! A queue of jobs for the store's threads, in which tenants take turns.
+//! A queue of jobs for the store's threads, which tenants share by the time that their jobs take.
 
-use std::collections::{HashMap, VecDeque};
 use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
-use torpor_model::{Instant, Name};
-
-/// None for the node's own work.
-type Owner = Option<Name>;
+use torpor_fair::{FairQueue, Tenant};
+use torpor_model::Instant;
 
 pub(super) struct Jobs<T> {
-    lines: Mutex<Lines<T>>,
+    state: Mutex<State<T>>,
     arrived: Condvar,
 }
 
-struct Lines<T> {
-    /// No line is empty, and each has one place in `turns`.
-    waiting: HashMap<Owner, VecDeque<(Instant, T)>>,
-    turns: VecDeque<Owner>,
+struct State<T> {
+    /// A tenant holds a unit for each thread that works for it.
+    queue: FairQueue<Tenant, (Instant, T)>,
     idle_threads: usize,
 }
 
 impl<T> Jobs<T> {
     pub fn new() -> Jobs<T> {
-        let lines = Lines { waiting: HashMap::new(), turns: VecDeque::new(), idle_threads: 0 };
-        Jobs { lines: Mutex::new(lines), arrived: Condvar::new() }
+        let state = State { queue: FairQueue::default(), idle_threads: 0 };
+        Jobs { state: Mutex::new(state), arrived: Condvar::new() }
     }
 
-    fn lines(&self) -> MutexGuard<'_, Lines<T>> {
-        self.lines.lock().expect("a panic ends the process")
+    fn state(&self) -> MutexGuard<'_, State<T>> {
+        self.state.lock().expect("a panic ends the process")
     }
 
-    pub fn push(&self, owner: Owner, now: Instant, job: T) {
-        let mut guard = self.lines();
-        let Lines { waiting, turns, idle_threads } = &mut *guard;
-        let line = waiting.entry(owner).or_insert_with_key(|owner| {
-            turns.push_back(owner.clone());
-            VecDeque::new()
-        });
-        line.push_back((now, job));
-        if *idle_threads > 0 {
-            drop(guard);
+    pub fn push(&self, tenant: Tenant, now: Instant, job: T) {
+        let mut state = self.state();
+        state.queue.push(&tenant, (now, job), 0, now);
+        if state.idle_threads > 0 {
+            drop(state);
             self.arrived.notify_one();
         }
     }
 
-    /// Waits for the next job, and returns it with the time of its submission.
-    pub fn pop(&self) -> (Instant, T) {
-        let mut lines = self.lines();
-        lines.idle_threads += 1;
-        let waited = self.arrived.wait_while(lines, |lines| lines.turns.is_empty());
-        let lines = &mut *waited.expect("a panic ends the process");
-        lines.idle_threads -= 1;
-        let owner = lines.turns.pop_front().expect("it waited for one");
-        let line = lines.waiting.get_mut(&owner).expect("a turn has a line");
-        let job = line.pop_front().expect("no line is empty");
-        match line.is_empty() {
-            true => drop(lines.waiting.remove(&owner)),
-            false => lines.turns.push_back(owner),
-        }
-        job
+    /// Waits for the next job. `work` gets it with the time of its submission, and says how long it took.
+    pub fn serve(&self, work: impl FnOnce(Instant, T) -> Duration) {
+        let mut state = self.state();
+        state.idle_threads += 1;
+        let waited = self.arrived.wait_while(state, |state| state.queue.is_empty());
+        let mut state = waited.expect("a panic ends the process");
+        state.idle_threads -= 1;
+        let (tenant, (submitted, job)) = state.queue.pop().expect("it waited for one");
+        state.queue.hold(&tenant, 1);
+        drop(state);
+        let took = work(submitted, job);
+        let queue = &mut self.state().queue;
+        queue.charge(&tenant, took.as_micros() as usize);
+        queue.release(&tenant, 1);
     }
 }
 
@@ -67,11 +58,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_tenant_with_many_jobs_delays_another_by_one() {
-        let jobs = Jobs::new();
+    fn a_tenant_with_many_slow_jobs_delays_anothers_quick_ones_by_one() {
+        let (jobs, mut served) = (Jobs::new(), Vec::new());
         let push = |tenant: &str, job| jobs.push(Some(tenant.parse().unwrap()), Instant(0), job);
-        (0..100).for_each(|job| push("crawler", job));
-        push("other", 100);
-        assert_eq!([(); 4].map(|()| jobs.pop().1), [0, 100, 1, 2]);
+        (1000..1100).for_each(|micros| push("crawler", micros));
+        (1..4).for_each(|micros| push("other", micros));
+        for _ in 0..5 {
+            jobs.serve(|_, micros| {
+                served.push(micros);
+                Duration::from_micros(micros)
+            });
+        }
+        assert_eq!(served, [1000, 1, 2, 3, 1001]);
     }
 }
