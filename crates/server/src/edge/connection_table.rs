@@ -6,7 +6,7 @@
 //! is accepted and nothing grows.
 //!
 //! A connection also counts for the tenant of its latest request, so that one tenant's running calls
-//! cannot make others unwelcome. One with HTTP/2 or TLS counts as several where memory is the tighter bound.
+//! cannot make others unwelcome. Where memory is the tighter bound, it counts by all the bytes that it holds.
 
 use std::cmp::Reverse;
 use std::future::poll_fn;
@@ -168,6 +168,10 @@ impl ConnectionTable {
         self.crowd().reaches(self.bound.sixteenths(4))
     }
 
+    fn places_for(&self, bytes: usize) -> usize {
+        stepped(bytes).div_ceil(self.place_bytes)
+    }
+
     fn crowd(&self) -> Crowd {
         let connections = self.bound.connections - self.places.available_permits();
         Crowd { connections, bytes: self.bytes.load(Relaxed) }
@@ -244,13 +248,15 @@ impl ConnectionSlot {
     pub(super) fn serve(&self, tenant: Option<&Name>) -> Result<(), Problem> {
         let mut activity = self.activity.lock();
         activity.tenant = tenant.cloned();
-        let places = stepped(activity.fixed_bytes).div_ceil(self.table.place_bytes);
+        let places = self.table.places_for(activity.bytes());
         drop(activity);
-        if self.unwelcome {
+        if self.unwelcome && !self.table.make_room() {
             return Err(Overload::Connections.into());
         }
         let mut charge = self.charge();
-        if !matches!(&*charge, Charge::Tenant(claim) if claim.tenant().as_ref() == tenant) {
+        let is_counted = matches!(&*charge, Charge::Tenant(it) if it.tenant().as_ref() == tenant);
+        // Its tenant's connections may have grown beyond their share since.
+        if !is_counted || self.is_memory_short() {
             *charge = Charge::OverShare;
             let ConnectionTable { tenants, crowded, place_bytes, .. } = &*self.table;
             let (tenant, few) = (tenant.cloned(), crowded.sixteenths(1).bytes / place_bytes);
@@ -307,6 +313,9 @@ impl ConnectionSlot {
         drop(activity);
         if bytes != before {
             self.table.bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            if let Charge::Tenant(permit) = &mut *self.charge() {
+                permit.resize(self.table.places_for(bytes));
+            }
         }
         if bytes > before || self.is_memory_full() {
             self.table.make_room();

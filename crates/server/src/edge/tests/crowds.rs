@@ -85,6 +85,25 @@ async fn one_tenants_running_calls_over_http2_leave_connections_to_others() {
     assert!(running.len() > 32 && answer.ends_with("got 1"), "{}: {answer}", running.len());
 }
 
+#[tokio::test]
+async fn one_tenants_large_open_requests_leave_connections_to_others() {
+    let (listener, address) = bind_within(Crowd { connections: 4096, bytes: 4 * MIB }).await;
+    tokio::spawn(listener.serve(Measuring(Budget::new(MIB)), Workers::of([Handle::current()])));
+    let heads = format!(
+        "GET /flood HTTP/1.1\r\n\r\nGET /flood?forever HTTP/1.1\r\nx: {}\r\n\r\n",
+        "x".repeat(6000)
+    );
+    let mut flood = Vec::new();
+    for _ in 0..200 {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(heads.as_bytes()).await.unwrap();
+        let _answered_or_evicted = stream.read(&mut [0]).await;
+        flood.push(stream);
+    }
+    let answer = post(address, "", 1).await;
+    assert!(answer.ends_with("got 1"), "{answer}");
+}
+
 /// Answers each request with how many came before it.
 struct Counting(AtomicUsize);
 
