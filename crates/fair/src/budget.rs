@@ -200,6 +200,11 @@ impl Permit {
         }
     }
 
+    /// Puts its tenant's waiters back, for a cost that is known only afterwards. Waiting for a unit costs one.
+    pub fn charge(&self, cost: usize) {
+        self.budget.lock().queue.charge(&self.tenant, cost);
+    }
+
     /// Moves some units to a permit of their own. This takes no lock.
     pub fn split(&mut self, units: usize) -> Permit {
         self.units -= units;

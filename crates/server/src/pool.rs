@@ -19,10 +19,18 @@ pub(crate) struct Pool {
 
 impl Pool {
     pub fn start(name: &str, threads: usize) -> io::Result<Pool> {
+        Pool::start_below(name, threads, 0)
+    }
+
+    /// Its threads are so many steps of nice below this one.
+    pub fn start_below(name: &str, threads: usize, niceness: i32) -> io::Result<Pool> {
         let (jobs, queue) = crossbeam_channel::bounded::<Job>(threads);
         for _ in 0..threads {
             let queue = queue.clone();
-            let work = move || queue.iter().for_each(|job| job());
+            let work = move || {
+                rustix::process::nice(niceness).expect("anybody may lower a priority");
+                queue.iter().for_each(|job| job())
+            };
             std::thread::Builder::new().name(name.into()).spawn(work)?;
         }
         Ok(Pool { jobs, idle_threads: Arc::new(Semaphore::new(threads)) })

@@ -167,7 +167,8 @@ fn serve(
         metrics: metrics.clone(),
     };
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
-    let certificates = Certificates::open(&config.credentials, keyring.clone())?;
+    let certificates =
+        Certificates::open(&config.credentials, keyring.clone(), sizing.call_threads)?;
     let proxies = Proxies::new(&config.trusted_proxies);
     let listener = |socket, bound| {
         let listener = Listener::new(socket, bound)?;

@@ -106,7 +106,8 @@ pub(super) async fn serve(
     Box::pin(async {
         let slot = &connection.slot;
         slot.activity.lock().fixed_bytes += TLS_BYTES + HANDSHAKE_BYTES;
-        let Some(stream) = opening(slot, opened_by, tls.accept(socket)).await else { return };
+        let accepted = tls.accept(socket, &mut arrivals);
+        let Some(stream) = opening(slot, opened_by, Box::pin(accepted)).await else { return };
         slot.activity.lock().fixed_bytes -= HANDSHAKE_BYTES;
         connection.run(http, stream, arrivals).await;
     })

@@ -4,6 +4,7 @@
 //! certificates, or else the node's own as a member. Files are read when a client asks for their
 //! name, so one for each tenant costs nothing while it is dormant, and rotating one needs no restart.
 
+mod handshakes;
 mod survey;
 
 use std::collections::HashMap;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::Ticketer;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::Acceptor;
@@ -24,6 +26,8 @@ use tokio_rustls::server::TlsStream;
 use torpor_model::cluster_file::MEMBERS_DOMAIN;
 use torpor_model::text_file;
 
+use self::handshakes::Handshakes;
+use super::arrival::Arrivals;
 use super::linger::Lingering;
 use crate::pool::Pool;
 use crate::setup::credentials::provider;
@@ -44,6 +48,7 @@ pub(crate) struct Certificates {
     files: Mutex<Files>,
     expiries: Mutex<survey::Expiries>,
     reader: Pool,
+    handshakes: Handshakes,
 }
 
 #[derive(Default)]
@@ -85,12 +90,17 @@ struct Shown {
 }
 
 impl Certificates {
-    pub fn open(credentials: &Path, own: Arc<Keyring>) -> anyhow::Result<Arc<Certificates>> {
+    pub fn open(
+        credentials: &Path,
+        own: Arc<Keyring>,
+        threads: usize,
+    ) -> anyhow::Result<Arc<Certificates>> {
         let mut member = ServerConfig::builder_with_provider(provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(own);
         member.alpn_protocols = vec!["h2".into(), "http/1.1".into(), "http/1.0".into()];
+        member.ticketer = Ticketer::new()?;
         let (folder, reader) = (credentials.join(FOLDER), Pool::start("certificates", 1)?);
         Ok(Arc::new(Certificates {
             folder,
@@ -98,16 +108,20 @@ impl Certificates {
             files: Mutex::default(),
             expiries: Mutex::default(),
             reader,
+            handshakes: Handshakes::start(threads)?,
         }))
     }
 
     pub(super) async fn accept(
         self: &Arc<Self>,
         socket: Lingering,
+        arrivals: &mut Arrivals,
     ) -> io::Result<TlsStream<Lingering>> {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let host = start.client_hello().server_name().map(str::to_ascii_lowercase);
-        start.into_stream(self.config_for(host.as_deref()).await).await
+        let config = self.config_for(host.as_deref()).await;
+        let tenant = host.and_then(|host| host.split('.').nth(1)?.parse().ok());
+        self.handshakes.finish(tenant, start, config, arrivals).await
     }
 
     /// Rustls has checked that `host` is a DNS name, so it cannot lead out of the folder.
@@ -214,6 +228,7 @@ mod tests {
             files: Mutex::default(),
             expiries: Mutex::default(),
             reader: Pool::start("certificates", 1).unwrap(),
+            handshakes: Handshakes::start(1).unwrap(),
         };
         let (path, is_shown) =
             (folder.path().join("acme.pem"), || certificates.read("acme".into()).is_some());
