@@ -7,6 +7,7 @@
 //! Each lane is a task. Control lanes have a thread to themselves, so that a heartbeat never waits
 //! for the encryption of calls, log entries or code. Lanes of calls are spread over the call threads.
 
+mod acks;
 mod handshake;
 mod inquiry;
 mod knock;
@@ -39,6 +40,7 @@ use torpor_model::Name;
 use torpor_model::limits::MEMBERS_MAX;
 use torpor_state::map::{ClusterMap, Member, NodeId};
 
+use self::acks::Acks;
 pub(crate) use self::handshake::Stream;
 use self::handshake::{CHANNELS, Channel};
 pub(crate) use self::lane::Wakes;
@@ -91,6 +93,7 @@ pub(crate) struct Links {
     map: watch::Sender<Arc<ClusterMap>>,
     peers: RwLock<BTreeMap<NodeId, Linked>>,
     unsent: Arc<Unsent>,
+    acks: Arc<Acks>,
     runtime: Handle,
     inputs: Inputs,
     code: Arc<CodeService>,
@@ -133,6 +136,7 @@ impl Links {
             map: watch::Sender::new(map),
             peers: RwLock::default(),
             unsent: Unsent::new(unsent_bytes_max),
+            acks: Arc::default(),
             runtime: Handle::current(),
             inputs,
             code,
@@ -143,6 +147,7 @@ impl Links {
         });
         links.follow(links.map());
         tokio::spawn(links.clone().listen(listener));
+        tokio::spawn(links.acks.clone().keep_delaying());
         tokio::spawn(links.clone().keep_inquiring());
         tokio::spawn(links.clone().keep_knocking());
         tokio::spawn(links.clone().pass_notices_on(links.notices.watch()));
@@ -367,7 +372,7 @@ impl Links {
                 Lane::Log | Lane::Bodies => Handle::current(),
             };
             let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
-            let told = told.clone();
+            let (stream, told) = (self.acks.delay(stream), told.clone());
             lanes.spawn_on(
                 async move { lane::run(stream, &queue, id, &input, &told).await },
                 &runtime,

@@ -31,12 +31,13 @@ impl Crowd {
     }
 
     /// Returns how many envelopes node 1 sent.
-    fn tick(&mut self, frozen: Option<NodeId>) -> usize {
+    fn tick(&mut self, frozen: impl IntoIterator<Item = NodeId>) -> usize {
+        let frozen: Vec<_> = frozen.into_iter().collect();
         self.1 = self.1 + TICK;
         let (Crowd(all, now), mut sent) = (self, 0);
         for index in 0..all.len() {
             let (from, mut effects) = (all[index].node, Vec::new());
-            if Some(from) != frozen {
+            if !frozen.contains(&from) {
                 all[index].heartbeat(*now);
                 all[index].flush(*now, &mut effects);
             }
@@ -80,6 +81,16 @@ fn a_crowd_trusts_a_node_that_sends_it_nothing_until_its_pool_reports_it() {
         assert_eq!(crowd.trusting_first(), 199);
     }
     (0..3).for_each(|_| _ = crowd.tick(Some(FIRST)));
+    assert_eq!(crowd.trusting_first(), 0);
+}
+
+#[test]
+fn neighbours_report_a_node_whose_whole_pool_froze_within_700_ms() {
+    let mut crowd = Crowd::acquainted();
+    let mates = crowd.0[0].reports.wards.iter().map(|(mate, _)| *mate);
+    let pool: Vec<_> = mates.chain([FIRST]).collect();
+    assert_eq!(crowd.trusting_first(), 199);
+    (0..7).for_each(|_| _ = crowd.tick(pool.clone()));
     assert_eq!(crowd.trusting_first(), 0);
 }
 
