@@ -83,6 +83,7 @@ impl Peers {
         for (&node, peer) in &mut self.peers {
             if node == ward {
                 peer.session.as_mut().expect("it was heard").is_reported = true;
+                peer.contact.suspected_at = now;
             } else {
                 peer.queue(node, MembershipMessage::Silent(ward).into(), &mut self.unsent);
             }
