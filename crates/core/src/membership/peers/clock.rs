@@ -33,8 +33,6 @@ const SHORTFALL_PARTS: u32 = 16;
 const ZONES_SILENT_AFTER: Duration = Duration::from_millis(250);
 /// Another peer is asked after twice the usual round trip, but no sooner than this.
 const ASK_NEXT_AFTER_MIN: Duration = Duration::from_millis(2);
-/// A question waits this long for an envelope that goes anyway, and for more calls to share it.
-const RIDE_WAIT: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Clock {
@@ -168,7 +166,7 @@ impl Clock {
     /// Takes a peer's envelope, once any leap is made. Returns whether the clock is now checked further.
     pub(super) fn hear(
         &mut self,
-        (peer, is_in_other_zone, is_mate): (NodeId, bool, bool),
+        (peer, is_in_other_zone): (NodeId, bool),
         watch: &mut Watch,
         echo: Option<(Instant, ClockBound)>,
         now: Instant,
@@ -197,15 +195,14 @@ impl Clock {
         }
         let before = (self.watched, self.checked);
         self.watched = self.watched.max(echoed);
-        if is_in_other_zone && is_mate && is_news {
+        if is_in_other_zone && is_news {
             self.other_zone_heard_at = now;
         }
         if is_in_other_zone || now - self.other_zone_heard_at >= ZONES_SILENT_AFTER {
             self.checked = self.checked.max(echoed);
         }
         if let Some(question) = self.question.take_if(|it| it.sent <= self.checked) {
-            self.witness =
-                (is_mate && question.asked.contains(&peer)).then_some(peer).or(self.witness);
+            self.witness = question.asked.contains(&peer).then_some(peer).or(self.witness);
             self.round_trip = (3 * self.round_trip + (now - question.sent).min(TICK)) / 4;
         }
         before != (self.watched, self.checked)
@@ -262,16 +259,8 @@ impl Peers {
         if clock.needs_no_check() || clock.wanted <= clock.checked {
             return self.clock.question = None;
         }
-        let fresh = || Question { sent: now, asked: Vec::new(), ask_next_at: now + RIDE_WAIT };
+        let fresh = || Question { sent: now, asked: Vec::new(), ask_next_at: now };
         let mut question = self.clock.question.take().unwrap_or_else(fresh);
-        if question.asked.is_empty() {
-            question.sent = now;
-            let is_ride = |it: &&NodeId| self.peers[*it].asks && self.peers[*it].is_in_other_zone;
-            if let Some(ride) = self.unsent.iter().find(is_ride) {
-                question.asked.push(*ride);
-                question.ask_next_at = now + ASK_NEXT_AFTER_MIN.max(2 * self.clock.round_trip);
-            }
-        }
         if now >= question.ask_next_at {
             let usual = self.clock.witness.filter(|_| question.sent == now);
             let witness = usual.or_else(|| self.next_witness(&question.asked, now));

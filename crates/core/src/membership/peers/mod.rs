@@ -211,8 +211,8 @@ impl Peers {
         session.hear(sent.at, echoed, now);
         let echo = echoed.zip(envelope.bound).filter(|_| to == Some(self.incarnation));
         // Only pool mates are asked, so no check waits for any other peer's zone.
-        let who = (from, peer.is_in_other_zone, peer.shares_group);
-        received.checked = self.clock.hear(who, &mut session.watch, echo, now);
+        let is_far_mate = peer.shares_group && peer.is_in_other_zone;
+        received.checked = self.clock.hear((from, is_far_mate), &mut session.watch, echo, now);
         if to == Some(self.incarnation) {
             session.receive(envelope, now, &mut received);
         }
