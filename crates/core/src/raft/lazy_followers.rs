@@ -1,8 +1,8 @@
-//! The followers that a leader does not need for its quorum get the ledger's entries in batches.
+//! The followers that a leader does not need for its quorum get calls' entries in batches, and no rounds for reads.
 //!
 //! A commit waits only for the first few followers, yet each of the others would pay a packet each way
 //! and a sync for it. So appends to those *lazy followers* are merged and kept back, which Raft takes for a
-//! slow network. A follower that holds up a commit becomes lazy, and the others get all at once.
+//! slow network. A follower that holds up a commit or a round becomes lazy, and the others get all at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +28,14 @@ pub(super) struct LazyFollowers {
     followers: Vec<Follower>,
     /// The last index and the time of each append that is kept back and not committed, oldest first.
     uncommitted: VecDeque<(u64, Instant)>,
+    round: Option<KeptRound>,
+}
+
+/// The latest round for reads, while it is open. Its end also ends all earlier ones.
+struct KeptRound {
+    number: u64,
+    since: Instant,
+    heartbeats: Vec<Message>,
 }
 
 struct Follower {
@@ -47,6 +55,7 @@ impl LazyFollowers {
             group,
             followers: others.map(follower).collect(),
             uncommitted: VecDeque::new(),
+            round: None,
         }
     }
 
@@ -75,22 +84,48 @@ impl LazyFollowers {
         }
     }
 
-    /// Calls on the lazy followers if a commit is late.
+    /// Takes the lazy followers' heartbeats of a new round out of `unsent`.
+    pub fn keep_round(&mut self, number: u64, unsent: &mut Vec<Message>, now: Instant) {
+        let lazy = &self.followers[self.needed()..];
+        let may_wait = |it: &mut Message| {
+            it.msg_type == MessageType::MsgHeartbeat
+                && it.context[..] == number.to_be_bytes()
+                && lazy.iter().any(|follower| follower.id == it.to)
+        };
+        let heartbeats = unsent.extract_if(.., may_wait).collect();
+        self.round = Some(KeptRound { number, since: now, heartbeats });
+    }
+
+    /// Calls on the lazy followers if a commit or a round is late.
     pub fn poll(&mut self, raft: &raft::Raft<Log>, io: &mut Io) {
         while self.uncommitted.pop_front_if(|(it, _)| *it <= raft.raft_log.committed).is_some() {}
-        let Some(&(late, _)) = self.uncommitted.front().filter(|_| self.next_due() <= io.now)
-        else {
-            return;
-        };
-        let lags = |it: &Follower| raft.prs().get(it.id).is_none_or(|it| it.matched < late);
+        if let Some(&(late, since)) = self.uncommitted.front()
+            && since + QUORUM_WAIT <= io.now
+        {
+            self.demote(|id| raft.prs().get(id).is_none_or(|it| it.matched < late));
+            self.flush(io);
+        }
+        let Some(round) = self.round.take() else { return };
+        match raft.read_only.pending_read_index.get(&round.number.to_be_bytes()[..]) {
+            Some(open) if round.since + QUORUM_WAIT <= io.now => {
+                self.demote(|id| !open.acks.contains(&id));
+                round.heartbeats.into_iter().for_each(|it| send(self.group, it, io));
+            }
+            Some(_) => self.round = Some(round),
+            None => {}
+        }
+    }
+
+    fn demote(&mut self, lags: impl Fn(u64) -> bool) {
         let needed = self.needed();
-        let laggards: Vec<_> = self.followers.extract_if(..needed, |it| lags(it)).collect();
+        let laggards: Vec<_> = self.followers.extract_if(..needed, |it| lags(it.id)).collect();
         self.followers.extend(laggards);
-        self.flush(io);
     }
 
     pub fn next_due(&self) -> Instant {
-        self.uncommitted.front().map_or(Instant::NEVER, |(_, since)| *since + QUORUM_WAIT)
+        let append = self.uncommitted.front().map(|(_, since)| *since);
+        let oldest = append.into_iter().chain(self.round.as_ref().map(|it| it.since)).min();
+        oldest.map_or(Instant::NEVER, |since| since + QUORUM_WAIT)
     }
 
     /// Runs on each tick too, so no reserve is further behind than that.
@@ -102,6 +137,7 @@ impl LazyFollowers {
     /// Nothing that was meant for one incarnation may reach the next.
     pub fn forget(&mut self, id: u64) {
         self.followers.iter_mut().filter(|it| it.id == id).for_each(|it| it.kept = None);
+        self.round.iter_mut().for_each(|round| round.heartbeats.retain(|it| it.to != id));
     }
 }
 

@@ -426,4 +426,10 @@ impl Replica {
         assert!(self.leads(), "a follower would forward the question");
         self.raft.read_index(round.to_be_bytes().to_vec());
     }
+
+    /// The same, but it asks the lazy followers only if the others are late.
+    pub fn confirm_leadership_quietly(&mut self, round: u64, now: Instant) {
+        self.confirm_leadership(round);
+        self.lazy_followers.keep_round(round, &mut self.raft.raft.msgs, now);
+    }
 }

@@ -148,6 +148,24 @@ fn a_frozen_follower_delays_one_commit_and_no_more() {
 }
 
 #[test]
+fn a_round_for_reads_asks_the_lazy_followers_only_once_another_is_late() {
+    let mut five = Five::new();
+    let is_confirmed = |five: &mut Five| five.leader().raft.raft.pending_read_count() == 0;
+    let read = |five: &mut Five, round| {
+        let now = five.replicas[0].1.now;
+        five.leader().confirm_leadership_quietly(round, now);
+        five.pass(Duration::ZERO);
+        is_confirmed(five)
+    };
+    assert!(read(&mut five, 1));
+    assert_eq!(five.leader().next_due(), Instant::NEVER);
+    five.frozen = Some(1);
+    assert!(!read(&mut five, 2));
+    five.pass(QUORUM_WAIT);
+    assert!(is_confirmed(&mut five) && (3..20).all(|round| read(&mut five, round)));
+}
+
+#[test]
 fn little_is_kept_back() {
     for (bytes, most) in [(1, 31), (30 << 10, 2), (1 << 20, 0)] {
         let mut five = Five::new();

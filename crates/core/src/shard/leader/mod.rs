@@ -377,12 +377,13 @@ impl Leader {
         }
         let waiting = self.unconfirmed.remove(&NEXT);
         if waiting.is_some() || self.reads.need_round() {
-            let round = io.number();
+            let (round, is_for_leases) = (io.number(), waiting.is_some());
             self.unconfirmed.extend(waiting.map(|waiting| (round, waiting)));
             let committed = if io.planted(Bug::ReadBeforeApply) { 0 } else { replica.committed() };
             self.reads.begin_round(round, committed);
             match io.planted(Bug::NoLeadershipCheck) {
-                false => replica.confirm_leadership(round),
+                false if is_for_leases => replica.confirm_leadership(round),
+                false => replica.confirm_leadership_quietly(round, io.now),
                 true => self.confirmed(round, io),
             }
         }
