@@ -83,7 +83,7 @@ pub(crate) struct Leader {
 
     /// Proposed together at the end of the step.
     unproposed: Vec<(Bytes, Purpose)>,
-    /// Whether any of them is more than a report or a step of a call with a key, which only the leader answers.
+    /// Whether any of them is more than a report or a step of a key, a write or a sweep, for which nobody waits at a follower.
     concerns_followers: bool,
     /// By index, each with the time of its proposal.
     proposed: BTreeMap<u64, (Instant, Purpose)>,
@@ -330,6 +330,8 @@ impl Leader {
         self.concerns_followers |= !matches!(
             command,
             Command::Begin(_)
+                | Command::KeyValue(_)
+                | Command::Sweep
                 | Command::Finish(_)
                 | Command::Tenant(TenantCommand { action: TenantAction::Report { .. }, .. })
         );
@@ -390,7 +392,7 @@ impl Leader {
         self.acknowledge(io);
     }
 
-    /// Whether steps of calls with keys should wait for more. Each proposal costs every follower a
+    /// Whether writes and steps of calls with keys should wait for more. Each proposal costs every follower a
     /// message each way and a turn, while its disk takes many proposals at once anyway.
     ///
     /// No timer is needed: each entry that is under way leads to another step.
