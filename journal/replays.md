@@ -25,6 +25,17 @@ The question is asked only after a hit, so a new key pays nothing for it. `stale
 A holder that is no replica of the ledger sends its claim as before, and the leader looks before it proposes. A follower
 learns of the ledger's commits up to a tick late, so a repeat within that time still costs an entry.
 
+## A duplicate that waits
+
+While the first request ran, a duplicate asked the leader again after a quarter of the time that it had waited, from 5 ms up to 100.
+Each question was a round of heartbeats and a read: about 22 in the first second, and ten in each further one. Its answer came up to
+100 ms after the first request's.
+
+The leader now remembers which nodes it has told of an open claim, and tells them when that ends. That is only a hint, and the duplicate
+still asks for the outcome, so nothing rests on it. It also asks four times a second, for a leader that has changed or a holder that is silent.
+Holding the question open at the leader would save that last read, but it would take one of the leader's places for as long as a guest runs.
+In the simulator the duplicate's answer now comes within 10 ms of the first.
+
 ## Figures
 
 Five nodes on three cores of a busy machine, 375 calls a second to 20 services, less the idle cluster's cost. Two runs before, and one after.

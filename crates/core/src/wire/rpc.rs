@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use torpor_model::Instant;
 use torpor_state::map::{Hash, NodeId, RecoveryEpoch};
-use torpor_state::{CallRecord, Command, Incarnation, Point, Query, ShardResponse};
+use torpor_state::{CallRecord, Command, Incarnation, Point, Query, ShardResponse, Token};
 
 /// From a leader. What it is sent is a [`LeaderMessage`](super::LeaderMessage).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub enum RpcMessage {
     Missing(Attempt),
     /// An answer that leaves out of the key's `record` the success which the request has carried.
     Recorded { rpc: RpcId, term: u64, record: CallRecord, at: Point },
+    /// A hint, for a node that was told of this claim while it was open.
+    ClaimEnded(Token),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

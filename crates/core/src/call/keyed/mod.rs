@@ -12,8 +12,9 @@ pub(super) mod backlog;
 mod claiming;
 mod parked;
 mod replay;
+mod watching;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,9 +53,6 @@ const REFENCE_BY: Duration = Duration::from_millis(300);
 const LEADERLESS_TICKS_MAX: u8 = 20;
 /// And so many for a leader that it hears. They outlast the handover from a leader with a slow disk.
 const UNANSWERED_TICKS_MAX: u8 = 35;
-/// A duplicate looks again after a quarter of the time that it has waited, within these bounds.
-const LOOK_AFTER_MIN: Duration = Duration::from_millis(5);
-const LOOK_AFTER_MAX: Duration = Duration::from_millis(100);
 /// How long a call with no route waits for its ledger. It has no service whose timeout could end that.
 const RECALL_WAIT: Duration = Duration::from_secs(1);
 
@@ -65,6 +63,8 @@ pub(crate) struct Keyed {
     parked: Parked,
     /// Looks in this node's own rows that have not returned.
     reads: usize,
+    /// The calls that wait for word of a claim's end, by that claim and the number of their own.
+    watchers: BTreeMap<(Token, u64), CallId>,
     /// The services whose last outcome here was too large for a claim to carry.
     bulky: BTreeSet<Hash>,
 }
@@ -82,6 +82,7 @@ struct KeyedCall {
     rpc: Option<RpcId>,
     /// While it is claiming.
     place: Option<Place>,
+    watches: Option<Token>,
     /// Where the ledger had come to at its last answer.
     answered_at: Point,
     /// The result of a tentative run, once a claim has carried it. The run counts if that is recorded.
@@ -159,6 +160,7 @@ impl Keyed {
             stage: Stage::Watching,
             rpc: None,
             place: None,
+            watches: None,
             answered_at: Point::default(),
             carried: None,
             may_yet_count: false,
@@ -284,7 +286,10 @@ impl Keyed {
                 self.follow(call, record, stage, claim_ends, leases, io)
             }
             // Its result was late, and its claim must now run out.
-            (ShardResponse::Rejected(_), Stage::Recording { .. }) => self.watch(call, io),
+            (ShardResponse::Rejected(_), Stage::Recording { .. }) => {
+                let own = call.token;
+                self.watch(call, own, io);
+            }
             // Its key has written before a recovery that lost its record.
             (ShardResponse::Rejected(problem), Stage::Claiming(_))
                 if problem.code == Code::LeaseLost =>
@@ -322,7 +327,7 @@ impl Keyed {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        let own = record.token == call.token;
+        let (token, own) = (record.token, record.token == call.token);
         let (outcome, secret) =
             (record.recorded.as_ref().map(|it| &it.outcome), &io.config.secret_key);
         if !own && let Err(problem) = call.request.check(&record.request, outcome, secret.as_ref())
@@ -347,15 +352,7 @@ impl Keyed {
             (None, Stage::Claiming(claimant)) if own => {
                 self.claimed(call, claimant, claim_ends, leases, io)
             }
-            (None, _) => self.watch(call, io),
-        }
-    }
-
-    fn watch(&mut self, call: KeyedCall, io: &Io) {
-        if call.awaited {
-            let waited = io.now - call.deadline.arrived;
-            let pause = (waited / 4).clamp(LOOK_AFTER_MIN, LOOK_AFTER_MAX);
-            self.calls.insert(call.id, call.deadline.at().min(io.now + pause), call);
+            (None, _) => self.watch(call, token, io),
         }
     }
 
@@ -370,6 +367,7 @@ impl Keyed {
         }
         let mut call = self.calls.remove(id).expect("just found");
         call.awaited = false;
+        self.unwatch(&mut call);
         call.unstarted().into_iter().for_each(|pinned| pinned.orphan(io.now));
         match &mut call.stage {
             Stage::Claiming(_) => {
@@ -390,6 +388,7 @@ impl Keyed {
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
         self.parked.poll(io);
         while let Some((id, mut call)) = self.calls.pop_due(io.now) {
+            self.unwatch(&mut call);
             let was_tentative = call.is_tentative();
             let (has_time, is_stranded) = (io.now < call.deadline.at(), call.is_stranded(io));
             match &call.stage {

@@ -54,6 +54,7 @@ impl Node {
                     self.receive_rpc(from, RpcMessage::Answer { rpc, term, found, at });
                 }
             }
+            RpcMessage::ClaimEnded(claim) => self.keyed.claim_ended(claim, io),
             RpcMessage::Missing(attempt) if io.rpcs.missing(attempt) => io.send_rpc(attempt.id),
             RpcMessage::Missing(_) => {}
         }

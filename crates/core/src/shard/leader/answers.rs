@@ -1,6 +1,6 @@
 //! What a leader makes of the result of an RPC, and when it may answer.
 
-use torpor_model::{Code, Instant, OutcomeKind};
+use torpor_model::{Code, OutcomeKind};
 use torpor_state::planted::Bug;
 use torpor_state::{CallRecord, Command, Finish, ShardResponse};
 
@@ -61,6 +61,9 @@ impl Leader {
                 );
                 return self.answer(requester, ShardResponse::QuotaGrant(quota_grant), io);
             }
+            (Subject::Call { offer: Some((token, _)), .. }, ShardResponse::Nothing) => {
+                self.claims.tell_watchers(*token, io)
+            }
             (Subject::Call { .. }, ShardResponse::Rejected(_)) => {
                 io.note(Note::LedgerFull, self.group)
             }
@@ -68,7 +71,7 @@ impl Leader {
                 Subject::Call { .. },
                 ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _),
             ) => {
-                if let Some(expire) = self.time_claim(requester, record, io.now) {
+                if let Some(expire) = self.time_claim(requester, record, io) {
                     io.note(Note::ClaimExpired, self.group);
                     return self.propose(&expire, Purpose::Request(requester), io);
                 }
@@ -86,23 +89,26 @@ impl Leader {
         &mut self,
         requester: Requester,
         record: &CallRecord,
-        now: Instant,
+        io: &mut Io,
     ) -> Option<Command> {
         let Subject::Call { service, key, claim, .. } = &self.requests.open[&requester].0 else {
             unreachable!("only a request about a call finds one");
         };
-        let token = record.token;
+        let (token, now) = (record.token, io.now);
         if let Some(claim) = *claim {
             self.claims.close(Claim::Key(claim));
         }
         if record.recorded.is_some() {
+            self.claims.tell_watchers(token, io);
             // A guest may go on after a success, and needs its claim until its holder has this answer.
             if !is_success(record) {
                 self.claims.close(Claim::Key(token));
             }
         } else if *claim == Some(token) {
             self.claims.open(Claim::Key(token), now);
-        } else if !self.claims.is_alive(Claim::Key(token), now) {
+        } else if self.claims.is_alive(Claim::Key(token), now) {
+            self.claims.watch(token, requester.node);
+        } else {
             let recorded = Code::LeaseLost.because("the call's holder fell silent").into();
             let (service, key) = (service.clone(), key.clone());
             return Some(Command::Finish(Finish { service, key, token, recorded, wrote: None }));
@@ -132,11 +138,11 @@ impl Leader {
     }
 
     pub(super) fn answer(&mut self, requester: Requester, found: ShardResponse, io: &mut Io) {
-        let success = self.requests.success(requester);
+        let offer = self.requests.offer(requester);
         self.requests.forget(requester);
         match found {
             ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _)
-                if Some(record.token) == success && is_success(&record) =>
+                if offer == Some((record.token, OutcomeKind::Success)) && is_success(&record) =>
             {
                 let (rpc, record) = (requester.rpc, CallRecord { recorded: None, ..record });
                 let (term, at) = (self.term, self.at);

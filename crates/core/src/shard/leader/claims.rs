@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_state::map::NodeId;
 use torpor_state::schedules::Place;
 use torpor_state::{Command, Token};
 
 use crate::config::{LEASE, max_elapsed};
+use crate::io::Io;
 use crate::shard::lease::Claim;
-use crate::wire::Op;
+use crate::wire::{Op, RpcMessage};
 
 /// Holds only claims renewed within one lease, so the holders' own bounds bound it.
 pub(super) struct Claims {
@@ -21,12 +23,14 @@ pub(super) struct Claims {
     ends: BTreeMap<Claim, Instant>,
     /// Of the results that take long to get here.
     fences: BTreeMap<Token, Instant>,
+    /// The nodes with a duplicate that waits for a claim which is alive.
+    watchers: BTreeMap<Token, BTreeSet<NodeId>>,
 }
 
 impl Claims {
     pub fn new(now: Instant) -> Claims {
-        let (ends, fences) = Default::default();
-        Claims { inherited_until: now + max_elapsed(LEASE), ends, fences }
+        let (ends, fences, watchers) = Default::default();
+        Claims { inherited_until: now + max_elapsed(LEASE), ends, fences, watchers }
     }
 
     pub fn is_alive(&self, claim: Claim, now: Instant) -> bool {
@@ -77,12 +81,25 @@ impl Claims {
         self.ends.remove(&claim);
     }
 
+    pub fn watch(&mut self, token: Token, node: NodeId) {
+        self.watchers.entry(token).or_default().insert(node);
+    }
+
+    /// The claim has an outcome, or is gone.
+    pub fn tell_watchers(&mut self, token: Token, io: &mut Io) {
+        let watchers = self.watchers.remove(&token).unwrap_or_default();
+        watchers.into_iter().for_each(|node| io.send(node, RpcMessage::ClaimEnded(token)));
+    }
+
     pub fn postpone(&mut self, by: Duration) {
         self.inherited_until = self.inherited_until + by;
         self.ends.values_mut().for_each(|ends| *ends = *ends + by);
     }
 
     pub fn tick(&mut self, now: Instant) {
+        let is_inherited = now < self.inherited_until;
+        self.watchers
+            .retain(|token, _| is_inherited || self.ends.contains_key(&Claim::Key(*token)));
         self.ends.retain(|_, ends| now < *ends);
         self.fences.retain(|_, ends| now < *ends);
     }

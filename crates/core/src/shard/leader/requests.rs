@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_fair::Tally;
-use torpor_model::{CallKey, Instant, Name, Outcome, Problem, ServiceId};
+use torpor_model::{CallKey, Instant, Name, OutcomeKind, Problem, ServiceId};
 use torpor_state::map::NodeId;
 use torpor_state::{Command, Demand, Incarnation, Query, TenantQuery, Token};
 
@@ -64,8 +64,8 @@ pub(super) enum Subject {
         service: ServiceId,
         key: CallKey,
         claim: Option<Token>,
-        /// The token whose success the request carries.
-        success: Option<Token>,
+        /// The outcome that the request carries, and for which token.
+        offer: Option<(Token, OutcomeKind)>,
     },
     Access {
         tenant: Name,
@@ -92,9 +92,9 @@ impl Requests {
         self.open[&requester].1
     }
 
-    pub fn success(&self, requester: Requester) -> Option<Token> {
-        let (Subject::Call { success, .. }, ..) = self.open.get(&requester)? else { return None };
-        *success
+    pub fn offer(&self, requester: Requester) -> Option<(Token, OutcomeKind)> {
+        let (Subject::Call { offer, .. }, ..) = self.open.get(&requester)? else { return None };
+        *offer
     }
 
     pub fn remember(&mut self, requester: Requester, rpc: &Rpc) {
@@ -140,9 +140,7 @@ impl Subject {
             service: service.clone(),
             key: key.clone(),
             claim,
-            success: op.offered().and_then(|(token, recorded)| {
-                matches!(recorded.outcome, Outcome::Success(_)).then_some(token)
-            }),
+            offer: op.offered().map(|(token, recorded)| (token, recorded.outcome.kind())),
         };
         match op {
             Op::Command(Command::Change(it), _) => {

@@ -59,6 +59,26 @@ fn a_claim_that_was_turned_away_records_nothing_when_the_network_repeats_it() {
     });
 }
 
+#[test]
+fn a_duplicate_gets_the_outcome_a_round_trip_after_the_first_request() {
+    run(10, |world| {
+        let (service, holder, ledger) = far_ledger(world)?;
+        let other = world.map.replicas(world.shard_of(&service))[1];
+        for sleep_ms in [130, 560, 1190] {
+            let target = format!("/sleep/{sleep_ms}");
+            let draft = CallDraft { target, ..writer(world, &service, ledger) };
+            let first = world.call(holder, draft.clone(), Box::new(|_, _| {}));
+            world.run_for(ms(50));
+            assert!(answer(world, other, &draft)?.replayed);
+            let end_of = |id| calls(world).find(|it| it.id == id).expect("it has ended").end;
+            let last = calls(world).last().expect("there are two").id;
+            let later = end_of(last) - end_of(first.0);
+            assert!(later < ms(10), "{later:?} after a guest of {sleep_ms} ms");
+        }
+        Ok(())
+    });
+}
+
 fn answer(world: &mut World, entry: NodeId, draft: &CallDraft) -> Script<Answer> {
     let answer = world.wait_on(secs(35), |it, then| _ = it.call(entry, draft.clone(), then))?;
     Ok(answer.expect("its entry is up"))
