@@ -177,7 +177,7 @@ mod tests {
             count(&world, Note::SnapshotInstalled)
         };
         let calm = snapshots(0, Duration::ZERO);
-        let is_repeated = (0..10).any(|step| snapshots(24, ms(100) * step) > calm);
+        let is_repeated = (0..30).any(|step| snapshots(24, ms(50) * step) > calm);
         torpor_check::expect_failure("the log no longer leads on", || assert!(!is_repeated));
     }
 

@@ -114,7 +114,9 @@ pub fn impatient_key(world: &mut World) -> Script {
     }
     let key = Some(CallKey::from_header("impatient").expect("it is a key"));
     for (timeout, pause) in [(Some(ms(25)), ms(20)), (None, secs(4))] {
-        let draft = CallDraft { key: key.clone(), timeout, ..CallDraft::plain(&service) };
+        // A guest that had ended before its claim left would have its outcome recorded with that.
+        let target = "/sleep/10".into();
+        let draft = CallDraft { key: key.clone(), timeout, target, ..CallDraft::plain(&service) };
         world.call(leader, draft, Box::new(|_, _| {}));
         world.run_for(pause);
     }

@@ -129,6 +129,9 @@ fn a_key_that_never_ran_is_new_after_a_long_stall() {
 fn a_key_whose_deadline_passed_in_a_long_stall_says_that_it_never_ran() {
     run(10, |world| {
         let (service, holder, ledger) = far_ledger(world)?;
+        // A holder sends no claim until it has heard who leads.
+        let first = CallDraft { target: "/echo".into(), ..writer(world, &service, ledger) };
+        answer(world, holder, &first)?;
         let draft = CallDraft { timeout: Some(secs(1)), ..writer(world, &service, ledger) };
         let from: BTreeSet<_> = world.map.replicas(ledger).iter().copied().collect();
         let deaf =

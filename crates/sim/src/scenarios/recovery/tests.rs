@@ -126,6 +126,8 @@ fn unread_damage_stays<const LEFT: usize>(world: &mut World) -> Script {
 /// A recovery goes on from a survivor whose code is damaged, and another survivor has it whole.
 fn damaged_survivor(world: &mut World) -> Script {
     prepare(world)?;
+    // Of survivors with equal logs, the last is chosen.
+    world.run_for(secs(1));
     let nodes: Vec<_> = world.nodes().collect();
     let (victims, &[_, chosen]) = nodes.split_last_chunk().expect("there are five");
     victims.iter().for_each(|node| world.cut_power(*node, FOR_GOOD));
