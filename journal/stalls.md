@@ -24,6 +24,9 @@ capacity. Meanwhile its queue does not stand, and a wait ends only halfway to th
 
 An unread call may now be in doubt by 300 ms, up to a third of its time. The price: a guest that needs over two thirds of its time can be cut off early, where it was refused.
 
+That rule had also shed load by accident. Without it, a call thread that stayed behind a flood took calls that were ever older, and three runs at three times capacity had 385 to 33,326 late answers,
+against 0 to 28 before. The thread's *ration* of calls for each round did not prevent that, so it is gone. The time that a call lay unread now counts as its wait in the thread's line.
+
 ## Figures
 
 Real nodes and the load tool share four cores of a busy machine. Calls have a deadline of 1 s, and a tenth have keys. About once a second, one node's processes are stopped for 200 ms.

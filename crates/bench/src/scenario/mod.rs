@@ -53,6 +53,9 @@ pub struct Options {
     /// Take this for the capacity in `overload`, so that two builds are offered the same calls
     #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     capacity: Option<u32>,
+    /// Offer each of these multiples of the capacity in `overload`
+    #[arg(long, value_delimiter = ',', default_value = "3", value_parser = clap::value_parser!(u32).range(2..=100))]
+    times: Vec<u32>,
     /// Confine all nodes to this many cores, and the senders to the others
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     node_cores: Option<u16>,

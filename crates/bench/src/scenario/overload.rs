@@ -1,7 +1,7 @@
-//! Finds a cluster's capacity, offers three times as much, and then drops to half of it.
+//! Finds a cluster's capacity, offers several times as much, and then drops to half of it.
 //!
 //! The nodes get a few cores to themselves, because senders that shared cores with them could never
-//! offer three times what they can serve.
+//! offer several times what they can serve.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -31,9 +31,8 @@ const WINDOW_S: f64 = 0.25;
 const NORMAL_SLACK_MS: f64 = 5.0;
 
 const SUCCESS_SHARE_MIN: f64 = 0.9;
-/// One wait in the queue for a cell, which is 100 ms, and the 50 ms that any refusal may take.
-const REFUSAL_P99_MS_MAX: f64 = 150.0;
-const RECOVERY_S_MAX: f64 = 2.0;
+const REFUSAL_P99_MS_MAX: f64 = 50.0;
+const RECOVERY_S_MAX: f64 = 1.0;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Load {
@@ -50,7 +49,7 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     let fleet = |name, kind| Fleet::new(name, kind, setting.scaled(SERVICES), TENANTS);
     let (busy, trivial) = (fleet("busy", Kind::Cpu), fleet("trivial", Kind::Echo));
     stage.deploy(&[&busy, &trivial]).await?;
-    summary.note(format_args!("overload: three times capacity, with the nodes on {cores} cores"));
+    summary.note(format_args!("overload: with the nodes on {cores} cores"));
     for (load, name, fleet, keyed) in [
         (Load::Busy, "1 ms", &busy, false),
         (Load::Trivial, "trivial", &trivial, false),
@@ -74,10 +73,16 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
             None => capacity::search(&mut stage, name, first, stream, summary).await?,
         };
         let calm = capacity / 2;
-        let surge =
-            vec![stream(calm, BEFORE_S), stream(3 * capacity, SURGE_S), stream(calm, AFTER_S)];
-        let played = stage.play(name, &phase(surge), summary).await?;
-        judge(name, capacity, &played, summary);
+        for times in &setting.options.times {
+            let name = format!("{name}, {times} times");
+            let surge = vec![
+                stream(calm, BEFORE_S),
+                stream(times * capacity, SURGE_S),
+                stream(calm, AFTER_S),
+            ];
+            let played = stage.play(&name, &phase(surge), summary).await?;
+            judge(&name, capacity, &played, summary);
+        }
     }
     Ok(())
 }

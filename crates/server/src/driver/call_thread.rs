@@ -108,7 +108,8 @@ impl CallThread {
 
     pub fn may_join(&self, call: &Call, now: Instant) -> bool {
         let (State { lines, windows, .. }, tenant) = (&mut *self.state(), &call.service.tenant);
-        windows.admits(call, || self.open_calls(tenant), now) && lines.may_join(tenant, now)
+        windows.admits(call, || self.open_calls(tenant), now)
+            && lines.may_join(tenant, now - call.doubt, now)
     }
 
     fn open_calls(&self, tenant: &Name) -> usize {

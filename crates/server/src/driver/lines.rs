@@ -1,30 +1,31 @@
 //! One thread's calls on their way to the core. Each tenant has a line, and the lines take turns.
 //! Those whose first call is warm have at least every other turn, or a storm's thousands of tenants would take all.
 //!
-//! A long line stands if its first call has waited too long. A *round* lasts from the first call
-//! that joins until the lines are taken. While rounds are slow, requests wait unread in sockets, where
-//! no deadline runs. So the slower a round was, the smaller the share of calls that the next takes.
+//! The thread's sockets are the back of the same queue, so a call's wait counts from when it reached them. The queue
+//! stands once many calls have waited too long, for no stall. Such calls of the tenants that have most are then refused.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use torpor_core::event::RequestId;
-use torpor_fair::{Stalls, may_take};
+use torpor_fair::{Stalls, Tally, may_take};
 use torpor_model::{Instant, Name};
 
 use crate::metrics::Level;
 
 /// A line stands once its first call has waited this part of the longest wait.
 pub(super) const STANDING_PARTS: u32 = 4;
-/// A shorter line never stands: its tenant did not cause the wait.
+/// Fewer late calls may have waited for their own connections, and cost little anyway.
 const STANDING_CALLS_MIN: usize = 64;
-/// One slow round may be a stall of the machine, after which the thread catches up by itself.
-const SLOW_ROUNDS_MIN: u32 = 2;
+/// A queue stands no longer once no call has been late for this long.
+const CALM: Duration = Duration::from_millis(100);
+/// The count of late calls then begins again, which bounds it and forgets tenants that have calmed down.
+const LATE_CALLS_MAX: usize = 8192;
 
 pub(super) struct Lines {
     bound: usize,
-    /// A line stands once its first call has waited this long. A round of half as long is slow.
+    /// A call is late if it, or the first in its line, has waited for longer.
     patience: Duration,
     len: usize,
     /// Holds the tenants in `turns`, and no others.
@@ -33,13 +34,9 @@ pub(super) struct Lines {
     turns: [VecDeque<Name>; 2],
     /// Since the last turn of any other line.
     warm_turns: usize,
-    /// When the first call joined since the last were taken.
-    round_began: Option<Instant>,
-    /// The calls that came in this round, whether or not they were refused.
-    offered: usize,
-    slow_rounds: u32,
-    /// How many calls a round takes into long lines, if those begin before that time.
-    ration: (usize, Instant),
+    /// The calls that were late since the last calm, and when the last one was.
+    late: Tally<Name>,
+    late_at: Instant,
     stalls: Stalls,
 }
 
@@ -52,7 +49,7 @@ struct Lined {
 
 impl Lines {
     pub fn new(bound: usize, patience: Duration) -> Lines {
-        let (len, lines, turns, round_began, offered, slow_rounds, ration) = Default::default();
+        let (len, lines, turns, late, late_at) = Default::default();
         Lines {
             bound,
             patience,
@@ -60,28 +57,41 @@ impl Lines {
             lines,
             turns,
             warm_turns: 0,
-            round_began,
-            offered,
-            slow_rounds,
-            ration,
+            late,
+            late_at,
             stalls: Stalls::default(),
         }
     }
 
     /// The thread runs. While calls wait, it comes here for each new one, and otherwise once a millisecond.
-    fn look(&mut self, now: Instant) {
-        self.stalls.runs(if self.len > 0 { Instant(0) } else { now }, now);
+    fn look(&mut self, wanted: Instant, now: Instant) {
+        self.stalls.runs(if self.len > 0 { Instant(0) } else { wanted }, now);
     }
 
-    pub fn may_join(&mut self, tenant: &Name, now: Instant) -> bool {
-        self.look(now);
-        let (free, (ration, until)) = (self.bound - self.len, self.ration);
-        let Some(line) = self.lines.get(tenant) else { return may_take(0, free) };
-        let stands =
-            now - line[0].since > self.patience || (line[0].since < until && self.len >= ration);
-        let may_join = may_take(line.len(), free) && !(stands && line.len() >= STANDING_CALLS_MIN);
-        self.offered += usize::from(!may_join);
-        may_join
+    /// Ask once for each call, when its head is read.
+    pub fn may_join(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
+        self.look(arrived, now);
+        let since = self.lines.get(tenant).map_or(arrived, |line| arrived.min(line[0].since));
+        let is_late = now - since > self.patience;
+        !(is_late && self.count_late(tenant, now)) && self.has_room(tenant)
+    }
+
+    /// Returns whether the queue stands for that tenant.
+    fn count_late(&mut self, tenant: &Name, now: Instant) -> bool {
+        let was_calm = now - self.late_at > CALM;
+        if was_calm && self.stalls.is_catching_up(now) {
+            return false;
+        }
+        if was_calm || self.late.total() >= LATE_CALLS_MAX {
+            self.late = Tally::default();
+        }
+        self.late_at = now;
+        self.late.add(tenant);
+        self.late.total() > STANDING_CALLS_MIN && self.late.holds_much(tenant)
+    }
+
+    fn has_room(&self, tenant: &Name) -> bool {
+        may_take(self.lines.get(tenant).map_or(0, VecDeque::len), self.bound - self.len)
     }
 
     /// False if the call is refused.
@@ -93,7 +103,8 @@ impl Lines {
         give_up: Instant,
         is_warm: bool,
     ) -> bool {
-        if !self.may_join(tenant, now) {
+        self.look(now, now);
+        if !self.has_room(tenant) {
             return false;
         }
         let line = self.lines.entry(tenant.clone()).or_insert_with(|| {
@@ -101,8 +112,7 @@ impl Lines {
             VecDeque::new()
         });
         line.push_back(Lined { id, since: now, give_up, is_warm });
-        self.round_began.get_or_insert(now);
-        (self.len, self.offered) = (self.len + 1, self.offered + 1);
+        self.len += 1;
         true
     }
 
@@ -114,11 +124,8 @@ impl Lines {
         now: Instant,
         mut each: impl FnMut(RequestId, bool),
     ) -> bool {
-        self.look(now);
+        self.look(now, now);
         let is_in_time = self.is_in_time(now);
-        if let Some(began) = self.round_began.take() {
-            self.end_round(now - began, now);
-        }
         if calls_max == 0 {
             self.expire(now, |id| each(id, false));
         }
@@ -142,18 +149,6 @@ impl Lines {
         let is_warms = self.warm_turns.saturating_mul(others.len()) < warm.len();
         self.warm_turns = if is_warms { self.warm_turns + 1 } else { 0 };
         if is_warms { warm.pop_front() } else { others.pop_front() }
-    }
-
-    fn end_round(&mut self, took: Duration, now: Instant) {
-        let (offered, quick) = (std::mem::take(&mut self.offered), self.patience / 2);
-        self.slow_rounds = if took > quick { self.slow_rounds.saturating_add(1) } else { 0 };
-        self.ration = match self.slow_rounds >= SLOW_ROUNDS_MIN {
-            // The square settles at short rounds even where only a small share can be served.
-            true => {
-                ((offered as f64 * quick.div_duration_f64(took).powi(2)) as usize, now + 4 * took)
-            }
-            false => Default::default(),
-        };
     }
 
     fn is_in_time(&self, now: Instant) -> impl Fn(&Lined) -> bool + use<> {
@@ -196,6 +191,11 @@ mod tests {
             .count()
     }
 
+    /// How many of a thousand calls may join that have lain `unread`.
+    fn passing(lines: &mut Lines, tenant: &Name, unread: Duration, now: Instant) -> usize {
+        (0..1000).filter(|_| lines.may_join(tenant, now - unread, now)).count()
+    }
+
     #[test]
     fn a_modest_tenant_passes_a_flood_and_is_not_refused_with_it() {
         let (flooder, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
@@ -208,9 +208,11 @@ mod tests {
         assert_eq!(taken, [0, 1000, 1]);
 
         assert!(lines.join(&modest, RequestId(1001), start, Instant::NEVER, false));
-        assert!(lines.may_join(&flooder, start + PATIENCE));
-        assert!(!lines.may_join(&flooder, start + 2 * PATIENCE));
-        assert!(lines.may_join(&modest, start + 2 * PATIENCE));
+        assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, start + PATIENCE / 2), 1000);
+        assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, start + PATIENCE), 1000);
+        let later = start + PATIENCE * 3 / 2;
+        assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, later), STANDING_CALLS_MIN);
+        assert!(lines.may_join(&modest, later, later));
 
         assert!(!lines.take(usize::MAX, start, |_, _| ()));
         assert!(
@@ -243,14 +245,22 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_stays_behind_takes_fewer_calls_a_round_until_it_has_caught_up() {
-        let (mut lines, mut now) = (Lines::new(900, PATIENCE), Instant(0));
-        let taken = [PATIENCE, PATIENCE, 4 * PATIENCE, Duration::ZERO, PATIENCE].map(|round| {
-            let joined = flood(&mut lines, now);
-            now = now + round;
-            lines.take(usize::MAX, now, |_, _| ());
-            joined
+    fn a_thread_that_stays_behind_refuses_calls_until_it_has_caught_up() {
+        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "flood".parse().unwrap());
+        let mut now = Instant(1 << 40);
+        let passed = [0, 1, 2, 3, 2, 1].map(|unread| {
+            now = now + PATIENCE / 2;
+            passing(&mut lines, &tenant, unread * PATIENCE, now)
         });
-        assert_eq!(taken, [800, 800, 200, STANDING_CALLS_MIN, 800]);
+        assert_eq!(passed, [1000, 1000, STANDING_CALLS_MIN, 0, 0, 1000]);
+    }
+
+    #[test]
+    fn a_thread_that_was_stalled_refuses_neither_the_calls_in_line_nor_those_that_lay_unread() {
+        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "t".parse().unwrap());
+        let (start, stall) = (Instant(1 << 40), 8 * PATIENCE);
+        assert!(lines.join(&tenant, RequestId(0), start, start + 5 * stall, false));
+        assert_eq!(passing(&mut lines, &tenant, stall, start + stall), 1000);
+        assert!(!lines.take(1, start + stall, |_, is_in_time| assert!(is_in_time)));
     }
 }
