@@ -36,7 +36,7 @@ pub fn add_tenant(cluster: &Cluster, tenant: &str) {
 #[test]
 fn the_manual_names_exactly_the_queues_that_the_metrics_show() {
     let cluster = Cluster::start(1);
-    let (text, manual) = (metrics(&cluster), include_str!("../../../../docs/overload.md"));
+    let (text, manual) = (metrics(&cluster), include_str!("../../../../docs/queues.md"));
     let series = text.lines().filter_map(|line| line.strip_prefix("torpor_queue_bound{queue=\""));
     let mut shown: Vec<_> = series.map(|rest| rest.split('"').next().unwrap()).collect();
     let rows = manual.lines().filter(|line| line.starts_with("| `"));
