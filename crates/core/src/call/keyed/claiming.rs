@@ -22,8 +22,9 @@ use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
 use crate::wire::{Guard, Op};
 
-/// A run is claimed after this long, which bounds what a duplicate wastes and waits.
-const TENTATIVE_FOR: Duration = Duration::from_millis(10);
+/// A run is claimed after this long, which bounds what a duplicate wastes and waits. It covers the wait
+/// for a cell, or each call would cost a second commit just when its node is busiest.
+const TENTATIVE_FOR: Duration = Duration::from_millis(100);
 /// A larger outcome crosses no link before its key is known to be new.
 const CARRIED_BYTES_MAX: usize = 16 << 10;
 /// A call that had less than this to start in has run out of time, whatever the load.

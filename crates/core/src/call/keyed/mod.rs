@@ -395,6 +395,10 @@ impl Keyed {
                 Stage::Looking(..) | Stage::Tentative(_) if !has_time => {
                     call.give_up(unavailable(), io)
                 }
+                Stage::Looking(_, None) => {
+                    let claimant = call.take_claimant();
+                    self.start(call, claimant, leases, io);
+                }
                 Stage::Looking(..) | Stage::Tentative(_) => {
                     let claimant = call.take_claimant();
                     self.begin(call, claimant, leases, io);
