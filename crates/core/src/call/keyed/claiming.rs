@@ -13,6 +13,7 @@ use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Begin, Command, Point, WriteClaim, Wrote};
 
+use super::habits::Habit;
 use super::{Keyed, KeyedCall, OFFER_FOR, RECORD_MARGIN, Stage, recorded_of, unavailable};
 use crate::call::{CallId, EffectLease, FencedResult, PinnedCall, never_started};
 use crate::config::{Bounds, LEASE};
@@ -84,7 +85,7 @@ impl Keyed {
         self.look_here(call, Box::new(claimant), leases, io);
     }
 
-    /// Starts a tentative run, unless that would save no commit, and make a large response for each replay.
+    /// Starts a tentative run, or its claim, or both.
     pub(super) fn start(
         &mut self,
         mut call: KeyedCall,
@@ -92,7 +93,8 @@ impl Keyed {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        if self.bulky.contains(&Hash::of_service(&call.request.service)) {
+        let habit = self.habits.of(Hash::of_service(&call.request.service));
+        if habit == Some(Habit::Bulky) {
             return self.begin(call, claimant, leases, io);
         }
         if self.is_refused(&mut call, io) {
@@ -102,6 +104,9 @@ impl Keyed {
             unreachable!("it starts once");
         };
         call.admit(*pinned, io);
+        if habit == Some(Habit::Writes) {
+            return self.begin(call, claimant, leases, io);
+        }
         call.stage = Stage::Tentative(claimant);
         self.calls.insert(call.id, io.now + TENTATIVE_FOR.min(call.deadline.timeout / 4), call);
     }
@@ -211,13 +216,16 @@ impl Keyed {
         {
             fenced.reply.outcome = never_started().into();
         }
-        let service = Hash::of_service(&call.request.service);
-        if !is_bulky(&fenced.reply) {
-            self.bulky.remove(&service);
-        } else if self.bulky.insert(service) && self.bulky.len() > io.config.bounds.calls {
-            self.bulky.pop_first();
-        }
         let is_refusal = fenced.reply.kind() == OutcomeKind::Refusal;
+        if !is_refusal {
+            let habit = is_bulky(&fenced.reply).then_some(Habit::Bulky);
+            let habit = habit.or(wrote.is_some().then_some(Habit::Writes));
+            self.habits.learn(
+                Hash::of_service(&call.request.service),
+                habit,
+                io.config.bounds.calls,
+            );
+        }
         if io.planted(Bug::ReplyBeforeFinish) || (is_refusal && io.planted(Bug::LocalFinalRefusal))
         {
             call.reply(Reply { standing: Standing::Recorded, ..fenced.reply.clone() }, io);

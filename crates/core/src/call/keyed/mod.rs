@@ -10,11 +10,12 @@
 
 pub(super) mod backlog;
 mod claiming;
+mod habits;
 mod parked;
 mod replay;
 mod watching;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ use torpor_state::{
 
 use self::backlog::{Backlog, Place};
 use self::claiming::Claimant;
+use self::habits::Habits;
 use self::parked::{PARKED_FOR, Parked};
 use super::{AcceptedCall, Arrival, CallId, Deadline, FencedResult, never_started, rejection};
 use crate::config::{LEASE, TICK};
@@ -65,8 +67,7 @@ pub(crate) struct Keyed {
     reads: usize,
     /// The calls that wait for word of a claim's end, by that claim and the number of their own.
     watchers: BTreeMap<(Token, u64), CallId>,
-    /// The services whose last outcome here was too large for a claim to carry.
-    bulky: BTreeSet<Hash>,
+    habits: Habits,
 }
 
 struct KeyedCall {
