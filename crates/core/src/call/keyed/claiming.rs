@@ -13,7 +13,7 @@ use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Begin, Command, Point, WriteClaim, Wrote};
 
-use super::habits::Habit;
+use super::habits::{Habit, is_bulky};
 use super::{Keyed, KeyedCall, OFFER_FOR, RECORD_MARGIN, Stage, recorded_of, unavailable};
 use crate::call::{CallId, EffectLease, FencedResult, PinnedCall, never_started};
 use crate::config::{Bounds, LEASE};
@@ -26,8 +26,6 @@ use crate::wire::{Guard, Op};
 /// A run is claimed after this long, which bounds what a duplicate wastes and waits. It covers the wait
 /// for a cell, or each call would cost a second commit just when its node is busiest.
 const TENTATIVE_FOR: Duration = Duration::from_millis(100);
-/// A larger outcome crosses no link before its key is known to be new.
-const CARRIED_BYTES_MAX: usize = 16 << 10;
 /// A call that had less than this to start in has run out of time, whatever the load.
 const START_TIME_MIN: Duration = Duration::from_millis(10);
 /// A run counts only on a claim with enough left for a renewal.
@@ -104,7 +102,7 @@ impl Keyed {
             unreachable!("it starts once");
         };
         call.admit(*pinned, io);
-        if habit == Some(Habit::Writes) {
+        if habit == Some(Habit::NeedsClaim) {
             return self.begin(call, claimant, leases, io);
         }
         call.stage = Stage::Tentative(claimant);
@@ -218,8 +216,7 @@ impl Keyed {
         }
         let is_refusal = fenced.reply.kind() == OutcomeKind::Refusal;
         if !is_refusal {
-            let habit = is_bulky(&fenced.reply).then_some(Habit::Bulky);
-            let habit = habit.or(wrote.is_some().then_some(Habit::Writes));
+            let habit = Habit::of_run(&fenced.reply, wrote.is_some());
             self.habits.learn(
                 Hash::of_service(&call.request.service),
                 habit,
@@ -300,10 +297,6 @@ impl KeyedCall {
     pub(super) fn lease_ends(&self, leases: &RouteLeases, now: Instant) -> Option<Instant> {
         leases.ends(self.lease.as_ref()?.0, now)
     }
-}
-
-fn is_bulky(reply: &Reply) -> bool {
-    torpor_state::size_of(&reply.outcome) > CARRIED_BYTES_MAX
 }
 
 /// How long a shard remembers that a key of this revision wrote there.

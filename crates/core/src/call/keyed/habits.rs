@@ -1,16 +1,34 @@
 //! When to claim a key, going by what its service's last run here did. A wrong guess costs only time or a commit.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use torpor_model::call::Reply;
 use torpor_state::map::Hash;
+
+/// A larger outcome crosses no link before its key is known to be new.
+const CARRIED_BYTES_MAX: usize = 16 << 10;
+/// To repeat a longer run for a duplicate would cost more than a commit.
+const BRIEF_RUN_MAX: Duration = Duration::from_millis(10);
 
 /// Without one, a run is claimed at its first effect or with its outcome.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Habit {
     /// Its outcome is too large for a claim to carry, and a replay should not make it again. The claim comes first.
     Bulky,
-    /// It will need its claim, which can commit while the guest starts and reads.
-    Writes,
+    /// It writes, or runs for long. The claim commits while the guest starts and reads.
+    NeedsClaim,
+}
+
+impl Habit {
+    pub fn of_run(reply: &Reply, has_written: bool) -> Option<Habit> {
+        let needs_claim = has_written || reply.timing.run > BRIEF_RUN_MAX;
+        is_bulky(reply).then_some(Habit::Bulky).or(needs_claim.then_some(Habit::NeedsClaim))
+    }
+}
+
+pub(super) fn is_bulky(reply: &Reply) -> bool {
+    torpor_state::size_of(&reply.outcome) > CARRIED_BYTES_MAX
 }
 
 #[derive(Default)]

@@ -64,6 +64,10 @@ fn a_duplicate_gets_the_outcome_a_round_trip_after_the_first_request() {
     run(10, |world| {
         let (service, holder, ledger) = far_ledger(world)?;
         let other = world.map.replicas(world.shard_of(&service))[1];
+        for node in [holder, other] {
+            let draft = writer(world, &service, ledger);
+            answer(world, node, &draft)?;
+        }
         for sleep_ms in [130, 560, 1190] {
             let target = format!("/sleep/{sleep_ms}");
             let draft = CallDraft { target, ..writer(world, &service, ledger) };
@@ -274,7 +278,7 @@ fn goes_on_while_success_is_held(target: &str) {
 fn a_claim_is_kept_while_its_outcome_is_on_its_way_however_short_its_retention() {
     run(10, |world| {
         (world.setup.workload.timeout, world.setup.workload.key_retention) = (secs(2), secs(2));
-        let (_, draft) = hold_outcome(world, "/sleep/50", secs(25))?;
+        let (_, draft) = hold_outcome(world, "/sleep/150", secs(25))?;
         world.run_for(secs(24));
         let other = world.map.replicas(world.shard_of(&draft.service))[1];
         let again = answer(world, other, &draft)?;
@@ -286,7 +290,7 @@ fn a_claim_is_kept_while_its_outcome_is_on_its_way_however_short_its_retention()
 #[test]
 fn an_outcome_is_recorded_however_long_it_is_on_its_way() {
     run(10, |world| {
-        let (holder, draft) = hold_outcome(world, "/sleep/50", STALL)?;
+        let (holder, draft) = hold_outcome(world, "/sleep/150", STALL)?;
         world.run_for(STALL + secs(1));
         let again = answer(world, holder, &draft)?;
         assert!(again.replayed, "{again:?}");
