@@ -5,21 +5,37 @@ tools=${root:?}/guests/target
 rust_guests=(
   examples/hello examples/hello-p3 examples/shortener/links
   guests/probe guests/probe-p3 guests/tour guests/tour-p3 guests/capable guests/wander
-  guests/axum crates/bench/guest
+  guests/flow guests/axum guests/apps/rates crates/bench/guest
 )
+
+# Prints its folder. Several scripts may ask at once.
+prepare_sysroot() (
+  set -e
+  sysroot=$tools/sysroot-$(rustc -V | cut -d' ' -f2)
+  mkdir -p "$tools"
+  exec 9>"$sysroot.lock"
+  flock 9
+  if [[ ! -d $sysroot/include ]]; then
+    rm -rf "$sysroot"
+    "$root/guests/wasip2-sysroot.sh" "$sysroot.partial" >&2
+    mv "$sysroot.partial" "$sysroot"
+  fi
+  echo "$sysroot"
+)
+
+# Prints the flags that keep this machine's paths out of a component.
+remapping() {
+  printf %s "--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=/cargo"
+  # A registry's folder is named after its host, which differs between machines.
+  printf ' --remap-path-prefix=%s=/crates' "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*
+}
 
 # wasm_cargo RUSTFLAGS SUBCOMMAND ARGUMENTS...
 wasm_cargo() {
   local flags=$1 subcommand=$2
   shift 2
   if [[ ! -d $(rustc --print target-libdir --target wasm32-wasip2) ]]; then
-    local sysroot
-    sysroot=$tools/sysroot-$(rustc -V | cut -d' ' -f2)
-    if [[ ! -d $sysroot ]]; then
-      "$root/guests/wasip2-sysroot.sh" "$sysroot.partial"
-      mv "$sysroot.partial" "$sysroot"
-    fi
-    flags+=" --sysroot $sysroot"
+    flags+=" --sysroot $(prepare_sysroot)"
   fi
   RUSTFLAGS=$flags CARGO_TARGET_DIR=$tools/rust \
     cargo "$subcommand" --quiet --locked --target wasm32-wasip2 "$@"
@@ -30,10 +46,14 @@ prepare_wasm_tools() {
     --no-default-features --features component,compose
 }
 
-# prepare_javascript FOLDER
-prepare_javascript() (
-  cd "$root/$1" || exit
-  npm install --silent --no-audit --no-fund --no-package-lock
+# prepare_npm FOLDER
+prepare_npm() {
+  npm install --prefix "$root/$1" --silent --no-audit --no-fund --no-package-lock
+}
+
+prepare_componentize_js() (
+  prepare_npm guests/probe-js
+  cd "$root/guests/probe-js" || exit
   rm -rf wit && mkdir wit
   cp -r node_modules/@bytecodealliance/jco/lib/wit/builtin/0.2.12 wit/deps
   # The JavaScript engine is built against 0.2.10, and the world must name the same version.

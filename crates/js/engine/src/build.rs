@@ -1,0 +1,115 @@
+//! What `torpor build` calls before it takes the snapshot. The component does not export these.
+
+use std::mem::ManuallyDrop;
+
+use rquickjs::{Context, Ctx, Module, Object, Persistent, Runtime};
+
+use crate::values::Bytes;
+use crate::*;
+
+/// QuickJS sees only the stack in linear memory. Plain calls reach this just before the host's own limit.
+const STACK_BYTES: usize = 240 << 10;
+/// QuickJS asks whether to go on after every 10,000 jumps and calls.
+const QUESTIONS_MAX: u32 = 100_000;
+/// A collection of cycles writes to every object, so a call first gets this much room.
+const UNCOLLECTED_BYTES: usize = 4 << 20;
+
+const WEB: &str = include_str!(env!("WEB_BUNDLE"));
+const KEY_VALUE: &str = "export { open } from 'torpor:web'";
+
+/// Room for the argument of `load` or `warm_up`.
+#[unsafe(no_mangle)]
+extern "C" fn reserve(length: usize) -> *mut u8 {
+    Box::into_raw(vec![0u8; length].into_boxed_slice()).cast()
+}
+
+/// # Safety
+/// They come from one use of [`reserve`].
+unsafe fn reserved(start: *mut u8, length: usize) -> Vec<u8> {
+    // SAFETY: that made a box of this length, and gave it up.
+    unsafe { Vec::from_raw_parts(start, length, length) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn load(source: *mut u8, length: usize) -> bool {
+    // SAFETY: the caller has reserved it.
+    let source = unsafe { reserved(source, length) };
+    run(|ctx| {
+        let (module, evaluated) = Module::declare(ctx.clone(), "app.js", source)?.eval()?;
+        call(ctx, "load", (module.namespace()?, evaluated))
+    })
+}
+
+/// It comes before any `reserve`, so that all services have these objects at the same addresses.
+#[unsafe(no_mangle)]
+extern "C" fn start() {
+    let runtime = Runtime::new_with_alloc(heap::Heap).expect("there is memory");
+    runtime.set_max_stack_size(STACK_BYTES);
+    let mut questions = 0..QUESTIONS_MAX;
+    runtime.set_interrupt_handler(Some(Box::new(move || {
+        if questions.next().is_none() {
+            _ = system::print(true, "It does not end: look for an endless loop.".into());
+            std::process::abort();
+        }
+        false
+    })));
+    let context = Context::full(&runtime).expect("there is memory");
+    let web = context.with(|ctx| install(&ctx).catch(&ctx).expect("the web's APIs load"));
+    ENGINE.with(|engine| _ = engine.set(ManuallyDrop::new(Engine { context, web })));
+    runtime.set_host_promise_rejection_tracker(Some(Box::new(|ctx, promise, reason, handled| {
+        _ = call::<()>(&ctx, "trackRejection", (promise, reason, handled)).catch(&ctx);
+    })));
+}
+
+fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
+    let native = Object::new(ctx.clone())?;
+    for export in [
+        ciphers::export,
+        coding::export,
+        curves::export,
+        exchange::export,
+        hashes::export,
+        key_value::export,
+        locales::export,
+        rsa_keys::export,
+        system::export,
+        text::export,
+    ] {
+        export(&native)?;
+    }
+    ctx.globals().set("native", native)?;
+    let (web, evaluated) = Module::declare(ctx.clone(), "torpor:web", WEB)?.eval()?;
+    evaluated.finish::<()>()?;
+    Module::evaluate(ctx.clone(), "torpor:key-value", KEY_VALUE)?.finish::<()>()?;
+    Ok(Persistent::save(ctx, web.namespace()?))
+}
+
+/// Sets the clock, which stands still. Tells whether it was read since it was last set.
+#[unsafe(no_mangle)]
+extern "C" fn set_clock(unix_ms: u64) -> bool {
+    system::stop_clock(Some(unix_ms))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn warm_up(request: *mut u8, length: usize) -> bool {
+    // SAFETY: the caller has reserved it.
+    let request = unsafe { reserved(request, length) };
+    run(|ctx| call(ctx, "warmUp", (Bytes(request),)))
+}
+
+/// Ends the build. Gives the top of the stack, below which memory holds only leftovers.
+#[unsafe(no_mangle)]
+extern "C" fn seal() -> *const u8 {
+    unsafe extern "C" {
+        static __stack_high: u8;
+    }
+    let context = context();
+    context.with(|ctx| call::<()>(&ctx, "seal", ()).expect("it runs no code of the service"));
+    let runtime = context.runtime();
+    runtime.set_interrupt_handler(None);
+    runtime.run_gc();
+    runtime.set_gc_threshold(runtime.memory_usage().malloc_size as usize + UNCOLLECTED_BYTES);
+    system::seal();
+    heap::seal();
+    &raw const __stack_high
+}

@@ -1,0 +1,85 @@
+// `structuredClone`.
+
+import { Blob, File } from "./blobs.js";
+import { CryptoKey } from "./crypto/key.js";
+
+const ERRORS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
+
+export function structuredClone(value: unknown, options?: { transfer?: Iterable<unknown> }): unknown {
+  const moved = Array.from(options?.transfer ?? [], (it) => (it instanceof ArrayBuffer ? it : refuse(it)));
+  const copy = copyOf(value, new Map());
+  moved.forEach((buffer) => buffer.transfer(0));
+  return copy;
+}
+
+function refuse(value: unknown): never {
+  throw new DOMException(`${Object.prototype.toString.call(value)} could not be cloned`, "DataCloneError");
+}
+
+function copyOf(value: any, copies: Map<object, unknown>): any {
+  if (typeof value === "function" || typeof value === "symbol") {
+    refuse(value);
+  }
+  if (typeof value !== "object" || value === null) {
+    return value;
+  }
+  if (copies.has(value)) {
+    return copies.get(value);
+  }
+  const inner = (it: unknown) => copyOf(it, copies);
+  const copy = shellOf(value, inner);
+  const copyField = (name: string, enumerable: boolean) =>
+    Object.defineProperty(copy, name, { value: inner(value[name]), writable: true, configurable: true, enumerable });
+  copies.set(value, copy);
+  if (copy instanceof Map) {
+    value.forEach((entry: unknown, key: unknown) => copy.set(inner(key), inner(entry)));
+  } else if (copy instanceof Set) {
+    value.forEach((entry: unknown) => copy.add(inner(entry)));
+  } else if (copy instanceof Error) {
+    ["stack", "cause"].filter((name) => name in value).forEach((name) => copyField(name, false));
+  } else if (Array.isArray(copy) || copy.constructor === Object) {
+    Object.keys(value).forEach((name) => copyField(name, true));
+  }
+  return copy;
+}
+
+/** An object of the same kind, without the values that could lead back to it. */
+function shellOf(value: any, inner: (it: unknown) => any): object {
+  if (Array.isArray(value)) {
+    return Object.assign([], { length: value.length });
+  }
+  if (ArrayBuffer.isView(value)) {
+    const View = Reflect.get(globalThis, Reflect.get(value, Symbol.toStringTag));
+    return new View(inner(value.buffer), value.byteOffset, Reflect.get(value, "length") ?? value.byteLength);
+  }
+  if (value instanceof DOMException) {
+    return new DOMException(value.message, value.name);
+  }
+  if (value instanceof Error) {
+    return new (ERRORS.find((it) => it.name === value.name) ?? Error)(value.message);
+  }
+  if (value instanceof Blob) {
+    return value instanceof File ? new File([value], value.name, value) : new Blob([value], value);
+  }
+  switch (Object.prototype.toString.call(value).slice(8, -1)) {
+    case "Object":
+      return {};
+    case "Map":
+      return new Map();
+    case "Set":
+      return new Set();
+    case "Date":
+      return new Date(value);
+    case "RegExp":
+      return new RegExp(value);
+    case "ArrayBuffer":
+      return value.slice();
+    case "BigInt":
+    case "Boolean":
+    case "Number":
+    case "String":
+      return Object(value.valueOf());
+    default:
+      return value instanceof CryptoKey ? value : refuse(value);
+  }
+}

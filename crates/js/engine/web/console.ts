@@ -1,0 +1,78 @@
+// `console`, which writes to the service's log. An object takes one line.
+
+import { native } from "./native.js";
+
+const DEPTH_MAX = 4;
+const ITEMS_MAX = 100;
+
+export function inspect(value: unknown, around: unknown[] = []): string {
+  switch (typeof value) {
+    case "string":
+      return around.length ? JSON.stringify(value) : value;
+    case "bigint":
+      return `${value}n`;
+    case "function":
+      return `[Function ${value.name || "(anonymous)"}]`;
+    case "object":
+      return value === null ? "null" : around.includes(value) ? "[Circular]" : inspectObject(value, [...around, value]);
+    default:
+      return String(value);
+  }
+}
+
+function inspectObject(value: object, around: unknown[]): string {
+  const kind = Object.getPrototypeOf(value)?.constructor?.name ?? "Object";
+  if (around.length > DEPTH_MAX) {
+    return `[${kind}]`;
+  }
+  const show = (inner: unknown) => inspect(inner, around);
+  const fields = () => Object.entries(value).map(([name, inner]) => `${name}: ${show(inner)}`);
+  if (value instanceof Error) {
+    const cause = "cause" in value ? `Caused by: ${show(value.cause)}` : "";
+    return `${[`${value.name}: ${value.message}`, ...fields()].join(", ")}\n${value.stack ?? ""}${cause}`.trimEnd();
+  }
+  if (value instanceof RegExp || value instanceof Date || kind === "URL") {
+    return String(value instanceof Date ? (value.toJSON() ?? value) : value);
+  }
+  // To show an iterator would use it up.
+  if (Symbol.iterator in value && !("next" in value)) {
+    const items = Iterator.from(value as Iterable<unknown>).take(ITEMS_MAX + 1);
+    return `${kind === "Array" ? "" : `${kind} `}[${Array.from(items, (it, at) => (at < ITEMS_MAX ? show(it) : "…")).join(", ")}]`;
+  }
+  return `${kind === "Object" ? "" : `${kind} `}{${fields().join(", ")}}`;
+}
+
+function format(given: unknown[]): string {
+  const [first, ...rest] = given;
+  if (typeof first !== "string" || !rest.length) {
+    return given.map((it) => inspect(it)).join(" ");
+  }
+  const filled = first.replace(/%([%cdfijoOs])/g, (mark, kind) => {
+    if (kind === "%" || !rest.length) {
+      return kind === "%" ? kind : mark;
+    }
+    const value = rest.shift();
+    return kind === "c" ? "" : inspect(kind === "i" ? Math.trunc(Number(value)) : "df".includes(kind) ? Number(value) : value);
+  });
+  return [filled, ...rest.map((it) => inspect(it))].join(" ");
+}
+
+const log = (...given: unknown[]) => native.print(false, format(given).toWellFormed());
+const error = (...given: unknown[]) => native.print(true, format(given).toWellFormed());
+const counts = new Map<string, number>();
+const starts = new Map<string, number>();
+const timeLog = (label = "default") => log(`${label}: ${(native.elapsed() - (starts.get(label) ?? NaN)).toFixed(3)}ms`);
+
+export const console = {
+  ...Object.fromEntries(["debug", "dir", "group", "groupCollapsed", "info", "log", "table"].map((name) => [name, log])),
+  error,
+  warn: error,
+  assert: (holds: unknown, ...given: unknown[]) => void (holds || error("Assertion failed", ...given)),
+  trace: (...given: unknown[]) => error(`Trace: ${format(given)}\n${new Error().stack}`),
+  count: (label = "default") => log(`${label}: ${counts.set(label, (counts.get(label) ?? 0) + 1).get(label)}`),
+  countReset: (label = "default") => void counts.delete(label),
+  time: (label = "default") => void starts.set(label, native.elapsed()),
+  timeLog,
+  timeEnd: timeLog,
+  groupEnd() {},
+};

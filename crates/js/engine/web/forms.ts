@@ -1,0 +1,102 @@
+// `FormData`, and its two encodings as a body.
+
+import { Blob, File } from "./blobs.js";
+import { native } from "./native.js";
+import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
+import { INNER, joined, textOf, utf8 } from "./values.js";
+
+type Value = string | File;
+
+function valueOf(value: unknown, fileName: unknown): Value {
+  if (!(value instanceof Blob)) {
+    return textOf(value);
+  }
+  return value instanceof File && fileName === undefined ? value : new File([value], fileName ?? "blob", value);
+}
+
+export class FormData extends Pairs<Value> {
+  #list: [string, Value][] = [];
+
+  entries(): IteratorObject<[string, Value]> {
+    return entriesOf(() => this.#list);
+  }
+
+  get(name: unknown): Value | null {
+    return this.getAll(name)[0] ?? null;
+  }
+
+  getAll(name: unknown): Value[] {
+    return valuesNamed(this.#list, textOf(name));
+  }
+
+  has(name: unknown): boolean {
+    return this.get(name) !== null;
+  }
+
+  append(name: unknown, value: unknown, fileName?: unknown): void {
+    this.#list.push([textOf(name), valueOf(value, fileName)]);
+  }
+
+  set(name: unknown, value: unknown, fileName?: unknown): void {
+    this.#list = withOnly(this.#list, textOf(name), valueOf(value, fileName));
+  }
+
+  delete(name: unknown): void {
+    this.#list = this.#list.filter((pair) => pair[0] !== textOf(name));
+  }
+}
+
+export function writeForm(form: FormData): { bytes: Uint8Array; type: string } {
+  const withCrlf = (text: string) => text.replace(/\r\n?|\n/g, "\r\n");
+  const quoted = (text: string) => `"${text.replace(/[\n\r"]/g, encodeURIComponent)}"`;
+  const parts = [...form].map(([name, value]) => {
+    const head = `Content-Disposition: form-data; name=${quoted(withCrlf(name))}`;
+    return typeof value === "string"
+      ? [`${head}\r\n\r\n${withCrlf(value)}`]
+      : [`${head}; filename=${quoted(value.name)}\r\nContent-Type: ${value.type || "application/octet-stream"}\r\n\r\n`, value];
+  });
+  // No content can hold its own digest.
+  const boundary = native.digest("SHA-256", new Blob(parts.flat())[INNER]).toHex().slice(0, 40);
+  const whole = new Blob([...parts.flatMap((part) => [`--${boundary}\r\n`, ...part, "\r\n"]), `--${boundary}--\r\n`]);
+  return { bytes: whole[INNER], type: `multipart/form-data; boundary=${boundary}` };
+}
+
+/** `type` is in its normal form. */
+export function readForm(bytes: Uint8Array, type: string): FormData {
+  const form = new FormData();
+  const boundary = /^multipart\/form-data(?:;.*)?;boundary=(?:"([^"]+)"|([^;]+))/.exec(type);
+  if (boundary) {
+    partsOf(bytes, boundary[1] ?? boundary[2]).forEach((part) => form.append(...readPart(part)));
+  } else if (type.split(";")[0] === "application/x-www-form-urlencoded") {
+    native.parse_query(native.decode(bytes)).forEach((pair) => form.append(...pair));
+  } else {
+    throw new TypeError("the content-type is not that of a form");
+  }
+  return form;
+}
+
+/** Each starts with the rest of its boundary's line, and ends with the line break before the next. */
+function partsOf(bytes: Uint8Array, boundary: string): Uint8Array[] {
+  const [whole, edge] = [joined([utf8("\r\n"), bytes]), utf8(`\r\n--${boundary}`)];
+  const starts = native.find_all(whole, edge).map((at) => at + edge.length);
+  const last = starts.at(-1) ?? whole.length;
+  if (native.decode(whole.subarray(last, last + 2)) !== "--") {
+    throw new TypeError("the form lacks its last boundary");
+  }
+  return starts.slice(1).map((next, at) => whole.subarray(starts[at], next - edge.length + 2));
+}
+
+function readPart(part: Uint8Array): [string, Value] {
+  const [headEnd = 0] = native.find_all(part, utf8("\r\n\r\n"));
+  const [head, content] = [native.decode(part.subarray(0, headEnd)), part.subarray(headEnd + 4, -2)];
+  const disposition = /^content-disposition:\s*form-data(.*)/im.exec(head)?.[1] ?? "";
+  const parameters = disposition.matchAll(/;\s*([\w*]+)=(?:"([^"]*)"|([^;\s]*))/g);
+  const given = new Map(parameters.map(([, key, quoted, plain]) => [key.toLowerCase(), (quoted ?? plain).replace(/%(0A|0D|22)/g, unescape)]));
+  const [name, extended] = [given.get("name"), given.get("filename*")];
+  const fileName = extended ? decodeURIComponent(extended.replace(/^utf-8'[^']*'/i, "")) : given.get("filename");
+  if (name === undefined) {
+    throw new TypeError("a part of the form has no name");
+  }
+  const type = /^content-type:(.*)/im.exec(head)?.[1].trim() ?? "text/plain";
+  return [name, fileName === undefined ? native.decode(content) : new File([content], fileName, { type })];
+}

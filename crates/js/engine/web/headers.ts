@@ -1,0 +1,114 @@
+// `Headers`. Names are kept in lower case, and each character of a value stands for a byte.
+
+import type { Pair } from "./native.js";
+import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
+import { INNER, pairsOf } from "./values.js";
+
+export const TOKEN = /^[!#$%&'*+.^_`|~0-9A-Za-z-]+$/;
+const SPACE = "\t\n\r ";
+// oxlint-disable-next-line no-control-regex
+const NO_VALUE = /[\0\n\r\u0100-\uffff]/;
+
+function nameOf(given: unknown): string {
+  const name = `${given}`;
+  if (!TOKEN.test(name)) {
+    throw new TypeError(`${JSON.stringify(name)} is no header's name`);
+  }
+  return name.toLowerCase();
+}
+
+function valueOf(given: unknown): string {
+  const text = `${given}`;
+  let start = 0;
+  let end = text.length;
+  while (start < end && SPACE.includes(text[start])) {
+    start++;
+  }
+  while (start < end && SPACE.includes(text[end - 1])) {
+    end--;
+  }
+  const value = text.slice(start, end);
+  if (NO_VALUE.test(value)) {
+    throw new TypeError("a header's value can hold no line break, no NUL and nothing beyond Latin-1");
+  }
+  return value;
+}
+
+export class Headers extends Pairs<string> {
+  /** A change makes a new list, so copies can share one. */
+  [INNER]: Pair[] = [];
+  #isFixed = false;
+
+  constructor(given?: unknown) {
+    super();
+    if (given instanceof Headers) {
+      this[INNER] = given[INNER];
+    } else if (given !== undefined) {
+      this[INNER] = pairsOf(given).map((pair) => [nameOf(pair[0]), valueOf(pair[1])]);
+    }
+  }
+
+  /** Of a list that needs no checks. */
+  static [INNER](list: Pair[], isFixed: boolean): Headers {
+    const headers = new Headers();
+    headers[INNER] = list;
+    headers.#isFixed = isFixed;
+    return headers;
+  }
+
+  entries(): IteratorObject<Pair> {
+    let seen: Pair[];
+    let sorted: Pair[];
+    return entriesOf(() => (seen === this[INNER] ? sorted : (sorted = combined((seen = this[INNER])))));
+  }
+
+  get(name: unknown): string | null {
+    return find(this[INNER], nameOf(name));
+  }
+
+  getSetCookie(): string[] {
+    return valuesNamed(this[INNER], "set-cookie");
+  }
+
+  has(name: unknown): boolean {
+    return find(this[INNER], nameOf(name)) !== null;
+  }
+
+  append(name: unknown, value: unknown): void {
+    this.#become([...this[INNER], [nameOf(name), valueOf(value)]]);
+  }
+
+  set(name: unknown, value: unknown): void {
+    this.#become(withOnly(this[INNER], nameOf(name), valueOf(value)));
+  }
+
+  delete(name: unknown): void {
+    this.#become(without(this[INNER], nameOf(name)));
+  }
+
+  #become(list: Pair[]): void {
+    if (this.#isFixed) {
+      throw new TypeError("these headers are immutable: change those of a copy");
+    }
+    this[INNER] = list;
+  }
+}
+
+export function find(list: Pair[], name: string): string | null {
+  let found: string | null = null;
+  for (let at = 0; at < list.length; at++) {
+    if (list[at][0] === name) {
+      found = found === null ? list[at][1] : `${found}${name === "cookie" ? ";" : ","} ${list[at][1]}`;
+    }
+  }
+  return found;
+}
+
+export function without(list: Pair[], ...names: string[]): Pair[] {
+  return list.filter((pair) => !names.includes(pair[0]));
+}
+
+function combined(list: Pair[]): Pair[] {
+  const names = [...new Set(list.map((pair) => pair[0]))].sort();
+  return names.flatMap((name) => (name === "set-cookie" ? list.filter((pair) => pair[0] === name) : [[name, find(list, name)!] as Pair]));
+}

@@ -1,0 +1,76 @@
+// The global names that a service finds, and the functions that ../src calls.
+
+import { URLPattern } from "urlpattern-polyfill/urlpattern";
+import * as streams from "web-streams-polyfill";
+
+import { Blob, File } from "./blobs.js";
+import { refuseHost } from "./building.js";
+import { structuredClone } from "./clone.js";
+import { CompressionStream, DecompressionStream } from "./compression.js";
+import { console } from "./console.js";
+import { CryptoKey } from "./crypto/key.js";
+import { Crypto, SubtleCrypto } from "./crypto/subtle.js";
+import * as events from "./events.js";
+import { fetch } from "./fetch.js";
+import { FormData } from "./forms.js";
+import { Headers } from "./headers.js";
+import { Intl } from "./intl/index.js";
+import { clearTimeout, report, setInterval, setTimeout } from "./loop.js";
+import { Request, Response } from "./messages.js";
+import { native } from "./native.js";
+import { performance } from "./performance.js";
+import { FetchEvent, listening } from "./service.js";
+import * as text from "./text.js";
+import * as urls from "./urls.js";
+import { define } from "./values.js";
+
+export { seal } from "./building.js";
+export { open } from "./key-value.js";
+export { report, trackRejection, turn } from "./loop.js";
+export { load, serve, warmUp } from "./service.js";
+
+const classes = {
+  ...events,
+  ...streams,
+  ...text,
+  ...urls,
+  Blob,
+  CompressionStream,
+  Crypto,
+  CryptoKey,
+  DecompressionStream,
+  FetchEvent,
+  File,
+  FormData,
+  Headers,
+  Request,
+  Response,
+  SubtleCrypto,
+  URLPattern,
+};
+
+// The bundler renames some.
+for (const [value, Class] of Object.entries(classes)) {
+  Object.defineProperty(Class, "name", { value });
+  Object.defineProperty(Class.prototype, Symbol.toStringTag, { value, configurable: true });
+}
+
+define(globalThis, {
+  ...classes,
+  ...listening,
+  clearInterval: clearTimeout,
+  clearTimeout,
+  console,
+  crypto: new Crypto(),
+  fetch,
+  Intl,
+  navigator: { userAgent: "Torpor", language: "en-US", languages: ["en-US"], hardwareConcurrency: 1 },
+  performance,
+  reportError: report,
+  self: globalThis,
+  setInterval,
+  setTimeout,
+  structuredClone,
+});
+define(Math, { random: () => native.random() });
+refuseHost();

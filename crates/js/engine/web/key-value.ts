@@ -1,0 +1,98 @@
+// The module `torpor:key-value`. The template's torpor.d.ts describes it.
+
+import { native } from "./native.js";
+import { TextDecoder } from "./text.js";
+import { bytesOf, isBinary, oneOf, textOf, utf8 } from "./values.js";
+
+const FORMS = ["text", "json", "bytes"] as const;
+const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+function keyOf(key: unknown): string {
+  if (typeof key !== "string" || !key.isWellFormed()) {
+    throw new TypeError("a key must be a well-formed string");
+  }
+  return key;
+}
+
+function listOf<T>(list: Iterable<T>): T[] {
+  if (typeof list !== "object") {
+    throw new TypeError("expected a list");
+  }
+  return [...list];
+}
+
+function stored(value: unknown): Uint8Array {
+  if (typeof value !== "string" && !isBinary(value)) {
+    throw new TypeError("expected bytes or a string");
+  }
+  return typeof value === "string" ? utf8(value) : bytesOf(value);
+}
+
+function read(bytes: Uint8Array | undefined, asked: unknown = "text"): unknown {
+  const form = oneOf(asked, FORMS);
+  return !bytes ? null : form === "bytes" ? bytes : form === "text" ? decoder.decode(bytes) : JSON.parse(decoder.decode(bytes));
+}
+
+class Store {
+  #name: string;
+
+  constructor(name: string) {
+    this.#name = name;
+  }
+
+  async get(key: unknown, form?: unknown): Promise<unknown> {
+    return (await this.getMany([key], form))[0];
+  }
+
+  async getMany(given: Iterable<unknown>, form?: unknown): Promise<unknown[]> {
+    const keys = listOf(given).map(keyOf);
+    const found = new Map(native.kv_get(this.#name, keys));
+    return keys.map((key) => read(found.get(key), form));
+  }
+
+  async has(key: unknown): Promise<boolean> {
+    return native.kv_has(this.#name, keyOf(key));
+  }
+
+  set(key: unknown, value: unknown): Promise<void> {
+    return this.setMany([[key, value]]);
+  }
+
+  async setMany(entries: Iterable<Iterable<unknown>>): Promise<void> {
+    native.kv_set(this.#name, listOf(entries).map(listOf).map(([key, value]) => [keyOf(key), stored(value)]));
+  }
+
+  delete(key: unknown): Promise<void> {
+    return this.deleteMany([key]);
+  }
+
+  async deleteMany(keys: Iterable<unknown>): Promise<void> {
+    native.kv_delete(this.#name, listOf(keys).map(keyOf));
+  }
+
+  async increment(key: unknown, delta: number | bigint = 1): Promise<number | bigint> {
+    const sum = native.kv_increment(this.#name, keyOf(key), textOf(delta));
+    return typeof delta === "bigint" ? BigInt(sum) : Number(sum);
+  }
+
+  async update(key: unknown, change: (current: unknown) => unknown, form?: unknown): Promise<unknown> {
+    for (;;) {
+      const [current, swap] = native.kv_watch(this.#name, keyOf(key));
+      const next = await change(read(current, form));
+      if (swap(stored(next))) {
+        return next;
+      }
+    }
+  }
+
+  async *keys(): AsyncGenerator<string> {
+    let [keys, cursor] = native.kv_keys(this.#name, undefined);
+    for (yield* keys; cursor !== undefined; yield* keys) {
+      [keys, cursor] = native.kv_keys(this.#name, cursor);
+    }
+  }
+}
+
+export function open(name: unknown = "default"): Store {
+  return new Store(textOf(name));
+}

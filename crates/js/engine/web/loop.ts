@@ -1,0 +1,131 @@
+// The event loop. The engine runs all promise jobs, then `turn` runs one task, and so on until the work is done.
+
+import { isBuilding, refuse } from "./building.js";
+import { console, inspect } from "./console.js";
+import { type Handle, native } from "./native.js";
+
+const DELAY_MS_MAX = 2 ** 31 - 1;
+
+interface Timer {
+  id: number;
+  dueMs: number;
+  run: () => void;
+}
+
+/** The next one is last. */
+const timers: Timer[] = [];
+const waiters = new Map<Handle, () => void>();
+const rejections = new Map<Promise<unknown>, unknown>();
+let ready: Handle[] = [];
+let polledMs = -1;
+let lastTimerId = 0;
+let work: "runs" | "done" | { error: unknown } = "done";
+
+/** The loop ends with this promise, whatever timers and requests are left. */
+export function runUntil(promise: Promise<unknown>): void {
+  work = "runs";
+  promise.then(
+    () => (work = "done"),
+    (error) => (work = { error }),
+  );
+}
+
+/** Gives whether to go on, or throws the text of the work's failure. */
+export function turn(): boolean {
+  if (typeof work === "object") {
+    throw inspect(work.error);
+  }
+  rejections.forEach((reason) => report(reason));
+  rejections.clear();
+  if (work === "done") {
+    return false;
+  }
+  const timer = timers.at(-1);
+  if (ready.length) {
+    wake(ready.shift()!);
+  } else if (timer && timer.dueMs <= polledMs) {
+    timers.pop();
+    attempt(timer.run);
+  } else if (timer || waiters.size) {
+    ready = native.wait([...waiters.keys()], timer && Math.max(0, timer.dueMs - native.elapsed()));
+    polledMs = native.elapsed();
+  } else {
+    throw "The service awaits a promise that nothing can settle.";
+  }
+  return true;
+}
+
+export function report(error: unknown): void {
+  console.error("Uncaught", error);
+}
+
+/** Runs a callback that has nobody to throw to. */
+export function attempt(callback: () => void): void {
+  try {
+    callback();
+  } catch (error) {
+    report(error);
+  }
+}
+
+export function trackRejection(promise: Promise<unknown>, reason: unknown, isHandled: boolean): void {
+  if (isHandled) {
+    rejections.delete(promise);
+  } else {
+    rejections.set(promise, reason);
+  }
+}
+
+export function whenReady(handle: Handle): Promise<void> {
+  return new Promise((resolve) => waiters.set(handle, resolve));
+}
+
+function wake(handle: Handle): void {
+  waiters.get(handle)?.();
+  waiters.delete(handle);
+}
+
+/** Whoever waits for it goes on, and finds it closed. */
+export function close(handle: Handle): void {
+  native.close(handle);
+  wake(handle);
+}
+
+function schedule(id: number, delayMs: number, run: () => void): void {
+  const dueMs = native.elapsed() + delayMs;
+  const next = timers.findIndex((it) => it.dueMs <= dueMs);
+  timers.splice(next < 0 ? timers.length : next, 0, { id, dueMs, run });
+}
+
+function startTimer(repeats: boolean, callback: unknown, delay: unknown, given: unknown[]): number {
+  if (typeof callback !== "function") {
+    throw new TypeError("a timer needs a function");
+  }
+  if (isBuilding) {
+    refuse("set a timer");
+  }
+  const [id, asked] = [++lastTimerId, Number(delay)];
+  const delayMs = asked > 0 && asked <= DELAY_MS_MAX ? Math.trunc(asked) : 0;
+  schedule(id, delayMs, function run() {
+    if (repeats) {
+      schedule(id, delayMs, run);
+    }
+    callback(...given);
+  });
+  return id;
+}
+
+export function setTimeout(callback: unknown, delay?: unknown, ...given: unknown[]): number {
+  return startTimer(false, callback, delay, given);
+}
+
+export function setInterval(callback: unknown, delay?: unknown, ...given: unknown[]): number {
+  return startTimer(true, callback, delay, given);
+}
+
+export function clearTimeout(id: unknown): void {
+  const at = timers.findIndex((it) => it.id === Number(id));
+  if (at >= 0) {
+    timers.splice(at, 1);
+  }
+}

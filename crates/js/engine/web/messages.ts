@@ -1,0 +1,259 @@
+// `Request` and `Response`.
+
+import type { ReadableStream } from "web-streams-polyfill";
+
+import { Blob } from "./blobs.js";
+import { Body, collect, isFixed } from "./bodies.js";
+import { AbortSignal } from "./events.js";
+import { type FormData, readForm } from "./forms.js";
+import { find, Headers, TOKEN } from "./headers.js";
+import { native } from "./native.js";
+import { URL } from "./urls.js";
+import { INNER, oneOf, utf8 } from "./values.js";
+
+export const BODILESS = [204, 205, 304];
+export const REDIRECTS = [301, 302, 303, 307, 308];
+/** A request keeps these, with these defaults. But for `redirect` and `integrity`, only browsers act on them. */
+const SETTINGS = {
+  cache: "default",
+  credentials: "same-origin",
+  destination: "",
+  duplex: "half",
+  integrity: "",
+  keepalive: false,
+  mode: "cors",
+  redirect: "follow",
+  referrer: "about:client",
+  referrerPolicy: "",
+};
+
+interface MessageParts {
+  headers: Headers;
+  body: Body | null;
+}
+
+export interface RequestParts extends MessageParts {
+  method: string;
+  url: string;
+  settings: Partial<typeof SETTINGS>;
+  signal?: AbortSignal;
+}
+
+export interface ResponseParts extends MessageParts {
+  status: number;
+  statusText: string;
+  type?: string;
+  url?: string;
+  redirected?: boolean;
+}
+
+export type RequestOptions = Partial<Record<"method" | "headers" | "body" | "signal" | keyof typeof SETTINGS, unknown>> | null;
+type ResponseOptions = { status?: unknown; statusText?: unknown; headers?: unknown } | null;
+
+class Message<Parts extends MessageParts> {
+  [INNER]: Parts;
+
+  constructor(parts: Parts) {
+    this[INNER] = parts;
+  }
+
+  get headers(): Headers {
+    return this[INNER].headers;
+  }
+
+  get body(): ReadableStream | null {
+    return this[INNER].body?.stream ?? null;
+  }
+
+  get bodyUsed(): boolean {
+    return this[INNER].body?.isUsed ?? false;
+  }
+
+  bytes(): Promise<Uint8Array> {
+    return readBytes(this[INNER]);
+  }
+
+  text(): Promise<string> {
+    return readText(this[INNER]);
+  }
+
+  async arrayBuffer(): Promise<ArrayBufferLike> {
+    return (await readBytes(this[INNER])).buffer;
+  }
+
+  async json(): Promise<unknown> {
+    return JSON.parse(await readText(this[INNER]));
+  }
+
+  async blob(): Promise<Blob> {
+    return new Blob([await readBytes(this[INNER])], { type: typeOf(this[INNER]) });
+  }
+
+  async formData(): Promise<FormData> {
+    return readForm(await readBytes(this[INNER]), typeOf(this[INNER]));
+  }
+}
+
+async function readBytes({ body }: MessageParts): Promise<Uint8Array> {
+  const source = body?.take() ?? "";
+  return typeof source === "string" ? utf8(source) : isFixed(source) ? source.slice() : collect(source);
+}
+
+async function readText({ body }: MessageParts): Promise<string> {
+  const source = body?.take() ?? "";
+  return typeof source === "string" ? source.replace(/^\ufeff/, "") : native.decode(isFixed(source) ? source : await collect(source));
+}
+
+function typeOf({ headers }: MessageParts): string {
+  return native.media_type(headers.get("content-type") ?? "") ?? "";
+}
+
+function headersFor(body: Body | null, given: unknown): Headers {
+  const headers = new Headers(given);
+  if (body?.type && find(headers[INNER], "content-type") === null) {
+    headers[INNER] = [...headers[INNER], ["content-type", body.type]];
+  }
+  return headers;
+}
+
+function methodOf(given: unknown): string {
+  const [method, upper] = [`${given}`, `${given}`.toUpperCase()];
+  if (!TOKEN.test(method) || ["CONNECT", "TRACE", "TRACK"].includes(upper)) {
+    throw new TypeError(`${method} is not a method that can be sent`);
+  }
+  return ["DELETE", "GET", "HEAD", "OPTIONS", "POST", "PUT"].includes(upper) ? upper : method;
+}
+
+export function targetOf(given: unknown, base?: URL): URL {
+  const url = new URL(given, base);
+  if (url.username || url.password) {
+    throw new TypeError("a request's URL cannot hold a user or a password");
+  }
+  return url;
+}
+
+export function requestParts(input: unknown, options: RequestOptions | undefined): RequestParts {
+  const base = input instanceof Request ? input[INNER] : undefined;
+  const { method: named, headers = base?.headers, body: content = null, signal = base?.signal } = options ?? {};
+  const [url, method] = [base?.url ?? targetOf(input).href, named === undefined ? (base?.method ?? "GET") : methodOf(named)];
+  const settings = { ...base?.settings };
+  for (const name of options ? Object.keys(SETTINGS) : []) {
+    Reflect.set(settings, name, Reflect.get(options!, name) ?? Reflect.get(settings, name));
+  }
+  oneOf(settings.redirect ?? "follow", ["follow", "manual", "error"]);
+  if (signal && !(signal instanceof AbortSignal)) {
+    throw new TypeError("signal must be an AbortSignal");
+  }
+  if ((content !== null || base?.body) && (method === "GET" || method === "HEAD")) {
+    throw new TypeError(`a ${method} request cannot have a body`);
+  }
+  const body = content === null ? (base?.body?.move() ?? null) : Body.of(content);
+  return { method, url, settings, signal: (signal ?? undefined) as AbortSignal | undefined, headers: headersFor(body, headers), body };
+}
+
+export class Request extends Message<RequestParts> {
+  static {
+    for (const [name, usual] of Object.entries(SETTINGS)) {
+      Object.defineProperty(this.prototype, name, {
+        configurable: true,
+        get(this: Request) {
+          return Reflect.get(this[INNER].settings, name) ?? usual;
+        },
+      });
+    }
+  }
+
+  /** The modules here give `INNER` and the parts. */
+  constructor(input: unknown, options?: RequestOptions | RequestParts) {
+    super(input === INNER ? (options as RequestParts) : requestParts(input, options));
+  }
+
+  get method(): string {
+    return this[INNER].method;
+  }
+
+  get url(): string {
+    return this[INNER].url;
+  }
+
+  get signal(): AbortSignal {
+    return (this[INNER].signal ??= new AbortSignal());
+  }
+
+  clone(): Request {
+    return new Request(INNER, cloned(this[INNER]));
+  }
+}
+
+function cloned<Parts extends MessageParts>(parts: Parts): Parts {
+  return { ...parts, headers: new Headers(parts.headers), body: parts.body?.clone() ?? null };
+}
+
+function responseParts(body: Body | null, options: ResponseOptions | undefined): ResponseParts {
+  const { status: asked = 200, statusText = "", headers } = options ?? {};
+  const status = Number(asked) & 0xffff;
+  if (status < 200 || status > 599) {
+    throw new RangeError(`a status is from 200 to 599, and not ${asked}`);
+  }
+  if (body && BODILESS.includes(status)) {
+    throw new TypeError(`a response with the status ${status} cannot have a body`);
+  }
+  if (statusText && /[^\t -~\x80-\xff]/.test(`${statusText}`)) {
+    throw new TypeError("statusText must be one line of Latin-1");
+  }
+  return { status, statusText: `${statusText}`, headers: headersFor(body, headers), body };
+}
+
+export class Response extends Message<ResponseParts> {
+  /** The modules here give `INNER` and the parts. */
+  constructor(content: unknown = null, options?: ResponseOptions | ResponseParts) {
+    super(content === INNER ? (options as ResponseParts) : responseParts(content === null ? null : Body.of(content), options));
+  }
+
+  static json(value: unknown, options?: ResponseOptions): Response {
+    const text = JSON.stringify(value);
+    if (text === undefined) {
+      throw new TypeError("the value has no form in JSON");
+    }
+    return new Response(INNER, responseParts(new Body(text, "application/json"), options));
+  }
+
+  static redirect(url: unknown, status: unknown = 302): Response {
+    if (!REDIRECTS.includes(Number(status))) {
+      throw new RangeError(`${status} is not the status of a redirect`);
+    }
+    return new Response(null, { status, headers: { location: new URL(url).href } });
+  }
+
+  static error(): Response {
+    return new Response(INNER, { status: 0, statusText: "", type: "error", headers: Headers[INNER]([], true), body: null });
+  }
+
+  get status(): number {
+    return this[INNER].status;
+  }
+
+  get statusText(): string {
+    return this[INNER].statusText;
+  }
+
+  get ok(): boolean {
+    return this[INNER].status >= 200 && this[INNER].status < 300;
+  }
+
+  get type(): string {
+    return this[INNER].type ?? "default";
+  }
+
+  get url(): string {
+    return this[INNER].url ?? "";
+  }
+
+  get redirected(): boolean {
+    return this[INNER].redirected ?? false;
+  }
+
+  clone(): Response {
+    return new Response(INNER, cloned(this[INNER]));
+  }
+}

@@ -1,0 +1,38 @@
+// What headers, queries and forms have in common: a list of names and values, in which a name may repeat.
+
+export abstract class Pairs<Value> {
+  abstract entries(): IteratorObject<[string, Value]>;
+
+  [Symbol.iterator](): IteratorObject<[string, Value]> {
+    return this.entries();
+  }
+
+  keys(): IteratorObject<string> {
+    return this.entries().map((pair) => pair[0]);
+  }
+
+  values(): IteratorObject<Value> {
+    return this.entries().map((pair) => pair[1]);
+  }
+
+  forEach(visit: (value: Value, name: string, all: this) => void, self?: unknown): void {
+    this.entries().forEach((pair) => visit.call(self, pair[1], pair[0], this));
+  }
+}
+
+/** It sees changes that are made meanwhile. */
+export function* entriesOf<Value>(list: () => [string, Value][]): Generator<[string, Value]> {
+  for (let at = 0, pair; (pair = list()[at]); at++) {
+    yield [pair[0], pair[1]];
+  }
+}
+
+export function valuesNamed<Value>(list: [string, Value][], name: string): Value[] {
+  return list.filter((pair) => pair[0] === name).map((pair) => pair[1]);
+}
+
+/** The new pair takes the place of the first with its name, and the others go. */
+export function withOnly<Value>(list: [string, Value][], name: string, value: Value): [string, Value][] {
+  const first = list.findIndex((pair) => pair[0] === name);
+  return first < 0 ? [...list, [name, value]] : list.filter((pair, at) => at <= first || pair[0] !== name).with(first, [name, value]);
+}

@@ -1,0 +1,125 @@
+// Runs the service's handler: for a call, and at build time for a warm-up.
+
+import { Body, collect, Incoming, isFixed, transmit } from "./bodies.js";
+import { refuseMathRandom, refusingEnvironment, rethrowRefusal } from "./building.js";
+import { Event, EventTarget } from "./events.js";
+import { Headers, without } from "./headers.js";
+import { report, runUntil } from "./loop.js";
+import { Request, Response } from "./messages.js";
+import { type Handle, native, type Pair } from "./native.js";
+import { withOnly } from "./pairs.js";
+import { INNER, utf8 } from "./values.js";
+
+interface Handler {
+  fetch(request: Request, env: object, context: Context): unknown;
+}
+
+/** The handler's third argument. */
+class Context {
+  #work: Promise<unknown>[] = [];
+
+  waitUntil = (promise: unknown): void => void this.#work.push(Promise.resolve(promise).catch(report));
+
+  async [INNER](): Promise<void> {
+    while (this.#work.length) {
+      await this.#work.shift();
+    }
+  }
+}
+
+export class FetchEvent extends Event {}
+
+/** The listeners of the global object. */
+const target = new EventTarget();
+let handler: Handler | undefined;
+
+export const listening = {
+  addEventListener(...given: Parameters<EventTarget["addEventListener"]>): void {
+    target.addEventListener(...given);
+    handler ??= given[0] === "fetch" ? { fetch: dispatch } : undefined;
+  },
+  removeEventListener: target.removeEventListener.bind(target),
+  dispatchEvent: target.dispatchEvent.bind(target),
+};
+
+function dispatch(request: Request, env: object, { waitUntil }: Context): unknown {
+  let response: unknown;
+  const event = new FetchEvent("fetch");
+  const respondWith = (given: unknown) => {
+    response = given;
+    event.stopImmediatePropagation();
+  };
+  target.dispatchEvent(Object.assign(event, { request, env, waitUntil, respondWith }));
+  return response;
+}
+
+export function load(module: { default?: Handler }, evaluated: Promise<void>): void {
+  const findHandler = () => {
+    handler = typeof module.default?.fetch === "function" ? module.default : handler;
+    if (!handler) {
+      throw "It has no handler: add `export default { fetch(request, env) { … } }`.";
+    }
+    refuseMathRandom();
+  };
+  runUntil(evaluated.finally(rethrowRefusal).then(findHandler));
+}
+
+async function ask(request: Request, env: object, context: Context): Promise<Response> {
+  const response = await handler!.fetch(request, env, context);
+  if (!(response instanceof Response) || response.type === "error") {
+    throw new TypeError("the handler must give a Response, and not that of Response.error()");
+  }
+  return response;
+}
+
+export function warmUp(json: Uint8Array): void {
+  const { method, path, headers, body, status } = JSON.parse(native.decode(json));
+  const run = async () => {
+    const context = new Context();
+    const request = new Request(`http://localhost${path}`, { method, headers, body: body ? utf8(body) : null });
+    const response = await ask(request, refusingEnvironment, context);
+    const content = response[INNER].body?.take() ?? "";
+    await (isFixed(content) ? content : collect(content));
+    await context[INNER]();
+    if (status ? response.status !== status : response.status >= 400) {
+      throw `It was answered with the status ${response.status}. If that is right, add \`status = ${response.status}\`.`;
+    }
+  };
+  runUntil(run().finally(rethrowRefusal));
+}
+
+export function serve(method: string, url: string, headers: Pair[], handle: Handle): void {
+  const body = method === "GET" || method === "HEAD" ? null : new Body(new Incoming(handle));
+  // So `fetch(url, request)` leaves redirects to the client.
+  const settings = { redirect: "manual" };
+  runUntil(answer(new Request(INNER, { method, url, settings, headers: Headers[INNER](headers, false), body })));
+}
+
+async function answer(request: Request): Promise<void> {
+  const context = new Context();
+  let response: Response;
+  try {
+    response = await ask(request, Object.fromEntries(native.variables()), context);
+  } catch (error) {
+    report(error);
+    response = new Response(null, { status: 500 });
+  }
+  await send(response, request.method === "HEAD");
+  await context[INNER]();
+}
+
+/** A `content-length` is often copied from a response with another body, so it counts only where there is none. */
+function send(response: Response, isForHead: boolean): Promise<void> {
+  const { status, headers, body } = response[INNER];
+  const taken = body?.take() ?? "";
+  const content = typeof taken === "string" ? native.encode(taken) : taken;
+  if (content instanceof Uint8Array) {
+    const isStated = (isForHead || status === 304) && !content.length;
+    return transmit(content, native.respond(status, isStated ? headers[INNER] : withOnly(headers[INNER], "content-length", `${content.length}`)));
+  }
+  if (isForHead) {
+    content.cancel();
+    return transmit(new Uint8Array(), native.respond(status, headers[INNER]));
+  }
+  return transmit(content, native.respond(status, content instanceof Incoming ? headers[INNER] : without(headers[INNER], "content-length")));
+}
